@@ -1,0 +1,31 @@
+cmake_minimum_required(VERSION 3.25)
+project(lockstep VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+# Scores must be identical on every instruction set, so the compiler may not fuse operations.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
+                    -Wno-missing-designated-field-initializers -Werror -ffp-contract=off)
+
+set(LOCKSTEP_SANITIZERS "" CACHE STRING "The value of -fsanitize=; empty for none")
+if(LOCKSTEP_SANITIZERS)
+  add_compile_options(-fsanitize=${LOCKSTEP_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${LOCKSTEP_SANITIZERS})
+endif()
+if(LOCKSTEP_SANITIZERS MATCHES "address")
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
+
+enable_testing()
+include(cmake/dependencies.cmake)
+include(cmake/module.cmake)
+
+add_subdirectory(proto)
+file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt experiments/*/CMakeLists.txt)
+foreach(module_list IN LISTS module_lists)
+  cmake_path(GET module_list PARENT_PATH module_directory)
+  add_subdirectory(${module_directory})
+endforeach()

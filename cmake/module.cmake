@@ -1,0 +1,55 @@
+# lockstep_add_module(<name> DEPENDENCIES ... [TEST_DEPENDENCIES ...])
+#
+# Defines targets from the sources below the current directory:
+#   lockstep_<name>          the library
+#   lockstep_<name>_testing  testing/*.cc, support code for tests
+#   <name>_test              *_test.cc
+#   <stem>                   one executable per *_benchmark.cc and, in the asan preset, *_fuzz.cc
+function(lockstep_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDENCIES;TEST_DEPENDENCIES")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
+  foreach(source IN LISTS sources)
+    if(source MATCHES "_(test|benchmark|fuzz)\\.cc$")
+      list(APPEND ${CMAKE_MATCH_1}_sources ${source})
+    elseif(source MATCHES "(^|/)testing/")
+      list(APPEND testing_sources ${source})
+    else()
+      list(APPEND library_sources ${source})
+    endif()
+  endforeach()
+
+  add_library(lockstep_${name} STATIC ${library_sources})
+  target_include_directories(lockstep_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(lockstep_${name} PUBLIC ${module_DEPENDENCIES})
+
+  set(test_libraries lockstep_${name} ${module_TEST_DEPENDENCIES})
+  if(testing_sources)
+    add_library(lockstep_${name}_testing STATIC ${testing_sources})
+    target_link_libraries(lockstep_${name}_testing PUBLIC ${test_libraries} GTest::gmock)
+    list(APPEND test_libraries lockstep_${name}_testing)
+  endif()
+  list(APPEND test_libraries lockstep_common_testing)
+
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE ${test_libraries} GTest::gmock_main)
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+  foreach(source IN LISTS benchmark_sources)
+    cmake_path(GET source STEM stem)
+    add_executable(${stem} ${source})
+    target_link_libraries(${stem} PRIVATE ${test_libraries} benchmark::benchmark_main CLI11::CLI11)
+  endforeach()
+  foreach(source IN LISTS fuzz_sources)
+    cmake_path(GET source STEM stem)
+    if(LOCKSTEP_SANITIZERS MATCHES "address")
+      add_executable(${stem} ${source})
+      target_link_options(${stem} PRIVATE -fsanitize=fuzzer)
+      add_test(NAME ${stem} COMMAND ${stem} -seed=1 -max_total_time=10)
+    else()
+      # Compiled without libFuzzer, so that clang-tidy has a compile command for the file.
+      add_library(${stem} OBJECT EXCLUDE_FROM_ALL ${source})
+    endif()
+    target_link_libraries(${stem} PRIVATE ${test_libraries})
+  endforeach()
+endfunction()

@@ -1,0 +1,11 @@
+# Commands register themselves, so their objects go into the executable and not into an archive.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(lockstep ${sources})
+target_compile_definitions(lockstep PRIVATE LOCKSTEP_VERSION="${PROJECT_VERSION}")
+target_link_libraries(lockstep PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
+foreach(module net store version node router controller client bench launcher)
+  target_link_libraries(lockstep PRIVATE $<TARGET_NAME_IF_EXISTS:lockstep_${module}>)
+endforeach()
+if(NOT LOCKSTEP_SANITIZERS)
+  target_link_libraries(lockstep PRIVATE PkgConfig::jemalloc)
+endif()

@@ -1,0 +1,26 @@
+// The blocklist blob: the blocked item ids, ascending and unique, as little-endian uint64 values.
+
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+
+namespace lockstep::cluster {
+
+inline constexpr size_t kMaxBlockedIdCount = 1'000'000;
+
+struct Blocklist {
+  // Empty for the empty blocklist of a table without one.
+  std::string digest;
+  std::vector<uint64_t> ids;
+};
+
+std::string SerializeBlockedIds(std::span<const uint64_t> ids);
+absl::StatusOr<std::vector<uint64_t>> ParseBlockedIds(std::string_view bytes);
+
+}  // namespace lockstep::cluster

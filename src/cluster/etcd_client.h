@@ -1,0 +1,79 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "common/time.h"
+#include "net/security.h"
+
+namespace lockstep::cluster {
+
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  // The revision of the last write, or of the deletion.
+  int64_t revision = 0;
+  int64_t lease_id = 0;
+  // Set in watch events only.
+  bool deleted = false;
+};
+
+struct EtcdListing {
+  // The revision of etcd at which the entries were read.
+  int64_t revision = 0;
+  std::vector<EtcdEntry> entries;
+};
+
+// Holds if the last write of `key` had `revision`. Revision 0 means that the key is absent.
+struct EtcdCondition {
+  std::string key;
+  int64_t revision = 0;
+};
+
+// A client of etcd's v3 gRPC API. Reads are linearizable. Each call has a timeout and tries the
+// members in turn, so after any error a write may or may not have been applied. Thread-safe.
+class EtcdClient {
+ public:
+  EtcdClient(const std::vector<std::string>& endpoints, const Security& security);
+  ~EtcdClient();
+
+  absl::StatusOr<EtcdListing> ListPrefix(const std::string& prefix);
+
+  // Writes `entry` (key, value and lease_id) if all conditions hold, and returns the new revision.
+  // Fails with FAILED_PRECONDITION if one does not, and with NOT_FOUND if the lease has expired.
+  absl::StatusOr<int64_t> PutIf(const std::vector<EtcdCondition>& conditions,
+                                const EtcdEntry& entry);
+
+  // etcd raises a `time_to_live` below 2 s to that minimum.
+  absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live);
+  // Fails with NOT_FOUND if the lease has expired.
+  absl::Status RenewLease(int64_t lease_id);
+  // Deletes the lease's keys. Succeeds if the lease has already expired.
+  absl::Status RevokeLease(int64_t lease_id);
+  // Discards the history before `revision`.
+  absl::Status CompactHistory(int64_t revision);
+
+  // Calls `on_listing` with all keys under `prefix`, then `on_change` for each later change, in
+  // order and on the calling thread. After any break of the stream it lists again. Returns when
+  // `stop_token` is stopped.
+  void WatchPrefix(const std::string& prefix, const std::stop_token& stop_token,
+                   const std::function<void(EtcdListing)>& on_listing,
+                   const std::function<void(EtcdEntry)>& on_change);
+
+ private:
+  struct Endpoint;
+
+  template <typename Call>
+  absl::Status CallAnyMember(const Call& call);
+
+  std::vector<std::unique_ptr<Endpoint>> endpoints_;
+  std::atomic<size_t> preferred_index_;
+};
+
+}  // namespace lockstep::cluster

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cluster/table.h"
+#include "common/status.h"
+#include "net/server_options.h"
+
+namespace lockstep::cluster {
+
+struct MemberOptions {
+  ServerOptions server;
+  // kNodeKeyPrefix or kRouterKeyPrefix.
+  std::string key_prefix;
+  // Called with the saved table, if there is one, before Start returns, and then with each table
+  // that supersedes it. Calls do not overlap and come in order. It must return promptly.
+  //
+  // The member takes a lease only after this callback has returned for etcd's current table.
+  std::function<void(TablePointer)> on_table;
+};
+
+// The membership of a node or a router: it follows the routing table, saves it in the data
+// directory, and publishes a report under a lease. It works from the saved table while etcd is
+// unreachable. Destruction revokes the lease. Thread-safe.
+class Member {
+ public:
+  // Does not wait for etcd.
+  static absl::StatusOr<std::unique_ptr<Member>> Start(MemberOptions options);
+  virtual ~Member() = default;
+
+  // Never null. The table's number is 0 until one is known.
+  virtual TablePointer GetTable() const = 0;
+  // Returns whether the member has a table or has read etcd at least once.
+  virtual bool IsInitialized() const = 0;
+
+  // Replaces the serialized report without blocking. Only changes are written, and reports that
+  // arrive during a write are coalesced. No lease is taken before the first report.
+  virtual void PublishReport(std::string report) = 0;
+
+  // Asks, without blocking, the PeerService at `peer_address` for its table, and adopts that if it
+  // is newer. Requests that arrive during a fetch are coalesced.
+  virtual void CatchUpFromPeer(const std::string& peer_address) = 0;
+};
+
+}  // namespace lockstep::cluster

@@ -1,0 +1,38 @@
+// Both ends of PeerService.
+
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cluster/blob_cache.h"
+#include "cluster/table.h"
+#include "lockstep/internal/peer.grpc.pb.h"
+
+namespace lockstep::cluster {
+
+// Register it with a server for Audience::kCluster. Thread-safe.
+class PeerService final : public internal::PeerService::Service {
+ public:
+  PeerService(std::function<TablePointer()> get_table, const BlobCache& cache);
+
+  grpc::Status GetTable(grpc::ServerContext* context, const internal::GetTableRequest* request,
+                        internal::RoutingTable* response) override;
+  grpc::Status ReadBlob(grpc::ServerContext* context, const internal::ReadBlobRequest* request,
+                        grpc::ServerWriter<internal::BlobChunk>* writer) override;
+
+ private:
+  std::function<TablePointer()> get_table_;
+  const BlobCache& cache_;
+};
+
+// Blocks for at most 1 s.
+absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address,
+                                                      const Security& security);
+
+// Passes the blob's bytes from `offset` on to `consume`, whose error ends the call.
+absl::Status ReadPeerBlob(const std::string& peer_address, const Security& security,
+                          const std::string& digest, uint64_t offset,
+                          const std::function<absl::Status(std::string_view)>& consume);
+
+}  // namespace lockstep::cluster

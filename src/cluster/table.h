@@ -1,0 +1,26 @@
+// Functions of a routing table that all roles share. No I/O.
+
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "lockstep/internal/table.pb.h"
+
+namespace lockstep::cluster {
+
+using TablePointer = std::shared_ptr<const internal::RoutingTable>;
+
+// Returns whether a process that holds `current` adopts `candidate`. Within a cluster, a higher
+// epoch wins, then a higher number. A table of another cluster replaces only one that has never
+// activated a version.
+bool SupersedesTable(const internal::RoutingTable& candidate,
+                     const internal::RoutingTable& current);
+
+// Returns those of the active, previous and next versions that are set, in that order.
+std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table);
+
+// Returns null if the table has no node with `name`.
+const internal::NodeEntry* FindNode(const internal::RoutingTable& table, const std::string& name);
+
+}  // namespace lockstep::cluster

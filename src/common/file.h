@@ -1,0 +1,71 @@
+// File access with errors that name the path, and atomic, durable replacement of files.
+
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace lockstep {
+
+// An open file descriptor. The const methods are thread-safe.
+class File {
+ public:
+  // `flags` are those of open(2). A missing file gives NOT_FOUND.
+  static absl::StatusOr<File> Open(const std::filesystem::path& path, int flags);
+
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  int GetDescriptor() const { return descriptor_; }
+  const std::filesystem::path& GetPath() const { return path_; }
+  absl::StatusOr<uint64_t> GetSize() const;
+  // Fills `output`, or fails with DATA_LOSS if the file ends first.
+  absl::Status ReadAt(uint64_t offset, std::span<std::byte> output) const;
+  absl::Status WriteAt(uint64_t offset, std::string_view bytes) const;
+  absl::Status SyncToDisk() const;
+
+ private:
+  File(int descriptor, std::filesystem::path path);
+
+  int descriptor_;
+  std::filesystem::path path_;
+};
+
+// A file that has no name until it is committed whole, so that a crash leaves nothing behind.
+// Not thread-safe.
+class AtomicFile {
+ public:
+  // Creates the parent directories of `path`.
+  static absl::StatusOr<AtomicFile> Create(const std::filesystem::path& path);
+
+  absl::Status AppendBytes(std::string_view bytes);
+  uint64_t GetSize() const { return size_bytes_; }
+  // Both make the content and the name durable. CommitIfAbsent fails with ALREADY_EXISTS.
+  absl::Status CommitReplacing();
+  absl::Status CommitIfAbsent();
+
+ private:
+  AtomicFile(File file, std::filesystem::path path);
+  absl::Status LinkAs(const std::filesystem::path& link_path);
+
+  File file_;
+  std::filesystem::path path_;
+  uint64_t size_bytes_ = 0;
+};
+
+// Creates `path` and its parents durably.
+absl::Status CreateDirectories(const std::filesystem::path& path);
+absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path);
+absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view bytes);
+
+// Creates `directory` and locks it until the returned file closes. Fails with ABORTED if another
+// process holds the lock.
+absl::StatusOr<File> LockDirectory(const std::filesystem::path& directory);
+
+}  // namespace lockstep

@@ -1,0 +1,115 @@
+#include "common/process.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <cmath>
+#include <condition_variable>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+#include <vector>
+
+namespace lockstep {
+namespace {
+
+// Returns the cgroup v2 directory of this process and its ancestors, whose limits all apply.
+std::vector<std::filesystem::path> ListCgroupDirectories() {
+  std::vector<std::filesystem::path> directories = {"/sys/fs/cgroup"};
+  std::ifstream membership("/proc/self/cgroup");
+  for (std::string line; std::getline(membership, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (const auto& name : std::filesystem::path(line.substr(4))) {
+      directories.push_back(directories.back() / name);
+    }
+  }
+  return directories;
+}
+
+Duration ReadClock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+struct ShutdownListener {
+  boost::asio::io_context context;
+  boost::asio::signal_set signals{context, SIGTERM, SIGINT};
+  std::stop_source source;
+};
+
+}  // namespace
+
+uint32_t GetAvailableCoreCount() {
+  cpu_set_t mask;
+  sched_getaffinity(0, sizeof(mask), &mask);
+  double core_count = CPU_COUNT(&mask);
+  for (const auto& directory : ListCgroupDirectories()) {
+    double quota = 0;
+    double period = 0;
+    if (std::ifstream(directory / "cpu.max") >> quota >> period) {
+      core_count = std::min(core_count, std::ceil(quota / period));
+    }
+  }
+  return static_cast<uint32_t>(core_count);
+}
+
+uint64_t GetAvailableMemoryBytes() {
+  uint64_t size_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  for (const auto& directory : ListCgroupDirectories()) {
+    if (uint64_t limit = 0; std::ifstream(directory / "memory.max") >> limit) {
+      size_bytes = std::min(size_bytes, limit);
+    }
+  }
+  return size_bytes;
+}
+
+uint64_t GetResidentSetBytes() {
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+Duration GetThreadCpuTime() { return ReadClock(CLOCK_THREAD_CPUTIME_ID); }
+
+Duration GetProcessCpuTime() { return ReadClock(CLOCK_PROCESS_CPUTIME_ID); }
+
+void SetThreadName(const std::string& name) {
+  pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+void LowerThreadPriority() { setpriority(PRIO_PROCESS, gettid(), 10); }
+
+std::stop_token GetShutdownToken() {
+  // Never destroyed, because its thread runs until a signal arrives.
+  static ShutdownListener* const listener = [] {
+    auto* const created = new ShutdownListener();
+    created->signals.async_wait([created](boost::system::error_code, int) {
+      created->signals.clear();
+      created->source.request_stop();
+    });
+    std::thread([created] { created->context.run(); }).detach();
+    return created;
+  }();
+  return listener->source.get_token();
+}
+
+bool SleepFor(Duration duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
+void WaitForStop(const std::stop_token& stop_token) {
+  while (SleepFor(std::chrono::hours(1), stop_token)) {
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,34 @@
+// The resources and the signals of this process.
+
+#pragma once
+
+#include <cstdint>
+#include <stop_token>
+#include <string>
+
+#include "common/time.h"
+
+namespace lockstep {
+
+// The cores that the affinity mask and the cgroup quota allow.
+uint32_t GetAvailableCoreCount();
+// The lesser of physical memory and the cgroup limit.
+uint64_t GetAvailableMemoryBytes();
+uint64_t GetResidentSetBytes();
+Duration GetThreadCpuTime();
+Duration GetProcessCpuTime();
+
+// Names the calling thread in profiles; Linux keeps 15 characters.
+void SetThreadName(const std::string& name);
+// Lowers the calling thread's CPU priority below that of the query threads.
+void LowerThreadPriority();
+
+// Returns a token that SIGTERM and SIGINT stop, and from then on those signals no longer end the
+// process; a second signal does.
+std::stop_token GetShutdownToken();
+
+// Returns false if `stop_token` was stopped before `duration` passed.
+bool SleepFor(Duration duration, const std::stop_token& stop_token);
+void WaitForStop(const std::stop_token& stop_token);
+
+}  // namespace lockstep

@@ -1,0 +1,95 @@
+// The value types of the index interface.
+
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace lockstep::index {
+
+inline constexpr uint32_t kMaxDimension = 4096;
+inline constexpr uint32_t kMaxK = 10'000;
+
+enum class Metric : uint8_t { kDot, kCosine, kL2 };
+enum class IndexType : uint8_t { kExact, kIvf };
+
+absl::StatusOr<Metric> ParseMetric(std::string_view name);
+absl::StatusOr<IndexType> ParseIndexType(std::string_view name);
+std::string_view GetMetricName(Metric metric);
+std::string_view GetIndexTypeName(IndexType type);
+
+// What all segments of one version have in common.
+struct Schema {
+  Metric metric = Metric::kDot;
+  IndexType type = IndexType::kExact;
+  uint32_t dimension = 0;
+
+  bool operator==(const Schema&) const = default;
+};
+
+// Row-major vectors owned by the caller.
+struct MatrixView {
+  std::span<const float> values;
+  uint32_t dimension = 0;
+
+  size_t GetRowCount() const { return values.size() / dimension; }
+  std::span<const float> GetRow(size_t row) const {
+    return values.subspan(row * dimension, dimension);
+  }
+};
+
+struct Hit {
+  uint64_t id = 0;
+  float score = 0;
+
+  bool operator==(const Hit&) const = default;
+};
+
+// The order of every answer: descending score, then ascending id.
+inline bool RanksBefore(const Hit& left, const Hit& right) {
+  return left.score != right.score ? left.score > right.score : left.id < right.id;
+}
+
+// An item passes if it has every tag of `all_of`, a tag of `any_of` unless that is empty, and no
+// tag of `none_of`.
+struct TagFilter {
+  std::vector<std::string> all_of;
+  std::vector<std::string> any_of;
+  std::vector<std::string> none_of;
+};
+
+class Segment;
+
+// One query against some segments of one version. The caller owns everything referenced.
+struct SearchQuery {
+  std::span<const Segment* const> segments;
+  // As the client sent it: finite, and of the schema's dimension.
+  std::span<const float> vector;
+  // From QueryPlanner. It may have crossed a network, so the search validates it.
+  std::string_view plan;
+  // The maximum number of hits over all segments.
+  uint32_t limit = 0;
+  // Hits with a lower score are omitted.
+  float minimum_score = -std::numeric_limits<float>::infinity();
+  const TagFilter* filter = nullptr;
+  // Two ascending lists of ids to omit: the request's, and the cluster's blocklist.
+  std::span<const uint64_t> exclude_ids;
+  std::span<const uint64_t> blocked_ids;
+};
+
+struct SearchResult {
+  // Ordered by RanksBefore.
+  std::vector<Hit> hits;
+  // The same query with a higher limit could return more hits.
+  bool truncated = false;
+  // The rows that the search scanned: the unit of work for cost measurements.
+  uint64_t scanned_row_count = 0;
+};
+
+}  // namespace lockstep::index

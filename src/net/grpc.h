@@ -1,0 +1,46 @@
+// The gRPC settings that all servers and clients share.
+
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/time.h"
+#include "net/address.h"
+#include "net/security.h"
+
+namespace lockstep {
+
+inline constexpr int kMaxMessageBytes = 64 << 20;
+
+struct GrpcServer {
+  std::unique_ptr<grpc::Server> server;
+  uint16_t port = 0;
+};
+
+// Starts a server with health checking and reflection. `configure` registers its services.
+absl::StatusOr<GrpcServer> StartGrpcServer(
+    const Address& address, const Security& security, Audience audience,
+    const std::function<void(grpc::ServerBuilder&)>& configure);
+
+// Cancels the calls that are still running after `grace_period`, and waits for their handlers.
+void StopGrpcServer(grpc::Server& server, Duration grace_period);
+
+// Returns a channel with its own connection. It reconnects within 1 s of a server's return, and
+// keepalive pings detect a silent server during a call.
+std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const Security& security);
+
+// Sets the deadline and, unless `token` is empty, the authorization metadata.
+void PrepareCall(grpc::ClientContext& context, Duration timeout, const std::string& token = "");
+
+// Fails with UNAUTHENTICATED unless the call carries `expected_token` or that is empty.
+absl::Status CheckCallToken(const grpc::ServerContextBase& context,
+                            std::string_view expected_token);
+
+grpc::Status ToGrpcStatus(const absl::Status& status);
+absl::Status FromGrpcStatus(const grpc::Status& status);
+
+}  // namespace lockstep
