@@ -1,0 +1,1 @@
+lockstep_add_module(client DEPENDENCIES lockstep_net lockstep_proto_grpc)

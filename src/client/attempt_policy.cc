@@ -1,0 +1,125 @@
+#include "client/attempt_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+namespace lockstep::client {
+namespace {
+
+constexpr double kMaxBudget = 100;
+constexpr Duration kInitialHedgeDelay = std::chrono::milliseconds(20);
+// A suspect router gets one call per interval, which shows when it is back.
+constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+AttemptPolicy::AttemptPolicy(size_t router_count, const HedgingOptions& options)
+    : options_(options),
+      routers_(router_count),
+      budget_(kMaxBudget),
+      hedge_delay_seconds_(
+          ToSeconds(std::clamp(kInitialHedgeDelay, options.min_delay, options.max_delay))) {}
+
+size_t AttemptPolicy::ChooseFirstRouter(TimePoint now) {
+  budget_ = std::min(kMaxBudget, budget_ + options_.budget_ratio);
+  rotation_ = (rotation_ + 1) % routers_.size();
+  const Router& candidate = routers_[rotation_];
+  if (IsSuspect(candidate, now) && candidate.outstanding_count == 0 &&
+      now - candidate.last_attempt_time >= kProbeInterval) {
+    return StartAttempt(rotation_, now);
+  }
+  return StartAttempt(*FindBestRouter({}, now), now);
+}
+
+std::optional<size_t> AttemptPolicy::ChooseHedgeRouter(std::span<const size_t> used_routers,
+                                                       TimePoint now) {
+  const std::optional<size_t> router = FindBestRouter(used_routers, now);
+  if (!options_.enabled || !router) return std::nullopt;
+  // Leaving a silent router for a responsive one is failover, which the budget must not limit.
+  const bool is_failover = !IsSuspect(routers_[*router], now) &&
+                           std::ranges::all_of(used_routers, [&](size_t used_router) {
+                             return IsSuspect(routers_[used_router], now);
+                           });
+  if (!is_failover && !SpendBudget()) return std::nullopt;
+  return StartAttempt(*router, now);
+}
+
+std::optional<size_t> AttemptPolicy::ChooseRetryRouter(std::span<const size_t> used_routers,
+                                                       absl::StatusCode code, TimePoint now) {
+  const std::optional<size_t> router = FindBestRouter(used_routers, now);
+  if (!router) return std::nullopt;
+  switch (code) {
+    // gRPC reports a connection that breaks during a call with any of these codes.
+    case absl::StatusCode::kUnavailable:
+    case absl::StatusCode::kCancelled:
+    case absl::StatusCode::kInternal:
+    case absl::StatusCode::kUnknown:
+      return StartAttempt(*router, now);
+    case absl::StatusCode::kResourceExhausted:
+      if (used_routers.size() == 1 && SpendBudget()) return StartAttempt(*router, now);
+      return std::nullopt;
+    default:
+      return std::nullopt;
+  }
+}
+
+void AttemptPolicy::RecordResult(size_t router_index, absl::StatusCode code, Duration latency,
+                                 TimePoint now) {
+  Router& router = routers_[router_index];
+  --router.outstanding_count;
+  if (code == absl::StatusCode::kCancelled || code == absl::StatusCode::kDeadlineExceeded) return;
+  router.unavailable = code == absl::StatusCode::kUnavailable;
+  router.silent_since = router.outstanding_count > 0 ? std::optional(now) : std::nullopt;
+  if (code == absl::StatusCode::kOk) UpdateHedgeDelay(latency);
+}
+
+bool AttemptPolicy::IsStalled(const Router& router, TimePoint now) const {
+  return router.silent_since && now - *router.silent_since >= GetHedgeDelay();
+}
+
+bool AttemptPolicy::IsSuspect(const Router& router, TimePoint now) const {
+  return router.unavailable || IsStalled(router, now);
+}
+
+std::optional<size_t> AttemptPolicy::FindBestRouter(std::span<const size_t> used_routers,
+                                                    TimePoint now) const {
+  const auto get_cost = [&](size_t router) {
+    return std::tuple(routers_[router].unavailable, IsStalled(routers_[router], now),
+                      routers_[router].outstanding_count);
+  };
+  std::optional<size_t> best;
+  for (size_t offset = 0; offset < routers_.size(); ++offset) {
+    const size_t router = (rotation_ + offset) % routers_.size();
+    if (std::ranges::find(used_routers, router) != used_routers.end()) continue;
+    if (!best || get_cost(router) < get_cost(*best)) best = router;
+  }
+  return best;
+}
+
+size_t AttemptPolicy::StartAttempt(size_t router_index, TimePoint now) {
+  Router& router = routers_[router_index];
+  ++router.outstanding_count;
+  router.last_attempt_time = now;
+  if (!router.silent_since) router.silent_since = now;
+  return router_index;
+}
+
+bool AttemptPolicy::SpendBudget() {
+  if (budget_ < 1) return false;
+  budget_ -= 1;
+  return true;
+}
+
+// Stochastic approximation of a quantile: the steps up and down cancel when the fraction of
+// latencies above the delay is 1 - delay_quantile. Early steps are larger, to leave the initial
+// value quickly.
+void AttemptPolicy::UpdateHedgeDelay(Duration latency) {
+  const double step = std::max(0.02, 1 / std::sqrt(static_cast<double>(++sample_count_)));
+  const double direction = latency > GetHedgeDelay() ? 1 : 0;
+  hedge_delay_seconds_ *= 1 + step * (direction - (1 - options_.delay_quantile));
+  hedge_delay_seconds_ = std::clamp(hedge_delay_seconds_, ToSeconds(options_.min_delay),
+                                    ToSeconds(options_.max_delay));
+}
+
+}  // namespace lockstep::client

@@ -1,0 +1,69 @@
+// Decides which router gets each attempt of a call, and when a call is hedged or retried.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "common/time.h"
+
+namespace lockstep::client {
+
+struct HedgingOptions {
+  bool enabled = true;
+  // Hedges per call in the long run, apart from those that a stalled router causes.
+  double budget_ratio = 0.05;
+  // The hedge delay follows this quantile of the latency, inside the two bounds.
+  double delay_quantile = 0.98;
+  Duration min_delay = std::chrono::milliseconds(2);
+  Duration max_delay = std::chrono::seconds(1);
+};
+
+// Does no I/O and reads no clock. Not thread-safe.
+class AttemptPolicy {
+ public:
+  AttemptPolicy(size_t router_count, const HedgingOptions& options);
+
+  // Returns the router for a call's first attempt, and adds to the budget.
+  size_t ChooseFirstRouter(TimePoint now);
+  // Returns a router for a hedge of a call that has attempts on `used_routers`, or nothing if all
+  // routers are used or the budget is spent.
+  std::optional<size_t> ChooseHedgeRouter(std::span<const size_t> used_routers, TimePoint now);
+  // Returns a router for a retry after an attempt failed with `code`, or nothing if the call must
+  // fail.
+  std::optional<size_t> ChooseRetryRouter(std::span<const size_t> used_routers,
+                                          absl::StatusCode code, TimePoint now);
+
+  // Each chosen router must get one RecordResult. CANCELLED means that another attempt won.
+  void RecordResult(size_t router, absl::StatusCode code, Duration latency, TimePoint now);
+
+  Duration GetHedgeDelay() const { return FromSeconds(hedge_delay_seconds_); }
+
+ private:
+  struct Router {
+    size_t outstanding_count = 0;
+    // The start of the oldest attempt since the last reply.
+    std::optional<TimePoint> silent_since;
+    TimePoint last_attempt_time;
+    bool unavailable = false;
+  };
+
+  bool IsStalled(const Router& router, TimePoint now) const;
+  bool IsSuspect(const Router& router, TimePoint now) const;
+  std::optional<size_t> FindBestRouter(std::span<const size_t> used_routers, TimePoint now) const;
+  size_t StartAttempt(size_t router, TimePoint now);
+  bool SpendBudget();
+  void UpdateHedgeDelay(Duration latency);
+
+  HedgingOptions options_;
+  std::vector<Router> routers_;
+  size_t rotation_ = 0;
+  double budget_;
+  double hedge_delay_seconds_;
+  uint64_t sample_count_ = 0;
+};
+
+}  // namespace lockstep::client
