@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace lockstep::launcher {
+
+enum class Role { kEtcd, kController, kRouter, kNode };
+
+// Returns the role's name in cluster.json.
+std::string_view GetRoleName(Role role);
+
+// How to run and reach one process of a local cluster.
+struct ProcessSpec {
+  // "<role>-<index>".
+  std::string name;
+  Role role = Role::kNode;
+  // Empty unless the process is a node.
+  std::string zone;
+  std::filesystem::path data_directory;
+  std::filesystem::path log_path;
+  // The process listens on consecutive ports from this one.
+  uint16_t first_port = 0;
+  std::string grpc_address;
+  std::string http_address;
+  // Depends on neither the environment nor the working directory.
+  std::vector<std::string> argv;
+};
+
+}  // namespace lockstep::launcher
