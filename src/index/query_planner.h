@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+class Quantizer;
+
+struct PlanRequest {
+  // Accepted by ValidateVector, and of the schema's dimension.
+  std::span<const float> vector;
+  uint32_t k = 0;
+  const TagFilter* filter = nullptr;
+  // Scales the calibrated effort.
+  float effort_multiplier = 1;
+};
+
+struct QueryPlan {
+  // For SearchQuery::plan.
+  std::string bytes;
+  // The plan covers every row, so a higher effort cannot find more hits.
+  bool exhaustive = true;
+};
+
+// Does the work of a query that is the same for all segments of a version. Thread-safe.
+class QueryPlanner {
+ public:
+  // For `exact`, `quantizer` and `calibration` are unused and all plans are empty.
+  static absl::StatusOr<std::unique_ptr<QueryPlanner>> Create(
+      const Schema& schema, const std::shared_ptr<const Quantizer>& quantizer,
+      std::string_view calibration);
+
+  virtual ~QueryPlanner() = default;
+
+  // Returns one plan per request.
+  virtual std::vector<QueryPlan> PlanQueries(std::span<const PlanRequest> requests) const = 0;
+};
+
+}  // namespace lockstep::index

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "index/instruction_set.h"
+#include "index/score.h"
+#include "index/segment.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// The addresses of one row of a segment.
+struct RowReference {
+  const float* vector;
+  const uint64_t* id;
+};
+
+inline RowReference GetRowReference(const Segment& segment, size_t row) {
+  return {segment.GetVector(row).data(), &segment.GetIds()[row]};
+}
+
+// The last stage of every search: computes the true scores of one query's candidates and keeps the
+// best, applying the query's limit, minimum_score, exclude_ids and blocked_ids, but not its filter.
+// Memory is proportional to the limit. Not thread-safe.
+class Rescorer {
+ public:
+  // Discards all hits. `query` outlives the following calls.
+  void StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set);
+
+  // A row may be passed once per query. Long spans are faster, because their reads are prefetched.
+  void RescoreRows(std::span<const RowReference> rows);
+
+  // The hits that decide the result: the limit, and one more that shows whether it is truncated.
+  size_t GetRequiredHitCount() const { return size_t{query_->limit} + 1; }
+  // No row with a lower score can change the result. Never decreases during a query.
+  float GetThreshold() const { return cutoff_.score; }
+
+  // Leaves `scanned_row_count` to the caller.
+  SearchResult FinishQuery();
+
+ private:
+  void SelectBestHits();
+
+  const SearchQuery* query_ = nullptr;
+  ScoreFunction compute_score_ = nullptr;
+  // A hit is kept unless it ranks after this one.
+  Hit cutoff_;
+  // Unordered. The first `selected_count_` are known not to be excluded.
+  std::vector<Hit> hits_;
+  size_t selected_count_ = 0;
+};
+
+}  // namespace lockstep::index

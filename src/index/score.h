@@ -1,0 +1,35 @@
+// The scores that searches return. Every instruction set performs the same float32 operations in
+// the same order, so all replicas compute identical bits. All functions are thread-safe.
+
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "common/status.h"
+#include "index/instruction_set.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// The largest Euclidean norm of a vector. No score of two such vectors overflows.
+inline constexpr double kMaxNorm = 1e18;
+
+// Returns INVALID_ARGUMENT if `vector` has a non-finite value, or a norm above kMaxNorm.
+absl::Status ValidateVector(Metric metric, std::span<const float> vector);
+
+// Returns the dot product, the cosine (0 if either vector is zero), or the negative squared
+// distance of two valid vectors of one dimension.
+float ComputeScore(Metric metric, std::span<const float> query, std::span<const float> item);
+
+// ComputeScore without its dispatch, for loops.
+using ScoreFunction = float (*)(const float* query, const float* item, size_t dimension);
+ScoreFunction GetScoreFunction(Metric metric, InstructionSet instruction_set);
+
+// A score differs from its value in real arithmetic by at most
+//   GetScoreRoundingError(dimension) * magnitude + kScoreUnderflowError,
+// where the magnitude is |query| |item| for dot, 1 for cosine, and the squared distance for l2.
+double GetScoreRoundingError(size_t dimension);
+inline constexpr double kScoreUnderflowError = 0x1p-130;
+
+}  // namespace lockstep::index

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/status.h"
+#include "index/instruction_set.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+class Quantizer;
+
+// Searches segments, and keeps its scratch memory between calls. Not thread-safe: use one per
+// thread.
+class Searcher {
+ public:
+  Searcher() : Searcher(GetInstructionSet()) {}
+  // The processor must support `instruction_set`.
+  explicit Searcher(InstructionSet instruction_set);
+  Searcher(Searcher&&) noexcept;
+  Searcher& operator=(Searcher&&) noexcept;
+  ~Searcher();
+
+  // Returns one result per query; an invalid query fails alone, with INVALID_ARGUMENT. All queries
+  // belong to one version, whose `quantizer` is null for `exact`. Queries that name the same
+  // segment share its memory reads, so the cost per query falls with the size of the batch.
+  std::vector<absl::StatusOr<SearchResult>> Search(std::span<const SearchQuery> queries,
+                                                   const Quantizer* quantizer);
+
+ private:
+  struct IndexSearchers;
+
+  std::unique_ptr<IndexSearchers> searchers_;
+};
+
+}  // namespace lockstep::index

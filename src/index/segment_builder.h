@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "common/page_buffer.h"
+#include "common/status.h"
+#include "index/tag_index.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+class Quantizer;
+
+// The caller owns everything referenced.
+struct SegmentInput {
+  Schema schema;
+  uint32_t shard = 0;
+  std::span<const uint64_t> ids;
+  MatrixView vectors;
+  const RowTags* tags = nullptr;
+  // Required for `ivf`.
+  const Quantizer* quantizer = nullptr;
+};
+
+// Returns the bytes of a segment file, which do not depend on the order of the input rows.
+// Duplicate ids and vectors that ValidateVector refuses give INVALID_ARGUMENT. Thread-safe.
+absl::StatusOr<PageBuffer> BuildSegment(const SegmentInput& input);
+
+}  // namespace lockstep::index
