@@ -1,0 +1,109 @@
+#include "store/directory_store.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "common/file.h"
+
+namespace lockstep::store {
+namespace {
+
+class DirectoryStore final : public Store {
+ public:
+  explicit DirectoryStore(const std::string& directory) : uri_(directory), root_(directory) {}
+
+  const std::string& GetUri() const override { return uri_; }
+
+  absl::Status CreateIfAbsent() override { return CreateDirectories(root_ / "blobs"); }
+
+  absl::Status ReadObject(const std::string& key, ByteRange range,
+                          const ChunkConsumer& consumer) override {
+    const absl::StatusOr<File> file = File::Open(root_ / key, O_RDONLY);
+    if (!file.ok()) return ClassifyError(file.status());
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());
+    if (range.offset >= file_size) return absl::OkStatus();
+    const uint64_t end = range.offset + std::min(range.size_bytes, file_size - range.offset);
+    std::string buffer(std::min<uint64_t>(kMaxChunkBytes, end - range.offset), '\0');
+    for (uint64_t offset = range.offset; offset < end; offset += buffer.size()) {
+      buffer.resize(std::min<uint64_t>(buffer.size(), end - offset));
+      LOCKSTEP_RETURN_IF_ERROR(file->ReadAt(offset, std::as_writable_bytes(std::span(buffer))));
+      LOCKSTEP_RETURN_IF_ERROR(consumer(buffer));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status PutObject(const std::string& key, std::string_view bytes, PutMode mode) override {
+    LOCKSTEP_RETURN_IF_ERROR(CheckMounted());
+    LOCKSTEP_ASSIGN_OR_RETURN(AtomicFile file, AtomicFile::Create(root_ / key));
+    LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(bytes));
+    return ClassifyError(mode == PutMode::kReplace ? file.CommitReplacing()
+                                                   : file.CommitIfAbsent());
+  }
+
+  absl::StatusOr<ObjectInfo> GetObjectInfo(const std::string& key) override {
+    const std::filesystem::path path = root_ / key;
+    struct stat attributes{};
+    if (stat(path.c_str(), &attributes) != 0) {
+      return ClassifyError(MakeErrnoStatus("cannot stat " + path.string()));
+    }
+    const std::chrono::system_clock::time_point modification_time(
+        std::chrono::seconds(attributes.st_mtim.tv_sec) +
+        std::chrono::nanoseconds(attributes.st_mtim.tv_nsec));
+    return ObjectInfo{key, static_cast<uint64_t>(attributes.st_size), modification_time};
+  }
+
+  absl::StatusOr<std::vector<ObjectInfo>> ListObjects(const std::string& prefix) override {
+    std::vector<ObjectInfo> objects;
+    const std::filesystem::path directory = root_ / prefix;
+    std::error_code error;
+    for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
+         !error && entry != end; entry.increment(error)) {
+      std::error_code type_error;
+      if (entry->is_directory(type_error)) continue;
+      absl::StatusOr<ObjectInfo> object =
+          GetObjectInfo(prefix + entry->path().lexically_relative(directory).string());
+      if (absl::IsNotFound(object.status())) continue;
+      LOCKSTEP_ASSIGN_OR_RETURN(objects.emplace_back(), std::move(object));
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return absl::ErrnoToStatus(error.value(), "cannot list " + directory.string());
+    }
+    LOCKSTEP_RETURN_IF_ERROR(CheckMounted());
+    std::ranges::sort(objects, {}, &ObjectInfo::key);
+    return objects;
+  }
+
+  absl::Status DeleteObject(const std::string& key) override {
+    const std::filesystem::path path = root_ / key;
+    if (unlink(path.c_str()) == 0) return absl::OkStatus();
+    return errno == ENOENT ? CheckMounted() : MakeErrnoStatus("cannot delete " + path.string());
+  }
+
+ private:
+  absl::Status CheckMounted() const {
+    std::error_code error;
+    if (std::filesystem::is_directory(root_ / "blobs", error)) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format(
+        "store {} has no blobs directory: it is not mounted, or no version was built in it", uri_));
+  }
+
+  absl::Status ClassifyError(const absl::Status& status) const {
+    if (!status.ok()) LOCKSTEP_RETURN_IF_ERROR(CheckMounted());
+    return status;
+  }
+
+  std::string uri_;
+  std::filesystem::path root_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> OpenDirectoryStore(const std::string& directory) {
+  return std::make_unique<DirectoryStore>(directory);
+}
+
+}  // namespace lockstep::store
