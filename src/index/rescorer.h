@@ -36,6 +36,8 @@ class Rescorer {
   size_t GetRequiredHitCount() const { return size_t{query_->limit} + 1; }
   // No row with a lower score can change the result. Never decreases during a query.
   float GetThreshold() const { return cutoff_.score; }
+  // Returns false if neither `hit` nor any that ranks after it can change the result.
+  bool CanChangeResult(const Hit& hit) const { return hit == cutoff_ || RanksBefore(hit, cutoff_); }
 
   // Leaves `scanned_row_count` to the caller.
   SearchResult FinishQuery();

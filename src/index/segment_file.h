@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "common/page_buffer.h"
@@ -72,6 +73,12 @@ class SegmentFileWriter {
 
 // Recomputes every checksum that the section table of `bytes` locates inside `bytes`.
 void UpdateChecksums(std::span<std::byte> bytes);
+
+// Returns the error for a damaged segment.
+template <typename... Arguments>
+absl::Status MakeDataLoss(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return absl::DataLossError(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
 
 // A view of a file whose structure and checksums are valid. Every error is DATA_LOSS. Thread-safe.
 class SegmentFile {

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/status.h"
+#include "index/exact/candidate_set.h"
+#include "index/exact/segment_scanner.h"
+#include "index/instruction_set.h"
+#include "index/segment.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// Finds the true best hits in `exact` segments. Not thread-safe.
+class ExactSearcher {
+ public:
+  explicit ExactSearcher(InstructionSet instruction_set)
+      : instruction_set_(instruction_set), scanner_(instruction_set) {}
+
+  // The queries are valid, and their segments have `schema`.
+  std::vector<absl::StatusOr<SearchResult>> Search(std::span<const SearchQuery> queries,
+                                                   const Schema& schema);
+
+ private:
+  struct QueryState {
+    CandidateSet candidates;
+    // In the current segment, if the query has a filter.
+    std::vector<uint64_t> passing_rows;
+    uint64_t scanned_row_count = 0;
+  };
+
+  void SearchBatch(std::span<const SearchQuery> queries, Metric metric,
+                   std::vector<absl::StatusOr<SearchResult>>& results);
+  // Searches `segment` at once if that is cheaper than a scan, and else adds to `scan_queries_`.
+  void SearchOrQueueScan(const Segment& segment, const SearchQuery& query, QueryState& state);
+  void RescorePassingRows(const Segment& segment, QueryState& state);
+  void RescoreLowestIds(const Segment& segment, QueryState& state);
+
+  InstructionSet instruction_set_;
+  SegmentScanner scanner_;
+  std::vector<QueryState> states_;
+  std::vector<ScanQuery> scan_queries_;
+  std::vector<RowReference> rescored_rows_;
+};
+
+}  // namespace lockstep::index

@@ -1,0 +1,22 @@
+#include "index/query_planner.h"
+
+namespace lockstep::index {
+namespace {
+
+class ExactPlanner final : public QueryPlanner {
+ public:
+  std::vector<QueryPlan> PlanQueries(std::span<const PlanRequest> requests) const override {
+    return std::vector<QueryPlan>(requests.size());
+  }
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<QueryPlanner>> QueryPlanner::Create(
+    const Schema& schema, const std::shared_ptr<const Quantizer>& /*quantizer*/,
+    std::string_view /*calibration*/) {
+  if (schema.type == IndexType::kExact) return std::make_unique<ExactPlanner>();
+  return absl::UnimplementedError("this program cannot plan ivf queries");
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,133 @@
+#include "index/score.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+namespace lockstep::index {
+namespace {
+
+// The arithmetic order is defined on 16 lanes, which the compiler maps to the registers it has.
+constexpr size_t kLaneCount = 16;
+using Lanes = float __attribute__((vector_size(kLaneCount * sizeof(float))));
+
+// Below this squared norm, underflow in float32 would distort a cosine.
+constexpr float kMinFloatSquaredNorm = 0x1p-60F;
+
+enum class Term { kProduct, kSquaredDifference };
+
+template <Term kTerm, typename Value>
+[[gnu::always_inline]] inline void AddTerm(const Value& left, const Value& right, Value& sum) {
+  sum += kTerm == Term::kProduct ? left * right : (left - right) * (left - right);
+}
+
+// Sums whole groups of 16 elements by lane, then the lanes pairwise, then the remaining elements.
+template <Term kTerm>
+[[gnu::always_inline]] inline float SumTerms(const float* left, const float* right,
+                                             size_t dimension) {
+  Lanes sums = {};
+  size_t i = 0;
+  for (; i + kLaneCount <= dimension; i += kLaneCount) {
+    Lanes left_lanes;
+    Lanes right_lanes;
+    std::memcpy(&left_lanes, left + i, sizeof(Lanes));
+    std::memcpy(&right_lanes, right + i, sizeof(Lanes));
+    AddTerm<kTerm>(left_lanes, right_lanes, sums);
+  }
+  const auto eight = __builtin_shufflevector(sums, sums, 0, 1, 2, 3, 4, 5, 6, 7) +
+                     __builtin_shufflevector(sums, sums, 8, 9, 10, 11, 12, 13, 14, 15);
+  const auto four = __builtin_shufflevector(eight, eight, 0, 1, 2, 3) +
+                    __builtin_shufflevector(eight, eight, 4, 5, 6, 7);
+  float sum = (four[0] + four[2]) + (four[1] + four[3]);
+  for (; i < dimension; ++i) AddTerm<kTerm>(left[i], right[i], sum);
+  return sum;
+}
+
+float DivideByNorms(double product, double query_squared_norm, double item_squared_norm) {
+  const double norms = std::sqrt(query_squared_norm * item_squared_norm);
+  return norms == 0 ? 0 : static_cast<float>(std::clamp(product / norms, -1.0, 1.0));
+}
+
+double SumProductsInDouble(const float* left, const float* right, size_t dimension) {
+  double sum = 0;
+  for (size_t i = 0; i < dimension; ++i) sum += double{left[i]} * right[i];
+  return sum;
+}
+
+[[gnu::always_inline]] inline float ComputeCosine(const float* query, const float* item,
+                                                  size_t dimension) {
+  const float query_squared_norm = SumTerms<Term::kProduct>(query, query, dimension);
+  const float item_squared_norm = SumTerms<Term::kProduct>(item, item, dimension);
+  if (std::min(query_squared_norm, item_squared_norm) < kMinFloatSquaredNorm) {
+    return DivideByNorms(SumProductsInDouble(query, item, dimension),
+                         SumProductsInDouble(query, query, dimension),
+                         SumProductsInDouble(item, item, dimension));
+  }
+  return DivideByNorms(SumTerms<Term::kProduct>(query, item, dimension), query_squared_norm,
+                       item_squared_norm);
+}
+
+template <Metric kMetric>
+[[gnu::always_inline]] inline float ComputeScorePortable(const float* query, const float* item,
+                                                         size_t dimension) {
+  if (kMetric == Metric::kDot) return SumTerms<Term::kProduct>(query, item, dimension);
+  if (kMetric == Metric::kCosine) return ComputeCosine(query, item, dimension);
+  // A subtraction, because a negation would give equal vectors the score -0.
+  return 0 - SumTerms<Term::kSquaredDifference>(query, item, dimension);
+}
+
+template <Metric kMetric>
+LOCKSTEP_TARGET_AVX2 float ComputeScoreAvx2(const float* query, const float* item,
+                                            size_t dimension) {
+  return ComputeScorePortable<kMetric>(query, item, dimension);
+}
+
+template <Metric kMetric>
+LOCKSTEP_TARGET_AVX512 float ComputeScoreAvx512(const float* query, const float* item,
+                                                size_t dimension) {
+  return ComputeScorePortable<kMetric>(query, item, dimension);
+}
+
+template <Metric kMetric>
+ScoreFunction SelectScoreFunction(InstructionSet instruction_set) {
+  return SelectKernel<ScoreFunction>(instruction_set, ComputeScorePortable<kMetric>,
+                                     ComputeScoreAvx2<kMetric>, ComputeScoreAvx512<kMetric>);
+}
+
+}  // namespace
+
+absl::Status ValidateVector(Metric metric, std::span<const float> vector) {
+  // The comparison is false for NaN, so one pass accepts a valid vector.
+  const float squared_norm = ComputeScore(Metric::kDot, vector, vector);
+  if (squared_norm <= kMaxNorm * kMaxNorm) return absl::OkStatus();
+  for (size_t i = 0; i < vector.size(); ++i) {
+    if (!std::isfinite(vector[i])) {
+      return absl::InvalidArgumentError(
+          fmt::format("the vector has the non-finite value {} at index {}", vector[i], i));
+    }
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "the vector's norm {:g} is above the maximum {:g}; its {} scores could overflow float32",
+      std::sqrt(SumProductsInDouble(vector.data(), vector.data(), vector.size())), kMaxNorm,
+      GetMetricName(metric)));
+}
+
+float ComputeScore(Metric metric, std::span<const float> query, std::span<const float> item) {
+  LOCKSTEP_CHECK(query.size() == item.size());
+  return GetScoreFunction(metric, GetInstructionSet())(query.data(), item.data(), query.size());
+}
+
+ScoreFunction GetScoreFunction(Metric metric, InstructionSet instruction_set) {
+  if (metric == Metric::kDot) return SelectScoreFunction<Metric::kDot>(instruction_set);
+  if (metric == Metric::kCosine) return SelectScoreFunction<Metric::kCosine>(instruction_set);
+  return SelectScoreFunction<Metric::kL2>(instruction_set);
+}
+
+double GetScoreRoundingError(size_t dimension) {
+  // A term is rounded at most 3 times itself, once per group, 4 times across the lanes, and once
+  // per remaining element. A cosine has the error of two such sums, and one more rounding.
+  const size_t rounding_count = 3 + dimension / kLaneCount + 4 + dimension % kLaneCount;
+  return static_cast<double>(2 * rounding_count + 2) * 0x1p-24;
+}
+
+}  // namespace lockstep::index

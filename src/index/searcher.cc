@@ -1,0 +1,75 @@
+#include "index/searcher.h"
+
+#include <cmath>
+
+#include "index/exact/exact_searcher.h"
+#include "index/score.h"
+#include "index/segment.h"
+
+namespace lockstep::index {
+namespace {
+
+// `query` has at least one segment.
+absl::Status ValidateQuery(const SearchQuery& query, const Schema& schema) {
+  for (const Segment* segment : query.segments) {
+    if (segment->GetSchema() != schema) {
+      return absl::InvalidArgumentError(fmt::format(
+          "the segment of shard {} differs from the batch in metric, index type or dimension",
+          segment->GetShard()));
+    }
+  }
+  if (query.vector.size() != schema.dimension) {
+    return absl::InvalidArgumentError(fmt::format("the vector has dimension {}, expected {}",
+                                                  query.vector.size(), schema.dimension));
+  }
+  if (std::isnan(query.minimum_score)) return absl::InvalidArgumentError("minimum_score is NaN");
+  return ValidateVector(schema.metric, query.vector);
+}
+
+}  // namespace
+
+struct Searcher::IndexSearchers {
+  explicit IndexSearchers(InstructionSet instruction_set) : exact(instruction_set) {}
+
+  // The queries are valid and have segments of `schema`.
+  std::vector<absl::StatusOr<SearchResult>> Search(std::span<const SearchQuery> queries,
+                                                   const Schema& schema,
+                                                   const Quantizer* /*quantizer*/) {
+    LOCKSTEP_CHECK(schema.type == IndexType::kExact);
+    return exact.Search(queries, schema);
+  }
+
+  ExactSearcher exact;
+};
+
+Searcher::Searcher(InstructionSet instruction_set)
+    : searchers_(std::make_unique<IndexSearchers>(instruction_set)) {}
+Searcher::Searcher(Searcher&&) noexcept = default;
+Searcher& Searcher::operator=(Searcher&&) noexcept = default;
+Searcher::~Searcher() = default;
+
+std::vector<absl::StatusOr<SearchResult>> Searcher::Search(std::span<const SearchQuery> queries,
+                                                           const Quantizer* quantizer) {
+  std::vector<absl::StatusOr<SearchResult>> results(queries.size(), SearchResult());
+  std::vector<SearchQuery> valid_queries;
+  std::vector<size_t> result_indexes;
+  const Schema* schema = nullptr;
+  for (size_t i = 0; i < queries.size(); ++i) {
+    if (queries[i].segments.empty()) continue;
+    if (schema == nullptr) schema = &queries[i].segments.front()->GetSchema();
+    if (absl::Status status = ValidateQuery(queries[i], *schema); status.ok()) {
+      valid_queries.push_back(queries[i]);
+      result_indexes.push_back(i);
+    } else {
+      results[i] = std::move(status);
+    }
+  }
+  if (valid_queries.empty()) return results;
+  auto valid_results = searchers_->Search(valid_queries, *schema, quantizer);
+  for (size_t i = 0; i < result_indexes.size(); ++i) {
+    results[result_indexes[i]] = std::move(valid_results[i]);
+  }
+  return results;
+}
+
+}  // namespace lockstep::index

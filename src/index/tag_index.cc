@@ -1,0 +1,165 @@
+#include "index/tag_index.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+
+namespace lockstep::index {
+namespace {
+
+static_assert(sizeof(TagIndex::Entry) == 24);
+
+size_t GetWordCount(size_t row_count) { return (row_count + 63) / 64; }
+
+// A tag is stored in the smaller form: 1 bit per row of the segment, or 32 bits per tagged row.
+bool UsesBitmap(size_t tagged_row_count, size_t row_count) {
+  return tagged_row_count * 32 >= row_count;
+}
+
+void SetBits(std::span<const uint32_t> rows, std::span<uint64_t> bitmap) {
+  for (const uint32_t row : rows) bitmap[row / 64] |= uint64_t{1} << (row % 64);
+}
+
+bool IsRangeInside(uint64_t offset, uint64_t count, size_t size) {
+  return offset <= size && count <= size - offset;
+}
+
+absl::Status ValidateRowTags(const RowTags& tags, size_t row_count) {
+  if (tags.offsets.size() != row_count + 1 || !std::ranges::is_sorted(tags.offsets) ||
+      tags.offsets.back() > tags.name_indexes.size()) {
+    return absl::InvalidArgumentError(
+        fmt::format("the tag offsets are not {} ascending values of at most {}", row_count + 1,
+                    tags.name_indexes.size()));
+  }
+  for (const uint32_t name_index : tags.name_indexes) {
+    if (name_index >= tags.names.size()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "tag name index {} is not below the name count {}", name_index, tags.names.size()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+using RowsByTag = std::map<std::string_view, std::vector<uint32_t>>;
+
+// Each list of rows is ascending and not empty.
+RowsByTag InvertTags(const RowTags& tags, std::span<const uint32_t> input_rows) {
+  RowsByTag rows_by_tag;
+  std::vector<std::vector<uint32_t>*> rows_by_name_index(tags.names.size());
+  for (uint32_t row = 0; row < input_rows.size(); ++row) {
+    for (size_t i = tags.offsets[input_rows[row]]; i < tags.offsets[input_rows[row] + 1]; ++i) {
+      std::vector<uint32_t>*& rows = rows_by_name_index[tags.name_indexes[i]];
+      if (rows == nullptr) rows = &rows_by_tag[tags.names[tags.name_indexes[i]]];
+      if (rows->empty() || rows->back() != row) rows->push_back(row);
+    }
+  }
+  return rows_by_tag;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<Section>> EncodeTags(const RowTags& tags,
+                                                std::span<const uint32_t> input_rows) {
+  RowsByTag rows_by_tag;
+  if (!tags.offsets.empty()) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateRowTags(tags, input_rows.size()));
+    rows_by_tag = InvertTags(tags, input_rows);
+  }
+  std::vector<TagIndex::Entry> entries;
+  std::string names;
+  std::vector<uint32_t> row_lists;
+  std::vector<uint64_t> bitmaps;
+  for (const auto& [name, rows] : rows_by_tag) {
+    const bool uses_bitmap = UsesBitmap(rows.size(), input_rows.size());
+    const size_t data_offset = uses_bitmap ? bitmaps.size() : row_lists.size();
+    entries.push_back({.name_offset = names.size(),
+                       .data_offset = data_offset,
+                       .name_size = static_cast<uint32_t>(name.size()),
+                       .row_count = static_cast<uint32_t>(rows.size())});
+    names += name;
+    if (uses_bitmap) {
+      bitmaps.resize(data_offset + GetWordCount(input_rows.size()));
+      SetBits(rows, std::span(bitmaps).subspan(data_offset));
+    } else {
+      row_lists.insert(row_lists.end(), rows.begin(), rows.end());
+    }
+  }
+  return std::vector{MakeSection(SectionKind::kTagEntries, entries),
+                     MakeSection(SectionKind::kTagNames, names),
+                     MakeSection(SectionKind::kTagRows, row_lists),
+                     MakeSection(SectionKind::kTagBitmaps, bitmaps)};
+}
+
+absl::StatusOr<TagIndex> TagIndex::Open(const SegmentFile& file) {
+  TagIndex tags;
+  tags.row_count_ = file.GetProperties().row_count;
+  LOCKSTEP_ASSIGN_OR_RETURN(tags.entries_, file.GetArray<Entry>(SectionKind::kTagEntries));
+  LOCKSTEP_ASSIGN_OR_RETURN(tags.names_, file.GetArray<char>(SectionKind::kTagNames));
+  LOCKSTEP_ASSIGN_OR_RETURN(tags.rows_, file.GetArray<uint32_t>(SectionKind::kTagRows));
+  LOCKSTEP_ASSIGN_OR_RETURN(tags.bitmaps_, file.GetArray<uint64_t>(SectionKind::kTagBitmaps));
+  for (size_t i = 0; i < tags.entries_.size(); ++i) LOCKSTEP_RETURN_IF_ERROR(tags.ValidateEntry(i));
+  for (const uint32_t row : tags.rows_) {
+    if (row >= tags.row_count_) {
+      return MakeDataLoss("a tag lists row {} of {} rows", row, tags.row_count_);
+    }
+  }
+  return tags;
+}
+
+absl::Status TagIndex::ValidateEntry(size_t index) const {
+  const Entry& entry = entries_[index];
+  if (!IsRangeInside(entry.name_offset, entry.name_size, names_.size())) {
+    return MakeDataLoss("the name of tag {} ends after its section", index);
+  }
+  if (index > 0 && GetName(entries_[index - 1]) >= GetName(entry)) {
+    return MakeDataLoss("the name of tag {} is not in ascending order", index);
+  }
+  if (UsesBitmap(entry.row_count, row_count_)
+          ? !IsRangeInside(entry.data_offset, GetWordCount(row_count_), bitmaps_.size())
+          : !IsRangeInside(entry.data_offset, entry.row_count, rows_.size())) {
+    return MakeDataLoss("the rows of tag {} end after their section", index);
+  }
+  return absl::OkStatus();
+}
+
+std::string_view TagIndex::GetName(const Entry& entry) const {
+  return {names_.data() + entry.name_offset, entry.name_size};
+}
+
+void TagIndex::AddTaggedRows(std::string_view name, std::span<uint64_t> bitmap) const {
+  const auto entry = std::ranges::lower_bound(
+      entries_, name, {}, [this](const Entry& candidate) { return GetName(candidate); });
+  if (entry == entries_.end() || GetName(*entry) != name) return;
+  if (UsesBitmap(entry->row_count, row_count_)) {
+    std::ranges::transform(bitmap, bitmaps_.subspan(entry->data_offset, bitmap.size()),
+                           bitmap.begin(), std::bit_or());
+  } else {
+    SetBits(rows_.subspan(entry->data_offset, entry->row_count), bitmap);
+  }
+}
+
+size_t TagIndex::EvaluateFilter(const TagFilter& filter, std::vector<uint64_t>& bitmap) const {
+  // The second half is scratch memory for the rows that have a tag of one condition.
+  const size_t word_count = GetWordCount(row_count_);
+  bitmap.assign(2 * word_count, ~uint64_t{0});
+  const std::span<uint64_t> passing = std::span(bitmap).first(word_count);
+  const std::span<uint64_t> tagged = std::span(bitmap).last(word_count);
+  const auto apply_condition = [&](std::span<const std::string> names, bool must_be_tagged) {
+    if (names.empty()) return;
+    std::ranges::fill(tagged, 0);
+    for (const std::string& name : names) AddTaggedRows(name, tagged);
+    const uint64_t inversion = must_be_tagged ? 0 : ~uint64_t{0};
+    for (size_t i = 0; i < word_count; ++i) passing[i] &= tagged[i] ^ inversion;
+  };
+  for (const std::string& name : filter.all_of) apply_condition({&name, 1}, true);
+  apply_condition(filter.any_of, true);
+  apply_condition(filter.none_of, false);
+
+  bitmap.resize(word_count);
+  if (row_count_ % 64 != 0) bitmap.back() &= (uint64_t{1} << (row_count_ % 64)) - 1;
+  size_t passing_count = 0;
+  for (const uint64_t word : bitmap) passing_count += std::popcount(word);
+  return passing_count;
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,54 @@
+// Small in-memory segments, and the answers that a search of them must give.
+
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <ostream>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/page_buffer.h"
+#include "index/segment.h"
+#include "index/segment_builder.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+struct TestItem {
+  uint64_t id = 0;
+  std::vector<float> vector;
+  std::vector<std::string> tags;
+};
+
+// A segment and the memory that it views.
+struct TestSegment {
+  PageBuffer bytes;
+  std::unique_ptr<Segment> segment;
+};
+
+// The values are drawn from N(0, 1).
+std::vector<float> MakeGaussianVector(uint32_t dimension, uint64_t seed);
+
+// The ids are consecutive from `first_id`.
+std::vector<TestItem> MakeGaussianItems(size_t item_count, uint32_t dimension, uint64_t seed,
+                                        uint64_t first_id = 0);
+
+// Stops the process if the input is invalid.
+TestSegment BuildTestSegment(const Schema& schema, std::span<const TestItem> items,
+                             uint32_t shard = 0, const Quantizer* quantizer = nullptr);
+
+// The score in naive float64 arithmetic.
+double ComputeReferenceScore(Metric metric, std::span<const float> query,
+                             std::span<const float> item);
+
+// Applies ComputeScore to all `items` that `query` admits, and sorts them. Ignores the query's
+// segments and plan.
+SearchResult SearchByBruteForce(Metric metric, std::span<const TestItem> items,
+                                const SearchQuery& query);
+
+// For GoogleTest.
+void PrintTo(const Hit& hit, std::ostream* stream);
+
+}  // namespace lockstep::index
