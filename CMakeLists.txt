@@ -6,9 +6,11 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+# Clang 19 reports a deprecation inside libstdc++ 12's std::stable_sort.
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
+                    -Wno-deprecated-declarations)
 # Scores must be identical on every instruction set, so the compiler may not fuse operations.
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
-                    -Wno-missing-designated-field-initializers -Werror -ffp-contract=off)
+add_compile_options(-ffp-contract=off)
 
 set(LOCKSTEP_SANITIZERS "" CACHE STRING "The value of -fsanitize=; empty for none")
 if(LOCKSTEP_SANITIZERS)

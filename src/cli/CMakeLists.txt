@@ -9,3 +9,6 @@ endforeach()
 if(NOT LOCKSTEP_SANITIZERS)
   target_link_libraries(lockstep PRIVATE PkgConfig::jemalloc)
 endif()
+
+# `lockstep up` runs the etcd that scripts/install-dependencies.sh has unpacked.
+configure_file(${PROJECT_SOURCE_DIR}/.tools/bin/etcd ${PROJECT_BINARY_DIR}/libexec/etcd COPYONLY)

@@ -1,0 +1,65 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sysexits.h>
+
+#include <csignal>
+#include <map>
+
+#include "cli/command.h"
+#include "cli/flag_sources.h"
+
+namespace lockstep::cli {
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+void ConfigureProcess() {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("lockstep"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+  std::signal(SIGPIPE, SIG_IGN);
+  // A router holds one connection per node and thread, which passes the usual soft limit of 1,024.
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+}
+
+int RunProgram(int argument_count, char** arguments) {
+  CLI::App program("Sharded, replicated vector retrieval with whole-version cutover", "lockstep");
+  program.set_version_flag("-V", "lockstep " LOCKSTEP_VERSION, "Print the version and exit");
+  program.require_subcommand(1);
+  std::map<std::string, CommandRunner> runners;
+  for (const Command* command : ListCommands()) {
+    runners[command->name] =
+        command->configure(*program.add_subcommand(command->name, command->description));
+  }
+  AddFlagSources(program);
+  try {
+    program.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
+  }
+
+  const std::string name = program.get_subcommands().front()->get_name();
+  const absl::Status status = runners.at(name)();
+  if (status.ok()) return EXIT_SUCCESS;
+  fmt::print(stderr, "lockstep {}: {}\n", name, status);
+  return absl::IsAborted(status) ? EX_TEMPFAIL : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace lockstep::cli
+
+int main(int argument_count, char** arguments) {
+  lockstep::cli::ConfigureProcess();
+  try {
+    return lockstep::cli::RunProgram(argument_count, arguments);
+  } catch (const std::exception& error) {
+    // Libraries report exhausted memory and failed output by exceptions.
+    std::fprintf(stderr, "lockstep: %s\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

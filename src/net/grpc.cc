@@ -1,0 +1,105 @@
+#include "net/grpc.h"
+
+#include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <grpcpp/health_check_service_interface.h>
+
+namespace lockstep {
+namespace {
+
+constexpr int kKeepaliveIntervalMs = 10'000;
+constexpr int kKeepaliveTimeoutMs = 10'000;
+
+std::shared_ptr<grpc::ServerCredentials> MakeServerCredentials(const Security& security,
+                                                               Audience audience) {
+  if (security.certificate.empty()) return grpc::InsecureServerCredentials();
+  grpc::SslServerCredentialsOptions options(
+      audience == Audience::kCluster ? GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY
+                                     : GRPC_SSL_DONT_REQUEST_CLIENT_CERTIFICATE);
+  options.pem_root_certs = security.certificate_authority;
+  options.pem_key_cert_pairs.push_back({security.private_key, security.certificate});
+  return grpc::SslServerCredentials(options);
+}
+
+}  // namespace
+
+absl::StatusOr<GrpcServer> StartGrpcServer(
+    const Address& address, const Security& security, Audience audience,
+    const std::function<void(grpc::ServerBuilder&)>& configure) {
+  grpc::EnableDefaultHealthCheckService(true);
+  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  grpc::ServerBuilder builder;
+  int port = 0;
+  builder.AddListeningPort(FormatAddress(address), MakeServerCredentials(security, audience),
+                           &port);
+  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  // gRPC's default lets a second process bind the port and take part of the connections.
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  // gRPC's default closes a connection that pings more often than every 5 minutes.
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  configure(builder);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (server == nullptr) {
+    return absl::UnavailableError(fmt::format("cannot serve gRPC on {}", FormatAddress(address)));
+  }
+  return GrpcServer{std::move(server), static_cast<uint16_t>(port)};
+}
+
+void StopGrpcServer(grpc::Server& server, Duration grace_period) {
+  server.Shutdown(std::chrono::system_clock::now() + grace_period);
+}
+
+std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const Security& security) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(-1);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  // Callers retry on another server, which gRPC's transparent retry on one channel cannot do.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 800);
+  // Despite its name, this is the timeout of one connection attempt (default: 20 s).
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);
+  arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 1000);
+  // etcd closes a connection that pings more often than every 5 s, or without a call.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  const auto credentials = security.certificate_authority.empty()
+                               ? grpc::InsecureChannelCredentials()
+                               : grpc::SslCredentials({security.certificate_authority,
+                                                       security.private_key, security.certificate});
+  return grpc::CreateCustomChannel(address, credentials, arguments);
+}
+
+void PrepareCall(grpc::ClientContext& context, Duration timeout, const std::string& token) {
+  // A monotonic deadline is unaffected by a step of the wall clock.
+  context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                                    gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
+  if (!token.empty()) context.AddMetadata("authorization", "Bearer " + token);
+}
+
+absl::Status CheckCallToken(const grpc::ServerContextBase& context,
+                            std::string_view expected_token) {
+  if (expected_token.empty()) return absl::OkStatus();
+  const auto entry = context.client_metadata().find("authorization");
+  if (entry == context.client_metadata().end()) return CheckAuthorization("", expected_token);
+  return CheckAuthorization({entry->second.data(), entry->second.size()}, expected_token);
+}
+
+grpc::Status ToGrpcStatus(const absl::Status& status) {
+  // The message travels percent-encoded in a header, and clients refuse headers above 8 KiB.
+  constexpr size_t kMaxStatusMessageBytes = 2048;
+  return {static_cast<grpc::StatusCode>(status.code()),
+          std::string(status.message().substr(0, kMaxStatusMessageBytes))};
+}
+
+absl::Status FromGrpcStatus(const grpc::Status& status) {
+  return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+}
+
+}  // namespace lockstep
