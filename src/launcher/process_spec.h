@@ -30,4 +30,6 @@ struct ProcessSpec {
   std::vector<std::string> argv;
 };
 
+std::vector<std::string> ListGrpcAddresses(const std::vector<ProcessSpec>& specs, Role role);
+
 }  // namespace lockstep::launcher

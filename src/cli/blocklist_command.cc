@@ -1,0 +1,112 @@
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "cli/admin_runner.h"
+#include "common/file.h"
+#include "common/process.h"
+
+namespace lockstep::cli {
+namespace {
+
+using client::AdminClient;
+
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
+constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr size_t kMaxQuotedBytes = 40;
+
+struct BlocklistFlags {
+  std::string action;
+  std::vector<std::string> id_arguments;
+  std::string file;
+};
+
+absl::StatusOr<uint64_t> ParseId(absl::string_view text) {
+  if (uint64_t id = 0; absl::SimpleAtoi(text, &id)) return id;
+  return absl::InvalidArgumentError(
+      fmt::format("'{}' is not an id: expected an integer from 0 to 2^64 - 1",
+                  absl::CHexEscape(text.substr(0, kMaxQuotedBytes))));
+}
+
+absl::StatusOr<std::vector<uint64_t>> ReadIdFile(const std::string& path) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path == "-" ? "/dev/stdin" : path));
+  std::vector<uint64_t> ids;
+  size_t line_number = 0;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    ++line_number;
+    if (absl::StripAsciiWhitespace(line).empty()) continue;
+    const absl::StatusOr<uint64_t> id = ParseId(line);
+    if (!id.ok()) return AddContext(id.status(), fmt::format("{} line {}", path, line_number));
+    ids.push_back(*id);
+  }
+  return ids;
+}
+
+absl::StatusOr<std::vector<uint64_t>> CollectIds(const BlocklistFlags& flags) {
+  std::vector<uint64_t> ids;
+  if (!flags.file.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(ids, ReadIdFile(flags.file));
+  }
+  for (const std::string& argument : flags.id_arguments) {
+    const absl::StatusOr<uint64_t> id = ParseId(argument);
+    if (!id.ok()) throw CLI::ValidationError("ID", std::string(id.status().message()));
+    ids.push_back(*id);
+  }
+  return ids;
+}
+
+// The change is durable already, so a router that lags is reported and fails nothing.
+void WaitForRouters(AdminClient& admin) {
+  const TimePoint deadline = Clock::now() + kConfirmationTimeout;
+  while (Clock::now() < deadline) {
+    const auto status = admin.GetStatus(/*omit_replicas=*/true);
+    if (status.ok() &&
+        std::ranges::all_of(status->routers(), &v1::RouterStatus::blocklist_confirmed)) {
+      return;
+    }
+    SleepFor(kPollInterval, {});
+  }
+  fmt::print(stderr, "the change is saved, but not every router has confirmed it yet\n");
+}
+
+absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
+  if (flags.id_arguments.empty() && flags.file.empty()) throw CLI::RequiredError("ID or --file");
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, CollectIds(flags));
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t blocked_id_count, flags.action == "add"
+                                                                 ? admin.UpdateBlocklist(ids, {})
+                                                                 : admin.UpdateBlocklist({}, ids));
+  WaitForRouters(admin);
+  fmt::print("the blocklist holds {} ids\n", blocked_id_count);
+  return absl::OkStatus();
+}
+
+absl::Status PrintBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
+  if (!flags.id_arguments.empty()) throw CLI::ExtrasError(flags.id_arguments);
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::ListBlocklistResponse response, admin.ListBlocklist());
+  if (!response.ids().empty()) fmt::print("{}\n", fmt::join(response.ids(), "\n"));
+  return absl::OkStatus();
+}
+
+CommandRunner ConfigureBlocklist(CLI::App& command) {
+  auto flags = std::make_shared<BlocklistFlags>();
+  command.add_option("ACTION", flags->action, "add or remove ids, or list them one a line")
+      ->required()
+      ->check(CLI::IsMember({"add", "remove", "list"}));
+  command.add_option("ID", flags->id_arguments, "Item ids");
+  command.add_option("--file", flags->file, "A text file with one id a line; - is standard input");
+  return MakeAdminRunner(command, [flags](AdminClient& admin) {
+    return flags->action == "list" ? PrintBlocklist(admin, *flags) : UpdateBlocklist(admin, *flags);
+  });
+}
+
+const Command kBlocklistCommand("blocklist", "Keep items out of every answer, in every version",
+                                ConfigureBlocklist);
+
+}  // namespace
+}  // namespace lockstep::cli

@@ -1,0 +1,164 @@
+// The commands that change which version is active: rollout, activate, abort, rollback and retire.
+
+#include <unistd.h>
+
+#include <memory>
+
+#include "cli/admin_runner.h"
+#include "cli/status_format.h"
+
+namespace lockstep::cli {
+namespace {
+
+using client::AdminClient;
+
+// Shows a rollout's progress on standard error: in place on a terminal, else a line per change.
+class ProgressDisplay {
+ public:
+  ~ProgressDisplay() {
+    if (is_terminal_) fmt::print(stderr, "{}", kEraseLine);
+  }
+
+  void ShowRollout(const v1::Rollout& rollout) {
+    std::string line = FormatRollout(rollout);
+    if (line == shown_line_) return;
+    shown_line_ = std::move(line);
+    if (is_terminal_) {
+      fmt::print(stderr, "{}{}{}{}", kEraseLine, kDisableWrapping, shown_line_, kEnableWrapping);
+    } else {
+      fmt::print(stderr, "{}\n", shown_line_);
+    }
+  }
+
+ private:
+  static constexpr const char* kEraseLine = "\r\x1b[K";
+  static constexpr const char* kDisableWrapping = "\x1b[?7l";
+  static constexpr const char* kEnableWrapping = "\x1b[?7h";
+
+  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+  std::string shown_line_;
+};
+
+absl::StatusOr<v1::Rollout> WaitWithProgress(AdminClient& admin, uint64_t rollout_id,
+                                             v1::RolloutPhase phase) {
+  ProgressDisplay display;
+  return admin.WaitForRollout(rollout_id, phase,
+                              [&](const v1::Rollout& rollout) { display.ShowRollout(rollout); });
+}
+
+absl::Status FollowRollout(AdminClient& admin, const absl::StatusOr<uint64_t>& rollout_id,
+                           v1::RolloutPhase phase) {
+  LOCKSTEP_RETURN_IF_ERROR(rollout_id.status());
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout rollout, WaitWithProgress(admin, *rollout_id, phase));
+  fmt::print("{}\n", FormatRollout(rollout));
+  return absl::OkStatus();
+}
+
+struct RolloutFlags {
+  std::string version;
+  std::string wait_for = "active";
+  bool hold = false;
+  bool force = false;
+  bool dry_run = false;
+  bool json = false;
+  Duration retain = std::chrono::minutes(2);
+  Duration max_retain{};
+  const CLI::Option* wait_for_flag = nullptr;
+  const CLI::Option* max_retain_flag = nullptr;
+};
+
+v1::RolloutOptions MakeRolloutOptions(const RolloutFlags& flags) {
+  using std::chrono::milliseconds;
+  v1::RolloutOptions options;
+  options.set_hold(flags.hold);
+  options.set_force(flags.force);
+  options.set_retain_ms(std::chrono::ceil<milliseconds>(flags.retain).count());
+  if (!flags.max_retain_flag->empty()) {
+    options.set_max_retain_ms(std::chrono::ceil<milliseconds>(flags.max_retain).count());
+  }
+  return options;
+}
+
+v1::RolloutPhase GetAwaitedPhase(const RolloutFlags& flags) {
+  if (flags.wait_for == "staged" || (flags.hold && flags.wait_for_flag->empty())) {
+    return v1::ROLLOUT_PHASE_STAGED;
+  }
+  return flags.wait_for == "active" ? v1::ROLLOUT_PHASE_ACTIVE : v1::ROLLOUT_PHASE_COMPLETE;
+}
+
+absl::Status RunRollout(AdminClient& admin, const RolloutFlags& flags) {
+  const v1::RolloutOptions options = MakeRolloutOptions(flags);
+  if (!flags.dry_run) {
+    return FollowRollout(admin, admin.StartRollout(flags.version, options), GetAwaitedPhase(flags));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::RolloutPlan plan, admin.PlanRollout(flags.version, options));
+  fmt::print("{}", flags.json ? ConvertToJson(plan).dump() + "\n" : FormatRolloutPlan(plan));
+  return absl::OkStatus();
+}
+
+CommandRunner ConfigureRollout(CLI::App& command) {
+  auto flags = std::make_shared<RolloutFlags>();
+  command.add_option("VERSION", flags->version, "A version in the cluster's store")->required();
+  flags->wait_for_flag =
+      command
+          .add_option("--wait-for", flags->wait_for,
+                      "The phase at which the command returns; the rollout goes on without it")
+          ->check(CLI::IsMember({"staged", "active", "complete"}))
+          ->capture_default_str();
+  command.add_flag("--hold", flags->hold, "Stop and return at staged; `activate` continues");
+  command.add_flag("--dry-run", flags->dry_run,
+                   "Print the waves and each node's peak memory, and change nothing");
+  command.add_flag("--json", flags->json, "Print the plan of --dry-run as JSON");
+  AddDurationFlag(command, "--retain", flags->retain,
+                  "Keep the previous version resident this long, and then until it is idle");
+  flags->max_retain_flag = AddDurationFlag(command, "--max-retain", flags->max_retain,
+                                           "Retire the previous version after this long, even if "
+                                           "it is in use")
+                               ->default_str("none");
+  command.add_flag("--force", flags->force, "Override the stale-base and capacity refusals");
+  return MakeAdminRunner(command,
+                         [flags](AdminClient& admin) { return RunRollout(admin, *flags); });
+}
+
+CommandRunner ConfigureActivate(CLI::App& command) {
+  return MakeAdminRunner(command, [](AdminClient& admin) {
+    return FollowRollout(admin, admin.ActivateRollout(), v1::ROLLOUT_PHASE_ACTIVE);
+  });
+}
+
+CommandRunner ConfigureAbort(CLI::App& command) {
+  return MakeAdminRunner(command, [](AdminClient& admin) {
+    LOCKSTEP_RETURN_IF_ERROR(admin.AbortRollout().status());
+    fmt::print("the rollout is aborted\n");
+    return absl::OkStatus();
+  });
+}
+
+CommandRunner ConfigureRollback(CLI::App& command) {
+  return MakeAdminRunner(command, [](AdminClient& admin) {
+    return FollowRollout(admin, admin.StartRollback(), v1::ROLLOUT_PHASE_ACTIVE);
+  });
+}
+
+CommandRunner ConfigureRetire(CLI::App& command) {
+  return MakeAdminRunner(command, [](AdminClient& admin) {
+    const absl::StatusOr<uint64_t> rollout_id = admin.RetirePreviousVersion();
+    if (rollout_id.ok() && *rollout_id == 0) {
+      fmt::print("no previous version is resident\n");
+      return absl::OkStatus();
+    }
+    return FollowRollout(admin, rollout_id, v1::ROLLOUT_PHASE_COMPLETE);
+  });
+}
+
+const Command kRolloutCommand("rollout", "Stage a version, warm it and activate it",
+                              ConfigureRollout);
+const Command kActivateCommand("activate", "Activate the rollout that --hold stopped",
+                               ConfigureActivate);
+const Command kAbortCommand("abort", "End a rollout that is not yet active", ConfigureAbort);
+const Command kRollbackCommand("rollback", "Reactivate the version that was active before",
+                               ConfigureRollback);
+const Command kRetireCommand("retire", "Free the previous version now", ConfigureRetire);
+
+}  // namespace
+}  // namespace lockstep::cli

@@ -1,0 +1,201 @@
+#include "cli/status_format.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "absl/time/time.h"
+#include "client/admin_client.h"
+#include "common/units.h"
+
+namespace lockstep::cli {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+using Table = std::vector<std::vector<std::string>>;
+
+// Converts a singular field, or element `index` of a repeated one.
+nlohmann::ordered_json ConvertValue(const Message& message, const FieldDescriptor* field,
+                                    int index) {
+  const auto& reflection = *message.GetReflection();
+#define LOCKSTEP_GET_VALUE(Type)                                              \
+  (field->is_repeated() ? reflection.GetRepeated##Type(message, field, index) \
+                        : reflection.Get##Type(message, field))
+  switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_INT32:
+      return LOCKSTEP_GET_VALUE(Int32);
+    case FieldDescriptor::CPPTYPE_INT64:
+      return LOCKSTEP_GET_VALUE(Int64);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return LOCKSTEP_GET_VALUE(UInt32);
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return LOCKSTEP_GET_VALUE(UInt64);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return LOCKSTEP_GET_VALUE(Double);
+    case FieldDescriptor::CPPTYPE_FLOAT:
+      return LOCKSTEP_GET_VALUE(Float);
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return LOCKSTEP_GET_VALUE(Bool);
+    case FieldDescriptor::CPPTYPE_STRING:
+      return LOCKSTEP_GET_VALUE(String);
+    case FieldDescriptor::CPPTYPE_ENUM:
+      return client::GetEnumName(*LOCKSTEP_GET_VALUE(Enum));
+    case FieldDescriptor::CPPTYPE_MESSAGE:
+      return ConvertToJson(LOCKSTEP_GET_VALUE(Message));
+  }
+#undef LOCKSTEP_GET_VALUE
+  return nullptr;
+}
+
+// Aligns the columns. Every row has the same number of cells.
+std::string FormatTable(const Table& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const auto& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:<{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+std::string FormatVersion(const v1::VersionStatus& version) {
+  std::string text = fmt::format(
+      "{} (space {}, {} items x {}, {} {}, {} shards, {}, at least {} serving replicas a shard",
+      version.version(), version.space(), version.item_count(), version.dimension(),
+      version.index_type(), version.metric(), version.shard_count(),
+      FormatSize(version.index_bytes()), version.min_serving_replica_count());
+  if (version.has_recall()) text += fmt::format(", recall {:.3f}", version.recall().mean());
+  return text + ")";
+}
+
+// Returns, for example, "8 v1 serving, 2 v2 warming".
+std::string SummarizeReplicas(const v1::NodeStatus& node) {
+  std::map<std::pair<std::string, v1::ReplicaState>, uint32_t> counts;
+  for (const v1::ReplicaStatus& replica : node.replicas()) {
+    ++counts[{replica.version(), replica.state()}];
+  }
+  std::vector<std::string> groups;
+  for (const auto& [key, count] : counts) {
+    const auto* const state = v1::ReplicaState_descriptor()->FindValueByNumber(key.second);
+    groups.push_back(fmt::format("{} {} {}", count, key.first,
+                                 state != nullptr ? client::GetEnumName(*state) : "unknown"));
+  }
+  return groups.empty() ? "none" : fmt::to_string(fmt::join(groups, ", "));
+}
+
+Table ListSummaryRows(const v1::ClusterStatus& status) {
+  Table rows = {{"epoch", fmt::format("{} (controller {})", status.epoch(), status.leader())},
+                {"active", status.has_active() ? FormatVersion(status.active()) : "none"}};
+  if (status.has_previous()) rows.push_back({"previous", FormatVersion(status.previous())});
+  if (status.has_next()) rows.push_back({"next", FormatVersion(status.next())});
+  if (status.has_rollout()) rows.push_back({"rollout", FormatRollout(status.rollout())});
+  rows.push_back({"load", fmt::format("{:.0f} QPS, {:.0f} of them on the previous version",
+                                      status.query_qps(), status.fallback_qps())});
+  rows.push_back({"blocklist", fmt::format("{} ids", status.blocked_id_count())});
+  for (const std::string& warning : status.warnings()) rows.push_back({"warning", warning});
+  return rows;
+}
+
+Table ListRouterRows(const v1::ClusterStatus& status) {
+  Table rows = {{"ROUTER", "ADDRESS", "EPOCH", "QPS", "FALLBACK QPS", "P99"}};
+  for (const v1::RouterStatus& router : status.routers()) {
+    rows.push_back(
+        {router.name(), router.grpc_address(), router.epoch_confirmed() ? "current" : "behind",
+         fmt::format("{:.0f}", router.query_qps()), fmt::format("{:.0f}", router.fallback_qps()),
+         fmt::format("{:.1f}ms", router.p99_ms())});
+  }
+  return rows;
+}
+
+Table ListNodeRows(const v1::ClusterStatus& status) {
+  Table rows = {{"NODE", "ZONE", "STATE", "INDEX", "PEAK", "LIMIT", "REPLICAS"}};
+  for (const v1::NodeStatus& node : status.nodes()) {
+    rows.push_back(
+        {node.name(), node.zone(),
+         fmt::format("{}{}", node.live() ? "live" : "down", node.draining() ? ", draining" : ""),
+         FormatSize(node.index_bytes()), FormatSize(node.peak_index_bytes()),
+         FormatSize(node.index_memory_limit_bytes()), SummarizeReplicas(node)});
+  }
+  return rows;
+}
+
+}  // namespace
+
+nlohmann::ordered_json ConvertToJson(const Message& message) {
+  const auto& reflection = *message.GetReflection();
+  nlohmann::ordered_json object = nlohmann::ordered_json::object();
+  for (int field_index = 0; field_index < message.GetDescriptor()->field_count(); ++field_index) {
+    const FieldDescriptor* const field = message.GetDescriptor()->field(field_index);
+    nlohmann::ordered_json& value = object[field->name()];
+    if (field->is_repeated()) {
+      value = nlohmann::ordered_json::array();
+      for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+        value.push_back(ConvertValue(message, field, index));
+      }
+    } else if (!field->has_presence() || reflection.HasField(message, field)) {
+      value = ConvertValue(message, field, 0);
+    }
+  }
+  return object;
+}
+
+std::string FormatRollout(const v1::Rollout& rollout) {
+  std::string text =
+      fmt::format("{}: {}", rollout.version(), client::GetPhaseName(rollout.phase()));
+  if (rollout.epoch() != 0) text += fmt::format(", epoch {}", rollout.epoch());
+  if (rollout.planned_replica_count() != 0) {
+    text += fmt::format(", {} of {} replicas warm", rollout.warm_replica_count(),
+                        rollout.planned_replica_count());
+  }
+  if (!rollout.waiting_for().empty()) text += "; waiting for " + rollout.waiting_for();
+  if (!rollout.reason().empty()) text += "; " + rollout.reason();
+  return text;
+}
+
+std::string FormatClusterStatus(const v1::ClusterStatus& status) {
+  return fmt::format("{}\n{}\n{}", FormatTable(ListSummaryRows(status)),
+                     FormatTable(ListRouterRows(status)), FormatTable(ListNodeRows(status)));
+}
+
+std::string FormatHistory(const v1::ClusterStatus& status) {
+  Table rows = {{"EPOCH", "TIME", "CAUSE", "VERSION", "SPACE"}};
+  for (const v1::Activation& activation : status.history()) {
+    rows.push_back({std::to_string(activation.epoch()),
+                    absl::FormatTime("%FT%TZ", absl::FromUnixMillis(activation.time_ms()),
+                                     absl::UTCTimeZone()),
+                    activation.rollback() ? "rollback" : "rollout", activation.version(),
+                    activation.space()});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatRolloutPlan(const v1::RolloutPlan& plan) {
+  Table waves = {{"WAVE", "WHEN", "UNLOADED REPLICAS", "LOADED REPLICAS", "LOADED BYTES"}};
+  for (const v1::PlannedWave& wave : plan.waves()) {
+    waves.push_back({std::to_string(waves.size()),
+                     wave.after_activation() ? "after activation" : "before activation",
+                     std::to_string(wave.unloaded_replica_count()),
+                     std::to_string(wave.loaded_replica_count()), FormatSize(wave.loaded_bytes())});
+  }
+  Table nodes = {{"NODE", "NOW", "PEAK", "FINAL", "LIMIT"}};
+  for (const v1::PlannedNode& node : plan.nodes()) {
+    nodes.push_back({node.name(), FormatSize(node.index_bytes()),
+                     FormatSize(node.peak_index_bytes()), FormatSize(node.final_index_bytes()),
+                     FormatSize(node.index_memory_limit_bytes())});
+  }
+  return fmt::format("{} changes {} of {} shards in {} waves\n\n{}\n{}", plan.version(),
+                     plan.changed_segment_count(), plan.shard_count(), plan.waves_size(),
+                     FormatTable(waves), FormatTable(nodes));
+}
+
+}  // namespace lockstep::cli

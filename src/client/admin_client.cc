@@ -1,0 +1,218 @@
+#include "client/admin_client.h"
+
+#include <fmt/ranges.h>
+
+#include <optional>
+
+#include "absl/random/random.h"
+#include "absl/strings/ascii.h"
+#include "common/process.h"
+#include "common/units.h"
+#include "net/grpc.h"
+
+namespace lockstep::client {
+namespace {
+
+// Short, because a paused controller accepts a connection and then stays silent.
+constexpr Duration kReadTimeout = std::chrono::seconds(3);
+constexpr Duration kCommandTimeout = std::chrono::seconds(60);
+constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
+constexpr Duration kRolloutElectionTimeout = std::chrono::minutes(10);
+constexpr uint32_t kProgressIntervalMs = 250;
+
+v1::CommandHeader MakeHeader() {
+  absl::BitGen random;
+  v1::CommandHeader header;
+  header.set_request_id(fmt::format("{:016x}{:016x}", absl::Uniform<uint64_t>(random),
+                                    absl::Uniform<uint64_t>(random)));
+  return header;
+}
+
+// A controller that stops during a call cancels it.
+bool IsRetryable(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
+         absl::IsCancelled(status);
+}
+
+}  // namespace
+
+AdminClient::AdminClient(AdminClientOptions options) : options_(std::move(options)) {
+  LOCKSTEP_CHECK(!options_.controller_addresses.empty());
+  for (const std::string& address : options_.controller_addresses) {
+    stubs_.push_back(v1::AdminService::NewStub(CreateChannel(address, options_.security)));
+  }
+}
+
+template <typename Request, typename Response>
+absl::StatusOr<Response> AdminClient::CallOnce(Method<Request, Response> method,
+                                               const Request& request, Duration timeout) {
+  grpc::ClientContext context;
+  PrepareCall(context, timeout, options_.security.admin_token);
+  const std::stop_callback cancel_on_stop(options_.stop_token, [&] { context.TryCancel(); });
+  Response response;
+  LOCKSTEP_RETURN_IF_ERROR(
+      FromGrpcStatus((*stubs_[leader_index_].*method)(&context, request, &response)));
+  return response;
+}
+
+template <typename Request, typename Response>
+absl::StatusOr<Response> AdminClient::CallLeader(Method<Request, Response> method,
+                                                 const Request& request, Duration timeout,
+                                                 Duration election_timeout) {
+  v1::GetStatusRequest probe;
+  probe.set_omit_replicas(true);
+  std::vector<std::string> errors(stubs_.size());
+  std::optional<TimePoint> deadline;
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    // A long timeout is spent only on a controller that has just answered.
+    absl::Status status = timeout > kReadTimeout
+                              ? CallOnce(&Stub::GetStatus, probe, kReadTimeout).status()
+                              : absl::OkStatus();
+    if (status.ok()) {
+      absl::StatusOr<Response> response = CallOnce(method, request, timeout);
+      if (response.ok()) return response;
+      status = response.status();
+    }
+    if (!IsRetryable(status)) return status;
+    errors[leader_index_] =
+        fmt::format("{}: {}", options_.controller_addresses[leader_index_], status);
+    leader_index_ = (leader_index_ + 1) % stubs_.size();
+    if (!deadline) deadline = Clock::now() + election_timeout;
+    if (attempt_count % stubs_.size() != 0) continue;
+    if (!SleepFor(kRetryInterval, options_.stop_token)) return absl::CancelledError("interrupted");
+    if (Clock::now() >= *deadline) {
+      return absl::UnavailableError(fmt::format("no elected controller answered within {} ({})",
+                                                FormatDuration(election_timeout),
+                                                fmt::join(errors, "; ")));
+    }
+  }
+}
+
+template <typename Request, typename Response>
+absl::StatusOr<Response> AdminClient::SendCommand(Method<Request, Response> method,
+                                                  const Request& request) {
+  return CallLeader(method, request, kCommandTimeout, options_.election_timeout);
+}
+
+absl::StatusOr<v1::ClusterStatus> AdminClient::GetStatus(bool omit_replicas) {
+  v1::GetStatusRequest request;
+  request.set_omit_replicas(omit_replicas);
+  return CallLeader(&Stub::GetStatus, request, kReadTimeout, options_.election_timeout);
+}
+
+absl::StatusOr<v1::CommandHeader> AdminClient::MakeHeaderAtCurrentEpoch() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status, GetStatus(/*omit_replicas=*/true));
+  v1::CommandHeader header = MakeHeader();
+  header.set_expected_epoch(status.epoch());
+  return header;
+}
+
+absl::StatusOr<v1::RolloutPlan> AdminClient::PlanRollout(const std::string& version,
+                                                         const v1::RolloutOptions& options) {
+  v1::StartRolloutRequest request;
+  request.set_version(version);
+  *request.mutable_options() = options;
+  return SendCommand(&Stub::PlanRollout, request);
+}
+
+absl::StatusOr<uint64_t> AdminClient::StartRollout(const std::string& version,
+                                                   const v1::RolloutOptions& options) {
+  v1::StartRolloutRequest request;
+  LOCKSTEP_ASSIGN_OR_RETURN(*request.mutable_header(), MakeHeaderAtCurrentEpoch());
+  request.set_version(version);
+  *request.mutable_options() = options;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(&Stub::StartRollout, request));
+  return response.rollout_id();
+}
+
+absl::StatusOr<uint64_t> AdminClient::SendRolloutCommand(
+    Method<v1::CommandHeader, v1::CommandResponse> method) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::CommandHeader header, MakeHeaderAtCurrentEpoch());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, header));
+  return response.rollout_id();
+}
+
+absl::StatusOr<uint64_t> AdminClient::ActivateRollout() {
+  return SendRolloutCommand(&Stub::Activate);
+}
+
+absl::StatusOr<uint64_t> AdminClient::AbortRollout() { return SendRolloutCommand(&Stub::Abort); }
+
+absl::StatusOr<uint64_t> AdminClient::StartRollback() {
+  return SendRolloutCommand(&Stub::Rollback);
+}
+
+absl::StatusOr<uint64_t> AdminClient::RetirePreviousVersion() {
+  return SendRolloutCommand(&Stub::Retire);
+}
+
+absl::StatusOr<v1::Rollout> AdminClient::WaitForRollout(uint64_t rollout_id, v1::RolloutPhase phase,
+                                                        const ProgressCallback& on_progress) {
+  v1::WaitForRolloutRequest request;
+  request.set_rollout_id(rollout_id);
+  request.set_phase(phase);
+  request.set_timeout_ms(kProgressIntervalMs);
+  while (true) {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const auto response,
+        CallLeader(&Stub::WaitForRollout, request, kReadTimeout, kRolloutElectionTimeout));
+    const v1::Rollout& rollout = response.rollout();
+    if (response.reached()) return rollout;
+    if (rollout.phase() == v1::ROLLOUT_PHASE_REJECTED ||
+        rollout.phase() == v1::ROLLOUT_PHASE_ABORTED) {
+      return absl::FailedPreconditionError(
+          fmt::format("the rollout of version '{}' was {}: {}", rollout.version(),
+                      GetPhaseName(rollout.phase()), rollout.reason()));
+    }
+    if (on_progress) on_progress(rollout);
+  }
+}
+
+absl::Status AdminClient::SendNodeCommand(Method<v1::NodeRequest, v1::CommandResponse> method,
+                                          const std::string& node) {
+  v1::NodeRequest request;
+  *request.mutable_header() = MakeHeader();
+  request.set_node(node);
+  return SendCommand(method, request).status();
+}
+
+absl::Status AdminClient::DrainNode(const std::string& node) {
+  return SendNodeCommand(&Stub::DrainNode, node);
+}
+
+absl::Status AdminClient::UndrainNode(const std::string& node) {
+  return SendNodeCommand(&Stub::UndrainNode, node);
+}
+
+absl::Status AdminClient::RemoveNode(const std::string& node) {
+  return SendNodeCommand(&Stub::RemoveNode, node);
+}
+
+absl::StatusOr<uint64_t> AdminClient::UpdateBlocklist(std::span<const uint64_t> added_ids,
+                                                      std::span<const uint64_t> removed_ids) {
+  v1::UpdateBlocklistRequest request;
+  *request.mutable_header() = MakeHeader();
+  request.mutable_added_ids()->Add(added_ids.begin(), added_ids.end());
+  request.mutable_removed_ids()->Add(removed_ids.begin(), removed_ids.end());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(&Stub::UpdateBlocklist, request));
+  return response.blocked_id_count();
+}
+
+absl::StatusOr<v1::ListBlocklistResponse> AdminClient::ListBlocklist() {
+  return SendCommand(&Stub::ListBlocklist, v1::ListBlocklistRequest());
+}
+
+absl::StatusOr<v1::ListReferencesResponse> AdminClient::ListReferences() {
+  return SendCommand(&Stub::ListReferences, v1::ListReferencesRequest());
+}
+
+std::string GetEnumName(const google::protobuf::EnumValueDescriptor& value) {
+  return absl::AsciiStrToLower(value.name().substr(value.name().rfind('_') + 1));
+}
+
+std::string GetPhaseName(v1::RolloutPhase phase) {
+  const auto* const value = v1::RolloutPhase_descriptor()->FindValueByNumber(phase);
+  return value != nullptr ? GetEnumName(*value) : "unknown";
+}
+
+}  // namespace lockstep::client

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "common/time.h"
+#include "lockstep/v1/admin.grpc.pb.h"
+#include "net/security.h"
+
+namespace lockstep::client {
+
+struct AdminClientOptions {
+  std::vector<std::string> controller_addresses;
+  Security security;
+  // How long a call looks for the elected controller before it fails with UNAVAILABLE.
+  Duration election_timeout = std::chrono::seconds(20);
+  // Once it is stopped, calls fail with CANCELLED within a few seconds.
+  std::stop_token stop_token;
+};
+
+// A client of AdminService that follows the elected controller. It retries a command under one
+// request id, so the command acts once. ABORTED means busy. Not thread-safe.
+class AdminClient {
+ public:
+  using ProgressCallback = std::function<void(const v1::Rollout&)>;
+
+  explicit AdminClient(AdminClientOptions options);
+
+  absl::StatusOr<v1::ClusterStatus> GetStatus(bool omit_replicas = false);
+  absl::StatusOr<v1::RolloutPlan> PlanRollout(const std::string& version,
+                                              const v1::RolloutOptions& options = {});
+
+  // These return the id of the rollout that they started or changed, or 0 for none.
+  absl::StatusOr<uint64_t> StartRollout(const std::string& version,
+                                        const v1::RolloutOptions& options = {});
+  absl::StatusOr<uint64_t> ActivateRollout();
+  absl::StatusOr<uint64_t> AbortRollout();
+  absl::StatusOr<uint64_t> StartRollback();
+  absl::StatusOr<uint64_t> RetirePreviousVersion();
+
+  // Returns the rollout once it has reached `phase`. Fails with FAILED_PRECONDITION and the reason
+  // if it is rejected or aborted. Waits for up to 10 minutes without an elected controller.
+  absl::StatusOr<v1::Rollout> WaitForRollout(uint64_t rollout_id, v1::RolloutPhase phase,
+                                             const ProgressCallback& on_progress = nullptr);
+
+  absl::Status DrainNode(const std::string& node);
+  absl::Status UndrainNode(const std::string& node);
+  absl::Status RemoveNode(const std::string& node);
+
+  // Returns the number of blocked ids once the change is durable.
+  absl::StatusOr<uint64_t> UpdateBlocklist(std::span<const uint64_t> added_ids,
+                                           std::span<const uint64_t> removed_ids);
+  absl::StatusOr<v1::ListBlocklistResponse> ListBlocklist();
+  absl::StatusOr<v1::ListReferencesResponse> ListReferences();
+
+ private:
+  using Stub = v1::AdminService::Stub;
+  template <typename Request, typename Response>
+  using Method = grpc::Status (Stub::*)(grpc::ClientContext*, const Request&, Response*);
+
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> CallOnce(Method<Request, Response> method, const Request& request,
+                                    Duration timeout);
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> CallLeader(Method<Request, Response> method, const Request& request,
+                                      Duration timeout, Duration election_timeout);
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> SendCommand(Method<Request, Response> method, const Request& request);
+
+  absl::StatusOr<v1::CommandHeader> MakeHeaderAtCurrentEpoch();
+  absl::StatusOr<uint64_t> SendRolloutCommand(
+      Method<v1::CommandHeader, v1::CommandResponse> method);
+  absl::Status SendNodeCommand(Method<v1::NodeRequest, v1::CommandResponse> method,
+                               const std::string& node);
+
+  AdminClientOptions options_;
+  std::vector<std::unique_ptr<Stub>> stubs_;
+  size_t leader_index_ = 0;
+};
+
+// Returns the lowercase name of an enum value without its type's prefix, such as "staging".
+std::string GetEnumName(const google::protobuf::EnumValueDescriptor& value);
+std::string GetPhaseName(v1::RolloutPhase phase);
+
+}  // namespace lockstep::client
