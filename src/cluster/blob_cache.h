@@ -18,6 +18,8 @@ class Store;
 
 namespace lockstep::cluster {
 
+class BlobReceiver;
+
 struct BlobRequest {
   internal::BlobReference blob;
   // PeerService addresses to try, in order, before the store.
@@ -53,6 +55,8 @@ class BlobCache {
   void TrimCache(const std::set<std::string>& kept_digests, uint64_t spare_bytes);
 
  private:
+  absl::Status FetchBlob(const BlobRequest& request, BlobReceiver& receiver);
+
   std::filesystem::path directory_;
   store::Store& store_;
   Security security_;

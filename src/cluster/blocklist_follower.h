@@ -1,13 +1,12 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
-#include <thread>
+#include <optional>
 
 #include "cluster/blob_cache.h"
 #include "cluster/blocklist.h"
+#include "cluster/latest_value_worker.h"
 #include "cluster/table.h"
 
 namespace lockstep::cluster {
@@ -26,15 +25,14 @@ class BlocklistFollower {
   void FollowTable(TablePointer table);
 
  private:
-  void RunLoop(const std::stop_token& stop_token);
+  absl::Status ApplyTable(const internal::RoutingTable& table, const std::stop_token& stop_token);
 
   BlobCache& cache_;
   const std::string own_name_;
   const Callback on_blocklist_;
-  std::mutex mutex_;
-  std::condition_variable_any table_changed_;
-  TablePointer table_;
-  std::jthread thread_;
+  // Used by the worker only.
+  std::optional<std::string> applied_digest_;
+  LatestValueWorker<TablePointer> worker_;
 };
 
 }  // namespace lockstep::cluster

@@ -14,10 +14,10 @@ struct MemberOptions {
   ServerOptions server;
   // kNodeKeyPrefix or kRouterKeyPrefix.
   std::string key_prefix;
-  // Called with the saved table, if there is one, before Start returns, and then with each table
+  // Called with the first table, if there is one, before Start returns, and then with each table
   // that supersedes it. Calls do not overlap and come in order. It must return promptly.
   //
-  // The member takes a lease only after this callback has returned for etcd's current table.
+  // A router takes a lease only after this callback has returned for etcd's current table.
   std::function<void(TablePointer)> on_table;
 };
 
@@ -26,7 +26,7 @@ struct MemberOptions {
 // unreachable. Destruction revokes the lease. Thread-safe.
 class Member {
  public:
-  // Does not wait for etcd.
+  // Asks each etcd member once, for at most 1 s, before it falls back to the saved table.
   static absl::StatusOr<std::unique_ptr<Member>> Start(MemberOptions options);
   virtual ~Member() = default;
 

@@ -94,6 +94,11 @@ AtomicFile::AtomicFile(File file, std::filesystem::path path)
 
 absl::Status AtomicFile::AppendBytes(std::string_view bytes) {
   LOCKSTEP_RETURN_IF_ERROR(file_.WriteAt(size_bytes_, bytes));
+  // Starts the writeback early. Otherwise the final sync of a large file stalls other files' syncs.
+  constexpr uint64_t kWritebackBytes = 8 << 20;
+  if (size_bytes_ % kWritebackBytes + bytes.size() >= kWritebackBytes) {
+    sync_file_range(file_.GetDescriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
   size_bytes_ += bytes.size();
   return absl::OkStatus();
 }

@@ -1,0 +1,2 @@
+lockstep_add_module(cluster
+  DEPENDENCIES lockstep_net lockstep_proto_grpc lockstep_index lockstep_store lockstep_version)

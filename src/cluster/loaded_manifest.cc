@@ -1,0 +1,42 @@
+#include "cluster/loaded_manifest.h"
+
+#include <algorithm>
+
+#include "absl/random/random.h"
+#include "version/manifest.h"
+
+namespace lockstep::cluster {
+
+absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
+    BlobCache& cache, const internal::BlobReference& manifest_blob,
+    const std::vector<std::string>& peer_addresses) {
+  auto loaded = std::make_shared<LoadedManifest>();
+  loaded->digest = manifest_blob.digest();
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedBlob bytes,
+                            cache.LoadBlob({manifest_blob, peer_addresses}));
+  LOCKSTEP_ASSIGN_OR_RETURN(loaded->manifest, version::ParseManifest(bytes.buffer.GetStringView()));
+  loaded->schema = version::GetSchema(loaded->manifest);
+  return loaded;
+}
+
+std::vector<std::string> ChoosePeers(const internal::RoutingTable& table,
+                                     const std::string& own_name,
+                                     const std::string& segment_digest) {
+  constexpr size_t kMaxPeerCount = 3;
+  const auto serves_segment = [&](const internal::Assignment& assignment) {
+    return assignment.routable() && assignment.segment_digest() == segment_digest;
+  };
+  std::vector<std::string> addresses;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    if (node.suspect() || node.name() == own_name) continue;
+    if (segment_digest.empty() ||
+        std::any_of(node.assignments().begin(), node.assignments().end(), serves_segment)) {
+      addresses.push_back(node.grpc_address());
+    }
+  }
+  std::ranges::shuffle(addresses, absl::BitGen());
+  addresses.resize(std::min(addresses.size(), kMaxPeerCount));
+  return addresses;
+}
+
+}  // namespace lockstep::cluster

@@ -1,0 +1,174 @@
+#include "cluster/member.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "cluster/etcd_client.h"
+#include "cluster/keys.h"
+#include "cluster/latest_value_worker.h"
+#include "cluster/peer_service.h"
+#include "cluster/report_publisher.h"
+#include "cluster/table_file.h"
+#include "common/metrics.h"
+#include "common/process.h"
+
+namespace lockstep::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSaveInterval = 100ms;
+constexpr Duration kPeerFetchInterval = 20ms;
+
+class EtcdMember final : public Member {
+ public:
+  explicit EtcdMember(MemberOptions options)
+      : options_(std::move(options)),
+        etcd_(options_.server.etcd_endpoints, options_.server.security),
+        saver_([this](const TablePointer& table, const std::stop_token& stop_token) {
+          SaveIfNewer(table);
+          SleepFor(kSaveInterval, stop_token);
+        }),
+        peer_fetcher_([this](const std::string& address, const std::stop_token& stop_token) {
+          if (!stop_token.stop_requested()) FetchFromPeer(address);
+          SleepFor(kPeerFetchInterval, stop_token);
+        }),
+        publisher_(etcd_, options_.key_prefix + options_.server.name,
+                   [this] { return PrepareRegistration(); }) {
+    AdoptInitialTable();
+    watcher_ = std::jthread([this](const std::stop_token& stop_token) { WatchTable(stop_token); });
+  }
+
+  TablePointer GetTable() const override {
+    const std::scoped_lock lock(table_mutex_);
+    return table_;
+  }
+
+  bool IsInitialized() const override { return has_read_etcd_ || GetTable()->number() > 0; }
+
+  void PublishReport(std::string report) override { publisher_.PublishReport(std::move(report)); }
+
+  void CatchUpFromPeer(const std::string& peer_address) override {
+    peer_fetcher_.SubmitValue(peer_address);
+  }
+
+ private:
+  // Prefers etcd's table to the saved one, so that a process with an old disk does not act on it.
+  void AdoptInitialTable() {
+    absl::StatusOr<internal::RoutingTable> saved = LoadSavedTable(options_.server.data_directory);
+    if (!saved.ok() && !absl::IsNotFound(saved.status())) {
+      spdlog::warn("ignoring the saved routing table: {}", saved.status());
+    }
+    internal::RoutingTable table = std::move(saved).value_or(internal::RoutingTable());
+    if (const absl::StatusOr<EtcdListing> listing = etcd_.ListPrefix(kTableKey); listing.ok()) {
+      for (const EtcdEntry& entry : listing->entries) {
+        internal::RoutingTable current = ParseEntry(entry);
+        if (SupersedesTable(current, table)) table = std::move(current);
+      }
+      has_read_etcd_ = true;
+    }
+    AdoptTable(std::move(table));
+  }
+
+  void WatchTable(const std::stop_token& stop_token) {
+    SetThreadName("table-watch");
+    etcd_.WatchPrefix(
+        kTableKey, stop_token,
+        [this](const EtcdListing& listing) {
+          AdoptListing(listing);
+          publisher_.RepublishReport();
+        },
+        [this](const EtcdEntry& entry) { AdoptTable(ParseEntry(entry)); });
+  }
+
+  // A router's key appears only while etcd's table is still the one that the router has loaded, so
+  // an activation either precedes the registration and is loaded, or sees the router.
+  absl::StatusOr<std::vector<EtcdCondition>> PrepareRegistration() {
+    if (options_.key_prefix != kRouterKeyPrefix) return std::vector<EtcdCondition>();
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, etcd_.ListPrefix(kTableKey));
+    AdoptListing(listing);
+    const auto entry = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);
+    return std::vector<EtcdCondition>{
+        {kTableKey, entry == listing.entries.end() ? 0 : entry->revision}};
+  }
+
+  void FetchFromPeer(const std::string& address) {
+    absl::StatusOr<internal::RoutingTable> table =
+        FetchPeerTable(address, options_.server.security);
+    if (table.ok() && AdoptTable(*std::move(table))) {
+      GetCounter("lockstep_peer_tables_total", "Routing tables adopted from a peer.").Increment();
+    }
+  }
+
+  // Returns an empty table, which supersedes none, for a deleted, foreign or malformed entry.
+  static internal::RoutingTable ParseEntry(const EtcdEntry& entry) {
+    internal::RoutingTable table;
+    if (entry.key != kTableKey || !table.ParseFromString(entry.value)) table.Clear();
+    return table;
+  }
+
+  void AdoptListing(const EtcdListing& listing) {
+    for (const EtcdEntry& entry : listing.entries) AdoptTable(ParseEntry(entry));
+    has_read_etcd_ = true;
+  }
+
+  bool AdoptTable(internal::RoutingTable candidate) {
+    const std::scoped_lock adoption_lock(adoption_mutex_);
+    const TablePointer current = GetTable();
+    if (!SupersedesTable(candidate, *current)) return false;
+    const auto table = std::make_shared<const internal::RoutingTable>(std::move(candidate));
+    // An epoch or a blocklist reaches the disk before it is used, so that a restart cannot undo it.
+    if (table->epoch() != current->epoch() ||
+        table->blocklist().digest() != current->blocklist().digest()) {
+      SaveIfNewer(table);
+    } else {
+      saver_.SubmitValue(table);
+    }
+    {
+      const std::scoped_lock lock(table_mutex_);
+      table_ = table;
+    }
+    options_.on_table(table);
+    return true;
+  }
+
+  // A failed save is not fatal: the table can be read again from etcd or a peer.
+  void SaveIfNewer(const TablePointer& table) {
+    const std::scoped_lock lock(save_mutex_);
+    if (!SupersedesTable(*table, *saved_table_)) return;
+    saved_table_ = table;
+    if (const absl::Status status = SaveTable(options_.server.data_directory, *table);
+        !status.ok()) {
+      spdlog::warn("cannot save routing table {}: {}", table->number(), status);
+      GetCounter("lockstep_failed_table_saves_total", "Routing tables not saved.").Increment();
+    }
+  }
+
+  const MemberOptions options_;
+  EtcdClient etcd_;
+  std::atomic<bool> has_read_etcd_ = false;
+
+  // Orders the calls of `on_table`.
+  std::mutex adoption_mutex_;
+  mutable std::mutex table_mutex_;
+  TablePointer table_ = std::make_shared<const internal::RoutingTable>();
+  std::mutex save_mutex_;
+  TablePointer saved_table_ = table_;
+
+  // Each thread uses only the members declared before it.
+  LatestValueWorker<TablePointer> saver_;
+  LatestValueWorker<std::string> peer_fetcher_;
+  ReportPublisher publisher_;
+  std::jthread watcher_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Member>> Member::Start(MemberOptions options) {
+  LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(options.server.data_directory));
+  return std::make_unique<EtcdMember>(std::move(options));
+}
+
+}  // namespace lockstep::cluster

@@ -1,0 +1,29 @@
+#include "cluster/table.h"
+
+#include <algorithm>
+
+namespace lockstep::cluster {
+
+bool SupersedesTable(const internal::RoutingTable& candidate,
+                     const internal::RoutingTable& current) {
+  if (candidate.number() == 0) return false;
+  if (candidate.cluster_id() != current.cluster_id()) return current.epoch() == 0;
+  return std::pair(candidate.epoch(), candidate.number()) >
+         std::pair(current.epoch(), current.number());
+}
+
+std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table) {
+  std::vector<const internal::VersionEntry*> versions;
+  if (table.has_active()) versions.push_back(&table.active());
+  if (table.has_previous()) versions.push_back(&table.previous());
+  if (table.has_next()) versions.push_back(&table.next());
+  return versions;
+}
+
+const internal::NodeEntry* FindNode(const internal::RoutingTable& table, const std::string& name) {
+  const auto node = std::find_if(table.nodes().begin(), table.nodes().end(),
+                                 [&](const auto& entry) { return entry.name() == name; });
+  return node == table.nodes().end() ? nullptr : &*node;
+}
+
+}  // namespace lockstep::cluster
