@@ -14,7 +14,8 @@
 namespace lockstep::cli {
 
 // Runs after the flags have been parsed. An error is printed to standard error; ABORTED (busy)
-// gives exit status 75, and any other code gives 1.
+// gives exit status 75, and any other code gives 1. For a usage error that depends on several
+// flags, the runner throws a CLI::ParseError, which gives 2.
 using CommandRunner = std::function<absl::Status()>;
 
 // A namespace-scope instance of this type adds a subcommand. Every long flag that `configure` adds

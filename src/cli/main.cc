@@ -39,15 +39,14 @@ int RunProgram(int argument_count, char** arguments) {
   AddFlagSources(program);
   try {
     program.parse(argument_count, arguments);
+    const std::string name = program.get_subcommands().front()->get_name();
+    const absl::Status status = runners.at(name)();
+    if (status.ok()) return EXIT_SUCCESS;
+    fmt::print(stderr, "lockstep {}: {}\n", name, status);
+    return absl::IsAborted(status) ? EX_TEMPFAIL : EXIT_FAILURE;
   } catch (const CLI::ParseError& error) {
     return program.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
   }
-
-  const std::string name = program.get_subcommands().front()->get_name();
-  const absl::Status status = runners.at(name)();
-  if (status.ok()) return EXIT_SUCCESS;
-  fmt::print(stderr, "lockstep {}: {}\n", name, status);
-  return absl::IsAborted(status) ? EX_TEMPFAIL : EXIT_FAILURE;
 }
 
 }  // namespace

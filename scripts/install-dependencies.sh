@@ -1,0 +1,63 @@
+#!/usr/bin/env bash
+# Installs, on Debian 12, what is missing to build Lockstep and, with --tests, to test it.
+# Programs that are not installed system-wide go to .tools/bin.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+tools_directory=$PWD/.tools
+mkdir -p "$tools_directory/bin"
+
+run_apt() {
+  local sudo=()
+  ((EUID == 0)) || sudo=(sudo)
+  "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq "$@"
+}
+
+update_package_index() {
+  [[ -v index_updated ]] || run_apt update
+  index_updated=1
+}
+
+install_packages() {
+  local package missing_packages=()
+  while read -r package; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+      missing_packages+=("$package")
+  done <"$1"
+  ((${#missing_packages[@]} > 0)) || return 0
+  update_package_index
+  run_apt install -y --no-install-recommends "${missing_packages[@]}"
+}
+
+# Takes one program out of a Debian package. Installing the package would start a system service.
+unpack_program() {
+  local package=$1 program=$2 download_directory
+  [[ -x $tools_directory/bin/$program ]] && return
+  update_package_index
+  download_directory=$(mktemp -d)
+  (cd "$download_directory" && apt-get -qq download "$package" && dpkg -x ./*.deb content)
+  mv "$download_directory/content/usr/bin/$program" "$tools_directory/bin/"
+  rm -r "$download_directory"
+}
+
+# The conda-forge Python tests the client against current grpcio and protobuf, and reads Parquet.
+install_conda_tools() {
+  [[ -x $tools_directory/bin/conda-python ]] && return
+  if ! command -v micromamba >/dev/null; then
+    echo "The tests need micromamba on PATH, to install programs from conda-forge." >&2
+    exit 1
+  fi
+  micromamba create -q -y -p "$tools_directory/conda" -c conda-forge --override-channels \
+    grpcurl minio-server ruff python=3.12 grpcio numpy pip protobuf pyarrow pytest
+  ln -sf ../conda/bin/{grpcurl,minio,ruff} "$tools_directory/bin/"
+  ln -sf ../conda/bin/python "$tools_directory/bin/conda-python"
+}
+
+install_packages scripts/packages.txt
+unpack_program etcd-server etcd
+if [[ ${1:-} == --tests ]]; then
+  install_packages scripts/test-packages.txt
+  unpack_program etcd-client etcdctl
+  unpack_program prometheus prometheus
+  unpack_program promtool promtool
+  install_conda_tools
+fi

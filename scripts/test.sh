@@ -1,0 +1,59 @@
+#!/usr/bin/env bash
+# Installs what is missing, builds, and runs the tests.
+#
+# Usage: scripts/test.sh [STAGE...]
+#   unit     the C++ tests
+#   cluster  the tests that run real processes
+#   lint     format, lint and type checks
+#   asan     the C++ tests, the fuzzers and a cluster under AddressSanitizer and UBSan
+#   tsan     the C++ tests of the concurrent core under ThreadSanitizer
+# The default is: unit cluster.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+export PATH=$PWD/.tools/bin:$PATH
+core_count=$(nproc)
+
+build_preset() {
+  cmake --preset "$1" --log-level=WARNING
+  cmake --build "build/$1" --target "${@:2}"
+}
+
+run_ctest() {
+  ctest --test-dir "build/$1" --output-on-failure --no-tests=error -j "$core_count" "${@:2}"
+}
+
+run_pytest() {
+  /usr/bin/python3 -m pytest -n "$(((core_count + 3) / 4))" "$@"
+}
+
+run_unit() {
+  build_preset release all
+  run_ctest release
+}
+
+run_cluster() {
+  build_preset release lockstep
+  run_pytest
+}
+
+run_lint() {
+  build_preset release lockstep_proto_sources
+  scripts/lint.sh
+}
+
+run_asan() {
+  build_preset asan all
+  run_ctest asan
+}
+
+run_tsan() {
+  build_preset tsan transport_test node_test router_test
+  run_ctest tsan -R '^(transport|node|router)$'
+}
+
+(($# > 0)) || set -- unit cluster
+scripts/install-dependencies.sh --tests
+for stage in "$@"; do
+  echo "== $stage (at $SECONDS s)"
+  "run_$stage"
+done
