@@ -1,0 +1,57 @@
+"""A certificate authority, a certificate for 127.0.0.1 and the two tokens."""
+
+import secrets
+import subprocess
+from pathlib import Path
+
+
+class Credentials:
+    def __init__(self, directory):
+        directory = Path(directory)
+        directory.mkdir(parents=True, exist_ok=True)
+        self.authority = directory / "ca.pem"
+        self.certificate = directory / "certificate.pem"
+        self.key = directory / "key.pem"
+        authority_key = directory / "ca-key.pem"
+        create_certificate("test authority", self.authority, authority_key)
+        create_certificate(
+            "lockstep",
+            self.certificate,
+            self.key,
+            *("-CA", self.authority, "-CAkey", authority_key),
+            *("-addext", "basicConstraints=critical,CA:FALSE"),
+            *("-addext", "extendedKeyUsage=serverAuth,clientAuth"),
+            *("-addext", "subjectAltName=IP:127.0.0.1,DNS:localhost"),
+        )
+        self.search_token = secrets.token_hex(16)
+        self.admin_token = secrets.token_hex(16)
+        self.search_token_file = directory / "search-token"
+        self.admin_token_file = directory / "admin-token"
+        self.search_token_file.write_text(self.search_token + "\n")
+        self.admin_token_file.write_text(self.admin_token + "\n")
+
+    def list_client_flags(self):
+        return [
+            f"--tls-ca={self.authority}",
+            f"--search-token-file={self.search_token_file}",
+            f"--admin-token-file={self.admin_token_file}",
+        ]
+
+    def list_server_flags(self):
+        return [
+            f"--tls-certificate={self.certificate}",
+            f"--tls-key={self.key}",
+            *self.list_client_flags(),
+        ]
+
+
+def create_certificate(common_name, certificate_path, key_path, *options):
+    subprocess.run(
+        [
+            *("openssl", "req", "-x509", "-noenc", "-days", "2", "-subj", f"/CN={common_name}"),
+            *("-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"),
+            *("-keyout", key_path, "-out", certificate_path, *options),
+        ],
+        check=True,
+        capture_output=True,
+    )
