@@ -58,6 +58,6 @@ if [[ ${1:-} == --tests ]]; then
   install_packages scripts/test-packages.txt
   unpack_program etcd-client etcdctl
   unpack_program prometheus prometheus
-  unpack_program promtool promtool
+  unpack_program prometheus promtool
   install_conda_tools
 fi
