@@ -1,11 +1,7 @@
 #include "version/manifest.h"
 
-#include <google/protobuf/stubs/common.h>
-
 #include <algorithm>
 
-#include "absl/strings/ascii.h"
-#include "absl/strings/escaping.h"
 #include "common/digest.h"
 #include "net/json.h"
 
@@ -27,22 +23,16 @@ absl::Status ValidateRange(std::string_view field, uint64_t value, uint64_t maxi
 }
 
 absl::Status ValidateManifest(const internal::Manifest& manifest) {
-  LOCKSTEP_RETURN_IF_ERROR(
-      ValidateRange("format_version", manifest.format_version(), kManifestFormatVersion));
-  LOCKSTEP_RETURN_IF_ERROR(ValidateName("version", manifest.name()));
-  LOCKSTEP_RETURN_IF_ERROR(ValidateName("space", manifest.space()));
-  LOCKSTEP_RETURN_IF_ERROR(index::ParseMetric(manifest.metric()).status());
-  LOCKSTEP_ASSIGN_OR_RETURN(const index::IndexType type,
-                            index::ParseIndexType(manifest.index_type()));
-  LOCKSTEP_RETURN_IF_ERROR(ValidateRange("dimension", manifest.dimension(), index::kMaxDimension));
-  LOCKSTEP_RETURN_IF_ERROR(
-      ValidateRange("the shard count", manifest.segments_size(), kMaxShardCount));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateManifestHeader(manifest));
   std::vector<std::string_view> digests;
   for (const internal::SegmentReference& segment : manifest.segments()) {
     const std::string field = fmt::format("segments[{}]", digests.size());
     LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".blob", segment.blob()));
     LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".ids", segment.ids()));
     LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".fingerprint", segment.fingerprint()));
+    if (segment.has_evidence()) {
+      LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".evidence", segment.evidence()));
+    }
     digests.emplace_back(segment.blob().digest());
   }
   std::ranges::sort(digests);
@@ -50,7 +40,7 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
     return absl::InvalidArgumentError(fmt::format("two shards have segment {}", *duplicate));
   }
   LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("samples", manifest.samples()));
-  if (type == index::IndexType::kIvf) {
+  if (GetSchema(manifest).type == index::IndexType::kIvf) {
     LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("quantizer", manifest.quantizer()));
   } else if (manifest.has_quantizer()) {
     return absl::InvalidArgumentError("an exact index has a quantizer");
@@ -65,35 +55,6 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
 }
 
 }  // namespace
-
-absl::Status ValidateName(std::string_view role, std::string_view name) {
-  if (name.empty() || name.size() > kMaxNameBytes) {
-    return absl::InvalidArgumentError(fmt::format("the {} name has {} bytes, expected 1 to {}",
-                                                  role, name.size(), kMaxNameBytes));
-  }
-  const std::string text(name);
-  if (!google::protobuf::internal::IsStructurallyValidUTF8(text) ||
-      std::ranges::any_of(name, absl::ascii_iscntrl)) {
-    return absl::InvalidArgumentError(
-        fmt::format("the {} name \"{}\" must be UTF-8 without control characters", role,
-                    absl::CHexEscape(text)));
-  }
-  return absl::OkStatus();
-}
-
-std::string EscapeName(std::string_view name) {
-  std::string escaped;
-  for (const char character : name) {
-    // A leading dot would make "..", or a hidden file.
-    if (absl::ascii_isalnum(character) || character == '-' || character == '_' ||
-        (character == '.' && !escaped.empty())) {
-      escaped.push_back(character);
-    } else {
-      escaped += fmt::format("%{:02X}", static_cast<unsigned char>(character));
-    }
-  }
-  return escaped;
-}
 
 std::string GetVersionKey(std::string_view name) {
   return fmt::format("{}{}.json", kVersionPrefix, EscapeName(name));
@@ -111,6 +72,17 @@ absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes) {
   return manifest;
 }
 
+absl::Status ValidateManifestHeader(const internal::Manifest& manifest) {
+  LOCKSTEP_RETURN_IF_ERROR(
+      ValidateRange("format_version", manifest.format_version(), kManifestFormatVersion));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateName("version", manifest.name()));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateName("space", manifest.space()));
+  LOCKSTEP_RETURN_IF_ERROR(index::ParseMetric(manifest.metric()).status());
+  LOCKSTEP_RETURN_IF_ERROR(index::ParseIndexType(manifest.index_type()).status());
+  LOCKSTEP_RETURN_IF_ERROR(ValidateRange("dimension", manifest.dimension(), index::kMaxDimension));
+  return ValidateRange("the shard count", manifest.segments_size(), kMaxShardCount);
+}
+
 index::Schema GetSchema(const internal::Manifest& manifest) {
   return {.metric = index::ParseMetric(manifest.metric()).value(),
           .type = index::ParseIndexType(manifest.index_type()).value(),
@@ -123,12 +95,18 @@ uint64_t GetRowCount(const internal::Manifest& manifest) {
   return row_count;
 }
 
+std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment) {
+  std::vector<internal::BlobReference> blobs = {segment.blob(), segment.ids(),
+                                                segment.fingerprint()};
+  if (segment.has_evidence()) blobs.push_back(segment.evidence());
+  return blobs;
+}
+
 std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifest) {
   std::vector<internal::BlobReference> blobs = {manifest.samples()};
   if (manifest.has_quantizer()) blobs.push_back(manifest.quantizer());
   for (const internal::SegmentReference& segment : manifest.segments()) {
-    blobs.insert(blobs.end(), {segment.blob(), segment.ids(), segment.fingerprint()});
-    if (segment.has_evidence()) blobs.push_back(segment.evidence());
+    std::ranges::copy(ListBlobs(segment), std::back_inserter(blobs));
   }
   return blobs;
 }

@@ -10,12 +10,12 @@
 #include "index/types.h"
 #include "lockstep/internal/manifest.pb.h"
 #include "store/store.h"
+#include "version/names.h"
 
 namespace lockstep::version {
 
 inline constexpr uint32_t kManifestFormatVersion = 1;
 inline constexpr uint32_t kMaxShardCount = 4096;
-inline constexpr size_t kMaxNameBytes = 80;
 inline constexpr std::string_view kVersionPrefix = "versions/";
 
 struct StoredManifest {
@@ -24,22 +24,20 @@ struct StoredManifest {
   internal::BlobReference blob;
 };
 
-// Accepts 1 to kMaxNameBytes bytes of UTF-8 without control characters. `role` ("version" or
-// "space") appears in the error.
-absl::Status ValidateName(std::string_view role, std::string_view name);
-
-// Percent-encodes `name` as one path component.
-std::string EscapeName(std::string_view name);
 std::string GetVersionKey(std::string_view name);
 
 std::string SerializeManifest(const internal::Manifest& manifest);
 // Validates every field. Fails with DATA_LOSS.
 absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes);
 
+// Validates the names, the schema and the shard count, which GetSchema relies on.
+absl::Status ValidateManifestHeader(const internal::Manifest& manifest);
+
 // Requires a manifest from ParseManifest.
 index::Schema GetSchema(const internal::Manifest& manifest);
 uint64_t GetRowCount(const internal::Manifest& manifest);
-// Returns every blob that `manifest` refers to.
+// Both return every blob that their argument refers to.
+std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment);
 std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifest);
 
 // Fails with INVALID_ARGUMENT for a bad name, NOT_FOUND if no such version was published, and

@@ -1,0 +1,220 @@
+#include <memory>
+#include <optional>
+
+#include "cli/command.h"
+#include "common/units.h"
+#include "store/store_lock.h"
+#include "version/builder.h"
+#include "version/shard_list.h"
+#include "version/split_build.h"
+
+namespace lockstep::cli {
+namespace {
+
+struct BuildFlags {
+  std::string store_uri;
+  version::BuildOptions options;
+  // A refresh has to tell these from their defaults.
+  std::optional<uint32_t> shard_count;
+  std::optional<std::string> metric;
+  std::optional<std::string> index_type;
+  std::optional<double> target_recall;
+
+  std::optional<std::string> base_name;
+  std::vector<std::string> refresh_shards;
+  bool trust_space = false;
+
+  std::string step;
+  std::optional<uint64_t> total_row_count;
+  std::vector<std::string> only_shards;
+};
+
+absl::Status PrintPublished(const absl::StatusOr<version::StoredManifest>& published) {
+  LOCKSTEP_RETURN_IF_ERROR(published.status());
+  const internal::Manifest& manifest = published->manifest;
+  uint64_t size_bytes = 0;
+  for (const auto& segment : manifest.segments()) size_bytes += segment.blob().size_bytes();
+  fmt::print(
+      "published version \"{}\" in space \"{}\": {} items of dimension {}, {} shards, "
+      "{} index, {} metric, {}\n",
+      manifest.name(), manifest.space(), version::GetRowCount(manifest), manifest.dimension(),
+      manifest.segments_size(), manifest.index_type(), manifest.metric(), FormatSize(size_bytes));
+  if (manifest.has_recall()) {
+    const internal::MeasuredRecall& recall = manifest.recall();
+    fmt::print(
+        "recall at k={} on {} held-out queries: mean {:.3f}, first percentile {:.3f}, "
+        "worst shard {:.3f}\n",
+        recall.k(), recall.query_count(), recall.mean(), recall.first_percentile(),
+        recall.worst_shard());
+  }
+  return absl::OkStatus();
+}
+
+template <typename Value>
+absl::Status CheckInheritedFlag(std::string_view flag, const std::optional<Value>& value,
+                                const Value& base_value) {
+  if (value.value_or(base_value) == base_value) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} is {}, but a refresh keeps its base's value, {}", flag, *value, base_value));
+}
+
+absl::Status RunRefresh(store::Store& store, const BuildFlags& flags) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const version::StoredManifest base,
+                            version::ReadManifest(store, *flags.base_name));
+  const uint32_t shard_count = base.manifest.segments_size();
+  LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--shards", flags.shard_count, shard_count));
+  LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--metric", flags.metric, base.manifest.metric()));
+  // An exact base may stand in for ivf, so a pipeline can pass the same flags to all of its builds.
+  if (base.manifest.has_quantizer()) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        CheckInheritedFlag("--index", flags.index_type, base.manifest.index_type()));
+    LOCKSTEP_RETURN_IF_ERROR(
+        CheckInheritedFlag("--recall", flags.target_recall, base.manifest.recall().target()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
+                            version::ParseShardList(flags.refresh_shards, shard_count));
+  return PrintPublished(
+      version::BuildRefresh(store, flags.options, base, shards, flags.trust_space));
+}
+
+absl::Status CompleteVersionOptions(BuildFlags& flags) {
+  version::VersionOptions& version = flags.options.version;
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("version", version.name));
+  if (flags.step.empty() || flags.step == "prepare") {
+    LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("space", version.space));
+  }
+  version.shard_count = flags.shard_count.value_or(version.shard_count);
+  version.target_recall = flags.target_recall.value_or(version.target_recall);
+  if (!(version.target_recall > 0 && version.target_recall <= 1)) {
+    return absl::InvalidArgumentError(
+        fmt::format("--recall is {}, expected above 0 and at most 1", version.target_recall));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(version.metric, index::ParseMetric(flags.metric.value_or("dot")));
+  LOCKSTEP_ASSIGN_OR_RETURN(version.index_type,
+                            index::ParseIndexType(flags.index_type.value_or("exact")));
+  return absl::OkStatus();
+}
+
+absl::Status RunBuild(BuildFlags& flags) {
+  LOCKSTEP_RETURN_IF_ERROR(CompleteVersionOptions(flags));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store, store::OpenStore(flags.store_uri));
+  if (!flags.base_name && (flags.step.empty() || flags.step == "prepare")) {
+    LOCKSTEP_RETURN_IF_ERROR(unlocked_store->CreateIfAbsent());
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
+                            store::LockStore(*unlocked_store, store::LockRole::kBuild));
+  if (flags.base_name) return RunRefresh(*store, flags);
+  if (flags.step == "prepare") {
+    return version::PrepareSplitBuild(*store, flags.options, flags.total_row_count);
+  }
+  if (flags.step == "shards") {
+    return version::BuildSplitShards(*store, flags.options, flags.only_shards);
+  }
+  if (flags.step == "publish") {
+    return PrintPublished(version::PublishSplitBuild(*store, flags.options.version.name));
+  }
+  return PrintPublished(version::BuildVersion(*store, flags.options));
+}
+
+// CLI11 turns the exceptions into usage errors.
+void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
+  const auto require_flag = [&](bool required, const std::string& name) {
+    if (required && command.count(name) == 0) throw CLI::RequiredError(name);
+  };
+  const auto limit_to_step = [&](const std::string& name, const std::string& step) {
+    if (command.count(name) > 0 && flags.step != step) {
+      throw CLI::RequiresError(name, "--step " + step);
+    }
+  };
+  const bool creates_version = flags.step.empty() || flags.step == "prepare";
+  require_flag(creates_version, "--space");
+  require_flag(flags.step != "publish", "--vectors");
+  require_flag(flags.step == "shards", "--only-shards");
+  limit_to_step("--only-shards", "shards");
+  limit_to_step("--total-items", "prepare");
+  if (creates_version && !flags.base_name && flags.index_type == "ivf" &&
+      command.count("--queries") == 0) {
+    throw CLI::RequiresError("--index ivf", "--queries");
+  }
+}
+
+void AddInputFlags(CLI::App& command, version::InputFiles& files) {
+  // An unset shell variable must not select the default, such as row numbers for ids.
+  const CLI::Validator not_empty(
+      [](const std::string& path) { return path.empty() ? "the path is empty" : ""; }, "");
+  command.add_option("--vectors", files.vectors, "Item vectors: a .npy, .fvecs or .fbin file")
+      ->check(not_empty);
+  command.add_option("--ids", files.ids, "Integer .npy file of unique ids (default: row numbers)")
+      ->check(not_empty);
+  command
+      .add_option("--shard-assignment", files.shard_assignment,
+                  "Integer .npy file with each row's shard (default: a hash of the id)")
+      ->check(not_empty);
+  command
+      .add_option("--tags", files.tags, "Text file with one line of comma-separated tags per row")
+      ->check(not_empty);
+}
+
+void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
+  command.add_option("--space", flags.options.version.space, "Name of the embedding model's space");
+  command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
+      ->check(CLI::Range(1U, version::kMaxShardCount));
+  command.add_option("--metric", flags.metric, "Score function (default: dot)")
+      ->check(CLI::IsMember({"dot", "cosine", "l2"}));
+  command.add_option("--index", flags.index_type, "Index type (default: exact)")
+      ->check(CLI::IsMember({"exact", "ivf"}));
+  command.add_option("--queries", flags.options.version.queries_file,
+                     "Sample queries for calibration and warming; a refresh uses its base's");
+  command.add_option("--recall", flags.target_recall, "Mean recall target of ivf (default: 0.95)")
+      ->check(CLI::Range(0.0, 1.0));
+}
+
+void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
+  CLI::Option* const base =
+      command.add_option("--base", flags.base_name, "Version whose other shards a refresh reuses");
+  CLI::Option* const refresh_shards =
+      command
+          .add_option("--refresh-shards", flags.refresh_shards,
+                      "Shards whose complete new content is the input, such as 0,1,2 or 0-5")
+          ->delimiter(',')
+          ->needs(base);
+  base->needs(refresh_shards)->needs("--ids")->excludes("--step");
+  command
+      .add_flag("--trust-space", flags.trust_space,
+                "Accept a refresh that has no id in common with its base")
+      ->needs(base);
+}
+
+void AddSplitBuildFlags(CLI::App& command, BuildFlags& flags) {
+  command.add_option("--step", flags.step, "Run one step of a build that is split across machines")
+      ->check(CLI::IsMember({"prepare", "shards", "publish"}));
+  command
+      .add_option("--total-items", flags.total_row_count,
+                  "With --step prepare: the catalog's size, if --vectors is only a sample")
+      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 40));
+  command
+      .add_option("--only-shards", flags.only_shards,
+                  "With --step shards: the shards to build, such as 0-11")
+      ->delimiter(',');
+}
+
+CommandRunner ConfigureBuild(CLI::App& command) {
+  const auto flags = std::make_shared<BuildFlags>();
+  command.add_option("--store", flags->store_uri, "A directory or s3://bucket/prefix")->required();
+  command.add_option("--version", flags->options.version.name, "Name of the new version")
+      ->required();
+  AddInputFlags(command, flags->options.files);
+  AddSchemaFlags(command, *flags);
+  AddSplitBuildFlags(command, *flags);
+  AddRefreshFlags(command, *flags);
+  AddSizeFlag(command, "--memory-limit", flags->options.memory_limit_bytes,
+              "Memory for vectors and segments; with less, the input is read more often");
+  command.callback([&command, flags] { CheckFlagCombination(command, *flags); });
+  return [flags] { return RunBuild(*flags); };
+}
+
+const Command kBuildCommand("build", "Build a version from vector files and publish it to a store",
+                            ConfigureBuild);
+
+}  // namespace
+}  // namespace lockstep::cli

@@ -1,0 +1,35 @@
+// Keeps builds and garbage collection apart. Any number of builds may run together, but none while
+// a collector deletes: it could delete a blob that a build has just reused.
+//
+// A process first writes an object below locks/ and then lists the others. Listings are strongly
+// consistent, so of two processes that start together, at least one sees the other. A holder
+// renews its object; one that stopped doing so expires by the clock of the store.
+
+#pragma once
+
+#include <memory>
+
+#include "common/status.h"
+#include "common/time.h"
+#include "store/store.h"
+
+namespace lockstep::store {
+
+enum class LockRole : uint8_t { kBuild, kCollector };
+
+inline constexpr Duration kDefaultLockTimeout = std::chrono::minutes(5);
+
+// A view of a store that holds the lock until it is destroyed. If the lock was not renewed in time,
+// PutObject and DeleteObject fail with ABORTED from then on.
+class LockedStore : public Store {
+ public:
+  // By the clock of the store.
+  virtual std::chrono::system_clock::time_point GetLockTime() const = 0;
+};
+
+// A build waits for running collectors. A collector fails with ABORTED if a build is running.
+// `store` must outlive the result. All processes must use the same `timeout`.
+absl::StatusOr<std::unique_ptr<LockedStore>> LockStore(Store& store, LockRole role,
+                                                       Duration timeout = kDefaultLockTimeout);
+
+}  // namespace lockstep::store

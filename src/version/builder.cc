@@ -1,0 +1,78 @@
+#include "version/builder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/process.h"
+#include "version/refresh_check.h"
+#include "version/shard_builder.h"
+#include "version/shard_list.h"
+
+namespace lockstep::version {
+namespace {
+
+absl::StatusOr<Draft> BuildAllShards(store::Store& store, const VersionOptions& version,
+                                     const BuildInput& input, uint64_t memory_limit_bytes) {
+  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft, CreateDraft(version, input, input.ids.size()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, draft));
+  return draft;
+}
+
+absl::Status VerifyRefreshRecall(store::Store& store, Draft& draft) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool beats_exact, CalibrateDraft(store, draft));
+  if (beats_exact) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("with the quantizer of base \"{}\", the refresh cannot reach recall {} at less "
+                  "cost than an exact index; build a full version",
+                  draft.manifest.base_name(), draft.manifest.recall().target()));
+}
+
+}  // namespace
+
+uint64_t GetDefaultBuildMemoryLimit() {
+  return std::min(uint64_t{12} << 30, GetAvailableMemoryBytes() / 2);
+}
+
+absl::StatusOr<StoredManifest> BuildVersion(store::Store& store, const BuildOptions& options) {
+  VersionOptions version = options.version;
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
+                            LoadBuildInput(options.files, version.shard_count));
+  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
+                            BuildAllShards(store, version, input, options.memory_limit_bytes));
+  if (draft.quantizer != nullptr) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool beats_exact, CalibrateDraft(store, draft));
+    if (!beats_exact) {
+      spdlog::warn("ivf cannot beat exact on this catalog at recall {}; building an exact index",
+                   version.target_recall);
+      version.index_type = index::IndexType::kExact;
+      LOCKSTEP_ASSIGN_OR_RETURN(draft,
+                                BuildAllShards(store, version, input, options.memory_limit_bytes));
+    }
+  }
+  return PublishDraft(store, draft);
+}
+
+absl::StatusOr<StoredManifest> BuildRefresh(store::Store& store, const BuildOptions& options,
+                                            const StoredManifest& base,
+                                            const std::vector<uint32_t>& shards, bool trust_space) {
+  if (options.version.space != base.manifest.space()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "space \"{}\" differs from space \"{}\" of base \"{}\"; a new space needs a full build",
+        options.version.space, base.manifest.space(), base.manifest.name()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
+                            LoadBuildInput(options.files, base.manifest.segments_size()));
+  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft, LoadDraft(store, base.manifest));
+  draft.manifest.set_name(options.version.name);
+  draft.manifest.set_base_name(base.manifest.name());
+  draft.manifest.set_base_manifest_digest(base.blob.digest());
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckRefresh(store, base.manifest, draft.manifest, input, shards, trust_space));
+  LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, draft));
+  if (draft.quantizer != nullptr) LOCKSTEP_RETURN_IF_ERROR(VerifyRefreshRecall(store, draft));
+  return PublishDraft(store, draft);
+}
+
+}  // namespace lockstep::version

@@ -1,0 +1,113 @@
+#include "version/draft.h"
+
+#include <spdlog/spdlog.h>
+
+#include "index/ivf/calibration.h"
+#include "index/ivf/training.h"
+#include "index/score.h"
+#include "version/id_list.h"
+#include "version/parallel.h"
+#include "version/vector_file.h"
+
+namespace lockstep::version {
+namespace {
+
+// Enough to warm a replica. An ivf version keeps all calibration queries, for its refreshes.
+constexpr size_t kExactSampleQueryCount = 512;
+constexpr uint32_t kAnswerK = 10;
+
+absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t query_count,
+                                                 index::Metric metric, const BuildInput& input) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, OpenVectorFile(path));
+  if (file->GetDimension() != input.vectors->GetDimension()) {
+    return absl::InvalidArgumentError(fmt::format("{} has dimension {}, but {} has dimension {}",
+                                                  path, file->GetDimension(), input.files.vectors,
+                                                  input.vectors->GetDimension()));
+  }
+  if (file->GetRowCount() == 0) return absl::InvalidArgumentError(path + " has no rows");
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<float> values, file->ReadFirstRows(query_count));
+  const index::MatrixView queries{values, file->GetDimension()};
+  for (size_t row = 0; row < queries.GetRowCount(); ++row) {
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(index::ValidateVector(metric, queries.GetRow(row)),
+                                        fmt::format("{}: row {}", path, row)));
+  }
+  return values;
+}
+
+absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& options,
+                                                       const BuildInput& input) {
+  const bool is_ivf = options.index_type == index::IndexType::kIvf;
+  if (!options.queries_file.empty()) {
+    return ReadQueryFile(options.queries_file,
+                         is_ivf ? index::kMaxCalibrationQueryCount : kExactSampleQueryCount,
+                         options.metric, input);
+  }
+  if (is_ivf) return absl::InvalidArgumentError("--index ivf requires --queries");
+  return ReadVectors(input, options.metric, SelectSample(input.ids, kExactSampleQueryCount));
+}
+
+absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference& blob) {
+  const auto object = store.GetObjectInfo(store::GetBlobKey(blob.digest()));
+  if (absl::IsNotFound(object.status()) ||
+      (object.ok() && object->size_bytes != blob.size_bytes())) {
+    return absl::DataLossError(
+        fmt::format("blob {} in store {} is missing or truncated", blob.digest(), store.GetUri()));
+  }
+  return object.status();
+}
+
+}  // namespace
+
+absl::StatusOr<Draft> CreateDraft(const VersionOptions& options, const BuildInput& input,
+                                  uint64_t total_row_count) {
+  if (input.ids.empty()) return absl::InvalidArgumentError(input.files.vectors + " has no rows");
+  Draft draft;
+  internal::Manifest& manifest = draft.manifest;
+  manifest.set_format_version(kManifestFormatVersion);
+  manifest.set_name(options.name);
+  manifest.set_space(options.space);
+  manifest.set_metric(std::string(index::GetMetricName(options.metric)));
+  manifest.set_index_type(std::string(index::GetIndexTypeName(options.index_type)));
+  manifest.set_dimension(input.vectors->GetDimension());
+  for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
+    manifest.add_segments();
+    draft.samples.add_segment_answers();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> queries, ChooseSampleQueries(options, input));
+  draft.samples.mutable_query_values()->Add(queries.begin(), queries.end());
+  draft.samples.set_answer_k(kAnswerK);
+  if (options.index_type == index::IndexType::kIvf) {
+    return absl::UnimplementedError(
+        fmt::format("ivf of {} rows is not available", total_row_count));
+  }
+  return draft;
+}
+
+absl::StatusOr<Draft> LoadDraft(store::Store& store, const internal::Manifest& manifest) {
+  Draft draft{.manifest = manifest};
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string samples, store::ReadBlob(store, manifest.samples()));
+  if (!draft.samples.ParseFromString(samples) ||
+      draft.samples.segment_answers_size() != manifest.segments_size()) {
+    return absl::DataLossError(fmt::format("blob {} is not a sample set of {} shards",
+                                           manifest.samples().digest(), manifest.segments_size()));
+  }
+  return draft;
+}
+
+absl::Status PutSharedBlobs(store::Store& store, Draft& draft) {
+  LOCKSTEP_ASSIGN_OR_RETURN(*draft.manifest.mutable_samples(),
+                            store::PutBlob(store, draft.samples.SerializeAsString()));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> CalibrateDraft(store::Store&, Draft&) { return false; }
+
+absl::StatusOr<StoredManifest> PublishDraft(store::Store& store, Draft& draft) {
+  LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, draft));
+  const std::vector<internal::BlobReference> blobs = ListBlobs(draft.manifest);
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(
+      blobs.size(), [&](size_t index) { return CheckBlobExists(store, blobs[index]); }));
+  return PublishManifest(store, draft.manifest);
+}
+
+}  // namespace lockstep::version
