@@ -10,7 +10,9 @@
 #include <numeric>
 #include <random>
 
+#include "common/metrics.h"
 #include "common/testing/assertions.h"
+#include "index/exact/segment_scanner.h"
 #include "index/query_planner.h"
 #include "index/score.h"
 #include "index/testing/test_segment.h"
@@ -142,6 +144,40 @@ TEST_P(ExactSearchTest, OrdersTiesByAscendingId) {
   for (const uint32_t limit : {1, 300, 5000}) {
     ExpectExactResults(std::span(items).first(3), {.limit = limit});
   }
+}
+
+double GetRepeatedSearchCount() {
+  return GetCounter("lockstep_exact_repeated_searches_total", "").Value();
+}
+
+TEST_P(ExactSearchTest, StartsFromASampledThreshold) {
+  std::vector<TestItem> items = MakeGaussianItems(20'000, 12, 1);
+  std::vector<uint64_t> blocked_ids;
+  for (TestItem& item : items) {
+    if (item.id % 2 == 0) item.tags = {"even"};
+    if (item.id % 3 == 0) blocked_ids.push_back(item.id);
+  }
+  BuildShards(items, 2);
+  const std::vector<TestItem> vectors = MakeGaussianItems(4, 12, 2);
+  const TagFilter filter = {.all_of = {"even"}};
+  const double repeated_count = GetRepeatedSearchCount();
+  ExpectExactResults(vectors, {.limit = 300});
+  ExpectExactResults(vectors, {.limit = 300, .filter = &filter, .blocked_ids = blocked_ids});
+  ExpectExactResults(vectors, {.limit = 10'000, .minimum_score = 0.25});
+  EXPECT_EQ(GetRepeatedSearchCount(), repeated_count);
+}
+
+TEST_P(ExactSearchTest, RepeatsAQueryWhoseBestRowsAreAllSampled) {
+  BuildShards(MakeGaussianItems(kSampleStride * kTileRowCount, 8, 1), 1);
+  const std::span<const uint64_t> ids = segments_[0]->GetIds();
+  std::vector<uint64_t> unsampled_ids;
+  for (size_t row = 0; row < ids.size(); ++row) {
+    if (row / kTileRowCount != kSampleStride / 2) unsampled_ids.push_back(ids[row]);
+  }
+  std::ranges::sort(unsampled_ids);
+  const double repeated_count = GetRepeatedSearchCount();
+  ExpectExactResults(MakeGaussianItems(2, 8, 2), {.limit = 40, .exclude_ids = unsampled_ids});
+  EXPECT_GT(GetRepeatedSearchCount(), repeated_count);
 }
 
 TEST_P(ExactSearchTest, HandlesZeroVectors) {

@@ -1,6 +1,5 @@
 #include "index/exact/candidate_set.h"
 
-#include <functional>
 #include <limits>
 
 #include "index/excluded_ids.h"
@@ -24,12 +23,12 @@ void CandidateSet::StartQuery(const SearchQuery& query, Metric metric,
   candidates_.clear();
   counted_size_ = 0;
   next_update_size_ = kUpdateInterval;
-  lower_bounds_.clear();
-  bound_threshold_ = -kInfinity;
+  lower_bounds_.StartStream(rescorer_.GetRequiredHitCount());
 }
 
 void CandidateSet::UpdateThreshold() {
   AddLowerBounds();
+  if (lower_bounds_.IsUpdateDue()) lower_bounds_.UpdateThreshold();
   const size_t capacity = GetCapacity(rescorer_.GetRequiredHitCount());
   if (candidates_.size() >= capacity) {
     ReduceCandidates(kInfinity);
@@ -51,18 +50,8 @@ void CandidateSet::AddLowerBounds() {
   improving_candidates_.resize(count);
   EraseExcludedIds(*query_, improving_candidates_, 0,
                    [](const Candidate& candidate) { return *candidate.row.id; });
-  for (const Candidate& candidate : improving_candidates_) AddLowerBound(candidate.lower_bound);
-  if (lower_bounds_.size() == rescorer_.GetRequiredHitCount()) {
-    bound_threshold_ = lower_bounds_.front();
-  }
-}
-
-void CandidateSet::AddLowerBound(float lower_bound) {
-  lower_bounds_.push_back(lower_bound);
-  std::ranges::push_heap(lower_bounds_, std::greater());
-  if (lower_bounds_.size() > rescorer_.GetRequiredHitCount()) {
-    std::ranges::pop_heap(lower_bounds_, std::greater());
-    lower_bounds_.pop_back();
+  for (const Candidate& candidate : improving_candidates_) {
+    lower_bounds_.AddValue(candidate.lower_bound);
   }
 }
 
@@ -91,6 +80,7 @@ void CandidateSet::RescoreCandidates() {
 
 SearchResult CandidateSet::FinishQuery() {
   AddLowerBounds();
+  lower_bounds_.UpdateThreshold();
   RescoreCandidates();
   return rescorer_.FinishQuery();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "index/exact/lower_bound_selector.h"
 #include "index/instruction_set.h"
 #include "index/rescorer.h"
 #include "index/types.h"
@@ -25,7 +26,9 @@ class CandidateSet {
   void StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set);
 
   // No row with a lower score can change the result. Never decreases during a query.
-  float GetThreshold() const { return std::max(bound_threshold_, rescorer_.GetThreshold()); }
+  float GetThreshold() const {
+    return std::max(lower_bounds_.GetThreshold(), rescorer_.GetThreshold());
+  }
 
   // The candidate passes the query's filter.
   void AddCandidate(const Candidate& candidate) {
@@ -41,7 +44,6 @@ class CandidateSet {
  private:
   void UpdateThreshold();
   void AddLowerBounds();
-  void AddLowerBound(float lower_bound);
   // Rescores and removes the candidates whose lower bound is at least `min_lower_bound`, and
   // removes those below the threshold.
   void ReduceCandidates(float min_lower_bound);
@@ -50,12 +52,11 @@ class CandidateSet {
   const SearchQuery* query_ = nullptr;
   Rescorer rescorer_;
   std::vector<Candidate> candidates_;
-  // The lower bounds of the first `counted_size_` candidates have been offered to the heap.
+  // The lower bounds of the first `counted_size_` candidates are in `lower_bounds_`.
   size_t counted_size_ = 0;
   size_t next_update_size_ = 0;
-  // A min-heap of the highest lower bounds of rows that are not excluded.
-  std::vector<float> lower_bounds_;
-  float bound_threshold_ = 0;
+  // Of the rows that are not excluded.
+  LowerBoundSelector lower_bounds_;
   std::vector<Candidate> improving_candidates_;
   std::vector<RowReference> rescored_rows_;
 };

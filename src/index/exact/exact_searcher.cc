@@ -2,14 +2,19 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <iterator>
 
 #include "absl/container/flat_hash_map.h"
+#include "common/metrics.h"
 
 namespace lockstep::index {
 namespace {
 
-// Bounds the scratch memory. A larger batch is no faster per query.
+// These bound the scratch memory, which is up to 600 bytes per hit. A larger batch is no faster.
 constexpr size_t kMaxBatchSize = 256;
+constexpr size_t kMaxRetainedLimit = 512;
+constexpr size_t kMaxBatchHitCount = kMaxBatchSize * kMaxRetainedLimit;
 // Rescoring one row costs about as much as scanning this many rows in a batch.
 constexpr size_t kRescoreCostInRows = 64;
 
@@ -33,27 +38,97 @@ std::vector<SegmentQueries> GroupQueriesBySegment(std::span<const SearchQuery> q
   return groups;
 }
 
+// Returns how many of the first `queries` to search together: at least one.
+size_t ChooseBatchSize(std::span<const SearchQuery> queries) {
+  // Equal batches, because a small last one would be bound by memory reads.
+  const size_t max_size = queries.size() / ((queries.size() + kMaxBatchSize - 1) / kMaxBatchSize);
+  size_t size = 0;
+  for (size_t hit_count = 0; size < max_size && hit_count < kMaxBatchHitCount; ++size) {
+    hit_count += queries[size].limit;
+  }
+  return size;
+}
+
 bool ScoresAllRowsZero(Metric metric, std::span<const float> query) {
   return metric != Metric::kL2 &&
          std::ranges::all_of(query, [](float value) { return value == 0; });
+}
+
+// An estimate saves work in proportion to the limit, and costs work in proportion to the rows.
+bool BenefitsFromEstimate(const SearchQuery& query) {
+  constexpr size_t kMinLimit = 32;
+  constexpr size_t kMaxRowsPerHit = 32'768;
+  size_t row_count = 0;
+  for (const Segment* segment : query.segments) row_count += segment->GetRowCount();
+  return query.limit >= kMinLimit && row_count / kMaxRowsPerHit <= query.limit;
+}
+
+// A random sample holds this many of the best `limit` rows with a probability below 1e-4.
+uint32_t GetSampleLimit(uint32_t limit) {
+  const double expected_count = static_cast<double>(limit) / kSampleStride;
+  return static_cast<uint32_t>(expected_count + 4 * std::sqrt(expected_count) + 4);
+}
+
+void CountRepeatedQueries(size_t query_count) {
+  static prometheus::Counter& counter =
+      GetCounter("lockstep_exact_repeated_searches_total",
+                 "Exact searches that were repeated because the sampled threshold was too high");
+  if (query_count > 0) counter.Increment(static_cast<double>(query_count));
 }
 
 }  // namespace
 
 std::vector<absl::StatusOr<SearchResult>> ExactSearcher::Search(
     std::span<const SearchQuery> queries, const Schema& schema) {
-  std::vector<absl::StatusOr<SearchResult>> results;
+  const std::vector<SearchQuery> estimated = EstimateMinimumScores(queries, schema.metric);
+  std::vector<SearchResult> results =
+      SearchInBatches(estimated, schema.metric, ScanExtent::kAllRows);
+
+  // A truncated result proves that every row below the estimate is beyond the limit.
+  std::vector<SearchQuery> repeated;
+  std::vector<size_t> repeated_indexes;
+  for (size_t i = 0; i < queries.size(); ++i) {
+    if (results[i].truncated || estimated[i].minimum_score == queries[i].minimum_score) continue;
+    repeated.push_back(queries[i]);
+    repeated_indexes.push_back(i);
+  }
+  CountRepeatedQueries(repeated.size());
+  auto repeated_results = SearchInBatches(repeated, schema.metric, ScanExtent::kAllRows);
+  for (size_t i = 0; i < repeated.size(); ++i) {
+    results[repeated_indexes[i]] = std::move(repeated_results[i]);
+  }
+  return {std::make_move_iterator(results.begin()), std::make_move_iterator(results.end())};
+}
+
+std::vector<SearchQuery> ExactSearcher::EstimateMinimumScores(std::span<const SearchQuery> queries,
+                                                              Metric metric) {
+  std::vector<SearchQuery> estimated(queries.begin(), queries.end());
+  std::vector<SearchQuery> sample_queries = estimated;
+  for (SearchQuery& query : sample_queries) {
+    if (!BenefitsFromEstimate(query)) query.segments = {};
+    query.limit = GetSampleLimit(query.limit);
+  }
+  const auto results = SearchInBatches(sample_queries, metric, ScanExtent::kSample);
+  for (size_t i = 0; i < queries.size(); ++i) {
+    if (results[i].truncated) estimated[i].minimum_score = results[i].hits.back().score;
+  }
+  return estimated;
+}
+
+std::vector<SearchResult> ExactSearcher::SearchInBatches(std::span<const SearchQuery> queries,
+                                                         Metric metric, ScanExtent extent) {
+  std::vector<SearchResult> results;
   results.reserve(queries.size());
-  for (size_t count = (queries.size() + kMaxBatchSize - 1) / kMaxBatchSize; count > 0; --count) {
-    const size_t batch_size = queries.size() / count;
-    SearchBatch(queries.first(batch_size), schema.metric, results);
+  while (!queries.empty()) {
+    const size_t batch_size = ChooseBatchSize(queries);
+    SearchBatch(queries.first(batch_size), metric, extent, results);
     queries = queries.subspan(batch_size);
   }
   return results;
 }
 
 void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric metric,
-                                std::vector<absl::StatusOr<SearchResult>>& results) {
+                                ScanExtent extent, std::vector<SearchResult>& results) {
   states_.resize(std::max(states_.size(), queries.size()));
   for (size_t i = 0; i < queries.size(); ++i) {
     states_[i].candidates.StartQuery(queries[i], metric, instruction_set_);
@@ -62,27 +137,30 @@ void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric met
   }
   for (const auto& [segment, query_indexes] : GroupQueriesBySegment(queries)) {
     scan_queries_.clear();
-    for (const size_t i : query_indexes) SearchOrQueueScan(*segment, queries[i], states_[i]);
-    scanner_.ScanSegment(*segment, scan_queries_);
+    for (const size_t i : query_indexes)
+      SearchOrQueueScan(*segment, extent, queries[i], states_[i]);
+    scanner_.ScanSegment(*segment, extent, scan_queries_);
   }
   for (size_t i = 0; i < queries.size(); ++i) {
     SearchResult result = states_[i].candidates.FinishQuery();
     result.scanned_row_count = states_[i].scanned_row_count;
-    results.emplace_back(std::move(result));
+    results.push_back(std::move(result));
+    if (queries[i].limit > kMaxRetainedLimit) states_[i] = {};
   }
 }
 
-void ExactSearcher::SearchOrQueueScan(const Segment& segment, const SearchQuery& query,
-                                      QueryState& state) {
+void ExactSearcher::SearchOrQueueScan(const Segment& segment, ScanExtent extent,
+                                      const SearchQuery& query, QueryState& state) {
   size_t passing_count = segment.GetRowCount();
   if (HasConditions(query.filter)) {
     passing_count = segment.GetTags().EvaluateFilter(*query.filter, state.passing_rows);
   }
   if (passing_count == 0) return;
+  // A sample may omit a segment, which only lowers the estimate.
   if (passing_count * kRescoreCostInRows < segment.GetRowCount()) {
-    RescorePassingRows(segment, state);
+    if (extent == ScanExtent::kAllRows) RescorePassingRows(segment, state);
   } else if (ScoresAllRowsZero(segment.GetSchema().metric, query.vector)) {
-    RescoreLowestIds(segment, state);
+    if (extent == ScanExtent::kAllRows) RescoreLowestIds(segment, state);
   } else {
     scan_queries_.push_back({query.vector, state.passing_rows, &state.candidates});
     state.scanned_row_count += segment.GetRowCount();

@@ -13,7 +13,9 @@
 
 namespace lockstep::index {
 
-// Finds the true best hits in `exact` segments. Not thread-safe.
+// Finds the true best hits in `exact` segments. A search of a sample first estimates a score that
+// enough rows reach, and the full scan starts with that threshold. A query whose estimate proves
+// too high is repeated without one. Not thread-safe.
 class ExactSearcher {
  public:
   explicit ExactSearcher(InstructionSet instruction_set)
@@ -31,10 +33,16 @@ class ExactSearcher {
     uint64_t scanned_row_count = 0;
   };
 
-  void SearchBatch(std::span<const SearchQuery> queries, Metric metric,
-                   std::vector<absl::StatusOr<SearchResult>>& results);
+  // Returns `queries`, some with a higher `minimum_score`.
+  std::vector<SearchQuery> EstimateMinimumScores(std::span<const SearchQuery> queries,
+                                                 Metric metric);
+  std::vector<SearchResult> SearchInBatches(std::span<const SearchQuery> queries, Metric metric,
+                                            ScanExtent extent);
+  void SearchBatch(std::span<const SearchQuery> queries, Metric metric, ScanExtent extent,
+                   std::vector<SearchResult>& results);
   // Searches `segment` at once if that is cheaper than a scan, and else adds to `scan_queries_`.
-  void SearchOrQueueScan(const Segment& segment, const SearchQuery& query, QueryState& state);
+  void SearchOrQueueScan(const Segment& segment, ScanExtent extent, const SearchQuery& query,
+                         QueryState& state);
   void RescorePassingRows(const Segment& segment, QueryState& state);
   void RescoreLowestIds(const Segment& segment, QueryState& state);
 

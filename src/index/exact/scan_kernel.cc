@@ -17,7 +17,8 @@ struct QueryBlock {
 };
 
 // Writes the block's matches from `matches` on, and returns their end.
-using BlockFunction = TileMatch* (*)(const TileScan& scan, QueryBlock block, TileMatch* matches);
+using BlockFunction = TileMatch* (*)(const TileScan& scan, const QueryBlock& block,
+                                     TileMatch* matches);
 
 // Element n of `functions` scans n + 1 queries. The blocks have nearly equal sizes, and each
 // prefetches an equal part of the later tile, so that memory is read at a constant rate.
@@ -38,11 +39,14 @@ size_t ScanBlocks(const std::array<BlockFunction, kMaxBlockSize>& functions, con
   return end - matches;
 }
 
+[[gnu::always_inline]] inline const int8_t* GetQueryCodes(const TileScan& scan, size_t query) {
+  return scan.query_codes + query * scan.group_count * kGroupDimensionCount;
+}
+
 [[gnu::always_inline]] inline int32_t LoadQueryGroup(const TileScan& scan, size_t query,
                                                      size_t group) {
   int32_t codes;
-  std::memcpy(&codes, scan.query_codes + (query * scan.group_count + group) * kGroupDimensionCount,
-              sizeof(codes));
+  std::memcpy(&codes, GetQueryCodes(scan, query) + group * kGroupDimensionCount, sizeof(codes));
   return codes;
 }
 
@@ -54,7 +58,7 @@ size_t ScanBlocks(const std::array<BlockFunction, kMaxBlockSize>& functions, con
 }
 
 template <size_t kQueryCount>
-LOCKSTEP_TARGET_AVX512 TileMatch* ScanBlockAvx512(const TileScan& scan, QueryBlock block,
+LOCKSTEP_TARGET_AVX512 TileMatch* ScanBlockAvx512(const TileScan& scan, const QueryBlock& block,
                                                   TileMatch* matches) {
   constexpr size_t kRegisterCount = kTileRowCount / 16;
   __m512i sums[kQueryCount][kRegisterCount] = {};
@@ -74,10 +78,13 @@ LOCKSTEP_TARGET_AVX512 TileMatch* ScanBlockAvx512(const TileScan& scan, QueryBlo
       }
     }
   }
-  // Matches are too frequent to predict, so every query is written and only matches are kept.
 #pragma unroll
   for (size_t q = 0; q < kQueryCount; ++q) {
     const __m512i threshold = _mm512_set1_epi32(scan.thresholds[block.first_query + q]);
+    const __m512i maximum = _mm512_max_epi32(_mm512_max_epi32(sums[q][0], sums[q][1]),
+                                             _mm512_max_epi32(sums[q][2], sums[q][3]));
+    if (_mm512_cmpge_epi32_mask(maximum, threshold) == 0) [[likely]]
+      continue;
     uint64_t row_mask = 0;
 #pragma unroll
     for (size_t r = 0; r < kRegisterCount; ++r) {
@@ -86,7 +93,7 @@ LOCKSTEP_TARGET_AVX512 TileMatch* ScanBlockAvx512(const TileScan& scan, QueryBlo
     }
     matches->row_mask = row_mask;
     matches->query_index = block.first_query + q;
-    matches += row_mask != 0 ? 1 : 0;
+    ++matches;
   }
   return matches;
 }
@@ -128,7 +135,7 @@ template <size_t kQueryCount>
 }
 
 template <size_t kQueryCount>
-LOCKSTEP_TARGET_AVX2 TileMatch* ScanBlockAvx2(const TileScan& scan, QueryBlock block,
+LOCKSTEP_TARGET_AVX2 TileMatch* ScanBlockAvx2(const TileScan& scan, const QueryBlock& block,
                                               TileMatch* matches) {
   for (size_t q = 0; q < kQueryCount; ++q) {
     matches[q].row_mask = 0;
@@ -141,9 +148,8 @@ LOCKSTEP_TARGET_AVX2 TileMatch* ScanBlockAvx2(const TileScan& scan, QueryBlock b
                         [](const TileMatch& match) { return match.row_mask == 0; });
 }
 
-TileMatch* ScanQueryPortable(const TileScan& scan, QueryBlock block, TileMatch* match) {
-  const int8_t* codes =
-      scan.query_codes + block.first_query * scan.group_count * kGroupDimensionCount;
+TileMatch* ScanQueryPortable(const TileScan& scan, const QueryBlock& block, TileMatch* match) {
+  const int8_t* codes = GetQueryCodes(scan, block.first_query);
   std::array<int32_t, kTileRowCount> sums = {};
   for (size_t group = 0; group < scan.group_count; ++group, codes += kGroupDimensionCount) {
     const uint8_t* rows = scan.tile + group * kGroupSizeBytes;

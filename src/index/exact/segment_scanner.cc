@@ -13,17 +13,20 @@ constexpr double kProductLimit = 1 << 30;
 
 }  // namespace
 
-void SegmentScanner::ScanSegment(const Segment& segment, std::span<const ScanQuery> queries) {
-  if (queries.empty()) return;
+void SegmentScanner::ScanSegment(const Segment& segment, ScanExtent extent,
+                                 std::span<const ScanQuery> queries) {
   const auto& index = segment.GetIndex<ExactIndex>();
+  const size_t stride = extent == ScanExtent::kSample ? kSampleStride : 1;
+  const size_t end_tile = index.GetTileCount() / stride * stride;
+  if (queries.empty() || end_tile == 0) return;
   QuantizeQueries(segment, queries);
   TileScan scan = {.group_count = GetGroupCount(segment.GetSchema().dimension),
                    .query_count = queries.size(),
                    .query_codes = query_codes_.data(),
                    .thresholds = product_thresholds_.data()};
-  for (size_t tile = 0; tile < index.GetTileCount(); ++tile) {
+  for (size_t tile = stride / 2; tile < end_tile; tile += stride) {
     scan.tile = index.GetTileCodes(tile);
-    scan.later_tile = index.GetTileCodes(std::min(tile + 1, index.GetTileCount() - 1));
+    scan.later_tile = index.GetTileCodes(std::min(tile + stride, end_tile - 1));
     ComputeProductThresholds(index.GetTileBounds(tile));
     const size_t match_count = kernel_.scan_tile(scan, matches_.data());
     for (const TileMatch& match : std::span(matches_).first(match_count)) {

@@ -19,6 +19,12 @@ struct ScanQuery {
   CandidateSet* candidates;
 };
 
+// A sample is the middle tile of each complete run of this many tiles. Tiles are ordered by norm,
+// so the sample is stratified, and holds at most 1 / kSampleStride of the rows.
+inline constexpr size_t kSampleStride = 64;
+
+enum class ScanExtent : uint8_t { kAllRows, kSample };
+
 // Reads the codes of a segment once for many queries, and gives each query every row whose upper
 // bound reaches its threshold. Not thread-safe.
 class SegmentScanner {
@@ -26,7 +32,7 @@ class SegmentScanner {
   explicit SegmentScanner(InstructionSet instruction_set)
       : kernel_(GetScanKernel(instruction_set)) {}
 
-  void ScanSegment(const Segment& segment, std::span<const ScanQuery> queries);
+  void ScanSegment(const Segment& segment, ScanExtent extent, std::span<const ScanQuery> queries);
 
  private:
   void QuantizeQueries(const Segment& segment, std::span<const ScanQuery> queries);

@@ -1,0 +1,71 @@
+// Changes bytes of a valid segment, corrects its checksums, and uses the segment if it opens.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "index/searcher.h"
+#include "index/segment.h"
+#include "index/testing/test_segment.h"
+
+namespace lockstep::index {
+namespace {
+
+std::vector<TestSegment> BuildOriginals() {
+  std::vector<TestItem> items = MakeGaussianItems(130, 3, 1);
+  for (size_t i = 0; i < items.size(); i += 2) items[i].tags = {i % 128 == 0 ? "rare" : "frequent"};
+  std::vector<TestSegment> originals;
+  for (const Metric metric : {Metric::kDot, Metric::kCosine, Metric::kL2}) {
+    originals.push_back(BuildTestSegment({.metric = metric, .dimension = 3}, items));
+  }
+  originals.push_back(BuildTestSegment({.dimension = 3}, {}));
+  return originals;
+}
+
+void UseSegment(const Segment* segment) {
+  for (const uint64_t id : segment->GetIds()) LOCKSTEP_CHECK(segment->FindRow(id).has_value());
+  const std::vector<float> vector = MakeGaussianVector(segment->GetSchema().dimension, 2);
+  const std::vector<float> zero(vector.size());
+  const TagFilter wide_filter = {.any_of = {"rare", "frequent"}};
+  const TagFilter narrow_filter = {.all_of = {"rare"}};
+  const std::span segments(&segment, 1);
+  const std::vector<SearchQuery> queries = {
+      {.segments = segments, .vector = vector, .limit = 3},
+      {.segments = segments, .vector = vector, .limit = 200, .filter = &wide_filter},
+      {.segments = segments, .vector = vector, .limit = 3, .filter = &narrow_filter},
+      {.segments = segments, .vector = zero, .limit = 3}};
+  for (const auto& result : Searcher().Search(queries, nullptr)) {
+    LOCKSTEP_CHECK(result.ok() && std::ranges::is_sorted(result->hits, RanksBefore));
+  }
+}
+
+void FuzzSegment(FuzzedDataProvider& input) {
+  static const std::vector<TestSegment> originals = BuildOriginals();
+  const std::span<const std::byte> original =
+      originals[input.ConsumeIntegral<uint8_t>() % originals.size()].bytes.GetBytes();
+  // Heap memory of the exact size, so that AddressSanitizer detects a read after its end.
+  struct alignas(kSectionAlignment) Block {
+    std::byte bytes[kSectionAlignment];
+  };
+  std::vector<Block> blocks(original.size() / sizeof(Block));
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(blocks));
+  std::ranges::copy(original, bytes.begin());
+  while (input.remaining_bytes() > 0) {
+    const auto offset = input.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1);
+    bytes[offset] = std::byte{input.ConsumeIntegral<uint8_t>()};
+  }
+  UpdateChecksums(bytes);
+  const auto segment = Segment::Open(bytes);
+  LOCKSTEP_CHECK(segment.ok() || absl::IsDataLoss(segment.status()));
+  if (segment.ok()) UseSegment(segment->get());
+}
+
+}  // namespace
+}  // namespace lockstep::index
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  lockstep::index::FuzzSegment(input);
+  return 0;
+}
