@@ -1,0 +1,44 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "common/process.h"
+#include "node/node.h"
+
+namespace lockstep::cli {
+namespace {
+
+CommandRunner ConfigureNode(CLI::App& command) {
+  auto options = std::make_shared<node::NodeOptions>();
+  options->index_memory_limit_bytes = GetAvailableMemoryBytes() / 5 * 4;
+  options->thread_count = GetAvailableCoreCount();
+  AddServerFlags(command, options->server);
+  command.add_option("--query-port", options->query_port,
+                     "The port for sub-queries from routers; 0 takes a free one");
+  command.add_option("--zone", options->zone, "The node's failure domain")->capture_default_str();
+  AddSizeFlag(command, "--index-memory-limit", options->index_memory_limit_bytes,
+              "The most index bytes to hold (default: 80% of memory or of the cgroup limit)");
+  command.add_option("--threads", options->thread_count, "Cores to search on (default: all)")
+      ->check(CLI::Range(1, 1024));
+  AddSizeFlag(command, "--staging-rate", options->staging_bytes_per_second,
+              "Bytes per second to load under query load; 8 times that when idle, and down to a "
+              "quarter while query latency is raised");
+  AddDurationFlag(command, "--warm-timeout", options->warm_up.timeout,
+                  "A replica that has not passed the warm gate after this long fails");
+  command.add_flag_callback(
+      "--disable-warm-gate", [options] { options->warm_up.gate_enabled = false; },
+      "Serve replicas as soon as they are verified, even if they are cold");
+  command.add_flag("--enable-fault-injection", options->enable_fault_injection,
+                   "Serve POST /v1/faults, which delays replies and slows searches");
+  return [options] {
+    LOCKSTEP_RETURN_IF_ERROR(CompleteServerOptions(options->server));
+    if (options->staging_bytes_per_second == 0) {
+      return absl::InvalidArgumentError("--staging-rate is 0, but must be positive");
+    }
+    return node::RunNode(*options, GetShutdownToken());
+  };
+}
+
+const Command kNodeCommand("node", "Hold replicas and answer sub-queries", ConfigureNode);
+
+}  // namespace
+}  // namespace lockstep::cli

@@ -1,0 +1,96 @@
+// What a node can search at one moment.
+
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/blocklist.h"
+#include "cluster/loaded_manifest.h"
+#include "common/time.h"
+#include "index/segment.h"
+
+namespace lockstep::node {
+
+// A verified segment in memory. Immutable once it is in a catalog, apart from `query_count`.
+struct Replica {
+  std::span<const std::byte> bytes;
+  const index::Segment* segment = nullptr;
+  TimePoint load_time;
+  // The CPU time of one sample query at the batch size of a loaded node.
+  double cpu_seconds_per_query = 0;
+  // Counted only while a fault is injected.
+  mutable std::atomic<uint64_t> query_count = 0;
+};
+
+// A manifest with its sample queries. Immutable.
+struct LoadedVersion : cluster::LoadedManifest {
+  internal::SampleSet samples;
+  // The plans of the first sample queries, at `samples.answer_k`, for the canary.
+  std::vector<std::string> canary_plans;
+  // The plans of the first sample queries, at kWarmUpK.
+  std::vector<std::string> warm_up_plans;
+  size_t max_warm_up_plan_bytes = 0;
+
+  static constexpr uint32_t kWarmUpK = 300;
+
+  index::MatrixView GetSampleQueries() const {
+    return {{samples.query_values().data(), static_cast<size_t>(samples.query_values_size())},
+            schema.dimension};
+  }
+};
+
+struct ServedVersion {
+  std::shared_ptr<const LoadedVersion> loaded;
+  // Indexed by shard. Null where the node has no warm replica.
+  std::vector<std::shared_ptr<const Replica>> replicas;
+};
+
+// Immutable. A query pins its replicas by holding the catalog.
+struct Catalog {
+  // Only versions with at least one warm replica.
+  std::vector<ServedVersion> versions;
+  // Null until it has been loaded; the node answers no search before that.
+  std::shared_ptr<const cluster::Blocklist> blocklist;
+  uint64_t table_number = 0;
+
+  const ServedVersion* FindVersion(std::string_view manifest_digest) const;
+};
+
+using ReplicaMap = std::map<std::string, std::shared_ptr<const Replica>>;
+
+// Fails with DATA_LOSS unless `segment` has the shard, schema and row count that `version` states.
+absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVersion& version,
+                                 uint32_t shard);
+
+// Joins each manifest with the replicas whose digests it lists. The routing table plays no part, so
+// a wrong table cannot make an answer mix versions.
+std::vector<ServedVersion> JoinVersions(
+    std::span<const std::shared_ptr<const LoadedVersion>> versions,
+    const ReplicaMap& warm_replicas);
+
+// Passes catalogs from the thread that builds them to the threads that search. Thread-safe.
+class CatalogHolder {
+ public:
+  // Never null.
+  std::shared_ptr<const Catalog> GetCatalog() const {
+    const std::lock_guard lock(mutex_);
+    return catalog_;
+  }
+
+  void PublishCatalog(std::shared_ptr<const Catalog> catalog) {
+    const std::lock_guard lock(mutex_);
+    catalog_.swap(catalog);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,32 @@
+// The node role: it holds the replicas that the routing table assigns to it, and searches them.
+
+#pragma once
+
+#include <cstdint>
+#include <stop_token>
+#include <string>
+
+#include "common/status.h"
+#include "net/server_options.h"
+#include "node/replica_host.h"
+
+namespace lockstep::node {
+
+struct NodeOptions {
+  ServerOptions server;
+  std::string zone = "default";
+  uint16_t query_port = 0;
+  uint64_t index_memory_limit_bytes = 0;
+  uint32_t thread_count = 1;
+  // See StagingPacer.
+  uint64_t staging_bytes_per_second = 128 << 20;
+  WarmUpOptions warm_up;
+  // Serves POST /v1/faults. Off because the route can slow the node down at will; turn it on for
+  // tests and drills. See journal/warm-gate.md for what it is used to show.
+  bool enable_fault_injection = false;
+};
+
+// Serves until `stop_token` is stopped, and then drains. Fails only during start-up.
+absl::Status RunNode(const NodeOptions& options, const std::stop_token& stop_token);
+
+}  // namespace lockstep::node

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "common/time.h"
+#include "lockstep/internal/reports.pb.h"
+#include "lockstep/internal/table.pb.h"
+
+namespace lockstep::node {
+
+// A replica whose bytes have been reserved.
+struct LoadAction {
+  internal::SegmentEntry segment;
+  uint32_t shard = 0;
+  // A version that lists the segment.
+  std::string version_name;
+  internal::BlobReference manifest;
+  // The replica belongs to a version in use, so it is fetched at the repair rate.
+  bool repair = false;
+};
+
+// Names the shard and the version, for messages.
+std::string DescribeLoad(const LoadAction& action);
+
+struct ReconcileActions {
+  std::vector<LoadAction> loads;
+  // Replicas to withdraw, or whose load to cancel. Their bytes count until ReleaseReplica.
+  std::vector<std::string> unloaded_digests;
+};
+
+// Decides which replicas a node loads and unloads, and accounts for their bytes. Each load is
+// followed by SetState calls as it progresses, and ends in exactly one ReleaseReplica call. The
+// caller reconciles again after every call, after every new table, and at GetNextRetryTime.
+//
+// No I/O, no clock. Not thread-safe.
+class Reconciler {
+ public:
+  static constexpr size_t kMaxConcurrentFetchCount = 2;
+  static constexpr Duration kFailedRetryDelay = std::chrono::seconds(30);
+
+  Reconciler(std::string node_name, uint64_t index_memory_limit_bytes);
+
+  // Unloads nothing if `table` has no entry for this node: its assignment is then unknown.
+  ReconcileActions Reconcile(const internal::RoutingTable& table, TimePoint now);
+
+  // `state` is LOADING, WARMING or WARM. Ignored once the replica is unloading.
+  void SetState(const std::string& digest, internal::ReplicaState state);
+
+  // The replica's memory is free: it was unloaded, or its load ended with `cause`. DATA_LOSS makes
+  // it FAILED until its assignment is removed or kFailedRetryDelay passes. Any other error is
+  // transient, and the load is repeated with exponential backoff.
+  void ReleaseReplica(const std::string& digest, const absl::Status& cause, TimePoint now);
+
+  // UNSPECIFIED for an unknown replica.
+  internal::ReplicaState GetState(const std::string& digest) const;
+  std::optional<TimePoint> GetNextRetryTime(TimePoint now) const;
+
+  // Sets the cluster id, the table number, the byte counts and the replicas.
+  void FillReport(internal::NodeReport& report) const;
+
+ private:
+  struct Entry {
+    internal::ReplicaState state = internal::REPLICA_STATE_FETCHING;
+    // Set from the load action until ReleaseReplica.
+    std::optional<uint64_t> reserved_bytes;
+    std::string error;
+    uint32_t transient_error_count = 0;
+    TimePoint retry_time;
+  };
+
+  std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
+  std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, TimePoint now);
+
+  std::string node_name_;
+  uint64_t limit_bytes_;
+  uint64_t index_bytes_ = 0;
+  uint64_t peak_index_bytes_ = 0;
+  std::string cluster_id_;
+  uint64_t table_number_ = 0;
+  std::map<std::string, Entry> replicas_;
+};
+
+// Returns whether the segment belongs to the active version and no other live node serves it: the
+// one case in which a verified replica may be admitted before it is warm.
+bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_name,
+                   const std::string& segment_digest);
+
+// Returns the versions of `table` that list a segment assigned to the node.
+std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::RoutingTable& table,
+                                                                const std::string& node_name);
+
+}  // namespace lockstep::node

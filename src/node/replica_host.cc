@@ -1,0 +1,134 @@
+#include "node/replica_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "common/metrics.h"
+#include "common/process.h"
+#include "common/units.h"
+#include "node/replica_probe.h"
+
+namespace lockstep::node {
+namespace {
+
+// Bounds the CPU time that a replica uses while it stays cold on an idle node.
+constexpr Duration kColdRoundPause = std::chrono::milliseconds(20);
+
+void CountGateOutcome(const std::string& outcome) {
+  GetCounter("lockstep_node_warm_gate_total", "Replicas that left the warm gate, by outcome.",
+             {{"outcome", outcome}})
+      .Increment();
+}
+
+// The steps before a replica serves, each paced by the node's staging rate.
+class ReplicaStager {
+ public:
+  ReplicaStager(const ReplicaEnvironment& environment, const LoadAction& action,
+                std::stop_token stop_token)
+      : environment_(environment), action_(action), stop_token_(std::move(stop_token)) {}
+
+  absl::StatusOr<cluster::LoadedBlob> FetchSegment(const LoadedVersion& version) const {
+    const auto& segments = version.manifest.segments();
+    if (action_.shard >= static_cast<uint32_t>(segments.size()) ||
+        segments[action_.shard].blob().digest() != action_.segment.digest() ||
+        segments[action_.shard].blob().size_bytes() != action_.segment.size_bytes()) {
+      return absl::DataLossError("the routing table and the manifest name different segments");
+    }
+    return environment_.blob_cache.LoadBlob(
+        {.blob = segments[action_.shard].blob(),
+         .peer_addresses = cluster::ChoosePeers(*environment_.get_table(), environment_.node_name,
+                                                action_.segment.digest()),
+         .on_chunk = [this](size_t chunk_bytes) { return PaceWork(chunk_bytes); }});
+  }
+
+  // Runs the canary and the warm gate, and measures the replica's cost.
+  absl::Status AdmitReplica(const LoadedVersion& version, Replica& replica,
+                            const ReplicaEvents& events) const {
+    ReplicaProbe probe(version, replica, environment_.faults);
+    LOCKSTEP_RETURN_IF_ERROR(probe.CheckExpectedAnswers());
+    events.on_warming();
+    if (environment_.warm_up.gate_enabled) LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(probe));
+    replica.cpu_seconds_per_query = probe.MeasureQueryCost(*environment_.catalog.GetCatalog());
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::Status PaceWork(double byte_count, Duration min_pause = {}) const {
+    const Duration pause = environment_.pacer.ChargeBytes(byte_count, action_.repair, Clock::now());
+    if (SleepFor(std::max(pause, min_pause), stop_token_)) return absl::OkStatus();
+    return absl::CancelledError("the load was cancelled");
+  }
+
+  absl::Status WaitUntilWarm(ReplicaProbe& probe) const {
+    const WarmUpOptions& options = environment_.warm_up;
+    const TimePoint start_time = Clock::now();
+    WarmGate gate;
+    for (size_t round_count = 1;; ++round_count) {
+      const Duration start_cpu_time = GetThreadCpuTime();
+      gate.AddRound(probe.MeasureRound(*environment_.catalog.GetCatalog()));
+      const double cpu_seconds = ToSeconds(GetThreadCpuTime() - start_cpu_time);
+      const Duration elapsed = Clock::now() - start_time;
+      if (gate.IsWarm()) {
+        CountGateOutcome("passed");
+        spdlog::info("{} is warm after {} rounds in {:.3f} s: {}", DescribeLoad(action_),
+                     round_count, ToSeconds(elapsed), gate.DescribeRatios());
+        return absl::OkStatus();
+      }
+      if (elapsed >= std::min(options.sole_replica_timeout, options.timeout) &&
+          IsSoleReplica(*environment_.get_table(), environment_.node_name,
+                        action_.segment.digest())) {
+        CountGateOutcome("admitted_cold");
+        spdlog::warn("{} is admitted cold as the only replica of its shard: {}",
+                     DescribeLoad(action_), gate.DescribeRatios());
+        return absl::OkStatus();
+      }
+      // The round count keeps a pause of this process from failing a replica that was not measured.
+      const bool settled = round_count > WarmGate::kSettlingRoundCount;
+      if (elapsed >= options.timeout && settled) {
+        CountGateOutcome("timed_out");
+        return absl::DataLossError(fmt::format("the warm gate did not pass within {}: {}",
+                                               FormatDuration(options.timeout),
+                                               gate.DescribeRatios()));
+      }
+      LOCKSTEP_RETURN_IF_ERROR(PaceWork(cpu_seconds * StagingPacer::kBytesPerCpuSecond,
+                                        settled ? kColdRoundPause : Duration()));
+    }
+  }
+
+  const ReplicaEnvironment& environment_;
+  const LoadAction& action_;
+  const std::stop_token stop_token_;
+};
+
+absl::Status RunLifeCycle(const ReplicaEnvironment& environment, const LoadAction& action,
+                          const ReplicaEvents& events, const std::stop_token& stop_token) {
+  const ReplicaStager stager(environment, action, stop_token);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      auto version, environment.versions.LoadVersion(action.manifest, *environment.get_table()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob blob, stager.FetchSegment(*version));
+  events.on_loading(blob.fetched);
+  const auto segment = index::Segment::Open(blob.buffer.GetBytes());
+  if (!segment.ok()) return absl::DataLossError(segment.status().message());
+  LOCKSTEP_RETURN_IF_ERROR(CheckSegmentMatches(**segment, *version, action.shard));
+  Replica replica{
+      .bytes = blob.buffer.GetBytes(), .segment = segment->get(), .load_time = Clock::now()};
+  LOCKSTEP_RETURN_IF_ERROR(stager.AdmitReplica(*version, replica, events));
+  // A segment can outlive its manifest by many refreshes.
+  version.reset();
+
+  auto unpinned = std::make_shared<std::promise<void>>();
+  const std::future<void> unpinned_future = unpinned->get_future();
+  events.on_warm({&replica, [unpinned](const Replica*) { unpinned->set_value(); }});
+  unpinned_future.wait();
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status HostReplica(const ReplicaEnvironment& environment, const LoadAction& action,
+                         const ReplicaEvents& events, const std::stop_token& stop_token) {
+  return AddContext(RunLifeCycle(environment, action, events, stop_token), DescribeLoad(action));
+}
+
+}  // namespace lockstep::node

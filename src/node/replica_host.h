@@ -1,0 +1,53 @@
+// The life of one replica: fetch, verify, load, canary, warm, serve, unload.
+
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "cluster/blob_cache.h"
+#include "node/catalog.h"
+#include "node/fault_injector.h"
+#include "node/reconciler.h"
+#include "node/staging_pacer.h"
+#include "node/version_cache.h"
+
+namespace lockstep::node {
+
+struct WarmUpOptions {
+  // Off, a replica serves as soon as it is verified, even if it is several times slower. Turn it
+  // off only to measure what the gate prevents: journal/warm-gate.md.
+  bool gate_enabled = true;
+  // A replica that is not warm after this long fails.
+  Duration timeout = std::chrono::minutes(5);
+  // After this long a cold replica is admitted if its shard of the active version has no other.
+  Duration sole_replica_timeout = std::chrono::seconds(5);
+};
+
+// What all replicas of a node share. Every member is thread-safe.
+struct ReplicaEnvironment {
+  std::string node_name;
+  WarmUpOptions warm_up;
+  cluster::BlobCache& blob_cache;
+  VersionCache& versions;
+  StagingPacer& pacer;
+  const FaultInjector& faults;
+  const CatalogHolder& catalog;
+  std::function<cluster::TablePointer()> get_table;
+};
+
+struct ReplicaEvents {
+  // The segment is in memory and matches its digest. `fetched` is false for a disk cache hit.
+  std::function<void(bool fetched)> on_loading;
+  std::function<void()> on_warming;
+  // The replica may be searched for as long as a copy of the pointer exists.
+  std::function<void(std::shared_ptr<const Replica>)> on_warm;
+};
+
+// Runs the replica's whole life on the calling thread, which therefore also unmaps it. After
+// on_warm it returns OK once every copy of the pointer is gone; before that, `stop_token` cancels
+// the load. The memory is free on return. DATA_LOSS means that the content is at fault.
+absl::Status HostReplica(const ReplicaEnvironment& environment, const LoadAction& action,
+                         const ReplicaEvents& events, const std::stop_token& stop_token);
+
+}  // namespace lockstep::node

@@ -1,0 +1,217 @@
+#include "node/replica_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/metrics.h"
+#include "common/process.h"
+
+namespace lockstep::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kManifestRetryDelay = 1s;
+// Also collects the files of loads that ended after the last table.
+constexpr Duration kTrimInterval = 30s;
+
+void AddManifestReports(const Catalog& catalog,
+                        std::span<const std::shared_ptr<const LoadedVersion>> versions,
+                        internal::NodeReport& report) {
+  for (const auto& version : versions) {
+    internal::ManifestReport& entry = *report.add_manifests();
+    entry.set_manifest_digest(version->digest);
+    const ServedVersion* served = catalog.FindVersion(version->digest);
+    if (served == nullptr) continue;
+    double cost_sum = 0;
+    size_t replica_count = 0;
+    for (const auto& replica : served->replicas) {
+      if (!replica) continue;
+      cost_sum += replica->cpu_seconds_per_query;
+      ++replica_count;
+    }
+    entry.set_cpu_seconds_per_shard_query(cost_sum / replica_count);
+  }
+}
+
+bool IsLoadingActiveVersion(const internal::RoutingTable& table,
+                            const internal::NodeReport& report) {
+  return std::ranges::any_of(report.replicas(), [&](const internal::ReplicaReport& replica) {
+    return replica.state() != internal::REPLICA_STATE_WARM && replica.error().empty() &&
+           std::ranges::count(table.active().segments(), replica.segment_digest(),
+                              &internal::SegmentEntry::digest) > 0;
+  });
+}
+
+void CountLoad(const std::string& outcome) {
+  GetCounter("lockstep_node_replica_loads_total", "Replica loads by outcome.",
+             {{"outcome", outcome}})
+      .Increment();
+}
+
+}  // namespace
+
+ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::BlobCache& blob_cache,
+                               StagingPacer& pacer, const FaultInjector& faults,
+                               CatalogHolder& catalog)
+    : catalog_(catalog),
+      versions_(blob_cache, options.node_name),
+      environment_{.node_name = options.node_name,
+                   .warm_up = options.warm_up,
+                   .blob_cache = blob_cache,
+                   .versions = versions_,
+                   .pacer = pacer,
+                   .faults = faults,
+                   .catalog = catalog,
+                   .get_table = [this] { return GetTable(); }},
+      reconciler_(options.node_name, options.index_memory_limit_bytes),
+      cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {}
+
+ReplicaManager::~ReplicaManager() {
+  catalog_.PublishCatalog(std::make_shared<Catalog>());
+  std::unique_lock lock(mutex_);
+  shutting_down_ = true;
+  warm_replicas_.clear();
+  for (auto& [digest, thread] : replica_threads_) thread.request_stop();
+  changed_condition_.wait(lock, [this] { return replica_threads_.empty(); });
+}
+
+void ReplicaManager::SetTable(cluster::TablePointer table) {
+  ApplyChange([&] { table_.swap(table); });
+  table_condition_.notify_one();
+}
+
+cluster::TablePointer ReplicaManager::GetTable() const {
+  const std::lock_guard lock(mutex_);
+  return table_;
+}
+
+void ReplicaManager::SetBlocklist(std::shared_ptr<const cluster::Blocklist> blocklist) {
+  ApplyChange([&] { blocklist_.swap(blocklist); });
+}
+
+bool ReplicaManager::HasCaughtUp() const {
+  const std::lock_guard lock(mutex_);
+  return caught_up_;
+}
+
+internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
+                                             const std::stop_token& stop_token) {
+  std::vector<std::jthread> ended_threads;
+  std::unique_lock lock(mutex_);
+  deadline = std::min(deadline, reconciler_.GetNextRetryTime(Clock::now()).value_or(deadline));
+  changed_condition_.wait_until(lock, stop_token, deadline, [this] { return changed_; });
+  changed_ = false;
+  ended_threads.swap(ended_threads_);
+
+  const TimePoint now = Clock::now();
+  ReconcileActions actions = reconciler_.Reconcile(*table_, now);
+  for (const std::string& digest : actions.unloaded_digests) {
+    warm_replicas_.erase(digest);
+    replica_threads_.at(digest).request_stop();
+  }
+  for (const LoadAction& action : actions.loads) {
+    replica_threads_[action.segment.digest()] =
+        std::jthread(std::bind_front(&ReplicaManager::RunReplicaThread, this, action));
+  }
+  const auto versions = versions_.RetainVersions(*table_, now);
+  const auto catalog =
+      std::make_shared<const Catalog>(Catalog{.versions = JoinVersions(versions, warm_replicas_),
+                                              .blocklist = blocklist_,
+                                              .table_number = table_->number()});
+  catalog_.PublishCatalog(catalog);
+
+  internal::NodeReport report;
+  reconciler_.FillReport(report);
+  AddManifestReports(*catalog, versions, report);
+  report.set_fetched_segment_count(fetched_segment_count_);
+  caught_up_ = caught_up_ || (blocklist_ && !IsLoadingActiveVersion(*table_, report));
+  return report;
+}
+
+void ReplicaManager::ApplyChange(const std::function<void()>& change) {
+  const std::lock_guard lock(mutex_);
+  change();
+  changed_ = true;
+  changed_condition_.notify_one();
+}
+
+void ReplicaManager::RunReplicaThread(const LoadAction& action, const std::stop_token& stop_token) {
+  SetThreadName("replica");
+  LowerThreadPriority();
+  const std::string& digest = action.segment.digest();
+  const ReplicaEvents events{
+      .on_loading =
+          [&](bool fetched) {
+            ApplyChange([&] {
+              reconciler_.SetState(digest, internal::REPLICA_STATE_LOADING);
+              fetched_segment_count_ += fetched;
+            });
+            GetCounter("lockstep_node_segment_reads_total", "Verified segments by their source.",
+                       {{"source", fetched ? "remote" : "disk_cache"}})
+                .Increment();
+          },
+      .on_warming =
+          [&] {
+            ApplyChange([&] { reconciler_.SetState(digest, internal::REPLICA_STATE_WARMING); });
+          },
+      .on_warm =
+          [&](std::shared_ptr<const Replica> replica) {
+            CountLoad("warm");
+            ApplyChange([&] {
+              reconciler_.SetState(digest, internal::REPLICA_STATE_WARM);
+              if (reconciler_.GetState(digest) == internal::REPLICA_STATE_WARM && !shutting_down_) {
+                warm_replicas_[digest] = std::move(replica);
+              }
+            });
+          }};
+  const absl::Status status = HostReplica(environment_, action, events, stop_token);
+  if (!status.ok() && !stop_token.stop_requested()) {
+    CountLoad(absl::IsDataLoss(status) ? "failed" : "retried");
+    spdlog::warn("cannot load {}", status);
+  }
+  ApplyChange([&] {
+    reconciler_.ReleaseReplica(digest, status, Clock::now());
+    ended_threads_.push_back(std::move(replica_threads_.extract(digest).mapped()));
+  });
+}
+
+void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
+  SetThreadName("cache");
+  LowerThreadPriority();
+  DiskRetention retention(environment_.node_name);
+  while (!stop_token.stop_requested()) {
+    const cluster::TablePointer table = GetTable();
+    const bool loaded = LoadAssignedVersions(*table, retention);
+    // The blobs of a manifest that is not loaded are unknown, and may be the only reachable copies.
+    if (const auto retained = retention.ListRetainedBlobs(*table);
+        retained && loaded && table == GetTable()) {
+      environment_.blob_cache.TrimCache(retained->digests, retained->spare_bytes);
+    }
+    std::unique_lock lock(mutex_);
+    table_condition_.wait_for(lock, stop_token, loaded ? kTrimInterval : kManifestRetryDelay,
+                              [&] { return table_ != table; });
+  }
+}
+
+// A refresh may need its manifest on a node that loads none of its segments.
+bool ReplicaManager::LoadAssignedVersions(const internal::RoutingTable& table,
+                                          DiskRetention& retention) {
+  bool loaded = true;
+  for (const internal::VersionEntry* entry : ListAssignedVersions(table, environment_.node_name)) {
+    const bool known = versions_.FindVersion(entry->manifest().digest()) != nullptr;
+    const auto version = versions_.LoadVersion(entry->manifest(), table);
+    if (version.ok()) {
+      retention.RecordManifest((*version)->digest, (*version)->manifest);
+      if (!known) ApplyChange([] {});
+    } else {
+      loaded = false;
+      GetCounter("lockstep_node_manifest_errors_total", "Failed manifest loads.").Increment();
+      spdlog::warn("cannot load version {:?}: {}", entry->name(), version.status());
+    }
+  }
+  return loaded;
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "node/disk_retention.h"
+#include "node/replica_host.h"
+
+namespace lockstep::node {
+
+struct ReplicaManagerOptions {
+  std::string node_name;
+  uint64_t index_memory_limit_bytes = 0;
+  WarmUpOptions warm_up;
+};
+
+// Carries out the Reconciler's decisions. Each replica lives on a low-priority thread of its own,
+// one more thread loads manifests and trims the disk cache, and the caller's thread runs RunStep.
+// Thread-safe, except that RunStep calls must not overlap.
+class ReplicaManager {
+ public:
+  // The referenced objects outlive the manager.
+  ReplicaManager(const ReplicaManagerOptions& options, cluster::BlobCache& blob_cache,
+                 StagingPacer& pacer, const FaultInjector& faults, CatalogHolder& catalog);
+  // Unloads everything, and so waits until no query holds a catalog.
+  ~ReplicaManager();
+
+  void SetTable(cluster::TablePointer table);
+  cluster::TablePointer GetTable() const;
+  void SetBlocklist(std::shared_ptr<const cluster::Blocklist> blocklist);
+
+  // Waits until something changes, `deadline` passes or `stop_token` is stopped. Then reconciles
+  // and publishes a catalog, and returns the replica and manifest fields of a report that is true
+  // of that catalog.
+  internal::NodeReport RunStep(TimePoint deadline, const std::stop_token& stop_token);
+
+  // Returns whether the node has, at least once, been done with all its replicas of the active
+  // version: each was warm or had met an error.
+  bool HasCaughtUp() const;
+
+ private:
+  // Runs `change` under the mutex, and wakes RunStep.
+  void ApplyChange(const std::function<void()>& change);
+  void RunReplicaThread(const LoadAction& action, const std::stop_token& stop_token);
+  void RunCacheThread(const std::stop_token& stop_token);
+  // Returns whether all manifests that the node needs are loaded.
+  bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention);
+
+  CatalogHolder& catalog_;
+  VersionCache versions_;
+  const ReplicaEnvironment environment_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_condition_;
+  std::condition_variable_any table_condition_;
+  bool changed_ = true;
+  bool caught_up_ = false;
+  bool shutting_down_ = false;
+  cluster::TablePointer table_ = std::make_shared<internal::RoutingTable>();
+  std::shared_ptr<const cluster::Blocklist> blocklist_;
+  Reconciler reconciler_;
+  ReplicaMap warm_replicas_;
+  uint64_t fetched_segment_count_ = 0;
+  std::map<std::string, std::jthread> replica_threads_;
+  // Threads that have released their replica, and are joined by the next step.
+  std::vector<std::jthread> ended_threads_;
+  std::jthread cache_thread_;
+};
+
+}  // namespace lockstep::node

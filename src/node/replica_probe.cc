@@ -1,0 +1,200 @@
+#include "node/replica_probe.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/process.h"
+#include "index/score.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr size_t kRoundQueryCount = 4;
+constexpr size_t kCostQueryCount = 32;
+constexpr size_t kMaxCostSegmentCount = 12;
+// A sub-query asks for about this many hits per shard at the warm-up k.
+constexpr uint32_t kHitsPerShard = 12;
+// The reference scan reads this many bytes, in windows at random offsets.
+constexpr size_t kScanBytes = 256 << 10;
+constexpr size_t kScanWindowBytes = 4 << 10;
+constexpr size_t kCacheLineBytes = 64;
+
+int64_t CountMajorFaults() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_majflt;
+}
+
+// A serial hash of `window`. It prefetches `next_window`, so that the cache level that holds the
+// bytes matters little, while a page that is not mapped costs its fault in full.
+uint64_t ScanWindow(std::span<const std::byte> window, const std::byte* next_window,
+                    uint64_t hash) {
+  for (size_t offset = 0; offset + sizeof(uint16_t) <= window.size(); offset += sizeof(uint16_t)) {
+    if (offset % kCacheLineBytes == 0) __builtin_prefetch(next_window + offset);
+    uint16_t value = 0;
+    std::memcpy(&value, window.data() + offset, sizeof(value));
+    hash = (hash ^ value) * 0x100000001b3;
+  }
+  return hash;
+}
+
+// Returns a serving replica of `schema` whose row count is within a factor of 2 of `row_count`.
+std::pair<const LoadedVersion*, const Replica*> FindComparableReplica(const Catalog& catalog,
+                                                                      const index::Schema& schema,
+                                                                      size_t row_count) {
+  for (const ServedVersion& version : catalog.versions) {
+    if (version.loaded->schema != schema) continue;
+    for (const auto& replica : version.replicas) {
+      if (!replica) continue;
+      const size_t other_count = replica->segment->GetRowCount();
+      if (other_count < 2 * row_count && row_count < 2 * other_count) {
+        return {version.loaded.get(), replica.get()};
+      }
+    }
+  }
+  return {};
+}
+
+bool IsTrueHit(const index::Segment& segment, std::span<const float> query, const index::Hit& hit) {
+  const std::optional<size_t> row = segment.FindRow(hit.id);
+  return row && index::ComputeScore(segment.GetSchema().metric, query, segment.GetVector(*row)) ==
+                    hit.score;
+}
+
+}  // namespace
+
+ReplicaProbe::ReplicaProbe(const LoadedVersion& version, const Replica& replica,
+                           const FaultInjector& faults)
+    : version_(version),
+      replica_(replica),
+      faults_(faults),
+      warm_bytes_(std::min(replica.bytes.size(), 2 * kScanWindowBytes)) {}
+
+absl::Status ReplicaProbe::CheckExpectedAnswers() {
+  const index::Segment& segment = *replica_.segment;
+  const auto& answers = version_.samples.segment_answers(segment.GetShard()).answers();
+  std::vector<index::SearchQuery> queries;
+  queries.reserve(answers.size());
+  for (int i = 0; i < answers.size(); ++i) {
+    queries.push_back({.segments = {&replica_.segment, 1},
+                       .vector = version_.GetSampleQueries().GetRow(i),
+                       .plan = version_.canary_plans[i],
+                       .limit = version_.samples.answer_k()});
+  }
+  const auto results = searcher_.Search(queries, version_.quantizer.get());
+  size_t expected_count = 0;
+  size_t reproduced_count = 0;
+  for (int i = 0; i < answers.size(); ++i) {
+    if (!results[i].ok()) {
+      return absl::DataLossError(fmt::format("sample query {}: {}", i, results[i].status()));
+    }
+    std::vector<index::Hit> expected_hits(answers[i].ids_size());
+    for (size_t rank = 0; rank < expected_hits.size(); ++rank) {
+      expected_hits[rank] = {answers[i].ids(rank), answers[i].scores(rank)};
+    }
+    const std::vector<index::Hit>& hits = results[i]->hits;
+    const auto is_true = std::bind_front(IsTrueHit, std::cref(segment), queries[i].vector);
+    if (version_.schema.type == index::IndexType::kExact
+            ? hits != expected_hits
+            : !std::ranges::all_of(expected_hits, is_true)) {
+      return absl::DataLossError(
+          fmt::format("sample query {} does not reproduce the manifest's expected answer", i));
+    }
+    expected_count += expected_hits.size();
+    reproduced_count += std::ranges::count_if(expected_hits, [&](const index::Hit& hit) {
+      return std::ranges::binary_search(hits, hit, index::RanksBefore);
+    });
+  }
+  // The candidates of an ivf search vary a little with the instruction set and the calibration.
+  if (reproduced_count < expected_count / 2) {
+    return absl::DataLossError(
+        fmt::format("the sample queries reproduce only {} of the {} hits of the expected answers",
+                    reproduced_count, expected_count));
+  }
+  return absl::OkStatus();
+}
+
+WarmRound ReplicaProbe::MeasureRound(const Catalog& catalog) {
+  WarmRound round;
+  const int64_t major_fault_count = CountMajorFaults();
+  round.search_cost = MeasureSearchCost(version_, replica_);
+  round.scan_cost =
+      MeasureScanCost(replica_.bytes, faults_.ChargeReplica(replica_, 0, Clock::now()));
+  round.had_major_fault = CountMajorFaults() > major_fault_count;
+  round.warm_scan_cost = MeasureScanCost(warm_bytes_, 1);
+  const auto [serving_version, serving_replica] =
+      FindComparableReplica(catalog, version_.schema, replica_.segment->GetRowCount());
+  if (serving_replica != nullptr) {
+    round.serving_search_cost = MeasureSearchCost(*serving_version, *serving_replica);
+  }
+  next_sample_index_ += kRoundQueryCount;
+  return round;
+}
+
+double ReplicaProbe::MeasureQueryCost(const Catalog& catalog) {
+  std::vector<const index::Segment*> segments = {replica_.segment};
+  const ServedVersion* served = catalog.FindVersion(version_.digest);
+  if (served != nullptr && version_.schema.type == index::IndexType::kIvf) {
+    for (const auto& replica : served->replicas) {
+      if (replica && segments.size() < kMaxCostSegmentCount) segments.push_back(replica->segment);
+    }
+  }
+  // The first batch also grows the searcher's scratch memory.
+  const double first_seconds = SearchSamples(version_, segments, kCostQueryCount, 1).cpu_seconds;
+  next_sample_index_ += kCostQueryCount;
+  const double second_seconds = SearchSamples(version_, segments, kCostQueryCount, 1).cpu_seconds;
+  return std::min(first_seconds, second_seconds) / (kCostQueryCount * segments.size());
+}
+
+ReplicaProbe::BatchCost ReplicaProbe::SearchSamples(const LoadedVersion& version,
+                                                    std::span<const index::Segment* const> segments,
+                                                    size_t query_count, double slowdown) {
+  std::vector<index::SearchQuery> queries;
+  for (size_t i = 0; i < query_count && !version.warm_up_plans.empty(); ++i) {
+    const size_t sample_index = (next_sample_index_ + i) % version.warm_up_plans.size();
+    queries.push_back({.segments = segments,
+                       .vector = version.GetSampleQueries().GetRow(sample_index),
+                       .plan = version.warm_up_plans[sample_index],
+                       .limit = static_cast<uint32_t>(kHitsPerShard * segments.size())});
+  }
+  BatchCost cost;
+  const Duration start_time = GetThreadCpuTime();
+  {
+    const SlowdownScope scope(slowdown);
+    for (const auto& result : searcher_.Search(queries, version.quantizer.get())) {
+      if (result.ok()) cost.scanned_row_count += result->scanned_row_count;
+    }
+  }
+  cost.cpu_seconds = ToSeconds(GetThreadCpuTime() - start_time);
+  return cost;
+}
+
+double ReplicaProbe::MeasureSearchCost(const LoadedVersion& version, const Replica& replica) {
+  const BatchCost cost =
+      SearchSamples(version, {&replica.segment, 1}, kRoundQueryCount,
+                    faults_.ChargeReplica(replica, kRoundQueryCount, Clock::now()));
+  return cost.cpu_seconds / std::max<uint64_t>(1, cost.scanned_row_count);
+}
+
+double ReplicaProbe::MeasureScanCost(std::span<const std::byte> bytes, double slowdown) {
+  const size_t window_bytes = std::min(bytes.size(), kScanWindowBytes);
+  std::uniform_int_distribution<size_t> draw_index(0, bytes.size() / window_bytes - 1);
+  const Duration start_time = GetThreadCpuTime();
+  {
+    const SlowdownScope scope(slowdown);
+    uint64_t hash = 0;
+    const std::byte* window = bytes.data() + draw_index(random_) * window_bytes;
+    for (size_t i = 0; i < kScanBytes / window_bytes; ++i) {
+      const std::byte* next_window = bytes.data() + draw_index(random_) * window_bytes;
+      hash = ScanWindow({window, window_bytes}, next_window, hash);
+      window = next_window;
+    }
+    // Keeps the compiler from removing the scan.
+    [[maybe_unused]] const volatile uint64_t result = hash;
+  }
+  return ToSeconds(GetThreadCpuTime() - start_time);
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <random>
+#include <vector>
+
+#include "index/searcher.h"
+#include "node/catalog.h"
+#include "node/fault_injector.h"
+#include "node/warm_gate.h"
+
+namespace lockstep::node {
+
+// Runs sample queries on a replica that is not serving yet, on the calling thread. Injected faults
+// slow this work as they slow client queries. Not thread-safe.
+class ReplicaProbe {
+ public:
+  // The arguments outlive the probe.
+  ReplicaProbe(const LoadedVersion& version, const Replica& replica, const FaultInjector& faults);
+
+  // The canary. Fails with DATA_LOSS unless the replica reproduces the manifest's expected answers.
+  absl::Status CheckExpectedAnswers();
+
+  // Replays the next batch of sample queries, beside a comparable replica of `catalog` if it has
+  // one.
+  WarmRound MeasureRound(const Catalog& catalog);
+
+  // Returns the CPU seconds of one query per shard. The version's replicas in `catalog` join the
+  // measurement where a sub-query would share work among them.
+  double MeasureQueryCost(const Catalog& catalog);
+
+ private:
+  struct BatchCost {
+    double cpu_seconds = 0;
+    uint64_t scanned_row_count = 0;
+  };
+
+  BatchCost SearchSamples(const LoadedVersion& version,
+                          std::span<const index::Segment* const> segments, size_t query_count,
+                          double slowdown);
+  double MeasureSearchCost(const LoadedVersion& version, const Replica& replica);
+  double MeasureScanCost(std::span<const std::byte> bytes, double slowdown);
+
+  const LoadedVersion& version_;
+  const Replica& replica_;
+  const FaultInjector& faults_;
+  index::Searcher searcher_;
+  std::vector<std::byte> warm_bytes_;
+  std::minstd_rand random_{std::random_device()()};
+  size_t next_sample_index_ = 0;
+};
+
+}  // namespace lockstep::node

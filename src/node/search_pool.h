@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "node/admission_control.h"
+#include "node/search_task.h"
+
+namespace lockstep::node {
+
+// The threads that run long searches, and the short ones for which a connection's own thread had no
+// time. A thread takes what has accumulated as one batch and never waits for more. An exact batch
+// is split by segment among the threads, so that it reads each segment once. Thread-safe.
+class SearchPool {
+ public:
+  static constexpr size_t kMaxExactBatchSize = 128;
+  static constexpr size_t kMaxIvfBatchSize = 4;
+
+  // Receives finished tasks, on a pool thread.
+  using Callback = std::function<void(std::vector<TaskPointer>)>;
+
+  SearchPool(size_t thread_count, const FaultInjector& faults, Callback on_finished);
+  // Discards the queued tasks.
+  ~SearchPool();
+
+  // Takes the admitted tasks out of `tasks`. Those that remain are finished as OVERLOADED.
+  void SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now);
+
+  // The expected wait of a task that is submitted now.
+  Duration GetQueueDelay() const { return queue_delay_.load(std::memory_order_relaxed); }
+
+ private:
+  struct Batch;
+  struct Part {
+    std::shared_ptr<Batch> batch;
+    // Empty for all shards.
+    std::vector<bool> shard_mask;
+  };
+
+  void RunThread();
+  // Requires `mutex_`. Moves a batch from `queue_` to `parts_`, and returns the abandoned tasks.
+  std::vector<TaskPointer> FormBatch(TimePoint now);
+  void SearchPart(const Part& part, TaskSearcher& searcher);
+
+  const size_t thread_count_;
+  const FaultInjector& faults_;
+  const Callback on_finished_;
+  std::atomic<Duration> queue_delay_{};
+
+  std::mutex mutex_;
+  std::condition_variable work_available_;
+  AdmissionControl admission_;
+  std::deque<TaskPointer> queue_;
+  size_t queued_bytes_ = 0;
+  std::deque<Part> parts_;
+  bool stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,77 @@
+// One sub-query on its way through a node: validation, search and reply. No I/O.
+
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "index/searcher.h"
+#include "lockstep/internal/frames.pb.h"
+#include "node/catalog.h"
+#include "node/fault_injector.h"
+
+namespace lockstep::node {
+
+// One thread owns a task at a time; only `cancelled` may be set by another.
+struct SearchTask {
+  internal::SubQuery query;
+  TimePoint receive_time;
+  // Where the reply goes.
+  uint32_t loop_index = 0;
+  uint64_t session_id = 0;
+  std::atomic<bool> cancelled = false;
+
+  // Set by PrepareTask. `version` points into `catalog`.
+  std::shared_ptr<const Catalog> catalog;
+  const ServedVersion* version = nullptr;
+  index::TagFilter filter;
+  TimePoint deadline;
+
+  // UNSPECIFIED until the outcome is known.
+  internal::SubReplyCode code = internal::SUB_REPLY_CODE_UNSPECIFIED;
+  index::SearchResult result;
+
+  bool IsFinished() const { return code != internal::SUB_REPLY_CODE_UNSPECIFIED; }
+};
+
+using TaskPointer = std::unique_ptr<SearchTask>;
+
+// Validates `task.query` and pins `catalog`. A task that needs no search (a refusal, a lookup)
+// is finished on return.
+void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimePoint now);
+
+// Finishes the task, and returns true, if it was cancelled or its deadline has passed.
+bool FinishIfAbandoned(SearchTask& task, TimePoint now);
+
+// The rows of the task's segments times their dimension: the bytes that an exact scan reads.
+uint64_t CountScanBytes(const SearchTask& task);
+
+// Returns whether the search is expected to take well under a millisecond.
+bool IsShortSearch(const SearchTask& task);
+
+// Adds the result for some of the task's shards to those of the others, and finishes the task.
+void MergeResult(absl::StatusOr<index::SearchResult> result, SearchTask& task);
+
+// `task` is finished and `reply` is clear.
+void FillReply(const SearchTask& task, internal::SubReply& reply);
+
+// Searches prepared tasks, and keeps its scratch memory between calls. Not thread-safe.
+class TaskSearcher {
+ public:
+  explicit TaskSearcher(const FaultInjector& faults) : faults_(faults) {}
+
+  // Returns one result per task. All tasks are of one manifest. Unless `shard_mask` is empty, only
+  // the shards at which it is true are searched.
+  std::vector<absl::StatusOr<index::SearchResult>> SearchTasks(
+      std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask = {});
+
+ private:
+  const FaultInjector& faults_;
+  index::Searcher searcher_;
+  std::vector<const index::Segment*> segments_;
+  std::vector<index::SearchQuery> queries_;
+};
+
+}  // namespace lockstep::node

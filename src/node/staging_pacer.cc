@@ -1,0 +1,63 @@
+#include "node/staging_pacer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lockstep::node {
+namespace {
+
+constexpr double kMinRateFactor = 0.25;
+constexpr double kRecoveryFactor = 1.25;
+// The mean number of sub-queries in progress per thread below which the node counts as idle.
+constexpr double kIdleConcurrency = 0.05;
+// The latency is raised above kLatencyTolerance * baseline + kLatencySlackSeconds.
+constexpr double kLatencyTolerance = 1.25;
+constexpr double kLatencySlackSeconds = 250e-6;
+constexpr double kBaselineWeight = 0.2;
+// A rollout moves load between nodes, so the baseline must follow during staging too.
+constexpr double kStagingBaselineWeight = 0.02;
+// Unused allowance accumulates for this long, so that small segments do not sleep.
+constexpr Duration kBurstDuration = std::chrono::milliseconds(20);
+
+}  // namespace
+
+StagingPacer::StagingPacer(double bytes_per_second, uint32_t thread_count)
+    : configured_rate_(bytes_per_second),
+      thread_count_(thread_count),
+      rate_(kIdleRateFactor * bytes_per_second) {}
+
+void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  const QueryTotals previous = std::exchange(totals_, totals);
+  const double interval_seconds = ToSeconds(now - std::exchange(observation_time_, now));
+  const bool staging = std::exchange(charged_since_observation_, false) || paid_until_ > now;
+  const double latency_sum = ToSeconds(totals.latency_sum - previous.latency_sum);
+  bool latency_raised = false;
+  if (const uint64_t count = totals.answered_count - previous.answered_count; count > 0) {
+    const double mean_seconds = latency_sum / count;
+    if (baseline_seconds_ == 0) baseline_seconds_ = mean_seconds;
+    latency_raised = mean_seconds > kLatencyTolerance * baseline_seconds_ + kLatencySlackSeconds;
+    baseline_seconds_ = std::lerp(baseline_seconds_, mean_seconds,
+                                  staging ? kStagingBaselineWeight : kBaselineWeight);
+  }
+  const bool idle = latency_sum <= kIdleConcurrency * thread_count_ * interval_seconds;
+  const double max_rate = configured_rate_ * (idle ? kIdleRateFactor : 1);
+  const double proposed_rate = rate_ * (latency_raised ? 0.5 : kRecoveryFactor);
+  rate_ =
+      staging ? std::clamp(proposed_rate, kMinRateFactor * configured_rate_, max_rate) : max_rate;
+}
+
+Duration StagingPacer::ChargeBytes(double byte_count, bool repair, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  const double rate = repair ? std::max(rate_, configured_rate_) : rate_;
+  charged_since_observation_ = true;
+  paid_until_ = std::max(paid_until_, now - kBurstDuration) + FromSeconds(byte_count / rate);
+  return std::max(Duration(), paid_until_ - now);
+}
+
+double StagingPacer::GetBytesPerSecond() const {
+  const std::lock_guard lock(mutex_);
+  return rate_;
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "cluster/blob_cache.h"
+#include "node/catalog.h"
+
+namespace lockstep::node {
+
+// Fails with DATA_LOSS if `sample_bytes` is not a SampleSet that fits `manifest`.
+absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
+    const cluster::LoadedManifest& manifest, std::string_view sample_bytes);
+
+// The versions that a node has loaded. Thread-safe.
+class VersionCache {
+ public:
+  // A version that left the table stays for routers that are late, within both limits.
+  static constexpr Duration kDepartedRetention = std::chrono::minutes(1);
+  static constexpr size_t kMaxDepartedCount = 2;
+
+  VersionCache(cluster::BlobCache& blob_cache, std::string node_name);
+
+  // Blocks unless the version is loaded already. Errors are those of cluster::LoadManifest. `table`
+  // supplies the peers.
+  absl::StatusOr<std::shared_ptr<const LoadedVersion>> LoadVersion(
+      const internal::BlobReference& manifest_blob, const internal::RoutingTable& table);
+
+  // Evicts departed versions and returns the rest, the table's own first.
+  std::vector<std::shared_ptr<const LoadedVersion>> RetainVersions(
+      const internal::RoutingTable& table, TimePoint now);
+
+  // Returns null if the version is not loaded.
+  std::shared_ptr<const LoadedVersion> FindVersion(const std::string& manifest_digest) const;
+
+ private:
+  struct Slot {
+    // Held during the load, so that concurrent callers load once.
+    std::shared_ptr<std::mutex> load_mutex = std::make_shared<std::mutex>();
+    std::shared_ptr<const LoadedVersion> version;
+    TimePoint last_listed_time;
+  };
+
+  void ShareQuantizer(cluster::LoadedManifest& manifest) const;
+
+  cluster::BlobCache& blob_cache_;
+  const std::string node_name_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Slot> slots_;
+};
+
+}  // namespace lockstep::node
