@@ -74,7 +74,7 @@ absl::Status BlobCache::FetchBlob(const BlobRequest& request, BlobReceiver& rece
     const absl::Status status = finish_attempt(
         "peer", ReadPeerBlob(address, security_, digest, receiver.GetOffset(), consume));
     LOCKSTEP_RETURN_IF_ERROR(receiver.GetCancellation());
-    if (status.ok()) return status;
+    if (status.ok()) return absl::OkStatus();
   }
 
   const auto read_store = [&] {

@@ -3,11 +3,18 @@
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 #include <grpcpp/health_check_service_interface.h>
 
+#include <cstdlib>
+
 namespace lockstep {
 namespace {
 
 constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 10'000;
+
+// While no call is in progress, only gRPC's backup poller completes a reconnection, by default
+// every 5 s. gRPC reads this variable, its only setting for that, when it initializes.
+[[maybe_unused]] const int kBackupPollSetting =
+    setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "100", 0);
 
 std::shared_ptr<grpc::ServerCredentials> MakeServerCredentials(const Security& security,
                                                                Audience audience) {

@@ -65,7 +65,7 @@ HttpResponse MakeStatusResponse(const absl::Status& status) {
 }
 
 void AddBuiltInRoutes(HttpServerOptions& options) {
-  const auto add_route = [&](const char* path, auto make_response) {
+  const auto add_route = [&](const char* path, const auto& make_response) {
     options.routes.push_back(
         {"GET", path, "", [make_response](const std::string&, const HttpResponder& respond) {
            respond(make_response());

@@ -1,0 +1,159 @@
+// Tests the etcd client and the membership against a real etcd server.
+
+#include "cluster/member.h"
+
+#include <csignal>
+
+#include "cluster/etcd_client.h"
+#include "cluster/keys.h"
+#include "cluster/peer_service.h"
+#include "common/testing/assertions.h"
+#include "common/testing/temporary_directory.h"
+#include "launcher/child_process.h"
+#include "launcher/port_reservation.h"
+#include "net/grpc.h"
+#include "store/store.h"
+
+namespace lockstep::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+internal::RoutingTable MakeTable(uint64_t epoch) {
+  internal::RoutingTable table;
+  table.set_cluster_id("cluster");
+  table.set_epoch(epoch);
+  table.set_number(epoch);
+  return table;
+}
+
+class MemberTest : public testing::Test {
+ protected:
+  void SetUp() override { StartEtcd("etcd"); }
+
+  void StartEtcd(const char* data_directory_name) {
+    const std::string peer_url = fmt::format("http://127.0.0.1:{}", port_ + 1);
+    etcd_process_.reset();
+    etcd_process_ = *launcher::ChildProcess::Start(
+        {ETCD_BINARY, "--data-dir", directory_.GetPath() / data_directory_name,
+         "--listen-client-urls", "http://" + address_, "--advertise-client-urls",
+         "http://" + address_, "--listen-peer-urls", peer_url, "--initial-advertise-peer-urls",
+         peer_url, "--initial-cluster", "default=" + peer_url},
+        directory_.GetPath() / "etcd.log");
+    ASSERT_TRUE(WaitUntil([&] { return etcd_.ListPrefix(kKeyPrefix).ok(); }));
+  }
+
+  std::unique_ptr<Member> StartRouter() {
+    return *Member::Start(
+        {.server = {.name = "a",
+                    .data_directory = directory_.GetPath() / "router",
+                    .etcd_endpoints = {address_}},
+         .key_prefix = kRouterKeyPrefix,
+         .on_table = [this](const TablePointer& table) { delivered_epoch_ = table->epoch(); }});
+  }
+
+  void WriteTable(uint64_t epoch) {
+    const EtcdEntry entry{kTableKey, MakeTable(epoch).SerializeAsString()};
+    ASSERT_TRUE(WaitUntil([&] { return etcd_.PutIf({}, entry).ok(); }));
+  }
+
+  // Returns the lease of the router's key once that holds `report`, or 0 after a timeout.
+  int64_t WaitForReport(const std::string& report) {
+    int64_t lease_id = 0;
+    WaitUntil([&] {
+      for (const auto& entry : etcd_.ListPrefix(kRouterKeyPrefix).value_or(EtcdListing()).entries) {
+        if (entry.value == report) lease_id = entry.lease_id;
+      }
+      return lease_id != 0;
+    });
+    return lease_id;
+  }
+
+  bool WaitForEpoch(uint64_t epoch) const {
+    return WaitUntil([&] { return delivered_epoch_ == epoch; });
+  }
+
+  TemporaryDirectory directory_;
+  launcher::PortReservation ports_;
+  uint16_t port_ = *ports_.ReserveAnyBlock();
+  std::string address_ = FormatAddress({.port = port_});
+  std::unique_ptr<launcher::ChildProcess> etcd_process_;
+  EtcdClient etcd_{{address_}, {}};
+  std::atomic<uint64_t> delivered_epoch_ = 0;
+};
+
+TEST_F(MemberTest, ConditionalWritesAndLeasesFollowTheContract) {
+  const absl::StatusOr<int64_t> revision = etcd_.PutIf({{"key", 0}}, {"key", "first"});
+  ASSERT_OK(revision);
+  EXPECT_TRUE(absl::IsFailedPrecondition(etcd_.PutIf({{"key", 0}}, {"key", "other"}).status()));
+
+  const int64_t lease_id = *etcd_.GrantLease(60s);
+  const EtcdEntry entry{.key = "key", .value = "second", .lease_id = lease_id};
+  EXPECT_OK(etcd_.PutIf({{"key", *revision}}, entry));
+  EXPECT_OK(etcd_.RenewLease(lease_id));
+  EXPECT_OK(etcd_.RevokeLease(lease_id));
+  EXPECT_THAT(etcd_.ListPrefix("key")->entries, testing::IsEmpty());
+  EXPECT_TRUE(absl::IsNotFound(etcd_.RenewLease(lease_id)));
+  EXPECT_TRUE(absl::IsNotFound(etcd_.PutIf({}, entry).status()));
+  EXPECT_OK(etcd_.RevokeLease(lease_id));
+  EXPECT_OK(etcd_.CompactHistory(*revision));
+  EXPECT_OK(etcd_.CompactHistory(*revision));
+}
+
+TEST_F(MemberTest, RestartsFromTheSavedTableWithoutEtcd) {
+  std::unique_ptr<Member> member = StartRouter();
+  WriteTable(3);
+  ASSERT_TRUE(WaitForEpoch(3));
+  member.reset();
+  etcd_process_.reset();
+  EXPECT_EQ(StartRouter()->GetTable()->epoch(), 3U);
+}
+
+TEST_F(MemberTest, PrefersEtcdToAnOldSavedTable) {
+  WriteTable(1);
+  StartRouter();
+  WriteTable(2);
+  EXPECT_EQ(StartRouter()->GetTable()->epoch(), 2U);
+}
+
+TEST_F(MemberTest, RegistersAgainAfterARevocationAndLeavesOnDestruction) {
+  std::unique_ptr<Member> member = StartRouter();
+  member->PublishReport("report");
+  const int64_t lease_id = WaitForReport("report");
+  ASSERT_OK(etcd_.RevokeLease(lease_id));
+  EXPECT_THAT(WaitForReport("report"), testing::Not(testing::AnyOf(0, lease_id)));
+  member.reset();
+  EXPECT_THAT(etcd_.ListPrefix(kRouterKeyPrefix)->entries, testing::IsEmpty());
+}
+
+TEST_F(MemberTest, KeepsItsEpochWhenEtcdReturnsEmpty) {
+  WriteTable(5);
+  const std::unique_ptr<Member> member = StartRouter();
+  member->PublishReport("report");
+  ASSERT_NE(WaitForReport("report"), 0);
+  StartEtcd("empty");
+  WriteTable(2);
+  ASSERT_NE(WaitForReport("report"), 0);
+  EXPECT_EQ(delivered_epoch_, 5U);
+  WriteTable(6);
+  EXPECT_TRUE(WaitForEpoch(6));
+}
+
+TEST_F(MemberTest, CatchesUpFromAPeerWhileEtcdIsPaused) {
+  const std::unique_ptr<Member> member = StartRouter();
+  etcd_process_->SendSignal(SIGSTOP);
+  const std::unique_ptr<store::Store> store = *store::OpenStore(directory_.GetPath() / "store");
+  const BlobCache cache(directory_.GetPath() / "cache", *store, {});
+  PeerService service([] { return std::make_shared<internal::RoutingTable>(MakeTable(7)); }, cache);
+  const GrpcServer peer = *StartGrpcServer(
+      {}, {}, Audience::kCluster, [&](auto& builder) { builder.RegisterService(&service); });
+  member->CatchUpFromPeer(FormatAddress({.port = peer.port}));
+  EXPECT_TRUE(WaitForEpoch(7));
+
+  etcd_process_->SendSignal(SIGCONT);
+  WriteTable(8);
+  EXPECT_TRUE(WaitForEpoch(8));
+}
+
+}  // namespace
+}  // namespace lockstep::cluster
