@@ -13,6 +13,7 @@
 #include "cluster/blocklist.h"
 #include "cluster/loaded_manifest.h"
 #include "common/time.h"
+#include "index/query_planner.h"
 #include "index/segment.h"
 
 namespace lockstep::node {
@@ -31,10 +32,10 @@ struct Replica {
 // A manifest with its sample queries. Immutable.
 struct LoadedVersion : cluster::LoadedManifest {
   internal::SampleSet samples;
-  // The plans of the first sample queries, at `samples.answer_k`, for the canary.
-  std::vector<std::string> canary_plans;
+  // Exhaustive plans of the sample queries that have expected answers.
+  std::vector<index::QueryPlan> canary_plans;
   // The plans of the first sample queries, at kWarmUpK.
-  std::vector<std::string> warm_up_plans;
+  std::vector<index::QueryPlan> warm_up_plans;
   size_t max_warm_up_plan_bytes = 0;
 
   static constexpr uint32_t kWarmUpK = 300;

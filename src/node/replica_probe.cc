@@ -80,7 +80,7 @@ absl::Status ReplicaProbe::CheckExpectedAnswers() {
   for (int i = 0; i < answers.size(); ++i) {
     queries.push_back({.segments = {&replica_.segment, 1},
                        .vector = version_.GetSampleQueries().GetRow(i),
-                       .plan = version_.canary_plans[i],
+                       .plan = version_.canary_plans[i].bytes,
                        .limit = version_.samples.answer_k()});
   }
   const auto results = searcher_.Search(queries, version_.quantizer.get());
@@ -103,11 +103,12 @@ absl::Status ReplicaProbe::CheckExpectedAnswers() {
           fmt::format("sample query {} does not reproduce the manifest's expected answer", i));
     }
     expected_count += expected_hits.size();
-    reproduced_count += std::ranges::count_if(expected_hits, [&](const index::Hit& hit) {
-      return std::ranges::binary_search(hits, hit, index::RanksBefore);
+    // By score, because an ivf search may choose other ids among ties.
+    reproduced_count += std::ranges::count_if(hits, [&](const index::Hit& hit) {
+      return !expected_hits.empty() && hit.score >= expected_hits.back().score;
     });
   }
-  // The candidates of an ivf search vary a little with the instruction set and the calibration.
+  // The compact codes of an ivf index lose some hits even under an exhaustive plan.
   if (reproduced_count < expected_count / 2) {
     return absl::DataLossError(
         fmt::format("the sample queries reproduce only {} of the {} hits of the expected answers",
@@ -156,7 +157,7 @@ ReplicaProbe::BatchCost ReplicaProbe::SearchSamples(const LoadedVersion& version
     const size_t sample_index = (next_sample_index_ + i) % version.warm_up_plans.size();
     queries.push_back({.segments = segments,
                        .vector = version.GetSampleQueries().GetRow(sample_index),
-                       .plan = version.warm_up_plans[sample_index],
+                       .plan = version.warm_up_plans[sample_index].bytes,
                        .limit = static_cast<uint32_t>(kHitsPerShard * segments.size())});
   }
   BatchCost cost;

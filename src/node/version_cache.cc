@@ -9,6 +9,8 @@ namespace lockstep::node {
 namespace {
 
 constexpr size_t kMaxWarmUpQueryCount = 256;
+constexpr uint64_t kEffortStep = 1 << 10;
+constexpr uint64_t kMaxEffort = 1 << 30;
 
 // Returns the number of sample queries that have an expected answer for some shard.
 absl::StatusOr<size_t> ValidateSamples(const LoadedVersion& version) {
@@ -42,14 +44,26 @@ absl::StatusOr<size_t> ValidateSamples(const LoadedVersion& version) {
   return answered_count;
 }
 
-std::vector<std::string> PlanSamples(const index::QueryPlanner& planner, index::MatrixView queries,
-                                     size_t query_count, uint32_t k) {
+std::vector<index::QueryPlan> PlanSamples(const index::QueryPlanner& planner,
+                                          index::MatrixView queries, size_t query_count, uint32_t k,
+                                          float effort_multiplier = 1) {
   std::vector<index::PlanRequest> requests(std::min(query_count, queries.GetRowCount()));
-  for (size_t i = 0; i < requests.size(); ++i) requests[i] = {.vector = queries.GetRow(i), .k = k};
-  std::vector<std::string> plans;
-  for (index::QueryPlan& plan : planner.PlanQueries(requests))
-    plans.push_back(std::move(plan.bytes));
-  return plans;
+  for (size_t i = 0; i < requests.size(); ++i) {
+    requests[i] = {.vector = queries.GetRow(i), .k = k, .effort_multiplier = effort_multiplier};
+  }
+  return planner.PlanQueries(requests);
+}
+
+// An expected answer is the true top of one segment, which may lie outside the cells that matter
+// for the whole version.
+std::vector<index::QueryPlan> PlanExhaustively(const index::QueryPlanner& planner,
+                                               index::MatrixView queries, size_t query_count,
+                                               uint32_t k) {
+  for (uint64_t effort = kEffortStep;; effort *= kEffortStep) {
+    std::vector<index::QueryPlan> plans = PlanSamples(planner, queries, query_count, k, effort);
+    if (effort >= kMaxEffort || std::ranges::all_of(plans, &index::QueryPlan::exhaustive))
+      return plans;
+  }
 }
 
 }  // namespace
@@ -67,11 +81,11 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
   if (!planner.ok()) return absl::DataLossError(planner.status().message());
   const index::MatrixView queries = version->GetSampleQueries();
   version->canary_plans =
-      PlanSamples(**planner, queries, answered_count, version->samples.answer_k());
+      PlanExhaustively(**planner, queries, answered_count, version->samples.answer_k());
   version->warm_up_plans =
       PlanSamples(**planner, queries, kMaxWarmUpQueryCount, LoadedVersion::kWarmUpK);
-  for (const std::string& plan : version->warm_up_plans) {
-    version->max_warm_up_plan_bytes = std::max(version->max_warm_up_plan_bytes, plan.size());
+  for (const index::QueryPlan& plan : version->warm_up_plans) {
+    version->max_warm_up_plan_bytes = std::max(version->max_warm_up_plan_bytes, plan.bytes.size());
   }
   return version;
 }
