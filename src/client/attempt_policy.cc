@@ -9,10 +9,16 @@ namespace {
 
 constexpr double kMaxBudget = 100;
 constexpr Duration kInitialHedgeDelay = std::chrono::milliseconds(20);
-// A suspect router gets one call per interval, which shows when it is back.
 constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
 
 }  // namespace
+
+bool IsTransient(absl::StatusCode code) {
+  // gRPC reports a connection that breaks during a call with any of the first four codes.
+  return code == absl::StatusCode::kUnavailable || code == absl::StatusCode::kCancelled ||
+         code == absl::StatusCode::kInternal || code == absl::StatusCode::kUnknown ||
+         code == absl::StatusCode::kResourceExhausted;
+}
 
 AttemptPolicy::AttemptPolicy(size_t router_count, const HedgingOptions& options)
     : options_(options),
@@ -24,12 +30,18 @@ AttemptPolicy::AttemptPolicy(size_t router_count, const HedgingOptions& options)
 size_t AttemptPolicy::ChooseFirstRouter(TimePoint now) {
   budget_ = std::min(kMaxBudget, budget_ + options_.budget_ratio);
   rotation_ = (rotation_ + 1) % routers_.size();
-  const Router& candidate = routers_[rotation_];
-  if (IsSuspect(candidate, now) && candidate.outstanding_count == 0 &&
-      now - candidate.last_attempt_time >= kProbeInterval) {
-    return StartAttempt(rotation_, now);
+  return *FindBestRouter({}, now);
+}
+
+std::optional<size_t> AttemptPolicy::ChooseProbeRouter(size_t first_router, TimePoint now) const {
+  for (size_t index = 0; index < routers_.size(); ++index) {
+    const Router& router = routers_[index];
+    if (index != first_router && IsSuspect(router, now) && router.outstanding_count == 0 &&
+        now - router.last_attempt_time >= kProbeInterval) {
+      return index;
+    }
   }
-  return StartAttempt(*FindBestRouter({}, now), now);
+  return std::nullopt;
 }
 
 std::optional<size_t> AttemptPolicy::ChooseHedgeRouter(std::span<const size_t> used_routers,
@@ -42,36 +54,30 @@ std::optional<size_t> AttemptPolicy::ChooseHedgeRouter(std::span<const size_t> u
                              return IsSuspect(routers_[used_router], now);
                            });
   if (!is_failover && !SpendBudget()) return std::nullopt;
-  return StartAttempt(*router, now);
+  return router;
 }
 
 std::optional<size_t> AttemptPolicy::ChooseRetryRouter(std::span<const size_t> used_routers,
                                                        absl::StatusCode code, TimePoint now) {
   const std::optional<size_t> router = FindBestRouter(used_routers, now);
-  if (!router) return std::nullopt;
-  switch (code) {
-    // gRPC reports a connection that breaks during a call with any of these codes.
-    case absl::StatusCode::kUnavailable:
-    case absl::StatusCode::kCancelled:
-    case absl::StatusCode::kInternal:
-    case absl::StatusCode::kUnknown:
-      return StartAttempt(*router, now);
-    case absl::StatusCode::kResourceExhausted:
-      if (used_routers.size() == 1 && SpendBudget()) return StartAttempt(*router, now);
-      return std::nullopt;
-    default:
-      return std::nullopt;
-  }
+  if (!router || !IsTransient(code)) return std::nullopt;
+  if (code == absl::StatusCode::kResourceExhausted && !SpendBudget()) return std::nullopt;
+  return router;
 }
 
-void AttemptPolicy::RecordResult(size_t router_index, absl::StatusCode code, Duration latency,
-                                 TimePoint now) {
+void AttemptPolicy::RecordAttemptStart(size_t router_index, TimePoint now) {
+  Router& router = routers_[router_index];
+  ++router.outstanding_count;
+  router.last_attempt_time = now;
+  if (!router.silent_since) router.silent_since = now;
+}
+
+void AttemptPolicy::RecordAttemptResult(size_t router_index, absl::StatusCode code, TimePoint now) {
   Router& router = routers_[router_index];
   --router.outstanding_count;
   if (code == absl::StatusCode::kCancelled || code == absl::StatusCode::kDeadlineExceeded) return;
   router.unavailable = code == absl::StatusCode::kUnavailable;
   router.silent_since = router.outstanding_count > 0 ? std::optional(now) : std::nullopt;
-  if (code == absl::StatusCode::kOk) UpdateHedgeDelay(latency);
 }
 
 bool AttemptPolicy::IsStalled(const Router& router, TimePoint now) const {
@@ -97,14 +103,6 @@ std::optional<size_t> AttemptPolicy::FindBestRouter(std::span<const size_t> used
   return best;
 }
 
-size_t AttemptPolicy::StartAttempt(size_t router_index, TimePoint now) {
-  Router& router = routers_[router_index];
-  ++router.outstanding_count;
-  router.last_attempt_time = now;
-  if (!router.silent_since) router.silent_since = now;
-  return router_index;
-}
-
 bool AttemptPolicy::SpendBudget() {
   if (budget_ < 1) return false;
   budget_ -= 1;
@@ -114,7 +112,7 @@ bool AttemptPolicy::SpendBudget() {
 // Stochastic approximation of a quantile: the steps up and down cancel when the fraction of
 // latencies above the delay is 1 - delay_quantile. Early steps are larger, to leave the initial
 // value quickly.
-void AttemptPolicy::UpdateHedgeDelay(Duration latency) {
+void AttemptPolicy::RecordCallLatency(Duration latency) {
   const double step = std::max(0.02, 1 / std::sqrt(static_cast<double>(++sample_count_)));
   const double direction = latency > GetHedgeDelay() ? 1 : 0;
   hedge_delay_seconds_ *= 1 + step * (direction - (1 - options_.delay_quantile));

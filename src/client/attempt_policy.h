@@ -22,6 +22,9 @@ struct HedgingOptions {
   Duration max_delay = std::chrono::seconds(1);
 };
 
+// Returns whether another router may succeed where one failed with `code`.
+bool IsTransient(absl::StatusCode code);
+
 // Does no I/O and reads no clock. Not thread-safe.
 class AttemptPolicy {
  public:
@@ -29,6 +32,9 @@ class AttemptPolicy {
 
   // Returns the router for a call's first attempt, and adds to the budget.
   size_t ChooseFirstRouter(TimePoint now);
+  // Returns a suspect router that is due for a copy of the current call, whose reply shows that it
+  // is back. The caller does not cancel that attempt.
+  std::optional<size_t> ChooseProbeRouter(size_t first_router, TimePoint now) const;
   // Returns a router for a hedge of a call that has attempts on `used_routers`, or nothing if all
   // routers are used or the budget is spent.
   std::optional<size_t> ChooseHedgeRouter(std::span<const size_t> used_routers, TimePoint now);
@@ -37,8 +43,11 @@ class AttemptPolicy {
   std::optional<size_t> ChooseRetryRouter(std::span<const size_t> used_routers,
                                           absl::StatusCode code, TimePoint now);
 
-  // Each chosen router must get one RecordResult. CANCELLED means that another attempt won.
-  void RecordResult(size_t router, absl::StatusCode code, Duration latency, TimePoint now);
+  void RecordAttemptStart(size_t router, TimePoint now);
+  // CANCELLED means that another attempt won.
+  void RecordAttemptResult(size_t router, absl::StatusCode code, TimePoint now);
+  // Takes the latency of a successful call, from its first attempt.
+  void RecordCallLatency(Duration latency);
 
   Duration GetHedgeDelay() const { return FromSeconds(hedge_delay_seconds_); }
 
@@ -54,9 +63,7 @@ class AttemptPolicy {
   bool IsStalled(const Router& router, TimePoint now) const;
   bool IsSuspect(const Router& router, TimePoint now) const;
   std::optional<size_t> FindBestRouter(std::span<const size_t> used_routers, TimePoint now) const;
-  size_t StartAttempt(size_t router, TimePoint now);
   bool SpendBudget();
-  void UpdateHedgeDelay(Duration latency);
 
   HedgingOptions options_;
   std::vector<Router> routers_;

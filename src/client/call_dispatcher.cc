@@ -1,0 +1,210 @@
+#include "client/call_dispatcher.h"
+
+#include <algorithm>
+
+#include "absl/container/inlined_vector.h"
+#include "common/process.h"
+#include "net/grpc.h"
+
+namespace lockstep::client {
+namespace {
+
+// Replies that have arrived are read before hedges start, up to this many, so that a pause of this
+// process does not look like a pause of the routers.
+constexpr int kMaxEventsBetweenHedges = 256;
+
+}  // namespace
+
+struct CallDispatcher::Call {
+  UnaryCall unary;
+  CallInfo info;
+  absl::InlinedVector<size_t, 4> used_routers;
+  absl::InlinedVector<Attempt*, 4> running_attempts;
+  // The error to report if no attempt succeeds.
+  absl::Status first_error;
+  bool waited_for_connection = false;
+  bool finished = false;
+};
+
+CallDispatcher::CallDispatcher(const std::vector<std::string>& router_addresses,
+                               const Security& security, const HedgingOptions& hedging)
+    : token_(security.search_token), policy_(router_addresses.size(), hedging) {
+  LOCKSTEP_CHECK(!router_addresses.empty());
+  for (const std::string& address : router_addresses) {
+    channels_.push_back(CreateChannel(address, security));
+    stubs_.emplace_back(channels_.back());
+  }
+  thread_ = std::thread([this] { RunEventLoop(); });
+}
+
+CallDispatcher::~CallDispatcher() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+    WakeEventLoop();
+  }
+  thread_.join();
+}
+
+void CallDispatcher::SubmitCall(UnaryCall call) {
+  const std::scoped_lock lock(mutex_);
+  submitted_calls_.push_back(std::move(call));
+  WakeEventLoop();
+}
+
+void CallDispatcher::WaitForConnections(Duration timeout) {
+  const auto deadline = std::chrono::system_clock::now() + timeout;
+  for (const auto& channel : channels_) channel->GetState(/*try_to_connect=*/true);
+  for (const auto& channel : channels_) channel->WaitForConnected(deadline);
+}
+
+void CallDispatcher::WakeEventLoop() {
+  if (std::exchange(wake_pending_, true)) return;
+  wake_alarm_.Set(&completion_queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), this);
+}
+
+void CallDispatcher::RunEventLoop() {
+  SetThreadName("search-client");
+  const auto is_finished = [](const Attempt& attempt) { return attempt.call->finished; };
+  bool stopping = false;
+  int event_count = 0;
+  void* tag = nullptr;
+  bool succeeded = false;
+  while (!stopping || !std::ranges::all_of(attempts_, is_finished)) {
+    const bool has_event = completion_queue_.AsyncNext(&tag, &succeeded, GetNextHedgeTime()) ==
+                           grpc::CompletionQueue::GOT_EVENT;
+    if (has_event && tag == this) {
+      stopping = StartSubmittedCalls();
+    } else if (has_event) {
+      HandleAttemptResult(*static_cast<Attempt*>(tag));
+    }
+    if (!has_event || ++event_count == kMaxEventsBetweenHedges) {
+      event_count = 0;
+      StartDueHedges();
+    }
+  }
+  for (Attempt& attempt : attempts_) attempt.context.TryCancel();
+  completion_queue_.Shutdown();
+  while (completion_queue_.Next(&tag, &succeeded)) {
+  }
+}
+
+bool CallDispatcher::StartSubmittedCalls() {
+  std::unique_lock lock(mutex_);
+  std::vector<UnaryCall> unary_calls = std::exchange(submitted_calls_, {});
+  const bool stopping = stopping_;
+  wake_pending_ = false;
+  lock.unlock();
+
+  for (UnaryCall& unary : unary_calls) {
+    const TimePoint now = Clock::now();
+    const auto call = std::make_shared<Call>();
+    call->unary = std::move(unary);
+    call->info.send_time = now;
+    const size_t router = policy_.ChooseFirstRouter(now);
+    StartAttempt(call, router, AttemptKind::kNormal);
+    if (const std::optional<size_t> probed_router = policy_.ChooseProbeRouter(router, now)) {
+      StartAttempt(call, *probed_router, AttemptKind::kProbe);
+    }
+    hedge_candidates_.push_back({now, call});
+  }
+  return stopping;
+}
+
+void CallDispatcher::StartAttempt(const std::shared_ptr<Call>& call, size_t router,
+                                  AttemptKind kind) {
+  const TimePoint now = Clock::now();
+  policy_.RecordAttemptStart(router, now);
+  Attempt& attempt = attempts_.emplace_front();
+  attempt.position = attempts_.begin();
+  attempt.call = call;
+  attempt.router = router;
+  attempt.kind = kind;
+  call->used_routers.push_back(router);
+  call->running_attempts.push_back(&attempt);
+
+  PrepareCall(attempt.context, call->unary.deadline - now, token_);
+  if (kind == AttemptKind::kWaitForConnection) attempt.context.set_wait_for_ready(true);
+  attempt.reader = stubs_[router].PrepareUnaryCall(&attempt.context, *call->unary.method,
+                                                   call->unary.request, &completion_queue_);
+  attempt.reader->StartCall();
+  attempt.reader->Finish(&attempt.response, &attempt.status, &attempt);
+}
+
+void CallDispatcher::HandleAttemptResult(Attempt& attempt) {
+  const TimePoint now = Clock::now();
+  const std::shared_ptr<Call> call = attempt.call;
+  const size_t router = attempt.router;
+  absl::Status status = FromGrpcStatus(attempt.status);
+  grpc::ByteBuffer response;
+  response.Swap(&attempt.response);
+  call->running_attempts.erase(std::ranges::find(call->running_attempts, &attempt));
+  attempts_.erase(attempt.position);
+
+  policy_.RecordAttemptResult(router, status.code(), now);
+  if (call->finished) return;
+  if (IsTransient(status.code()) || absl::IsDeadlineExceeded(status)) {
+    call->first_error.Update(status);
+    if (RetryCall(call, status.code())) return;
+    status = call->first_error;
+  }
+
+  call->finished = true;
+  call->info.router = router;
+  if (status.ok()) policy_.RecordCallLatency(now - call->info.send_time);
+  std::exchange(call->unary.on_result, nullptr)(std::move(status), response, call->info);
+  for (Attempt* loser : call->running_attempts) {
+    if (loser->kind != AttemptKind::kProbe) loser->context.TryCancel();
+  }
+}
+
+bool CallDispatcher::RetryCall(const std::shared_ptr<Call>& call, absl::StatusCode code) {
+  const TimePoint now = Clock::now();
+  if (now >= call->unary.deadline) return false;
+  if (const auto router = policy_.ChooseRetryRouter(call->used_routers, code, now)) {
+    ++call->info.retry_count;
+    StartAttempt(call, *router, AttemptKind::kNormal);
+  }
+  if (!call->running_attempts.empty()) return true;
+
+  // In a rolling restart, one router can stop while the channel to the other is in its backoff.
+  const auto is_connected = [](const std::shared_ptr<grpc::Channel>& channel) {
+    return channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
+  };
+  if (call->waited_for_connection || std::ranges::any_of(channels_, is_connected)) return false;
+  call->waited_for_connection = true;
+  ++call->info.retry_count;
+  for (size_t router = 0; router < channels_.size(); ++router) {
+    StartAttempt(call, router, AttemptKind::kWaitForConnection);
+  }
+  return true;
+}
+
+void CallDispatcher::StartDueHedges() {
+  const TimePoint now = Clock::now();
+  while (!hedge_candidates_.empty() &&
+         hedge_candidates_.front().last_attempt_time + policy_.GetHedgeDelay() <= now) {
+    const std::shared_ptr<Call> call = std::move(hedge_candidates_.front().call);
+    hedge_candidates_.pop_front();
+    // A call that a router has shed is not hedged: the cluster is saturated.
+    if (call->finished || absl::IsResourceExhausted(call->first_error)) continue;
+    if (const auto router = policy_.ChooseHedgeRouter(call->used_routers, now)) {
+      ++call->info.hedge_count;
+      StartAttempt(call, *router, AttemptKind::kNormal);
+    }
+    if (call->used_routers.size() < channels_.size()) hedge_candidates_.push_back({now, call});
+  }
+}
+
+gpr_timespec CallDispatcher::GetNextHedgeTime() {
+  while (!hedge_candidates_.empty() && hedge_candidates_.front().call->finished) {
+    hedge_candidates_.pop_front();
+  }
+  if (hedge_candidates_.empty()) return gpr_inf_future(GPR_CLOCK_MONOTONIC);
+  const std::chrono::nanoseconds delay =
+      hedge_candidates_.front().last_attempt_time + policy_.GetHedgeDelay() - Clock::now();
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_nanos(delay.count(), GPR_TIMESPAN));
+}
+
+}  // namespace lockstep::client

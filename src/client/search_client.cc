@@ -1,0 +1,115 @@
+#include "client/search_client.h"
+
+#include <grpcpp/impl/codegen/proto_utils.h>
+
+#include <future>
+
+#include "net/grpc.h"
+
+namespace lockstep::client {
+namespace {
+
+constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
+// Lets the router's own DEADLINE_EXCEEDED, which names the cause, arrive first.
+constexpr Duration kReplyMargin = std::chrono::milliseconds(50);
+
+Duration GetTimeout(const v1::SearchRequest& request) {
+  return request.timeout_ms() == 0 ? kDefaultTimeout
+                                   : std::chrono::milliseconds(request.timeout_ms());
+}
+
+template <typename Response>
+uint64_t GetResponseEpoch(const Response& response) {
+  return response.epoch();
+}
+
+uint64_t GetResponseEpoch(const v1::BatchSearchResponse& response) {
+  return response.responses().empty() ? 0 : response.responses(0).epoch();
+}
+
+template <typename Response>
+absl::StatusOr<Response> ParseResponse(const absl::Status& status, grpc::ByteBuffer& bytes) {
+  LOCKSTEP_RETURN_IF_ERROR(status);
+  Response response;
+  LOCKSTEP_RETURN_IF_ERROR(
+      FromGrpcStatus(grpc::SerializationTraits<Response>::Deserialize(&bytes, &response)));
+  return response;
+}
+
+template <typename Response, typename Starter>
+absl::StatusOr<Response> WaitForResponse(Starter start_call) {
+  const auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
+  auto future = promise->get_future();
+  start_call(ReplyCallback<Response>(
+      [promise](Reply<Response> reply) { promise->set_value(std::move(reply.response)); }));
+  return future.get();
+}
+
+}  // namespace
+
+SearchClient::SearchClient(const SearchClientOptions& options)
+    : automatic_min_epoch_(options.automatic_min_epoch),
+      dispatcher_(options.router_addresses, options.security, options.hedging) {}
+
+template <typename Request, typename Response>
+void SearchClient::StartCall(const std::string& method, const Request& request, Duration timeout,
+                             uint64_t min_epoch, ReplyCallback<Response> callback) {
+  UnaryCall call{.method = &method, .deadline = Clock::now() + timeout + kReplyMargin};
+  bool owns_buffer = false;
+  // Serialization fails only above 2 GiB. The router then refuses the empty request.
+  grpc::SerializationTraits<Request>::Serialize(request, &call.request, &owns_buffer);
+  call.on_result = [this, min_epoch, callback = std::move(callback)](
+                       const absl::Status& status, grpc::ByteBuffer& bytes, const CallInfo& info) {
+    Reply<Response> reply{ParseResponse<Response>(status, bytes), info, min_epoch};
+    if (reply.response.ok() && GetResponseEpoch(*reply.response) > highest_epoch_) {
+      highest_epoch_ = GetResponseEpoch(*reply.response);
+    }
+    callback(std::move(reply));
+  };
+  dispatcher_.SubmitCall(std::move(call));
+}
+
+void SearchClient::RaiseMinEpoch(v1::SearchRequest& request) const {
+  if (automatic_min_epoch_) {
+    request.set_min_epoch(std::max<uint64_t>(request.min_epoch(), highest_epoch_));
+  }
+}
+
+void SearchClient::StartSearch(v1::SearchRequest request,
+                               ReplyCallback<v1::SearchResponse> callback) {
+  static const std::string method = "/lockstep.v1.SearchService/Search";
+  RaiseMinEpoch(request);
+  StartCall(method, request, GetTimeout(request), request.min_epoch(), std::move(callback));
+}
+
+void SearchClient::StartBatchSearch(v1::BatchSearchRequest request,
+                                    ReplyCallback<v1::BatchSearchResponse> callback) {
+  static const std::string method = "/lockstep.v1.SearchService/BatchSearch";
+  Duration timeout = request.requests().empty() ? kDefaultTimeout : Duration::zero();
+  uint64_t min_epoch = 0;
+  for (v1::SearchRequest& member : *request.mutable_requests()) {
+    RaiseMinEpoch(member);
+    timeout = std::max(timeout, GetTimeout(member));
+    min_epoch = std::max(min_epoch, member.min_epoch());
+  }
+  StartCall(method, request, timeout, min_epoch, std::move(callback));
+}
+
+absl::StatusOr<v1::SearchResponse> SearchClient::Search(v1::SearchRequest request) {
+  return WaitForResponse<v1::SearchResponse>(
+      [&](auto callback) { StartSearch(std::move(request), std::move(callback)); });
+}
+
+absl::StatusOr<v1::BatchSearchResponse> SearchClient::BatchSearch(v1::BatchSearchRequest request) {
+  return WaitForResponse<v1::BatchSearchResponse>(
+      [&](auto callback) { StartBatchSearch(std::move(request), std::move(callback)); });
+}
+
+absl::StatusOr<v1::EpochInfo> SearchClient::GetEpoch() {
+  static const std::string method = "/lockstep.v1.SearchService/GetEpoch";
+  return WaitForResponse<v1::EpochInfo>([&](auto callback) {
+    StartCall(method, v1::GetEpochRequest(), kDefaultTimeout, 0, std::move(callback));
+  });
+}
+
+}  // namespace lockstep::client
