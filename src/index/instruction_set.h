@@ -33,4 +33,22 @@ Kernel SelectKernel(InstructionSet instruction_set, Kernel portable, Kernel avx2
   return instruction_set == InstructionSet::kAvx2 ? avx2 : portable;
 }
 
+template <typename Function>
+[[gnu::flatten]] LOCKSTEP_TARGET_AVX2 auto CallWithAvx2(const Function& function) {
+  return function();
+}
+
+template <typename Function>
+[[gnu::flatten]] LOCKSTEP_TARGET_AVX512 auto CallWithAvx512(const Function& function) {
+  return function();
+}
+
+// Calls `function`, whose loops the compiler vectorizes once per instruction set. The result is the
+// same for all of them, because the build neither reorders nor fuses floating-point operations.
+template <typename Function>
+auto CallVectorized(InstructionSet instruction_set, const Function& function) {
+  if (instruction_set == InstructionSet::kAvx512) return CallWithAvx512(function);
+  return instruction_set == InstructionSet::kAvx2 ? CallWithAvx2(function) : function();
+}
+
 }  // namespace lockstep::index

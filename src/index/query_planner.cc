@@ -1,5 +1,7 @@
 #include "index/query_planner.h"
 
+#include "index/ivf/ivf_planner.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -13,10 +15,10 @@ class ExactPlanner final : public QueryPlanner {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<QueryPlanner>> QueryPlanner::Create(
-    const Schema& schema, const std::shared_ptr<const Quantizer>& /*quantizer*/,
-    std::string_view /*calibration*/) {
+    const Schema& schema, const std::shared_ptr<const Quantizer>& quantizer,
+    std::string_view calibration) {
   if (schema.type == IndexType::kExact) return std::make_unique<ExactPlanner>();
-  return absl::UnimplementedError("this program cannot plan ivf queries");
+  return IvfPlanner::Create(schema, quantizer, calibration);
 }
 
 }  // namespace lockstep::index

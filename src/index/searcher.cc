@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "index/exact/exact_searcher.h"
+#include "index/ivf/ivf_searcher.h"
 #include "index/score.h"
 #include "index/segment.h"
 
@@ -29,17 +30,22 @@ absl::Status ValidateQuery(const SearchQuery& query, const Schema& schema) {
 }  // namespace
 
 struct Searcher::IndexSearchers {
-  explicit IndexSearchers(InstructionSet instruction_set) : exact(instruction_set) {}
+  explicit IndexSearchers(InstructionSet instruction_set)
+      : exact(instruction_set), ivf(instruction_set) {}
 
   // The queries are valid and have segments of `schema`.
   std::vector<absl::StatusOr<SearchResult>> Search(std::span<const SearchQuery> queries,
                                                    const Schema& schema,
-                                                   const Quantizer* /*quantizer*/) {
-    LOCKSTEP_CHECK(schema.type == IndexType::kExact);
-    return exact.Search(queries, schema);
+                                                   const Quantizer* quantizer) {
+    if (schema.type == IndexType::kExact) return exact.Search(queries, schema);
+    std::vector<absl::StatusOr<SearchResult>> results;
+    results.reserve(queries.size());
+    for (const SearchQuery& query : queries) results.push_back(ivf.Search(query, quantizer));
+    return results;
   }
 
   ExactSearcher exact;
+  IvfSearcher ivf;
 };
 
 Searcher::Searcher(InstructionSet instruction_set)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "index/exact/exact_index.h"
+#include "index/ivf/ivf_index.h"
 
 namespace lockstep::index {
 namespace {
@@ -22,7 +23,7 @@ absl::Status ValidateIdLookup(std::span<const uint32_t> rows_by_id, std::span<co
 
 absl::StatusOr<std::unique_ptr<const SegmentIndex>> OpenIndex(const SegmentFile& file) {
   if (file.GetProperties().schema.type == IndexType::kExact) return ExactIndex::Open(file);
-  return absl::UnimplementedError("this program cannot read ivf segments");
+  return IvfIndex::Open(file);
 }
 
 }  // namespace

@@ -28,6 +28,7 @@ class Segment {
   std::span<const uint64_t> GetIds() const { return ids_; }
   // The values are those given to the builder, for every metric.
   std::span<const float> GetVector(size_t row) const { return vectors_.GetRow(row); }
+  MatrixView GetVectors() const { return vectors_; }
   std::optional<size_t> FindRow(uint64_t id) const;
   // All rows, in ascending order of id.
   std::span<const uint32_t> GetRowsById() const { return rows_by_id_; }

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "index/exact/exact_index.h"
+#include "index/ivf/ivf_index.h"
 #include "index/score.h"
 #include "index/segment_file.h"
 #include "index/segment_index.h"
@@ -52,7 +53,7 @@ absl::StatusOr<std::vector<uint32_t>> SortRowsById(std::span<const uint64_t> ids
 absl::StatusOr<EncodedIndex> EncodeIndex(const SegmentInput& input,
                                          std::span<const uint32_t> rows_by_id) {
   if (input.schema.type == IndexType::kExact) return EncodeExactIndex(input, rows_by_id);
-  return absl::UnimplementedError("this program cannot build ivf segments");
+  return EncodeIvfIndex(input, rows_by_id);
 }
 
 std::vector<Section> EncodeIds(std::span<const uint64_t> input_ids,

@@ -1,21 +1,85 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "absl/status/statusor.h"
+#include "common/status.h"
+#include "index/ivf/centroids.h"
+#include "index/ivf/projection.h"
+#include "index/types.h"
 
 namespace lockstep::index {
+
+inline constexpr size_t kMaxCellCount = 1 << 16;
+inline constexpr size_t kMaxBandCount = 8;
+
+// Estimated from the training rows.
+struct CellStatistics {
+  // In the whole catalog.
+  float row_count = 0;
+  // The standard deviation of one component of the rows' residuals.
+  float spread = 0;
+  // The typical item term (see Projection) of the rows.
+  float item_term = 0;
+};
+
+// For dot, the rows of a cell are divided by their norm relative to the cell's item term, because
+// long vectors are hits far more often. The other metrics have one band. A list is one band of one
+// cell.
+struct NormBand {
+  float min_ratio = 0;
+  float typical_ratio = 1;
+  float row_fraction = 1;
+};
+
+// The columns that rank all cells in one pass, padded to whole chunks.
+struct CellColumns {
+  // The factor of the integer product with the query.
+  std::vector<float> gains;
+  std::vector<float> item_terms;
+  std::vector<float> spreads;
+};
 
 // What all segments of an ivf version share: the projection, the cells and the norm bands.
 // Immutable and thread-safe.
 class Quantizer {
  public:
-  // Copies what it needs from `bytes`.
+  // Copies what it needs from `bytes`. Damaged bytes give DATA_LOSS.
   static absl::StatusOr<std::shared_ptr<const Quantizer>> Parse(std::string_view bytes);
+  // `bands` is in descending order of norm.
+  Quantizer(Projection projection, Centroids centroids, std::vector<CellStatistics> cells,
+            std::vector<NormBand> bands, uint32_t shard_count);
 
   std::string Serialize() const;
+
+  Schema GetSchema() const;
+  // Segments record it, so that a search with another quantizer is refused.
+  uint64_t GetHash() const { return hash_; }
+  const Projection& GetProjection() const { return projection_; }
+  const Centroids& GetCentroids() const { return centroids_; }
+  std::span<const CellStatistics> GetCells() const { return cells_; }
+  const CellColumns& GetCellColumns() const { return columns_; }
+  std::span<const NormBand> GetBands() const { return bands_; }
+  size_t GetListCount() const { return cells_.size() * bands_.size(); }
+  // Of the catalog that the quantizer was trained for.
+  uint32_t GetShardCount() const { return shard_count_; }
+  double GetRowCount() const { return row_count_; }
+
+  uint32_t FindBand(uint32_t cell, float item_term) const;
+
+ private:
+  Projection projection_;
+  Centroids centroids_;
+  std::vector<CellStatistics> cells_;
+  std::vector<NormBand> bands_;
+  uint32_t shard_count_;
+  CellColumns columns_;
+  double row_count_ = 0;
+  uint64_t hash_ = 0;
 };
 
 }  // namespace lockstep::index

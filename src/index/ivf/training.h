@@ -10,6 +10,9 @@
 
 namespace lockstep::index {
 
+// Of every three sample queries one is held out: only the final measurement of recall uses it.
+inline bool IsHeldOutQuery(size_t query_index) { return query_index % 3 == 2; }
+
 struct TrainingInput {
   Schema schema;
   // A uniform sample of GetTrainingRowCount() rows of the catalog, in any order.

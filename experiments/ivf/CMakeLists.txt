@@ -1,0 +1,2 @@
+add_executable(ivf_benchmark ivf_benchmark.cc catalog.cc)
+target_link_libraries(ivf_benchmark PRIVATE lockstep_version CLI11::CLI11 PkgConfig::jemalloc)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "index/instruction_set.h"
+#include "index/ivf/cell_search.h"
+#include "index/ivf/plan.h"
+#include "index/ivf/row_scanner.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// Chooses the rows of a query whose hits the router cannot predict, because a filter or exclusions
+// remove many rows. It scans the best cells until it has `limit` passing rows, and then every list
+// that may hold a better one, so a filter may be correlated with the vectors in any way. Where that
+// is cheaper, it scans all passing rows. Not thread-safe.
+class FilteredScan {
+ public:
+  explicit FilteredScan(InstructionSet instruction_set) : instruction_set_(instruction_set) {}
+
+  // `scanner` has been started for `query`.
+  void ScanRows(const SearchQuery& query, const Quantizer& quantizer, const Plan& plan,
+                RowScanner& scanner);
+
+ private:
+  // Returns the fraction of the rows that pass.
+  double EvaluateFilter();
+  // Returns false if scanning the remaining rows would be cheaper.
+  bool ScanProbes(std::span<const Probe> probes);
+  void ScanRemainingRows();
+
+  InstructionSet instruction_set_;
+  const SearchQuery* query_ = nullptr;
+  const Quantizer* quantizer_ = nullptr;
+  RowScanner* scanner_ = nullptr;
+  CellSearch all_cells_;
+  std::vector<float> cell_terms_;
+  // By segment, a bitmap of the passing rows that have not been scanned.
+  std::vector<std::vector<uint64_t>> remaining_rows_;
+  size_t remaining_row_count_ = 0;
+};
+
+}  // namespace lockstep::index

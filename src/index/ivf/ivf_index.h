@@ -1,0 +1,44 @@
+// The sections of an `ivf` segment. Its rows are ordered by cell, then by band, then by id.
+
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "common/status.h"
+#include "index/ivf/quantizer.h"
+#include "index/segment_builder.h"
+#include "index/segment_file.h"
+#include "index/segment_index.h"
+
+namespace lockstep::index {
+
+// `rows_by_id` lists the rows of the valid `input` in ascending order of id. Uses oneTBB.
+absl::StatusOr<EncodedIndex> EncodeIvfIndex(const SegmentInput& input,
+                                            std::span<const uint32_t> rows_by_id);
+
+// Thread-safe.
+class IvfIndex final : public SegmentIndex {
+ public:
+  static absl::StatusOr<std::unique_ptr<IvfIndex>> Open(const SegmentFile& file);
+
+  // The other functions may be used only with a quantizer for which this is true.
+  bool MatchesQuantizer(const Quantizer& quantizer) const;
+
+  // List i, which is band i % band_count of cell i / band_count, has the rows from element i up to
+  // element i + 1.
+  std::span<const uint32_t> GetListOffsets() const { return list_offsets_; }
+  std::span<const uint16_t> GetRowCells() const { return row_cells_; }
+  // GetCodeSizeBytes(rank) per row.
+  std::span<const uint8_t> GetCodes() const { return codes_; }
+
+ private:
+  uint64_t quantizer_hash_ = 0;
+  uint32_t max_cell_ = 0;
+  std::span<const uint32_t> list_offsets_;
+  std::span<const uint16_t> row_cells_;
+  std::span<const uint8_t> codes_;
+};
+
+}  // namespace lockstep::index

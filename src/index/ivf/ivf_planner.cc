@@ -1,0 +1,91 @@
+#include "index/ivf/ivf_planner.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "index/ivf/cell_search.h"
+#include "index/ivf/hit_model.h"
+#include "index/ivf/tune.h"
+#include "index/tag_index.h"
+
+namespace lockstep::index {
+namespace {
+
+// If a plan probes more than this fraction of its candidate cells, other cells may be as good.
+#define kMaxProbedFraction TUNE("PROBEDFRAC", 0.6)
+constexpr size_t kCandidateGrowthFactor = 3;
+constexpr float kMaxEffortMultiplier = 1e5F;
+
+}  // namespace
+
+std::vector<float> ChooseProbes(InstructionSet instruction_set, const Quantizer& quantizer,
+                                std::span<Plan> plans) {
+  std::vector<CellSearch> searches;
+  for (const Plan& plan : plans) {
+    if (plan.mode != ScanMode::kProbes) continue;
+    searches.push_back({&plan.query, static_cast<size_t>(plan.effort.candidate_cell_count)});
+  }
+  SearchCells(instruction_set, quantizer, searches);
+  std::vector<float> log_densities(plans.size());
+  auto search = searches.begin();
+  for (size_t i = 0; i < plans.size(); ++i) {
+    Plan& plan = plans[i];
+    if (plan.mode != ScanMode::kProbes) continue;
+    while (true) {
+      HitModel model(instruction_set, quantizer, *search, plan.effort.spread_factor);
+      model.FitThreshold(plan.effort.k);
+      log_densities[i] = model.ChooseLogDensity(plan.effort.log_tolerance);
+      plan.probes = model.GetProbes(log_densities[i]);
+      if (search->cell_count >= quantizer.GetCells().size() ||
+          plan.probes.size() <= kMaxProbedFraction * search->cells.size()) {
+        break;
+      }
+      search->cell_count *= kCandidateGrowthFactor;
+      SearchCells(instruction_set, quantizer, {search, 1});
+    }
+    ++search;
+  }
+  return log_densities;
+}
+
+absl::StatusOr<std::unique_ptr<IvfPlanner>> IvfPlanner::Create(
+    const Schema& schema, std::shared_ptr<const Quantizer> quantizer,
+    std::string_view calibration) {
+  if (quantizer == nullptr || quantizer->GetSchema() != schema) {
+    return absl::InvalidArgumentError(
+        fmt::format("an ivf version needs a quantizer of metric {} and dimension {}",
+                    GetMetricName(schema.metric), schema.dimension));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<Effort> levels, ParseEfforts(calibration));
+  return std::make_unique<IvfPlanner>(std::move(quantizer), std::move(levels));
+}
+
+Plan IvfPlanner::StartPlan(const PlanRequest& request) const {
+  const float multiplier = std::clamp(request.effort_multiplier, 1e-3F, kMaxEffortMultiplier);
+  Plan plan = {.effort = InterpolateEffort(levels_, request.k),
+               .query = quantizer_->GetProjection().ProjectQuery(request.vector)};
+  plan.effort.log_tolerance =
+      std::min(plan.effort.log_tolerance - 2 * ApproximateLog2(multiplier), 0.0F);
+  plan.effort.k *= std::max(multiplier, 1.0F);
+  if (2.0 * plan.effort.k >= quantizer_->GetRowCount() || multiplier == kMaxEffortMultiplier) {
+    plan.mode = ScanMode::kExhaustive;
+  } else if (HasConditions(request.filter)) {
+    plan.mode = ScanMode::kFiltered;
+  }
+  return plan;
+}
+
+std::vector<QueryPlan> IvfPlanner::PlanQueries(std::span<const PlanRequest> requests) const {
+  std::vector<Plan> plans;
+  plans.reserve(requests.size());
+  for (const PlanRequest& request : requests) plans.push_back(StartPlan(request));
+  ChooseProbes(GetInstructionSet(), *quantizer_, plans);
+  std::vector<QueryPlan> results;
+  results.reserve(plans.size());
+  // A filtered search continues until it has enough hits or has scanned every passing row.
+  for (const Plan& plan : plans)
+    results.push_back({SerializePlan(plan), plan.mode != ScanMode::kProbes});
+  return results;
+}
+
+}  // namespace lockstep::index

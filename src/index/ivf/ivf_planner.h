@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "index/instruction_set.h"
+#include "index/ivf/effort.h"
+#include "index/ivf/plan.h"
+#include "index/ivf/quantizer.h"
+#include "index/query_planner.h"
+
+namespace lockstep::index {
+
+// Sets the probes of the `plans` in mode kProbes from their queries and efforts. Returns, by plan,
+// the log2 of the lowest hit density that it scans.
+std::vector<float> ChooseProbes(InstructionSet instruction_set, const Quantizer& quantizer,
+                                std::span<Plan> plans);
+
+class IvfPlanner final : public QueryPlanner {
+ public:
+  static absl::StatusOr<std::unique_ptr<IvfPlanner>> Create(
+      const Schema& schema, std::shared_ptr<const Quantizer> quantizer,
+      std::string_view calibration);
+
+  IvfPlanner(std::shared_ptr<const Quantizer> quantizer, std::vector<Effort> levels)
+      : quantizer_(std::move(quantizer)), levels_(std::move(levels)) {}
+
+  std::vector<QueryPlan> PlanQueries(std::span<const PlanRequest> requests) const override;
+
+ private:
+  Plan StartPlan(const PlanRequest& request) const;
+
+  std::shared_ptr<const Quantizer> quantizer_;
+  std::vector<Effort> levels_;
+};
+
+}  // namespace lockstep::index

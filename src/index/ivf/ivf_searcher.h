@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/status.h"
+#include "index/instruction_set.h"
+#include "index/ivf/filtered_scan.h"
+#include "index/ivf/plan.h"
+#include "index/ivf/row_scanner.h"
+#include "index/rescorer.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// Follows a plan in `ivf` segments, and rescores the rows with the best estimates. Not thread-safe.
+class IvfSearcher {
+ public:
+  explicit IvfSearcher(InstructionSet instruction_set)
+      : instruction_set_(instruction_set),
+        scanner_(instruction_set),
+        filtered_scan_(instruction_set) {}
+
+  // `query` is valid but for its plan, and has at least one segment.
+  absl::StatusOr<SearchResult> Search(const SearchQuery& query, const Quantizer* quantizer);
+
+ private:
+  // Both set `rows_` to the candidates that `query` admits. The first returns false if the
+  // exclusions removed so many candidates that the plan's probes are too few.
+  bool ScanProbes(const SearchQuery& query, const Quantizer& quantizer);
+  void ScanFilteredRows(const SearchQuery& query, const Quantizer& quantizer);
+  void CollectRows();
+
+  InstructionSet instruction_set_;
+  Plan plan_;
+  RowScanner scanner_;
+  FilteredScan filtered_scan_;
+  std::vector<RowReference> rows_;
+  Rescorer rescorer_;
+  uint64_t scanned_row_count_ = 0;
+};
+
+}  // namespace lockstep::index

@@ -1,0 +1,130 @@
+// Lloyd's algorithm on a growing set of cells. Random seeds alone leave many small clusters without
+// a centroid, so most cells come from splitting those that fit their points worst.
+
+#include "index/ivf/kmeans.h"
+
+#include <oneapi/tbb/parallel_for.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <random>
+
+#include "index/ivf/tune.h"
+#include "index/score.h"
+
+namespace lockstep::index {
+namespace {
+
+#define kInitialCellFraction TUNE("INIT", 0.25)
+#define kGrowthRoundCount TUNE("GROW", 8)
+#define kFinalRoundCount TUNE("FINAL", 2)
+// A cell with fewer points than this fraction of the mean is dissolved during the growth.
+#define kMinSizeFraction TUNE("MINSIZE", 0.1)
+
+class KMeans {
+ public:
+  KMeans(std::span<const float> points, uint32_t rank) : points_{points, rank}, rank_(rank) {}
+
+  Clustering Run(size_t cell_count) {
+    const size_t point_count = points_.GetRowCount();
+    for (size_t i = 0; i < std::ceil(cell_count * kInitialCellFraction); ++i) {
+      AddCell(random_() % point_count);
+    }
+    for (int round = 1; round <= kGrowthRoundCount; ++round) {
+      MoveCentroids();
+      // The last rounds only replace dissolved cells.
+      const double progress = std::min(1.0, round / (kGrowthRoundCount - TUNE("HOLD", 2)));
+      ResizeCells(std::ceil(cell_count * std::pow(kInitialCellFraction, 1 - progress)),
+                  kMinSizeFraction * point_count / cell_count);
+    }
+    for (int round = 0; round < kFinalRoundCount; ++round) MoveCentroids();
+    ShuffleCells();
+    return {Centroids::Round(rank_, centers_), std::move(cells_), std::move(squared_distances_)};
+  }
+
+ private:
+  size_t GetCellCount() const { return centers_.size() / rank_; }
+  std::span<float> GetCenter(size_t cell) {
+    return std::span(centers_).subspan(cell * rank_, rank_);
+  }
+  void AddCell(size_t point) {
+    const std::span<const float> values = points_.GetRow(point);
+    centers_.insert(centers_.end(), values.begin(), values.end());
+  }
+
+  // One iteration of Lloyd's algorithm.
+  void MoveCentroids() {
+    cells_.resize(points_.GetRowCount());
+    squared_distances_.resize(cells_.size());
+    Centroids::Round(rank_, centers_).FindNearestCells(points_.values, cells_);
+    members_.assign(GetCellCount(), {});
+    for (uint32_t point = 0; point < cells_.size(); ++point)
+      members_[cells_[point]].push_back(point);
+    tbb::parallel_for(size_t{0}, GetCellCount(), [&](size_t cell) {
+      if (members_[cell].empty()) return;
+      const std::span<float> center = GetCenter(cell);
+      std::ranges::fill(center, 0);
+      for (const uint32_t point : members_[cell]) {
+        std::ranges::transform(center, points_.GetRow(point), center.begin(), std::plus());
+      }
+      for (float& value : center) value /= members_[cell].size();
+      for (const uint32_t point : members_[cell]) {
+        squared_distances_[point] = -ComputeScore(Metric::kL2, center, points_.GetRow(point));
+      }
+    });
+  }
+
+  // Dissolves the cells of at most `min_size` points, then splits cells up to `target_count`.
+  void ResizeCells(size_t target_count, double min_size) {
+    std::vector<std::pair<double, uint32_t>> splits;
+    std::vector<float> kept_centers;
+    for (size_t cell = 0; cell < members_.size(); ++cell) {
+      std::vector<uint32_t>& members = members_[cell];
+      if (members.size() <= min_size) continue;
+      kept_centers.insert(kept_centers.end(), GetCenter(cell).begin(), GetCenter(cell).end());
+      const auto get_distance = [this](uint32_t point) { return squared_distances_[point]; };
+      // A distant point seeds the new cell, but not the most distant one, which may be an outlier.
+      const auto seed = members.begin() + members.size() * TUNE("SEEDQ", 0.1);
+      std::ranges::nth_element(members, seed, std::greater(), get_distance);
+      double sum = 0;
+      for (const uint32_t point : members) sum += std::pow(get_distance(point), TUNE("POWER", 2));
+      if (get_distance(*seed) > 0) splits.emplace_back(sum, *seed);
+    }
+    centers_ = std::move(kept_centers);
+    std::ranges::sort(splits, std::greater());
+    for (const auto& [error, seed] : splits) {
+      if (GetCellCount() < target_count) AddCell(seed);
+    }
+  }
+
+  // Also removes the empty cells.
+  void ShuffleCells() {
+    std::vector<uint32_t> order(GetCellCount());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, random_);
+    std::vector<float> shuffled;
+    for (const uint32_t cell : order) {
+      if (members_[cell].empty()) continue;
+      for (const uint32_t point : members_[cell]) cells_[point] = shuffled.size() / rank_;
+      shuffled.insert(shuffled.end(), GetCenter(cell).begin(), GetCenter(cell).end());
+    }
+    centers_ = std::move(shuffled);
+  }
+
+  MatrixView points_;
+  uint32_t rank_;
+  std::mt19937_64 random_{1};
+  std::vector<float> centers_;
+  std::vector<std::vector<uint32_t>> members_;
+  std::vector<uint32_t> cells_;
+  std::vector<float> squared_distances_;
+};
+
+}  // namespace
+
+Clustering ClusterPoints(std::span<const float> points, uint32_t rank, size_t cell_count) {
+  return KMeans(points, rank).Run(cell_count);
+}
+
+}  // namespace lockstep::index

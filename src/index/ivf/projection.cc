@@ -1,0 +1,112 @@
+#include "index/ivf/projection.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "index/ivf/row_code.h"
+#include "index/score.h"
+
+namespace lockstep::index {
+namespace {
+
+// Bounds that keep every estimate finite. They distort only the estimates of extreme outliers.
+constexpr double kMaxComponent = 1e5;
+constexpr double kMaxNormFactor = 1e12;
+
+// Computes `kWidth` columns, whose sums stay in registers.
+template <size_t kWidth>
+[[gnu::always_inline]] inline void MultiplyColumns(std::span<const float> vector,
+                                                   const float* matrix, size_t rank,
+                                                   float* output) {
+  using Columns = float __attribute__((ext_vector_type(kWidth), aligned(sizeof(float))));
+  Columns sums = 0;
+  for (size_t i = 0; i < vector.size(); ++i) {
+    Columns row;
+    __builtin_memcpy(&row, matrix + i * rank, kWidth * sizeof(float));
+    sums += row * vector[i];
+  }
+  __builtin_memcpy(output, &sums, kWidth * sizeof(float));
+}
+
+void MultiplyMatrix(std::span<const float> vector, std::span<const float> matrix,
+                    std::span<float> output) {
+  CallVectorized(GetInstructionSet(), [=] {
+    const size_t rank = output.size();
+    constexpr size_t kLastWidth = GetRankOfCodeUnits(1);
+    constexpr size_t kWidth = GetRankOfCodeUnits(2) - kLastWidth;
+    size_t column = 0;
+    for (; column + kLastWidth < rank; column += kWidth) {
+      MultiplyColumns<kWidth>(vector, &matrix[column], rank, &output[column]);
+    }
+    MultiplyColumns<kLastWidth>(vector, &matrix[column], rank, &output[column]);
+  });
+}
+
+}  // namespace
+
+void RoundVector(std::span<const float> values, int max_code, RoundedVector& output) {
+  float maximum = 1e-20F;
+  for (const float value : values) maximum = std::max(maximum, std::abs(value));
+  output.step = maximum / max_code;
+  output.codes.resize(values.size());
+  const float inverse_step = 1 / output.step;
+  int8_t* const codes = output.codes.data();
+  for (size_t i = 0; i < values.size(); ++i) {
+    codes[i] = static_cast<int8_t>(values[i] * inverse_step + std::copysign(0.5F, values[i]));
+  }
+}
+
+double NormalizeVector(std::span<const float> vector, std::span<float> output) {
+  double squared_norm = ComputeScore(Metric::kDot, vector, vector);
+  if (squared_norm < 1e-20) {
+    // The float32 squares may have underflowed.
+    squared_norm = 0;
+    for (const float value : vector) squared_norm += double{value} * value;
+  }
+  const double norm = std::sqrt(squared_norm);
+  const double factor = norm == 0 ? 0 : 1 / norm;
+  for (size_t i = 0; i < vector.size(); ++i) output[i] = static_cast<float>(vector[i] * factor);
+  return norm;
+}
+
+float Projection::NormalizeItem(std::span<const float> item, std::span<float> output) const {
+  if (metric == Metric::kL2) {
+    for (size_t i = 0; i < item.size(); ++i) {
+      output[i] = static_cast<float>(
+          std::clamp((double{item[i]} - mean[i]) * input_scale, -kMaxComponent, kMaxComponent));
+    }
+    return -ComputeScore(Metric::kDot, output, output);
+  }
+  const double norm = NormalizeVector(item, output);
+  for (size_t i = 0; i < item.size(); ++i) output[i] -= mean[i];
+  if (metric == Metric::kCosine) return 1;
+  return static_cast<float>(std::clamp(norm * input_scale, 1 / kMaxNormFactor, kMaxNormFactor));
+}
+
+float Projection::ProjectItem(std::span<const float> item, std::span<float> output) const {
+  std::array<float, kMaxDimension> buffer;
+  const std::span<float> normalized(buffer.data(), item.size());
+  const float item_term = NormalizeItem(item, normalized);
+  MultiplyMatrix(normalized, item_matrix, output);
+  return item_term;
+}
+
+ProjectedQuery Projection::ProjectQuery(std::span<const float> query) const {
+  std::array<float, kMaxDimension> normalized_buffer;
+  const std::span<float> normalized(normalized_buffer.data(), query.size());
+  ProjectedQuery result;
+  if (metric == Metric::kL2) {
+    result.offset = NormalizeItem(query, normalized);
+  } else {
+    NormalizeVector(query, normalized);
+    result.offset = ComputeScore(Metric::kDot, normalized, mean);
+  }
+  std::array<float, kMaxRank> projected_buffer;
+  const std::span<float> projected(projected_buffer.data(), rank);
+  MultiplyMatrix(normalized, query_matrix, projected);
+  RoundVector(projected, kMaxQueryCode, result.vector);
+  return result;
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,131 @@
+#include "index/ivf/quantizer.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "index/ivf/binary_format.h"
+#include "index/ivf/row_code.h"
+#include "index/segment_file.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+// Followed by the mean, the two matrices, the centroids' codes and scales, the cells and the bands.
+struct Header {
+  uint32_t format_version;
+  uint32_t metric;
+  uint32_t dimension;
+  uint32_t rank;
+  uint32_t cell_count;
+  uint32_t band_count;
+  uint32_t shard_count;
+  float input_scale;
+};
+
+absl::Status ValidateHeader(const Header& header) {
+  if (header.format_version != kFormatVersion) {
+    return MakeDataLoss("the quantizer has format version {}, expected {}", header.format_version,
+                        kFormatVersion);
+  }
+  if (header.metric > static_cast<uint32_t>(Metric::kL2) || header.dimension < 1 ||
+      header.dimension > kMaxDimension || !IsValidRank(header.rank) || header.cell_count < 1 ||
+      header.cell_count > kMaxCellCount || header.band_count < 1 ||
+      header.band_count > kMaxBandCount) {
+    return MakeDataLoss(
+        "the quantizer's header is invalid: metric {}, dimension {}, rank {}, {} cells, {} bands",
+        header.metric, header.dimension, header.rank, header.cell_count, header.band_count);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const Quantizer>> Quantizer::Parse(std::string_view bytes) {
+  const size_t size_bytes = bytes.size();
+  uint64_t checksum = 0;
+  Header header = {};
+  if (!ReadValue(bytes, checksum) || checksum != XXH3_64bits(bytes.data(), bytes.size()) ||
+      !ReadValue(bytes, header)) {
+    return MakeDataLoss("the quantizer of {} bytes has a wrong checksum", size_bytes);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(ValidateHeader(header));
+  Projection projection = {.metric = static_cast<Metric>(header.metric),
+                           .rank = header.rank,
+                           .input_scale = header.input_scale};
+  std::vector<int8_t> codes;
+  std::vector<float> scales;
+  std::vector<CellStatistics> cells;
+  std::vector<NormBand> bands;
+  if (!ReadArray(bytes, header.dimension, projection.mean) ||
+      !ReadArray(bytes, header.dimension * header.rank, projection.item_matrix) ||
+      !ReadArray(bytes, header.dimension * header.rank, projection.query_matrix) ||
+      !ReadArray(bytes, header.cell_count * header.rank, codes) ||
+      !ReadArray(bytes, header.cell_count, scales) || !ReadArray(bytes, header.cell_count, cells) ||
+      !ReadArray(bytes, header.band_count, bands) || !bytes.empty()) {
+    return MakeDataLoss("the quantizer's size of {} bytes contradicts its header", size_bytes);
+  }
+  return std::make_shared<const Quantizer>(std::move(projection),
+                                           Centroids(header.rank, codes, scales), std::move(cells),
+                                           std::move(bands), header.shard_count);
+}
+
+Quantizer::Quantizer(Projection projection, Centroids centroids, std::vector<CellStatistics> cells,
+                     std::vector<NormBand> bands, uint32_t shard_count)
+    : projection_(std::move(projection)),
+      centroids_(std::move(centroids)),
+      cells_(std::move(cells)),
+      bands_(std::move(bands)),
+      shard_count_(shard_count) {
+  for (size_t cell = 0; cell < cells_.size(); ++cell) {
+    const float norm = projection_.metric == Metric::kL2 ? 1 : cells_[cell].item_term;
+    columns_.gains.push_back(centroids_.GetScale(cell) * norm);
+    columns_.item_terms.push_back(cells_[cell].item_term);
+    columns_.spreads.push_back(cells_[cell].spread * norm);
+    row_count_ += cells_[cell].row_count;
+  }
+  for (std::vector<float>* column : {&columns_.gains, &columns_.item_terms, &columns_.spreads}) {
+    column->resize(centroids_.GetChunkCount() * kChunkCellCount);
+  }
+  const std::string bytes = Serialize();
+  hash_ = XXH3_64bits(bytes.data(), bytes.size());
+}
+
+std::string Quantizer::Serialize() const {
+  std::string body;
+  AppendValue(body, Header{.format_version = kFormatVersion,
+                           .metric = static_cast<uint32_t>(projection_.metric),
+                           .dimension = GetSchema().dimension,
+                           .rank = projection_.rank,
+                           .cell_count = static_cast<uint32_t>(cells_.size()),
+                           .band_count = static_cast<uint32_t>(bands_.size()),
+                           .shard_count = shard_count_,
+                           .input_scale = projection_.input_scale});
+  AppendArray(body, projection_.mean);
+  AppendArray(body, projection_.item_matrix);
+  AppendArray(body, projection_.query_matrix);
+  for (size_t cell = 0; cell < cells_.size(); ++cell) AppendArray(body, centroids_.GetCodes(cell));
+  for (size_t cell = 0; cell < cells_.size(); ++cell) AppendValue(body, centroids_.GetScale(cell));
+  AppendArray(body, cells_);
+  AppendArray(body, bands_);
+  std::string bytes;
+  AppendValue(bytes, uint64_t{XXH3_64bits(body.data(), body.size())});
+  return bytes + body;
+}
+
+Schema Quantizer::GetSchema() const {
+  return {projection_.metric, IndexType::kIvf, static_cast<uint32_t>(projection_.mean.size())};
+}
+
+uint32_t Quantizer::FindBand(uint32_t cell, float item_term) const {
+  uint32_t band = 0;
+  while (band + 1 < bands_.size() && item_term < bands_[band].min_ratio * cells_[cell].item_term) {
+    ++band;
+  }
+  return band;
+}
+
+}  // namespace lockstep::index
