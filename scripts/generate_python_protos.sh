@@ -5,4 +5,4 @@ set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 output_directory=${1:-$root/python}
 cd "$root/proto"
-protoc --python_out="$output_directory" --pyi_out="$output_directory" lockstep/v1/*.proto
+protoc --python_out="$output_directory" --mypy_out=quiet:"$output_directory" lockstep/v1/*.proto

@@ -1,1 +1,41 @@
-"""The Python client of Lockstep."""
+"""The Python client of Lockstep. lockstep.parquet builds versions from Parquet files."""
+
+from lockstep._connection import read_controller_addresses, read_router_addresses
+from lockstep.admin_client import AdminClient, AsyncAdminClient
+from lockstep.build import build_version
+from lockstep.client import AsyncClient, Client
+from lockstep.errors import (
+    BuildError,
+    BusyError,
+    DeadlineExceededError,
+    FailedPreconditionError,
+    InvalidArgumentError,
+    LockstepError,
+    NotFoundError,
+    OverloadedError,
+    UnavailableError,
+)
+from lockstep.types import Answer, EpochInfo, TagFilter, VersionInfo
+
+__all__ = [
+    "AdminClient",
+    "Answer",
+    "AsyncAdminClient",
+    "AsyncClient",
+    "BuildError",
+    "BusyError",
+    "Client",
+    "DeadlineExceededError",
+    "EpochInfo",
+    "FailedPreconditionError",
+    "InvalidArgumentError",
+    "LockstepError",
+    "NotFoundError",
+    "OverloadedError",
+    "TagFilter",
+    "UnavailableError",
+    "VersionInfo",
+    "build_version",
+    "read_controller_addresses",
+    "read_router_addresses",
+]

@@ -1,2 +1,2 @@
 lockstep_add_module(launcher
-  DEPENDENCIES lockstep_client CURL::libcurl nlohmann_json::nlohmann_json)
+  DEPENDENCIES lockstep_client lockstep_store CURL::libcurl nlohmann_json::nlohmann_json)

@@ -8,6 +8,7 @@
 #include "common/process.h"
 #include "launcher/cluster_layout.h"
 #include "launcher/saved_cluster.h"
+#include "store/store.h"
 
 namespace lockstep::launcher {
 namespace {
@@ -26,7 +27,6 @@ absl::Status ResolvePaths(ClusterOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(options.directory, ResolvePath(options.directory));
   if (options.store_uri.find("://") == std::string::npos) {
     LOCKSTEP_ASSIGN_OR_RETURN(options.store_uri, ResolvePath(options.store_uri));
-    LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(options.store_uri));
   }
   if (options.lockstep_binary.empty()) options.lockstep_binary = "/proc/self/exe";
   LOCKSTEP_ASSIGN_OR_RETURN(options.lockstep_binary, ResolvePath(options.lockstep_binary));
@@ -123,6 +123,11 @@ absl::StatusOr<std::unique_ptr<ClusterDirectory>> OpenClusterDirectory(
   LOCKSTEP_ASSIGN_OR_RETURN(const auto saved, ReadSavedCluster(options.directory));
   if (saved && std::ranges::any_of(cluster->specs, HasEtcdData)) {
     LOCKSTEP_RETURN_IF_ERROR(CheckEtcdCanResume(*cluster, *saved));
+  }
+  // A cluster that is resumed can serve from its nodes' disks while the store is unreachable.
+  if (!saved) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(options.store_uri));
+    LOCKSTEP_RETURN_IF_ERROR(store->CreateIfAbsent());
   }
   LOCKSTEP_RETURN_IF_ERROR(AssignPorts(saved ? saved->first_ports : PortMap(), *cluster));
   LOCKSTEP_ASSIGN_OR_RETURN(cluster->secrets,

@@ -1,0 +1,264 @@
+"""The state and the operations that AdminClient and AsyncAdminClient share."""
+
+import functools
+import math
+import time
+import uuid
+from collections.abc import Callable, Sequence
+from typing import Literal, TypeVar
+
+import numpy as np
+from google.protobuf.message import Message
+from numpy.typing import NDArray
+
+from lockstep._arrays import Ids, convert_ids
+from lockstep._connection import Connection, FilePath
+from lockstep._operation import Call, Invoke, Operation, Wait
+from lockstep.errors import LockstepError, make_error
+from lockstep.v1 import admin_pb2
+from lockstep.v1.admin_pb2 import ClusterStatus, CommandResponse, Rollout, RolloutPlan
+
+SERVICE = "/lockstep.v1.AdminService/"
+# A controller that stops during a call cancels it.
+RETRY_CODES = frozenset({"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED"})
+# Short, because a paused controller accepts a connection and then stays silent.
+READ_TIMEOUT_S = 3.0
+COMMAND_TIMEOUT_S = 60.0
+RETRY_INTERVAL_S = 0.05
+ROLLOUT_ELECTION_TIMEOUT_S = 600.0
+PROGRESS_INTERVAL_MS = 1000
+SUMMARY_REQUEST = admin_pb2.GetStatusRequest(omit_replicas=True)
+
+Phase = Literal["staged", "active", "complete"]
+PHASES = {
+    "staged": admin_pb2.ROLLOUT_PHASE_STAGED,
+    "active": admin_pb2.ROLLOUT_PHASE_ACTIVE,
+    "complete": admin_pb2.ROLLOUT_PHASE_COMPLETE,
+}
+FAILED_PHASES = {
+    admin_pb2.ROLLOUT_PHASE_REJECTED: "rejected",
+    admin_pb2.ROLLOUT_PHASE_ABORTED: "aborted",
+}
+
+ProgressCallback = Callable[[Rollout], object]
+Response = TypeVar("Response", bound=Message)
+
+
+class AdminSession(Connection):
+    def __init__(
+        self,
+        controller_addresses: str | Sequence[str],
+        *,
+        token: str | None = None,
+        tls_ca: FilePath | None = None,
+        election_timeout_s: float = 20.0,
+    ) -> None:
+        """Connects at the first call.
+
+        controller_addresses holds host:port of each controller's gRPC port. token is the admin
+        token. With tls_ca, the path of a PEM file, connections use TLS. A call looks for the
+        elected controller for election_timeout_s.
+        """
+        super().__init__(controller_addresses, token, tls_ca)
+        self._election_timeout_s = election_timeout_s
+        self._leader_index = 0
+
+    def _call_leader(
+        self,
+        method: str,
+        request: Message,
+        response_type: type[Response],
+        timeout_s: float = COMMAND_TIMEOUT_S,
+        election_timeout_s: float = 0.0,
+    ) -> Operation[Response]:
+        """Repeats the same request until the elected controller answers it."""
+        deadline = math.inf
+        while True:
+            first_index = self._leader_index
+            for offset in range(len(self._addresses)):
+                index = (first_index + offset) % len(self._addresses)
+                address = self._addresses[index]
+                try:
+                    # A long timeout is spent only on a controller that has just answered.
+                    if timeout_s > READ_TIMEOUT_S:
+                        yield from _call_once(address, "GetStatus", SUMMARY_REQUEST, READ_TIMEOUT_S)
+                    payload = yield from _call_once(address, method, request, timeout_s)
+                except LockstepError as error:
+                    if error.code not in RETRY_CODES:
+                        raise
+                    last_error = error
+                else:
+                    self._leader_index = index
+                    return response_type.FromString(payload)
+            now = time.monotonic()
+            deadline = min(deadline, now + max(election_timeout_s, self._election_timeout_s))
+            if now >= deadline:
+                raise make_error("UNAVAILABLE", f"no elected controller answered: {last_error}")
+            yield Wait(RETRY_INTERVAL_S)
+
+    def _make_header_at_current_epoch(self) -> Operation[admin_pb2.CommandHeader]:
+        header = _make_header()
+        header.expected_epoch = (yield from get_status(self, omit_replicas=True)).epoch
+        return header
+
+    def _send_rollout_command(self, method: str) -> Operation[int]:
+        header = yield from self._make_header_at_current_epoch()
+        return (yield from self._call_leader(method, header, CommandResponse)).rollout_id
+
+    def _send_node_command(self, method: str, node: str) -> Operation[None]:
+        request = admin_pb2.NodeRequest(header=_make_header(), node=node)
+        yield from self._call_leader(method, request, CommandResponse)
+
+    def _update_blocklist(self, added_ids: Ids, removed_ids: Ids) -> Operation[int]:
+        request = admin_pb2.UpdateBlocklistRequest(
+            header=_make_header(),
+            added_ids=convert_ids(added_ids, "ids").tolist(),
+            removed_ids=convert_ids(removed_ids, "ids").tolist(),
+        )
+        response_type = admin_pb2.UpdateBlocklistResponse
+        response = yield from self._call_leader("UpdateBlocklist", request, response_type)
+        return response.blocked_id_count
+
+
+def _make_header() -> admin_pb2.CommandHeader:
+    return admin_pb2.CommandHeader(request_id=uuid.uuid4().hex)
+
+
+def _call_once(address: str, method: str, request: Message, timeout_s: float) -> Operation[bytes]:
+    reply = yield Wait(
+        None, Call(address, SERVICE + method, request.SerializeToString(), timeout_s)
+    )
+    outcome: bytes | LockstepError = reply.outcome
+    if isinstance(outcome, LockstepError):
+        raise outcome
+    return outcome
+
+
+def _check_phase(phase: str) -> None:
+    if phase not in PHASES:
+        raise ValueError(f"the phase is {phase!r}; expected one of {list(PHASES)}")
+
+
+def get_status(session: AdminSession, *, omit_replicas: bool = False) -> Operation[ClusterStatus]:
+    """Returns the versions, the latest rollout, the nodes, the routers and the epoch history."""
+    request = admin_pb2.GetStatusRequest(omit_replicas=omit_replicas)
+    return (yield from session._call_leader("GetStatus", request, ClusterStatus, READ_TIMEOUT_S))
+
+
+def plan_rollout(
+    session: AdminSession, version: str, *, force: bool = False
+) -> Operation[RolloutPlan]:
+    """Returns the waves and each node's peak memory, or raises the refusal. Changes nothing."""
+    options = admin_pb2.RolloutOptions(force=force)
+    request = admin_pb2.StartRolloutRequest(version=version, options=options)
+    return (yield from session._call_leader("PlanRollout", request, RolloutPlan))
+
+
+def roll_out(
+    session: AdminSession,
+    version: str,
+    *,
+    wait_for: Phase | None = None,
+    hold: bool = False,
+    force: bool = False,
+    retain_s: float | None = None,
+    max_retain_s: float | None = None,
+    on_progress: ProgressCallback | None = None,
+) -> Operation[Rollout]:
+    """Acts like `lockstep rollout`. wait_for defaults to active, and with hold to staged."""
+    phase: Phase = wait_for or ("staged" if hold else "active")
+    _check_phase(phase)
+    options = admin_pb2.RolloutOptions(
+        hold=hold,
+        force=force,
+        retain_ms=None if retain_s is None else math.ceil(1000 * retain_s),
+        max_retain_ms=None if max_retain_s is None else math.ceil(1000 * max_retain_s),
+    )
+    header = yield from session._make_header_at_current_epoch()
+    request = admin_pb2.StartRolloutRequest(header=header, version=version, options=options)
+    response = yield from session._call_leader("StartRollout", request, CommandResponse)
+    return (yield from wait_for_rollout(session, response.rollout_id, phase, on_progress))
+
+
+def wait_for_rollout(
+    session: AdminSession,
+    rollout_id: int,
+    phase: Phase = "active",
+    on_progress: ProgressCallback | None = None,
+) -> Operation[Rollout]:
+    """Returns the rollout in phase. Raises FailedPreconditionError if it is rejected or aborted."""
+    _check_phase(phase)
+    request = admin_pb2.WaitForRolloutRequest(
+        rollout_id=rollout_id, phase=PHASES[phase], timeout_ms=PROGRESS_INTERVAL_MS
+    )
+    response_type = admin_pb2.WaitForRolloutResponse
+    while True:
+        response = yield from session._call_leader(
+            "WaitForRollout", request, response_type, READ_TIMEOUT_S, ROLLOUT_ELECTION_TIMEOUT_S
+        )
+        rollout = response.rollout
+        if response.reached:
+            return rollout
+        if failure := FAILED_PHASES.get(rollout.phase):
+            raise make_error(
+                "FAILED_PRECONDITION",
+                f"the rollout of version {rollout.version!r} was {failure}: {rollout.reason}",
+            )
+        if on_progress is not None:
+            yield Invoke(functools.partial(on_progress, rollout))
+
+
+def activate_rollout(session: AdminSession) -> Operation[Rollout]:
+    """Releases the hold of the current rollout, and waits for active."""
+    rollout_id = yield from session._send_rollout_command("Activate")
+    return (yield from wait_for_rollout(session, rollout_id))
+
+
+def abort_rollout(session: AdminSession) -> Operation[None]:
+    """Ends a rollout that is not yet active."""
+    yield from session._send_rollout_command("Abort")
+
+
+def roll_back(session: AdminSession) -> Operation[Rollout]:
+    """Reactivates the version that was active before the current one, and waits for active."""
+    rollout_id = yield from session._send_rollout_command("Rollback")
+    return (yield from wait_for_rollout(session, rollout_id))
+
+
+def retire_previous_version(session: AdminSession) -> Operation[None]:
+    """Frees the previous version now, and waits for complete."""
+    if rollout_id := (yield from session._send_rollout_command("Retire")):
+        yield from wait_for_rollout(session, rollout_id, "complete")
+
+
+def block_ids(session: AdminSession, ids: Ids) -> Operation[int]:
+    """Adds ids to the blocklist durably, and returns its size."""
+    return (yield from session._update_blocklist(ids, ()))
+
+
+def unblock_ids(session: AdminSession, ids: Ids) -> Operation[int]:
+    """Removes ids from the blocklist durably, and returns its size."""
+    return (yield from session._update_blocklist((), ids))
+
+
+def list_blocked_ids(session: AdminSession) -> Operation[NDArray[np.uint64]]:
+    """Returns the blocklist in ascending order."""
+    response = yield from session._call_leader(
+        "ListBlocklist", admin_pb2.ListBlocklistRequest(), admin_pb2.ListBlocklistResponse
+    )
+    return np.fromiter(response.ids, dtype=np.uint64, count=len(response.ids))
+
+
+def drain_node(session: AdminSession, node: str) -> Operation[None]:
+    """Starts moving the node's replicas away. The drain ends when its status lists none."""
+    yield from session._send_node_command("DrainNode", node)
+
+
+def undrain_node(session: AdminSession, node: str) -> Operation[None]:
+    """Lets a drained node take replicas again."""
+    yield from session._send_node_command("UndrainNode", node)
+
+
+def remove_node(session: AdminSession, node: str) -> Operation[None]:
+    """Forgets a node that is not live, and rebuilds its replicas without a grace period."""
+    yield from session._send_node_command("RemoveNode", node)

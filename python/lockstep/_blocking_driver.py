@@ -1,0 +1,77 @@
+"""Runs operations on the calling thread."""
+
+import functools
+import queue
+from collections.abc import Callable
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+import grpc
+
+from lockstep._connection import Connection, convert_rpc_error
+from lockstep._operation import Call, Invoke, Operation, Reply, Result
+
+Parameters = ParamSpec("Parameters")
+Owner = TypeVar("Owner", bound=Connection)
+Entered = TypeVar("Entered", bound="BlockingConnection")
+
+
+class BlockingConnection(Connection):
+    _grpc_api = grpc
+
+    def close(self) -> None:
+        for channel in self._release_channels():
+            channel.close()
+
+    def __enter__(self: Entered) -> Entered:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+def _make_reply(call: Call, future: Any) -> Reply:
+    if future.code() == grpc.StatusCode.OK:
+        return Reply(call, future.result())
+    return Reply(call, convert_rpc_error(call.address, future))
+
+
+def _run_operation(connection: Connection, operation: Operation[Result]) -> Result:
+    running_calls: dict[Any, Call] = {}
+    finished_futures: queue.SimpleQueue[Any] = queue.SimpleQueue()
+    step_result: object = None
+    try:
+        while True:
+            try:
+                step = operation.send(step_result)
+            except StopIteration as stop:
+                result: Result = stop.value
+                return result
+            if isinstance(step, Invoke):
+                step_result = step.function()
+                continue
+            if call := step.new_call:
+                future = connection._get_method(call.address, call.method).future(
+                    call.request, timeout=call.timeout_s, metadata=connection._metadata
+                )
+                running_calls[future] = call
+                future.add_done_callback(finished_futures.put)
+            try:
+                future = finished_futures.get(timeout=step.timeout_s)
+                step_result = _make_reply(running_calls.pop(future), future)
+            except queue.Empty:
+                step_result = None
+    finally:
+        for future in running_calls:
+            future.cancel()
+
+
+def make_blocking(
+    start_operation: Callable[Concatenate[Owner, Parameters], Operation[Result]],
+) -> Callable[Concatenate[Owner, Parameters], Result]:
+    """Returns a method that runs the operation, with the same parameters and docstring."""
+
+    def run(owner: Owner, /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
+        return _run_operation(owner, start_operation(owner, *args, **kwargs))
+
+    functools.update_wrapper(run, start_operation)
+    return run

@@ -1,0 +1,123 @@
+"""Builds versions by running `lockstep build`."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lockstep._arrays import Ids, convert_ids
+from lockstep._connection import FilePath
+from lockstep.errors import BuildError
+
+Matrix = NDArray[np.floating[Any]]
+
+
+def _save_array(values: Any, path: Path) -> FilePath:
+    """Returns values if it is a path already."""
+    if isinstance(values, str | os.PathLike):
+        return values
+    np.save(path, values, allow_pickle=False)
+    return path
+
+
+def _save_integers(values: Ids | FilePath, path: Path) -> FilePath:
+    if isinstance(values, str | os.PathLike):
+        return values
+    return _save_array(convert_ids(values, path.stem), path)
+
+
+def _save_tags(tags: Iterable[Sequence[str]] | FilePath, path: Path) -> FilePath:
+    if isinstance(tags, str | os.PathLike):
+        return tags
+    valid_tags: set[str] = set()
+    with path.open("w", encoding="utf-8") as file:
+        for row, row_tags in enumerate(tags):
+            if isinstance(row_tags, str):
+                raise TypeError(f"tags row {row} is the string {row_tags!r}; expected a sequence")
+            for tag in set(row_tags) - valid_tags:
+                if not tag or tag != tag.strip() or "," in tag or "\n" in tag:
+                    raise ValueError(
+                        f"tags row {row} has the tag {tag!r}; a tag must be non-empty, without "
+                        "commas, newlines and surrounding whitespace"
+                    )
+                valid_tags.add(tag)
+            file.write(",".join(row_tags) + "\n")
+    return path
+
+
+def _run_build(binary: FilePath, flags: Mapping[str, object], show_progress: bool) -> str:
+    arguments = [f"--{name}={value}" for name, value in flags.items() if value is not None]
+    with subprocess.Popen(
+        [binary, "build", *arguments],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        errors="replace",
+    ) as process:
+        assert process.stdout is not None and process.stderr is not None
+        messages = []
+        for line in process.stderr:
+            messages.append(line)
+            if show_progress:
+                sys.stderr.write(line)
+        summary = process.stdout.read()
+    if process.returncode != 0:
+        cause = "".join(messages[-5:]).strip()
+        raise BuildError("BUILD_FAILED", f"exit status {process.returncode}: {cause}")
+    return summary.strip()
+
+
+def build_version(
+    store: FilePath,
+    version: str,
+    space: str,
+    vectors: Matrix | FilePath,
+    *,
+    ids: Ids | FilePath | None = None,
+    shard_assignment: Ids | FilePath | None = None,
+    tags: Iterable[Sequence[str]] | FilePath | None = None,
+    shard_count: int | None = None,
+    metric: Literal["dot", "cosine", "l2"] | None = None,
+    index: Literal["exact", "ivf"] | None = None,
+    queries: Matrix | FilePath | None = None,
+    recall: float | None = None,
+    base: str | None = None,
+    refresh_shards: Iterable[int] | None = None,
+    trust_space: bool = False,
+    binary: FilePath = "lockstep",
+    show_progress: bool = False,
+) -> str:
+    """Publishes a version and returns the builder's summary, or raises BuildError.
+
+    The parameters are the flags of `lockstep build`, and None keeps a flag's default. Each input is
+    an array, which is copied to a file in TMPDIR, or the path of a file that the builder reads.
+    binary is the lockstep executable, by default the one on PATH.
+    """
+    flags: dict[str, object] = {
+        "store": os.fspath(store),
+        "version": version,
+        "space": space,
+        "shards": shard_count,
+        "metric": metric,
+        "index": index,
+        "recall": recall,
+        "base": base,
+        "refresh-shards": None if refresh_shards is None else ",".join(map(str, refresh_shards)),
+        "trust-space": "true" if trust_space else None,
+    }
+    with tempfile.TemporaryDirectory(prefix="lockstep-build-") as directory:
+        for name, integers in (("ids", ids), ("shard-assignment", shard_assignment)):
+            if integers is not None:
+                flags[name] = _save_integers(integers, Path(directory, f"{name}.npy"))
+        if tags is not None:
+            flags["tags"] = _save_tags(tags, Path(directory, "tags.txt"))
+        for name, matrix in (("vectors", vectors), ("queries", queries)):
+            if matrix is not None:
+                flags[name] = _save_array(matrix, Path(directory, f"{name}.npy"))
+        return _run_build(binary, flags, show_progress)

@@ -1,0 +1,62 @@
+"""The exceptions of this package."""
+
+from collections.abc import Mapping
+
+
+class LockstepError(Exception):
+    """A failed call. code is the name of a gRPC status code, such as "UNAVAILABLE"."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class InvalidArgumentError(LockstepError):
+    """The request is malformed: a wrong dimension, a non-finite value, or k out of range."""
+
+
+class NotFoundError(LockstepError):
+    """The item, version or node does not exist."""
+
+
+class FailedPreconditionError(LockstepError):
+    """No resident version is in the request's spaces, or a rollout was refused or has failed."""
+
+
+class OverloadedError(LockstepError):
+    """The routers shed the request."""
+
+
+class UnavailableError(LockstepError):
+    """No router or controller could answer."""
+
+
+class DeadlineExceededError(LockstepError):
+    """The timeout passed."""
+
+
+class BusyError(LockstepError):
+    """The admin command changed nothing, and may succeed later."""
+
+
+class BuildError(LockstepError):
+    """`lockstep build` failed and published nothing."""
+
+
+_ERROR_TYPES: Mapping[str, type[LockstepError]] = {
+    "INVALID_ARGUMENT": InvalidArgumentError,
+    "NOT_FOUND": NotFoundError,
+    "FAILED_PRECONDITION": FailedPreconditionError,
+    "RESOURCE_EXHAUSTED": OverloadedError,
+    "UNAVAILABLE": UnavailableError,
+    "DEADLINE_EXCEEDED": DeadlineExceededError,
+    "ABORTED": BusyError,
+}
+
+
+def make_error(code: str, message: str) -> LockstepError:
+    return _ERROR_TYPES.get(code, LockstepError)(code, message)

@@ -1,0 +1,89 @@
+"""The blocklist removes items from every answer, and survives everything that the store does."""
+
+import shutil
+
+import numpy as np
+import pytest
+from harness import check_answer, make_catalog, make_queries
+
+K = 100
+QUERY = make_queries(1)[0]
+
+
+@pytest.fixture
+def version(store):
+    return store.build_version("v1", make_catalog())
+
+
+@pytest.fixture
+def cluster(start_cluster, version):
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    return cluster
+
+
+def list_blocked_ids(cluster):
+    return [int(line) for line in cluster.run_command("blocklist", "list").stdout.splitlines()]
+
+
+def check_routers(cluster, version, blocked_ids):
+    for router in cluster.routers:
+        answer = cluster.search(QUERY, K, router, space=version.catalog.space)
+        check_answer(answer, version, QUERY, K, exclude_ids=blocked_ids)
+
+
+def test_add_and_remove_take_effect_on_every_router(cluster, version):
+    assert list_blocked_ids(cluster) == []
+    best_ids = cluster.search(QUERY, 2 * K).ids
+    cluster.run_command("blocklist", "add", *best_ids, best_ids[0], 2**64 - 1)
+    assert list_blocked_ids(cluster) == sorted([*best_ids, 2**64 - 1])
+    check_routers(cluster, version, best_ids)
+
+    cluster.run_command("blocklist", "remove", *best_ids[::2], 999_999)
+    check_routers(cluster, version, best_ids[1::2])
+    cluster.run_command("blocklist", "remove", *list_blocked_ids(cluster))
+    assert list_blocked_ids(cluster) == []
+    check_routers(cluster, version, [])
+
+
+def test_is_kept_across_rollout_and_rollback(cluster, store, version):
+    blocked_ids = range(0, 3000, 2)
+    cluster.run_command("blocklist", "add", *blocked_ids)
+    new_version = store.build_version("v2", make_catalog(seed=1, space="model-b"))
+    cluster.run_command("rollout", "v2")
+    check_routers(cluster, new_version, blocked_ids)
+    check_routers(cluster, version, blocked_ids)
+    cluster.run_command("rollback")
+    check_routers(cluster, version, blocked_ids)
+
+
+def test_survives_a_kill_of_every_process_and_the_loss_of_etcd(cluster, version):
+    blocked_ids = sorted(cluster.search(QUERY, 10).ids)
+    cluster.run_command("blocklist", "add", *blocked_ids)
+    for process in cluster.processes.values():
+        process.kill()
+    cluster.stop()
+    for process in cluster.etcd_members + cluster.routers:
+        shutil.rmtree(process.data_directory)
+    cluster.start()
+    assert list_blocked_ids(cluster) == blocked_ids
+    check_routers(cluster, version, blocked_ids)
+
+
+def test_holds_a_million_ids_from_a_crlf_file(cluster, version, tmp_path):
+    blocked_ids = np.random.default_rng(0).integers(2**40, 2**64, 1_000_000, dtype=np.uint64)
+    blocked_ids[:2800] = np.arange(2800)
+    path = tmp_path / "ids.txt"
+    path.write_bytes("\r\n".join(map(str, blocked_ids.tolist())).encode() + b"\r\n\r\n")
+    cluster.run_command("blocklist", "add", "--file", path)
+    assert list_blocked_ids(cluster) == sorted(blocked_ids.tolist())
+    cluster.wait_for_status(
+        lambda status: all(router["blocklist_confirmed"] for router in status["routers"])
+    )
+    check_routers(cluster, version, range(2800))
+
+
+def test_malformed_file_changes_nothing(cluster):
+    result = cluster.run_command("blocklist", "add", "--file=-", input="1\n-2\n", expected_status=1)
+    assert "line 2: '-2' is not an id" in result.stderr
+    assert list_blocked_ids(cluster) == []
