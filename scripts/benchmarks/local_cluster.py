@@ -1,0 +1,83 @@
+"""Runs build/release/lockstep, and clusters under `lockstep up`, for the benchmark scripts."""
+
+import json
+import os
+import subprocess
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("LOCKSTEP_BINARY", REPOSITORY / "build/release/lockstep"))
+HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def run_lockstep(*arguments: object, check: bool = True) -> str:
+    """Returns the command's standard output."""
+    command = [str(BINARY), *map(str, arguments)]
+    return subprocess.run(command, check=check, stdout=subprocess.PIPE, text=True).stdout
+
+
+def get_cpu_seconds(pid: int) -> float:
+    times = psutil.Process(pid).cpu_times()
+    return float(times.user + times.system)
+
+
+@dataclass
+class LocalCluster:
+    cluster_file: Path
+
+    def list_processes(self, role: str | None = None) -> list[dict[str, Any]]:
+        """Returns entries of cluster.json."""
+        processes = json.loads(self.cluster_file.read_text())["processes"]
+        return [process for process in processes if role in (None, process["role"])]
+
+    def run_command(self, *arguments: object, check: bool = True) -> str:
+        return run_lockstep(*arguments, "--cluster", self.cluster_file, check=check)
+
+    def run_bench(self, *arguments: object) -> dict[str, Any]:
+        """Returns the report of `lockstep bench`, also if queries failed."""
+        return dict(json.loads(self.run_command("bench", "--json", *arguments, check=False)))
+
+    def get_status(self) -> dict[str, Any]:
+        return dict(json.loads(self.run_command("status", "--json")))
+
+    def get_cpu_seconds(self, role: str | None = None) -> float:
+        return sum(get_cpu_seconds(process["pid"]) for process in self.list_processes(role))
+
+    def sum_metric(self, role: str, prefix: str) -> float:
+        """Sums, over the processes of role, the samples whose name and labels start with prefix."""
+        return sum(
+            float(line.rsplit(" ", 1)[1])
+            for process in self.list_processes(role)
+            for line in request_http(process, "/metrics").splitlines()
+            if line.startswith(prefix)
+        )
+
+
+def request_http(process: dict[str, Any], path: str, body: object = None) -> str:
+    """Sends GET, or POST with body as JSON."""
+    data = None if body is None else json.dumps(body).encode()
+    with HTTP_OPENER.open(f"http://{process['http_address']}{path}", data, timeout=30) as response:
+        return str(response.read().decode())
+
+
+@contextmanager
+def start_cluster(directory: Path, store: Path, *up_flags: object) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(directory / "cluster.json")
+    command = [BINARY, "up", "--directory", directory, "--store", store, *up_flags]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL) as launcher:
+        try:
+            while not cluster.cluster_file.exists():
+                if launcher.poll() is not None:
+                    raise RuntimeError(f"lockstep up exited with status {launcher.returncode}")
+                time.sleep(0.1)
+            yield cluster
+        finally:
+            launcher.terminate()
