@@ -13,6 +13,7 @@ namespace {
 
 struct BuildFlags {
   std::string store_uri;
+  Duration retry_period = std::chrono::minutes(1);
   version::BuildOptions options;
   // A refresh has to tell these from their defaults.
   std::optional<uint32_t> shard_count;
@@ -97,7 +98,8 @@ absl::Status CompleteVersionOptions(BuildFlags& flags) {
 
 absl::Status RunBuild(BuildFlags& flags) {
   LOCKSTEP_RETURN_IF_ERROR(CompleteVersionOptions(flags));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store, store::OpenStore(flags.store_uri));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store,
+                            store::OpenStore(flags.store_uri, flags.retry_period));
   if (!flags.base_name && (flags.step.empty() || flags.step == "prepare")) {
     LOCKSTEP_RETURN_IF_ERROR(unlocked_store->CreateIfAbsent());
   }
@@ -209,6 +211,8 @@ CommandRunner ConfigureBuild(CLI::App& command) {
   AddRefreshFlags(command, *flags);
   AddSizeFlag(command, "--memory-limit", flags->options.memory_limit_bytes,
               "Memory for vectors and segments; with less, the input is read more often");
+  AddDurationFlag(command, "--retry-period", flags->retry_period,
+                  "How long an S3 request is repeated after a transient error");
   command.callback([&command, flags] { CheckFlagCombination(command, *flags); });
   return [flags] { return RunBuild(*flags); };
 }

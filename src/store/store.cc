@@ -2,10 +2,15 @@
 
 #include "common/digest.h"
 #include "store/directory_store.h"
+#include "store/s3_store.h"
 
 namespace lockstep::store {
 
-absl::StatusOr<std::unique_ptr<Store>> OpenStore(const std::string& uri) {
+absl::StatusOr<std::unique_ptr<Store>> OpenStore(const std::string& uri, Duration retry_period) {
+  if (uri.starts_with(kS3Scheme)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(S3Config config, ReadS3ConfigFromEnvironment());
+    return OpenS3Store(uri, {.config = std::move(config), .retry_period = retry_period});
+  }
   if (uri.empty() || uri.find("://") != std::string::npos) {
     return absl::InvalidArgumentError(
         fmt::format("store \"{}\" is neither a directory nor s3://bucket/prefix", uri));

@@ -12,12 +12,15 @@
 #include <vector>
 
 #include "common/status.h"
+#include "common/time.h"
 #include "lockstep/internal/manifest.pb.h"
 
 namespace lockstep::store {
 
 inline constexpr size_t kMaxChunkBytes = 1 << 20;
 inline constexpr std::string_view kBlobPrefix = "blobs/";
+// Short, because servers have other sources and their own retry loops.
+inline constexpr Duration kDefaultRetryPeriod = std::chrono::seconds(2);
 
 // The part of the range that lies beyond the end of the object is ignored.
 struct ByteRange {
@@ -68,7 +71,9 @@ class Store {
 };
 
 // `uri` is a directory or s3://bucket/prefix. Does no I/O, so it succeeds during a store outage.
-absl::StatusOr<std::unique_ptr<Store>> OpenStore(const std::string& uri);
+// An S3 request is repeated for `retry_period` after its first transient error.
+absl::StatusOr<std::unique_ptr<Store>> OpenStore(const std::string& uri,
+                                                 Duration retry_period = kDefaultRetryPeriod);
 
 // Fails with OUT_OF_RANGE if the object is larger than `max_size_bytes`.
 absl::StatusOr<std::string> ReadWholeObject(Store& store, const std::string& key,

@@ -8,7 +8,6 @@
 namespace lockstep::version {
 namespace {
 
-constexpr uint64_t kMaxManifestBytes = 16 << 20;
 constexpr uint64_t kMaxBlobBytes = uint64_t{1} << 40;
 
 absl::Status ValidateBlob(std::string_view field, const internal::BlobReference& blob) {

@@ -16,6 +16,7 @@ namespace lockstep::version {
 
 inline constexpr uint32_t kManifestFormatVersion = 1;
 inline constexpr uint32_t kMaxShardCount = 4096;
+inline constexpr uint64_t kMaxManifestBytes = 16 << 20;
 inline constexpr std::string_view kVersionPrefix = "versions/";
 
 struct StoredManifest {

@@ -1,0 +1,57 @@
+#include <memory>
+
+#include "cli/admin_runner.h"
+#include "common/units.h"
+#include "store/store_lock.h"
+#include "version/garbage_collector.h"
+
+namespace lockstep::cli {
+namespace {
+
+struct GcFlags {
+  std::string store_uri;
+  version::CollectionOptions options;
+};
+
+absl::StatusOr<version::ClusterReferences> GetReferences(client::AdminClient& admin) {
+  const absl::StatusOr<v1::ListReferencesResponse> response = admin.ListReferences();
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(response.status(), "cannot ask the cluster which versions are in use"));
+  return version::ClusterReferences{
+      .versions = {response->versions().begin(), response->versions().end()},
+      .blob_digests = {response->blob_digests().begin(), response->blob_digests().end()}};
+}
+
+absl::Status RunGc(client::AdminClient& admin, const GcFlags& flags) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store, store::OpenStore(flags.store_uri));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
+                            store::LockStore(*unlocked_store, store::LockRole::kCollector));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const version::CollectionResult result,
+      version::CollectGarbage(*store, [&] { return GetReferences(admin); }, flags.options));
+  const std::string_view verb = flags.options.dry_run ? "would delete" : "deleted";
+  for (const std::string& name : result.versions) fmt::print("{} version \"{}\"\n", verb, name);
+  uint64_t size_bytes = 0;
+  for (const store::ObjectInfo& blob : result.blobs) size_bytes += blob.size_bytes;
+  fmt::print("{} {} versions and {} blobs ({}); kept {} versions\n", verb, result.versions.size(),
+             result.blobs.size(), FormatSize(size_bytes), result.kept_version_count);
+  return absl::OkStatus();
+}
+
+CommandRunner ConfigureGc(CLI::App& command) {
+  const auto flags = std::make_shared<GcFlags>();
+  command.add_option("--store", flags->store_uri, "The cluster's store")->required();
+  AddDurationFlag(command, "--min-age", flags->options.min_age,
+                  "Keep versions that were published more recently");
+  command.add_option("--keep", flags->options.kept_versions, "Further versions to keep");
+  command.add_flag("--dry-run", flags->options.dry_run, "Only print what would be deleted");
+  return MakeAdminRunner(command,
+                         [flags](client::AdminClient& admin) { return RunGc(admin, *flags); });
+}
+
+const Command kGcCommand("gc",
+                         "Delete the versions that the cluster no longer needs from its store",
+                         ConfigureGc);
+
+}  // namespace
+}  // namespace lockstep::cli

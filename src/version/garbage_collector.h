@@ -1,0 +1,48 @@
+// Deletes the versions and blobs that nothing needs.
+
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "common/time.h"
+#include "store/store_lock.h"
+
+namespace lockstep::version {
+
+// What a cluster uses or may return to.
+struct ClusterReferences {
+  std::set<std::string> versions;
+  std::set<std::string> blob_digests;
+};
+
+using ReferenceSource = std::function<absl::StatusOr<ClusterReferences>()>;
+
+struct CollectionOptions {
+  // Younger versions, and split builds that made progress more recently, are kept.
+  Duration min_age = std::chrono::hours(24);
+  std::vector<std::string> kept_versions;
+  bool dry_run = false;
+  // Covers a rollout that has read its manifest but is not yet in the cluster's state.
+  Duration recheck_delay = std::chrono::seconds(3);
+};
+
+struct CollectionResult {
+  // Deleted or, in a dry run, deletable.
+  std::vector<std::string> versions;
+  std::vector<store::ObjectInfo> blobs;
+  size_t kept_version_count = 0;
+};
+
+// `store` holds the collector's lock. Deletes nothing if `get_references` fails, if the cluster has
+// no version or refers to one that this store lacks, or if a kept manifest cannot be read. Fails
+// with ABORTED, and leaves every version in place, if a rollout starts to use a deletable one.
+absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
+                                                const ReferenceSource& get_references,
+                                                const CollectionOptions& options);
+
+}  // namespace lockstep::version

@@ -1,0 +1,79 @@
+"""`lockstep gc` against a running cluster."""
+
+import os
+import time
+
+from harness import Store, check_answer, make_catalog, make_queries
+
+
+def run_gc(cluster, *flags, store=None, expected_status=0):
+    store_flag = f"--store={(store or cluster.store).uri}"
+    return cluster.run_command("gc", store_flag, *flags, expected_status=expected_status)
+
+
+def list_versions(store):
+    return sorted(path.stem for path in (store.path / "versions").iterdir())
+
+
+def list_files(store):
+    return sorted(path for path in store.path.rglob("*") if path.is_file())
+
+
+def make_files_old(store):
+    last_week = time.time() - 7 * 86400
+    for path in list_files(store):
+        os.utime(path, (last_week, last_week))
+
+
+def test_gc_keeps_everything_that_the_cluster_can_need(store, start_cluster):
+    versions = [store.build_version("v1", make_catalog())]
+    for number in (2, 3, 4):
+        catalog = versions[-1].catalog.perturb_shards([0], seed=number)
+        versions.append(store.build_refresh(f"v{number}", versions[-1], catalog, [0]))
+    cluster = start_cluster()
+    for name in ("v1", "v2", "v3"):
+        cluster.run_command("rollout", name, "--retain=0s", "--wait-for=complete")
+    cluster.run_command("rollout", "v4", "--hold")
+    cluster.run_command("blocklist", "add", "999999")
+    assert "deleted 0 versions" in run_gc(cluster).stdout
+
+    make_files_old(store)
+    store.build_version("recent", make_catalog(seed=5))
+    files = list_files(store)
+    assert 'would delete version "v1"' in run_gc(cluster, "--dry-run").stdout
+    assert list_files(store) == files
+
+    run_gc(cluster)
+    assert list_versions(store) == ["recent", "v2", "v3", "v4"]
+    # The named manifest and its copy, the samples, and shard 0's segment and fingerprint.
+    assert len(files) - len(list_files(store)) == 5
+    assert cluster.run_command("blocklist", "list").stdout.split() == ["999999"]
+    cluster.run_command("abort")
+    cluster.run_command("rollback")
+    query = make_queries(1)[0]
+    check_answer(cluster.search(query, k=10), versions[1], query, k=10)
+
+
+def test_gc_deletes_nothing_when_it_cannot_be_sure(store, start_cluster, tmp_path):
+    other_store = Store(tmp_path / "other")
+    for seed, name in enumerate(["v1", "v2"]):
+        store.build_version(name, make_catalog(seed=seed))
+        other_store.build_version(name, make_catalog(seed=seed + 10))
+    make_files_old(store)
+    make_files_old(other_store)
+    cluster = start_cluster()
+    assert "has no version" in run_gc(cluster, expected_status=1).stderr
+
+    cluster.run_command("rollout", "v1")
+    assert "another store" in run_gc(cluster, store=other_store, expected_status=1).stderr
+    assert "does not exist" in run_gc(cluster, "--keep=v22", expected_status=1).stderr
+
+    build_lock = store.path / "locks" / "build-0123456789abcdef"
+    build_lock.touch()
+    assert "in use by locks/build-" in run_gc(cluster, expected_status=75).stderr
+    build_lock.unlink()
+
+    cluster.controllers[0].kill()
+    error = run_gc(cluster, "--controller-timeout=1s", expected_status=1).stderr
+    assert "cannot ask the cluster" in error
+    assert list_versions(store) == list_versions(other_store) == ["v1", "v2"]
