@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/random/random.h"
+#include "index/ivf/quantizer.h"
 #include "version/manifest.h"
 
 namespace lockstep::cluster {
@@ -16,6 +17,13 @@ absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
                             cache.LoadBlob({manifest_blob, peer_addresses}));
   LOCKSTEP_ASSIGN_OR_RETURN(loaded->manifest, version::ParseManifest(bytes.buffer.GetStringView()));
   loaded->schema = version::GetSchema(loaded->manifest);
+  if (!loaded->manifest.has_quantizer()) return loaded;
+
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedBlob quantizer_bytes,
+                            cache.LoadBlob({loaded->manifest.quantizer(), peer_addresses}));
+  auto quantizer = index::Quantizer::Parse(quantizer_bytes.buffer.GetStringView());
+  if (!quantizer.ok()) return absl::DataLossError(quantizer.status().message());
+  loaded->quantizer = *std::move(quantizer);
   return loaded;
 }
 
