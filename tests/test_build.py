@@ -313,3 +313,35 @@ def test_split_build_equals_a_single_build(store, tmp_path):
     run_build(store, step="publish")
     assert not list((store.path / "builds").rglob("*.json"))
     store.build_version("v1", catalog, make_queries(50))
+
+
+def generate_two_tower_catalog(directory):
+    arrays = run_generate(directory, items=200_000, dimension=64)
+    catalog = make_catalog(200_000, 1)
+    return replace(catalog, vectors=arrays["vectors"]), arrays["calibration_queries"][:1000]
+
+
+def test_ivf_records_its_recall_and_a_refresh_measures_it_again(store, tmp_path):
+    catalog, queries = generate_two_tower_catalog(tmp_path / "data")
+    base = store.build_version("v1", catalog, queries, index="ivf")
+    store.build_refresh("v2", base, catalog.perturb_shards([0], scale=0.01), [0])
+    first, second = read_manifest(store, "v1"), read_manifest(store, "v2")
+    assert first["index_type"] == second["index_type"] == "ivf"
+    assert first["quantizer"] == second["quantizer"]
+    assert first["segments"][1:] == second["segments"][1:]
+    assert first["recall"] != second["recall"]
+    assert min(first["recall"]["mean"], second["recall"]["mean"]) >= 0.95
+
+    # The same name succeeds only with the same manifest.
+    store.run_build("v1", catalog, queries, step="prepare", index="ivf", shards=6)
+    for shards in ("0-2", "3-5"):
+        store.run_build("v1", catalog, step="shards", only_shards=shards)
+    run_build(store, step="publish")
+
+
+@pytest.mark.parametrize("item_count", [1, 100, 20_000])
+def test_ivf_that_cannot_beat_exact_builds_exact(store, item_count):
+    catalog = make_catalog(item_count, dimension=128)
+    result = store.run_build("v1", catalog, make_queries(1000, 128), index="ivf", shards=6)
+    assert "building an exact index" in result.stderr
+    assert read_manifest(store, "v1")["index_type"] == "exact"

@@ -15,6 +15,8 @@ namespace {
 // Enough to warm a replica. An ivf version keeps all calibration queries, for its refreshes.
 constexpr size_t kExactSampleQueryCount = 512;
 constexpr uint32_t kAnswerK = 10;
+// A third of the queries measure the recall; with fewer than this the result would be chance.
+constexpr size_t kMinCalibrationQueryCount = 100;
 
 absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t query_count,
                                                  index::Metric metric, const BuildInput& input) {
@@ -44,6 +46,28 @@ absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& opt
   }
   if (is_ivf) return absl::InvalidArgumentError("--index ivf requires --queries");
   return ReadVectors(input, options.metric, SelectSample(input.ids, kExactSampleQueryCount));
+}
+
+absl::Status TrainDraftQuantizer(const BuildInput& input, uint64_t total_row_count, Draft& draft) {
+  const index::Schema schema = GetSchema(draft.manifest);
+  const uint32_t shard_count = draft.manifest.segments_size();
+  const size_t row_count =
+      index::GetTrainingRowCount(total_row_count, shard_count, schema.dimension);
+  if (input.ids.size() < row_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} has {} rows, but training for {} items needs a sample of {} rows",
+                    input.files.vectors, input.ids.size(), total_row_count, row_count));
+  }
+  spdlog::info("training the quantizer on {} rows", row_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
+                            ReadVectors(input, schema.metric, SelectSample(input.ids, row_count)));
+  LOCKSTEP_ASSIGN_OR_RETURN(draft.quantizer,
+                            index::TrainQuantizer({.schema = schema,
+                                                   .rows = {values, schema.dimension},
+                                                   .queries = draft.GetQueries(),
+                                                   .total_row_count = total_row_count,
+                                                   .shard_count = shard_count}));
+  return absl::OkStatus();
 }
 
 absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference& blob) {
@@ -77,8 +101,14 @@ absl::StatusOr<Draft> CreateDraft(const VersionOptions& options, const BuildInpu
   draft.samples.mutable_query_values()->Add(queries.begin(), queries.end());
   draft.samples.set_answer_k(kAnswerK);
   if (options.index_type == index::IndexType::kIvf) {
-    return absl::UnimplementedError(
-        fmt::format("ivf of {} rows is not available", total_row_count));
+    if (draft.GetQueries().GetRowCount() < kMinCalibrationQueryCount) {
+      return absl::InvalidArgumentError(fmt::format(
+          "{} has {} rows; --index ivf needs at least {} sample queries, and should have 1000 or "
+          "more",
+          options.queries_file, draft.GetQueries().GetRowCount(), kMinCalibrationQueryCount));
+    }
+    manifest.mutable_recall()->set_target(options.target_recall);
+    LOCKSTEP_RETURN_IF_ERROR(TrainDraftQuantizer(input, total_row_count, draft));
   }
   return draft;
 }
@@ -91,16 +121,45 @@ absl::StatusOr<Draft> LoadDraft(store::Store& store, const internal::Manifest& m
     return absl::DataLossError(fmt::format("blob {} is not a sample set of {} shards",
                                            manifest.samples().digest(), manifest.segments_size()));
   }
+  if (manifest.has_quantizer()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
+                              store::ReadBlob(store, manifest.quantizer()));
+    LOCKSTEP_ASSIGN_OR_RETURN(draft.quantizer, index::Quantizer::Parse(bytes));
+  }
   return draft;
 }
 
 absl::Status PutSharedBlobs(store::Store& store, Draft& draft) {
   LOCKSTEP_ASSIGN_OR_RETURN(*draft.manifest.mutable_samples(),
                             store::PutBlob(store, draft.samples.SerializeAsString()));
+  if (draft.quantizer != nullptr && !draft.manifest.has_quantizer()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*draft.manifest.mutable_quantizer(),
+                              store::PutBlob(store, draft.quantizer->Serialize()));
+  }
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> CalibrateDraft(store::Store&, Draft&) { return false; }
+absl::StatusOr<bool> CalibrateDraft(store::Store& store, Draft& draft) {
+  std::vector<std::string> evidence(draft.manifest.segments_size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(evidence.size(), [&](size_t shard) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(evidence[shard],
+                              store::ReadBlob(store, draft.manifest.segments(shard).evidence()));
+    return absl::OkStatus();
+  }));
+  internal::MeasuredRecall& recall = *draft.manifest.mutable_recall();
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const index::Calibration calibration,
+      index::Calibrate(*draft.quantizer, draft.GetQueries(), evidence, recall.target()));
+  draft.manifest.set_calibration(calibration.bytes);
+  recall.set_k(calibration.recall.k);
+  recall.set_query_count(calibration.recall.query_count);
+  recall.set_mean(calibration.recall.mean);
+  recall.set_first_percentile(calibration.recall.first_percentile);
+  recall.set_worst_shard(calibration.recall.worst_shard);
+  spdlog::info("at mean recall {:.3f} (target {}), a query scans {:.2f}% of the items",
+               recall.mean(), recall.target(), 100 * calibration.scanned_fraction);
+  return calibration.beats_exact;
+}
 
 absl::StatusOr<StoredManifest> PublishDraft(store::Store& store, Draft& draft) {
   LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, draft));

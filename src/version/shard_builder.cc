@@ -91,7 +91,12 @@ absl::StatusOr<internal::SegmentReference> PutSegmentBlobs(store::Store& store, 
   LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_ids(), store::PutBlob(store, ViewBytes(sorted_ids)));
   LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_fingerprint(),
                             store::PutBlob(store, ComputeFingerprint(segment).SerializeAsString()));
-  LOCKSTEP_CHECK(draft.quantizer == nullptr);
+  if (draft.quantizer != nullptr) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string evidence,
+                              index::CollectEvidence(segment, *draft.quantizer, draft.GetQueries(),
+                                                     draft.manifest.segments_size()));
+    LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_evidence(), store::PutBlob(store, evidence));
+  }
   return reference;
 }
 
