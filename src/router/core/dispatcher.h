@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "router/core/hedge_policy.h"
+#include "router/core/node_monitor.h"
+#include "router/core/outbox.h"
+#include "router/core/query.h"
+#include "router/core/replica_chooser.h"
+
+namespace lockstep::router {
+
+struct AttemptReference {
+  Query* query = nullptr;
+  AttemptIndex index = 0;
+};
+
+// Sends, hedges and cancels the sub-queries of all queries of one thread. Not thread-safe.
+class Dispatcher {
+ public:
+  // The references must outlive the dispatcher.
+  Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbox& outbox,
+             Statistics& statistics);
+
+  // Sends the shards of an open, idle leaf, whatever the hedge budget. Returns false if none of
+  // them has a usable replica and no earlier attempt for them is in flight. Shards without a
+  // replica become new idle leaves.
+  bool DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now);
+
+  // Hedges an open leaf that is in flight and late, or postpones its check time.
+  void HedgeLeaf(Query& query, AttemptIndex leaf, bool is_overloaded, TimePoint now);
+
+  // Makes the attempt idle. Returns nothing if it was cancelled.
+  std::optional<AttemptReference> TakeAttempt(NodeIndex node, uint64_t request_id);
+  // Returns the request ids in flight on `node`, ascending.
+  std::vector<uint64_t> ListRequests(NodeIndex node) const;
+  void CancelAttempt(Attempt& attempt, TimePoint now);
+  void RecordLatency(const Attempt& attempt, TimePoint now);
+
+  bool IsSilent(NodeIndex node, TimePoint now) const {
+    return monitor_.IsSilent(node, hedge_policy_.GetDelay(), now);
+  }
+  Duration GetHedgeDelay() const { return hedge_policy_.GetDelay(); }
+
+ private:
+  // Returns the number of shards sent.
+  size_t SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now);
+  void SendAttempt(Query& query, AttemptIndex index, TimePoint now);
+
+  const EngineOptions& options_;
+  NodeMonitor& monitor_;
+  Outbox& outbox_;
+  Statistics& statistics_;
+  ReplicaChooser chooser_;
+  HedgePolicy hedge_policy_;
+  uint64_t last_request_id_ = 0;
+  absl::flat_hash_map<uint64_t, AttemptReference> in_flight_;
+  // The nodes that are searching the shards of the leaf being dispatched.
+  std::vector<NodeIndex> pending_nodes_;
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,282 @@
+#include "router/core/engine.h"
+
+#include <algorithm>
+
+namespace lockstep::router {
+namespace {
+
+constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
+// A pinned query delays the unloading of replicas, so its time is bounded.
+constexpr Duration kMaxTimeout = std::chrono::minutes(5);
+// How long a call waits for a table that the client or a node has already seen.
+constexpr Duration kCatchUpDuration = std::chrono::milliseconds(250);
+// etcd normally delivers a table within this time, so a node is asked only after it.
+constexpr Duration kCatchUpInterval = std::chrono::milliseconds(25);
+constexpr int kMaxRestartCount = 4;
+// The requests of one batch that run at once: enough for the nodes to share memory reads, and few
+// enough that other calls do not queue behind the whole batch.
+constexpr int kBatchWindow = 128;
+
+// An explicit timeout counts from the call's arrival. The default counts from `start_time`, so that
+// it does not limit the size of a batch.
+TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start_time) {
+  const Duration timeout =
+      std::chrono::milliseconds(call.batch.requests(request_index).timeout_ms());
+  return std::min(call.deadline, timeout == Duration::zero()
+                                     ? start_time + kDefaultTimeout
+                                     : call.arrival_time + std::min(timeout, kMaxTimeout));
+}
+
+Duration GetFirstTimeout(const SearchCall& call) {
+  return GetDeadline(call, 0, call.arrival_time) - call.arrival_time;
+}
+
+absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status) {
+  return call.is_batch ? AddContext(status, fmt::format("requests[{}]", request_index)) : status;
+}
+
+}  // namespace
+
+Engine::Engine(const EngineOptions& options, NodeTransport& transport)
+    : options_(options),
+      transport_(transport),
+      outbox_(transport, statistics_),
+      runner_(options_, monitor_, outbox_, statistics_),
+      admission_(options.overload_latency) {}
+
+void Engine::SetRoutes(RoutesPointer routes, TimePoint now) {
+  routes_ = std::move(routes);
+  ++status_revision_;
+  outbox_.SetRoutes(*routes_);
+  const std::vector<NodeIndex> moved_nodes = monitor_.SetRoutes(routes_, now);
+  runner_.SetNewestTableNumber(GetNewestTableNumber());
+  for (const NodeIndex node : moved_nodes) outbox_.DiscardFrame(node);
+  for (const NodeIndex node : moved_nodes) runner_.HandleDisconnect(node, now);
+  RouteWaitingCalls(now);
+}
+
+void Engine::StartCall(SearchCall call, TimePoint now) {
+  PinnedCall& pinned = waiting_calls_.emplace_back(std::move(call));
+  pinned.position = std::prev(waiting_calls_.end());
+  pinned.wait_start = now;
+  if (pinned.call.batch.requests().empty()) return FinishCall(pinned, absl::OkStatus(), now);
+  if (const absl::Status status = AdmitCall(pinned.call, now); !status.ok()) {
+    return FinishCall(pinned, status, now);
+  }
+  RouteCall(pinned, now);
+}
+
+absl::Status Engine::AdmitCall(const SearchCall& call, TimePoint now) {
+  for (int index = 0; index < call.batch.requests_size(); ++index) {
+    if (const absl::Status status = ValidateRequest(call.batch.requests(index)); !status.ok()) {
+      return NameRequest(call, index, status);
+    }
+  }
+  LOCKSTEP_RETURN_IF_ERROR(ValidateBatchSize(call.batch));
+  return admission_.AdmitCall(runner_.GetRunningCount() + waiting_calls_.size() - 1,
+                              GetFirstTimeout(call), now);
+}
+
+void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
+  Duration wait_duration = kCatchUpDuration;
+  absl::Status status;
+  if (routes_ == nullptr) {
+    status = absl::UnavailableError("the router has no routing table yet");
+    wait_duration = kMaxTimeout;
+  } else if (routes_->table->number() >= pinned.awaited_table_number) {
+    status = ChooseVersions(pinned, wait_duration);
+    if (status.ok()) return StartQueries(pinned, now);
+  }
+
+  // The wait leaves time for the client to try another router.
+  const Duration remaining = GetDeadline(pinned.call, 0, pinned.wait_start) - pinned.wait_start;
+  pinned.wait_end = pinned.wait_start + std::min(wait_duration, remaining * 3 / 4);
+  if (now < pinned.wait_end) {
+    wait_end_ = std::min(wait_end_, pinned.wait_end);
+  } else if (!status.ok()) {
+    FinishCall(pinned, status, now);
+  } else {
+    // The newer table did not arrive, so the current one decides the result.
+    pinned.awaited_table_number = 0;
+    pinned.restart_count = kMaxRestartCount;
+    RouteCall(pinned, now);
+  }
+}
+
+absl::Status Engine::ChooseVersions(PinnedCall& pinned, Duration& wait_duration) const {
+  pinned.choices.clear();
+  for (const v1::SearchRequest& request : pinned.call.batch.requests()) {
+    const absl::StatusOr<VersionChoice> choice = ChooseVersion(*routes_, request);
+    absl::Status status = choice.status();
+    if (choice.ok() && choice->version->prepared == nullptr) {
+      status = absl::UnavailableError(fmt::format(R"(the router is still loading version "{}")",
+                                                  choice->version->entry->name()));
+      wait_duration = kMaxTimeout;
+    } else if (!choice.ok() && !absl::IsUnavailable(status)) {
+      wait_duration = Duration::zero();
+    }
+    if (!status.ok()) return NameRequest(pinned.call, std::ssize(pinned.choices), status);
+    pinned.choices.push_back(*choice);
+  }
+  return absl::OkStatus();
+}
+
+void Engine::StartQueries(PinnedCall& pinned, TimePoint now) {
+  const SearchCall& call = pinned.call;
+  if (pinned.routes == nullptr) {
+    pinned.routes = routes_;
+    ++pinned_counts_[routes_->table->number()];
+    running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
+  }
+  const int end = std::min(call.batch.requests_size(), pinned.finished_count + kBatchWindow);
+  for (; pinned.started_count < end; ++pinned.started_count) {
+    const int index = pinned.started_count;
+    runner_.StartQuery(
+        {.call = &pinned,
+         .request_index = index,
+         .request = &call.batch.requests(index),
+         .response = pinned.responses.add_responses(),
+         .routes = pinned.routes.get(),
+         .version = pinned.choices[index].version,
+         .vector = pinned.choices[index].vector,
+         .start_time = call.is_batch ? now : call.arrival_time,
+         .deadline = GetDeadline(call, index, call.is_batch ? now : call.arrival_time),
+         .may_restart = pinned.restart_count < kMaxRestartCount});
+  }
+}
+
+void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
+  monitor_.RecordFrame(node, frame, now);
+  runner_.SetNewestTableNumber(GetNewestTableNumber());
+  runner_.HandleReplies(node, frame, now);
+}
+
+void Engine::HandleDisconnect(NodeIndex node, TimePoint now) {
+  monitor_.RecordDisconnect(node, now);
+  outbox_.DiscardFrame(node);
+  runner_.SetNewestTableNumber(GetNewestTableNumber());
+  runner_.HandleDisconnect(node, now);
+}
+
+void Engine::RunDueWork(TimePoint now) {
+  monitor_.CheckNodes(now);
+  if (now >= wait_end_) RouteWaitingCalls(now);
+  // An outcome can start further queries, and a query can fail as soon as it starts.
+  for (bool has_outcomes = true; has_outcomes;) {
+    runner_.RunDueWork(admission_.IsOverloaded(now), now);
+    has_outcomes = false;
+    while (const std::optional<QueryOutcome> outcome = runner_.TakeOutcome()) {
+      HandleOutcome(*outcome, now);
+      has_outcomes = true;
+    }
+  }
+  CatchUpWithNodes(now);
+  for (const NodeIndex node : monitor_.TakePings()) outbox_.SendPing(node);
+  outbox_.SendFrames();
+}
+
+void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
+  PinnedCall& pinned = *outcome.call;
+  ++pinned.finished_count;
+  if (outcome.status.ok()) {
+    admission_.RecordCompletion(outcome.queue_delay, now);
+    if (pinned.finished_count < pinned.call.batch.requests_size()) return StartQueries(pinned, now);
+    return FinishCall(pinned, outcome.status, now);
+  }
+  const uint64_t table_number = pinned.routes->table->number();
+  if (!absl::IsUnavailable(outcome.status) || pinned.restart_count >= kMaxRestartCount ||
+      GetNewestTableNumber() <= table_number) {
+    return FinishCall(pinned, NameRequest(pinned.call, outcome.request_index, outcome.status), now);
+  }
+  // The replicas may have moved, or the version may have been retired. No result of the old table
+  // is kept, so a batch still has one epoch.
+  UnpinCall(pinned, now);
+  ++statistics_.restart_count;
+  ++pinned.restart_count;
+  pinned.responses.Clear();
+  pinned.awaited_table_number = table_number + 1;
+  pinned.wait_start = now;
+  RouteCall(pinned, now);
+}
+
+void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
+  if (pinned.routes == nullptr) return;
+  if (pinned.finished_count < pinned.started_count) runner_.AbortQueries(&pinned, now);
+  pinned.started_count = pinned.finished_count = 0;
+  const auto count = pinned_counts_.find(pinned.routes->table->number());
+  if (--count->second == 0) {
+    if (count->first != routes_->table->number()) ++status_revision_;
+    pinned_counts_.erase(count);
+  }
+  pinned.routes = nullptr;
+  waiting_calls_.splice(waiting_calls_.end(), running_calls_, pinned.position);
+}
+
+void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now) {
+  const int request_count = pinned.call.batch.requests_size();
+  statistics_.query_counts[static_cast<size_t>(status.code())] += request_count;
+  for (int index = 0; status.ok() && index < request_count; ++index) {
+    statistics_.latency_seconds.push_back(ToSeconds(now - pinned.call.arrival_time));
+    if (pinned.choices[index].version != &*pinned.routes->active) ++statistics_.fallback_count;
+    if (!pinned.responses.responses(index).missing_shards().empty()) ++statistics_.partial_count;
+  }
+  UnpinCall(pinned, now);
+  pinned.call.on_finish(status, pinned.responses);
+  waiting_calls_.erase(pinned.position);
+}
+
+void Engine::FailCalls(const absl::Status& status, TimePoint now) {
+  while (!running_calls_.empty()) FinishCall(running_calls_.front(), status, now);
+  while (!waiting_calls_.empty()) FinishCall(waiting_calls_.front(), status, now);
+}
+
+void Engine::RouteWaitingCalls(TimePoint now) {
+  wait_end_ = TimePoint::max();
+  for (auto next = waiting_calls_.begin(); next != waiting_calls_.end();) RouteCall(*next++, now);
+}
+
+uint64_t Engine::GetNewestTableNumber() const {
+  const std::optional<NodeIndex> node = monitor_.FindNewestNode();
+  return std::max(routes_->table->number(), node ? monitor_.GetState(*node).table_number : 0);
+}
+
+void Engine::CatchUpWithNodes(TimePoint now) {
+  const std::optional<NodeIndex> node = monitor_.FindNewestNode();
+  if (!node || (waiting_calls_.empty() && GetNewestTableNumber() == routes_->table->number())) {
+    catch_up_time_ = TimePoint::max();
+    return;
+  }
+  if (now >= catch_up_time_) {
+    // On an idle connection the announced number may be out of date, so a waiting call asks first.
+    if (GetNewestTableNumber() > routes_->table->number()) {
+      transport_.FetchTable(*node);
+      ++statistics_.catch_up_count;
+    } else {
+      monitor_.PingNode(*node, now);
+    }
+    catch_up_time_ = TimePoint::max();
+  }
+  catch_up_time_ = std::min(catch_up_time_, now + kCatchUpInterval);
+}
+
+TimePoint Engine::GetWakeTime() {
+  return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), wait_end_, catch_up_time_});
+}
+
+EngineStatus Engine::GetStatus() const {
+  EngineStatus status;
+  if (routes_ == nullptr) return status;
+  status.drained_table_number = routes_->table->number();
+  if (!pinned_counts_.empty()) {
+    status.drained_table_number =
+        std::min(status.drained_table_number, pinned_counts_.begin()->first);
+  }
+  for (const auto* version : {&routes_->active, &routes_->previous, &routes_->next}) {
+    if (*version && (*version)->prepared != nullptr && monitor_.IsReachable(**version)) {
+      status.prepared_manifest_digests.push_back((*version)->entry->manifest().digest());
+    }
+  }
+  return status;
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "router/core/admission_control.h"
+#include "router/core/node_monitor.h"
+#include "router/core/options.h"
+#include "router/core/outbox.h"
+#include "router/core/query_runner.h"
+#include "router/core/request_checks.h"
+#include "router/core/search_call.h"
+
+namespace lockstep::router {
+
+// A call and its progress. All its requests are routed by one table.
+struct PinnedCall {
+  SearchCall call;
+  v1::BatchSearchResponse responses;
+  // Null while the call waits for a table.
+  RoutesPointer routes;
+  // One per request.
+  std::vector<VersionChoice> choices;
+  int started_count = 0;
+  int finished_count = 0;
+  int restart_count = 0;
+  // While the call waits: the table number that it needs, and when it stops waiting.
+  uint64_t awaited_table_number = 0;
+  TimePoint wait_start;
+  TimePoint wait_end;
+  std::list<PinnedCall>::iterator position;
+};
+
+// What one engine contributes to the router's report.
+struct EngineStatus {
+  // No query in flight was routed by an older table.
+  uint64_t drained_table_number = 0;
+  // The loaded manifests whose every shard has a replica on a node that is up.
+  std::vector<std::string> prepared_manifest_digests;
+
+  bool operator==(const EngineStatus&) const = default;
+};
+
+// The query path of one router thread, without I/O or a clock. The owner passes in tables, calls
+// and frames, and calls RunDueWork after each group of these and at GetWakeTime. Everything that
+// arrived in one group is planned together and shares one frame per node. Not thread-safe.
+class Engine {
+ public:
+  // `transport` must outlive the engine.
+  Engine(const EngineOptions& options, NodeTransport& transport);
+
+  // Each value must descend from the one before, through BuildRoutes. The owner closes the
+  // connections to nodes whose address has changed, without calling HandleDisconnect.
+  void SetRoutes(RoutesPointer routes, TimePoint now);
+
+  void StartCall(SearchCall call, TimePoint now);
+  void HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now);
+  void HandleDisconnect(NodeIndex node, TimePoint now);
+  // Sends frames and finishes calls.
+  void RunDueWork(TimePoint now);
+  // TimePoint::max() if nothing is due.
+  TimePoint GetWakeTime();
+  // Finishes all calls with `status`.
+  void FailCalls(const absl::Status& status, TimePoint now);
+
+  size_t GetCallCount() const { return running_calls_.size() + waiting_calls_.size(); }
+  Duration GetHedgeDelay() const { return runner_.GetHedgeDelay(); }
+  Statistics TakeStatistics() { return std::exchange(statistics_, {}); }
+  EngineStatus GetStatus() const;
+  // Changes whenever the result of GetStatus may have changed.
+  uint64_t GetStatusRevision() const { return status_revision_ + monitor_.GetRevision(); }
+
+ private:
+  absl::Status AdmitCall(const SearchCall& call, TimePoint now);
+  // Starts a waiting call, fails it, or leaves it waiting.
+  void RouteCall(PinnedCall& pinned, TimePoint now);
+  // Sets `wait_duration` if waiting may resolve the error.
+  absl::Status ChooseVersions(PinnedCall& pinned, Duration& wait_duration) const;
+  void StartQueries(PinnedCall& pinned, TimePoint now);
+  void HandleOutcome(const QueryOutcome& outcome, TimePoint now);
+  void UnpinCall(PinnedCall& pinned, TimePoint now);
+  void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
+  void RouteWaitingCalls(TimePoint now);
+  uint64_t GetNewestTableNumber() const;
+  void CatchUpWithNodes(TimePoint now);
+
+  const EngineOptions options_;
+  NodeTransport& transport_;
+  Statistics statistics_;
+  NodeMonitor monitor_;
+  Outbox outbox_;
+  QueryRunner runner_;
+  AdmissionControl admission_;
+  RoutesPointer routes_;
+  std::list<PinnedCall> running_calls_;
+  std::list<PinnedCall> waiting_calls_;
+  // The earliest wait_end.
+  TimePoint wait_end_ = TimePoint::max();
+  TimePoint catch_up_time_ = TimePoint::max();
+  // The number of running calls, by the number of their table.
+  std::map<uint64_t, size_t> pinned_counts_;
+  uint64_t status_revision_ = 0;
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace lockstep::router {
+
+// Decides when a sub-query is late, and whether the budget permits a hedge for it. The budget is
+// counted in shards, because a hedge may split a sub-query. Not thread-safe.
+class HedgePolicy {
+ public:
+  // `budget` is EngineOptions::hedge_budget.
+  explicit HedgePolicy(double budget) : budget_(budget) {}
+
+  // A little above the 95th percentile of the recent latencies.
+  Duration GetDelay() const { return delay_; }
+
+  void RecordLatency(Duration latency);
+  void RecordFirstAttempt(size_t shard_count);
+
+  // Returns whether a sub-query of this `age` may be hedged. Under overload, or when little budget
+  // is left, only those qualify that are far later than the delay.
+  bool PermitsHedge(Duration age, bool is_overloaded) const;
+  void RecordHedge(size_t shard_count) { tokens_ -= static_cast<double>(shard_count); }
+
+ private:
+  // Eight buckets per doubling, from 1 microsecond to over an hour.
+  static constexpr size_t kBucketCount = 256;
+  static constexpr double kMaxTokens = 4096;
+
+  Duration FindQuantile(double fraction) const;
+
+  const double budget_;
+  double tokens_ = kMaxTokens / 4;
+  std::array<float, kBucketCount> bucket_weights_{};
+  float total_weight_ = 0;
+  uint64_t sample_count_ = 0;
+  Duration delay_ = std::chrono::milliseconds(20);
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/time.h"
+#include "lockstep/internal/frames.pb.h"
+#include "router/core/routes.h"
+
+namespace lockstep::router {
+
+enum class Reachability : uint8_t {
+  // A connection is being opened. The node is used only for shards that have no other replica.
+  kUnknown,
+  kUp,
+  // The connection attempt failed, or a ping has had no answer for a second.
+  kDown,
+};
+
+struct NodeState {
+  Reachability reachability = Reachability::kUnknown;
+  bool stopping = false;
+  uint32_t outstanding_count = 0;
+  // A moving average over sub-queries; 0 before the first.
+  float latency_seconds = 0;
+  TimePoint latency_time;
+  TimePoint slow_start_end;
+  TimePoint last_frame_time;
+  // The send time of the first ping since the last received frame.
+  TimePoint ping_time = TimePoint::max();
+  uint32_t missed_check_count = 0;
+  uint64_t table_number = 0;
+};
+
+// One thread's knowledge of the nodes' health and load. Not thread-safe.
+class NodeMonitor {
+ public:
+  const NodeState& GetState(NodeIndex node) const { return nodes_[node]; }
+
+  // Resets the nodes whose address changed, and returns them.
+  std::vector<NodeIndex> SetRoutes(RoutesPointer routes, TimePoint now);
+
+  void RecordFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now);
+  void RecordDisconnect(NodeIndex node, TimePoint now);
+  void RecordSend(NodeIndex node) { ++nodes_[node].outstanding_count; }
+  void RecordCompletion(NodeIndex node) { --nodes_[node].outstanding_count; }
+  void RecordLatency(NodeIndex node, Duration latency, TimePoint now);
+  // Reduces the node's share of new sub-queries, which then recovers over kSlowStartDuration.
+  void StartProbation(NodeIndex node, TimePoint now);
+
+  // Without new samples the estimate returns to the mean of all nodes, so that a node that was
+  // slow is tried again.
+  float EstimateLatency(NodeIndex node, TimePoint now) const;
+
+  // Schedules a ping unless one is outstanding.
+  void PingNode(NodeIndex node, TimePoint now);
+  // Returns whether a ping has had no answer for `threshold`. One late reply does not make a node
+  // silent; a pause or a partition does.
+  bool IsSilent(NodeIndex node, Duration threshold, TimePoint now) const {
+    return nodes_[node].ping_time <= now - threshold;
+  }
+
+  // Reconnects to the nodes that are down, and marks those as down that stay silent.
+  void CheckNodes(TimePoint now);
+  TimePoint GetCheckTime() const { return check_time_; }
+  std::vector<NodeIndex> TakePings() { return std::exchange(pings_, {}); }
+
+  // Returns the node that announced the highest table number, unless that is no longer up.
+  std::optional<NodeIndex> FindNewestNode() const;
+  // Returns whether every shard has a replica on a node that is up.
+  bool IsReachable(const VersionRoutes& version) const;
+  // Changes with the reachability of any node.
+  uint64_t GetRevision() const { return revision_; }
+
+ private:
+  bool IsListed(NodeIndex node) const { return !routes_->nodes[node].query_address.empty(); }
+  void SetReachability(NodeIndex node, Reachability reachability, TimePoint now);
+  void ScheduleCheck(TimePoint now);
+
+  RoutesPointer routes_;
+  std::vector<NodeState> nodes_;
+  std::vector<NodeIndex> pings_;
+  float mean_latency_seconds_ = 0.001F;
+  NodeIndex newest_node_ = 0;
+  TimePoint check_time_ = TimePoint::max();
+  uint64_t revision_ = 0;
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,55 @@
+// The policies of the query path. The alternatives to the defaults exist for comparison.
+
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace lockstep::router {
+
+enum class HedgingMode : uint8_t {
+  // Sends a second copy of a sub-query that is later than most, under a budget.
+  kAdaptive,
+  // Sends two copies at once and cancels the slower. It removes the hedge delay from the tail, and
+  // is off because it nearly doubles the work; use it only on a mostly idle cluster.
+  // See journal/hedging.md.
+  kTied,
+  // Saves the few percent of work that hedges cost, and exposes every straggler and paused node to
+  // the client; use it only to measure hedging. See journal/hedging.md.
+  kOff,
+};
+
+// The alternatives need less state, and are off because they keep a slow node busy; use them only
+// for comparison. See journal/replica-choice.md.
+enum class ReplicaPolicy : uint8_t {
+  // Prefers the node with the lowest product of latency and outstanding sub-queries.
+  kLatencyAndLoad,
+  kLeastOutstanding,
+  kRandom,
+};
+
+enum class FanOut : uint8_t {
+  kFewestNodes,
+  // Chooses each shard's replica independently. One query then runs on more cores, which lowers the
+  // latency of an expensive query on an idle cluster. It is off because each additional node costs
+  // CPU time and is another chance of a straggler. See journal/fan-out.md.
+  kWidestSpread,
+};
+
+struct EngineOptions {
+  HedgingMode hedging = HedgingMode::kAdaptive;
+  // The shards searched by hedges, as a fraction of the shards searched by first attempts.
+  double hedge_budget = 0.08;
+  ReplicaPolicy replica_policy = ReplicaPolicy::kLatencyAndLoad;
+  FanOut fan_out = FanOut::kFewestNodes;
+  // A node is asked for its expected share of k plus this many standard deviations.
+  double truncation_margin = 3;
+  // Admission control keeps the latency under overload near the lesser of this value and a quarter
+  // of the request's timeout.
+  Duration overload_latency = Duration::max();
+  // Seeds the choice among equally good replicas.
+  uint64_t seed = 1;
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "index/query_planner.h"
+#include "index/types.h"
+#include "lockstep/v1/search.pb.h"
+#include "router/core/attempt_tree.h"
+#include "router/core/routes.h"
+
+namespace lockstep::router {
+
+struct PinnedCall;
+
+// One request, pinned to one version. The pointers must stay valid while the query runs.
+struct QueryTask {
+  // Opaque to QueryRunner.
+  PinnedCall* call = nullptr;
+  int request_index = 0;
+  const v1::SearchRequest* request = nullptr;
+  v1::SearchResponse* response = nullptr;
+  const Routes* routes = nullptr;
+  const VersionRoutes* version = nullptr;
+  // Empty for a search by item_id.
+  std::span<const float> vector;
+  TimePoint start_time;
+  TimePoint deadline;
+  // If a newer table exists, a shard without a replica fails the query even with allow_partial,
+  // so that the caller can restart it.
+  bool may_restart = false;
+};
+
+// The state of a running query. QueryRunner reuses these objects and their memory.
+struct Query {
+  QueryTask task;
+  bool is_running = false;
+  // The sub-queries look up the vector of item_id.
+  bool is_lookup = false;
+  std::vector<float> item_vector;
+  // Ascending.
+  std::vector<uint64_t> exclude_ids;
+  index::TagFilter filter;
+  float effort_multiplier = 1;
+  index::QueryPlan plan;
+
+  AttemptTree attempts;
+  // The hits of all replies.
+  std::vector<index::Hit> hits;
+  std::vector<ExcludedReplica> excluded_replicas;
+  bool was_shed_by_node = false;
+  // With allow_partial: from this time on, silent nodes count as unreachable.
+  TimePoint partial_time = TimePoint::max();
+  Duration queue_delay{};
+  // The time of the query's one valid timer.
+  TimePoint wake_time = TimePoint::max();
+
+  uint32_t GetK() const { return task.request->k(); }
+  void SortExcludedIds() {
+    std::ranges::sort(exclude_ids);
+    exclude_ids.erase(std::ranges::unique(exclude_ids).begin(), exclude_ids.end());
+  }
+  std::span<const index::Hit> GetHits(const Attempt& attempt) const {
+    return std::span(hits).subspan(attempt.hits.offset, attempt.hits.count);
+  }
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lockstep/internal/reports.pb.h"
+#include "router/core/engine.h"
+
+namespace lockstep::router {
+
+// Combines the state of a router's engines into its report, except for the name and the addresses.
+// Not thread-safe.
+class ReportBuilder {
+ public:
+  ReportBuilder(size_t engine_count, TimePoint now);
+
+  void SetStatus(size_t engine_index, EngineStatus status);
+  void AddStatistics(const Statistics& statistics, TimePoint now);
+
+  // `table` routes every query that starts from now on. The rates and the idle time change once a
+  // second, so equal states give equal reports in between.
+  const internal::RouterReport& BuildReport(const internal::RoutingTable& table,
+                                            const std::string& blocklist_digest, TimePoint now);
+
+ private:
+  void FinishWindow(TimePoint now);
+
+  internal::RouterReport report_;
+  std::vector<EngineStatus> statuses_;
+  uint64_t epoch_ = 0;
+  TimePoint fallback_time_;
+  TimePoint window_start_;
+  uint64_t window_fallback_count_ = 0;
+  std::vector<float> window_latency_seconds_;
+};
+
+}  // namespace lockstep::router

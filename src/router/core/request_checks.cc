@@ -1,0 +1,145 @@
+#include "router/core/request_checks.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "index/score.h"
+
+namespace lockstep::router {
+namespace {
+
+template <typename... Arguments>
+absl::Status MakeInvalid(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return absl::InvalidArgumentError(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+std::span<const float> GetValues(const v1::QueryVector& vector) {
+  return {vector.values().data(), static_cast<size_t>(vector.values_size())};
+}
+
+absl::Status ValidateQueryVector(const v1::SearchRequest& request, int position) {
+  const v1::QueryVector& vector = request.vectors(position);
+  if (vector.space().empty()) return MakeInvalid("vectors[{}].space is missing", position);
+  if (vector.space().size() > kMaxSpaceNameBytes) {
+    return MakeInvalid("vectors[{}].space has {} bytes; the limit is {}", position,
+                       vector.space().size(), kMaxSpaceNameBytes);
+  }
+  for (int earlier = 0; earlier < position; ++earlier) {
+    if (request.vectors(earlier).space() == vector.space()) {
+      return MakeInvalid("vectors[{}] repeats space \"{}\"", position, vector.space());
+    }
+  }
+  if (vector.values().empty() || GetValues(vector).size() > index::kMaxDimension) {
+    return MakeInvalid("vectors[{}] has dimension {}; it must be from 1 to {}", position,
+                       vector.values_size(), index::kMaxDimension);
+  }
+  // The conditions on values are the same for every metric.
+  if (const absl::Status status = index::ValidateVector(index::Metric::kDot, GetValues(vector));
+      !status.ok()) {
+    return MakeInvalid("vectors[{}]: {}", position, status);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateFilter(const v1::TagFilter& filter) {
+  const int tag_count = filter.all_of_size() + filter.any_of_size() + filter.none_of_size();
+  if (tag_count > kMaxFilterTagCount) {
+    return MakeInvalid("filter has {} tags; the limit is {}", tag_count, kMaxFilterTagCount);
+  }
+  for (const auto* tags : {&filter.all_of(), &filter.any_of(), &filter.none_of()}) {
+    for (const std::string& tag : *tags) {
+      if (tag.size() > kMaxTagBytes) {
+        return MakeInvalid("filter has a tag of {} bytes; the limit is {}", tag.size(),
+                           kMaxTagBytes);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+const v1::QueryVector* FindVector(const v1::SearchRequest& request,
+                                  const std::optional<VersionRoutes>& version) {
+  if (!version) return nullptr;
+  for (const v1::QueryVector& vector : request.vectors()) {
+    if (vector.space() == version->entry->space()) return &vector;
+  }
+  return nullptr;
+}
+
+absl::Status MakeUnservedSpaceError(const Routes& routes, const v1::SearchRequest& request) {
+  if (!routes.active) return absl::FailedPreconditionError("no version is active");
+  std::vector<std::string_view> requested;
+  for (const v1::QueryVector& vector : request.vectors()) requested.emplace_back(vector.space());
+  std::vector<std::string_view> served = {routes.active->entry->space()};
+  if (routes.previous && routes.previous->entry->space() != served.front()) {
+    served.emplace_back(routes.previous->entry->space());
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      R"(no resident version is in space "{}"; epoch {} serves space "{}")",
+      fmt::join(requested, R"(" or ")"), routes.table->epoch(), fmt::join(served, R"(" and ")")));
+}
+
+}  // namespace
+
+absl::Status ValidateRequest(const v1::SearchRequest& request) {
+  if (request.k() < 1 || static_cast<uint32_t>(request.k()) > index::kMaxK) {
+    return MakeInvalid("k is {}; it must be from 1 to {}", request.k(), index::kMaxK);
+  }
+  if (request.has_item_id() != request.vectors().empty()) {
+    return MakeInvalid("the request must have exactly one of vectors and item_id");
+  }
+  if (request.vectors_size() > kMaxVectorCount) {
+    return MakeInvalid("vectors has {} entries; the limit is {}", request.vectors_size(),
+                       kMaxVectorCount);
+  }
+  for (int position = 0; position < request.vectors_size(); ++position) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateQueryVector(request, position));
+  }
+  if (request.exclude_ids_size() > kMaxExcludedIdCount) {
+    return MakeInvalid("exclude_ids has {} entries; the limit is {}", request.exclude_ids_size(),
+                       kMaxExcludedIdCount);
+  }
+  return ValidateFilter(request.filter());
+}
+
+absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch) {
+  if (batch.requests_size() > kMaxBatchRequestCount) {
+    return MakeInvalid("requests has {} entries; the limit is {}", batch.requests_size(),
+                       kMaxBatchRequestCount);
+  }
+  int64_t hit_count = 0;
+  for (const v1::SearchRequest& request : batch.requests()) hit_count += request.k();
+  if (hit_count > kMaxBatchHitCount) {
+    return MakeInvalid("the sum of k over requests is {}; the limit is {}", hit_count,
+                       kMaxBatchHitCount);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<VersionChoice> ChooseVersion(const Routes& routes,
+                                            const v1::SearchRequest& request) {
+  if (request.min_epoch() > routes.table->epoch()) {
+    return absl::UnavailableError(fmt::format("the router is at epoch {}, behind min_epoch {}",
+                                              routes.table->epoch(), request.min_epoch()));
+  }
+  if (request.has_item_id() && routes.active) return VersionChoice{&*routes.active};
+  for (const auto* version : {&routes.active, &routes.previous}) {
+    const v1::QueryVector* vector = FindVector(request, *version);
+    if (vector == nullptr) continue;
+    const internal::VersionEntry& entry = *(*version)->entry;
+    if (GetValues(*vector).size() != entry.dimension()) {
+      return MakeInvalid(R"(the vector in space "{}" has dimension {}; version "{}" has {})",
+                         entry.space(), vector->values_size(), entry.name(), entry.dimension());
+    }
+    return VersionChoice{&**version, GetValues(*vector)};
+  }
+  if (FindVector(request, routes.next) != nullptr) {
+    return absl::UnavailableError(
+        fmt::format(R"(space "{}" belongs to version "{}", which is not active yet)",
+                    routes.next->entry->space(), routes.next->entry->name()));
+  }
+  return MakeUnservedSpaceError(routes, request);
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,112 @@
+#include "router/core/routes.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace lockstep::router {
+namespace {
+
+NodeRoute BuildNodeRoute(const internal::NodeEntry& entry, const NodeRoute* old_route,
+                         TimePoint new_slow_start_end) {
+  NodeRoute route{entry.name(), entry.query_address(), entry.grpc_address(), entry.suspect()};
+  for (const internal::Assignment& assignment : entry.assignments()) {
+    if (!assignment.routable()) continue;
+    const std::string& digest = assignment.segment_digest();
+    const bool is_known = old_route != nullptr && old_route->slow_start_ends.contains(digest);
+    route.slow_start_ends[digest] =
+        is_known ? old_route->slow_start_ends.at(digest) : new_slow_start_end;
+  }
+  return route;
+}
+
+std::vector<NodeRoute> BuildNodeRoutes(const internal::RoutingTable& table,
+                                       const Routes* predecessor, TimePoint now) {
+  std::vector<NodeRoute> nodes;
+  std::map<std::string, size_t> indexes;
+  if (predecessor != nullptr) {
+    for (const NodeRoute& node : predecessor->nodes) {
+      indexes[node.name] = nodes.size();
+      nodes.push_back({.name = node.name});
+    }
+  }
+  // The replicas in a router's first table were serving before the router started.
+  const TimePoint slow_start_end = predecessor != nullptr ? now + kSlowStartDuration : now;
+  for (const internal::NodeEntry& entry : table.nodes()) {
+    if (const auto known = indexes.find(entry.name()); known != indexes.end()) {
+      nodes[known->second] =
+          BuildNodeRoute(entry, &predecessor->nodes[known->second], slow_start_end);
+    } else {
+      nodes.push_back(BuildNodeRoute(entry, nullptr, slow_start_end));
+    }
+  }
+  return nodes;
+}
+
+VersionRoutes BuildVersionRoutes(const internal::VersionEntry& entry,
+                                 const std::vector<NodeRoute>& nodes,
+                                 const PreparedVersions& prepared_versions, TimePoint now) {
+  VersionRoutes version{.entry = &entry};
+  version.replicas.resize(entry.segments_size());
+  version.nodes.resize(nodes.size());
+  if (const auto found = prepared_versions.find(entry.manifest().digest());
+      found != prepared_versions.end() &&
+      found->second->row_counts.size() == version.replicas.size()) {
+    version.prepared = found->second;
+    version.row_count =
+        std::reduce(found->second->row_counts.begin(), found->second->row_counts.end());
+  }
+
+  std::map<std::string_view, uint32_t> shards_by_digest;
+  for (int shard = 0; shard < entry.segments_size(); ++shard) {
+    shards_by_digest[entry.segments(shard).digest()] = shard;
+  }
+  for (NodeIndex node = 0; node < nodes.size(); ++node) {
+    NodeShards& held = version.nodes[node];
+    Duration remaining_sum{};
+    for (const auto& [digest, slow_start_end] : nodes[node].slow_start_ends) {
+      const auto shard = shards_by_digest.find(digest);
+      if (shard == shards_by_digest.end()) continue;
+      held.shards.push_back(shard->second);
+      version.replicas[shard->second].push_back(node);
+      remaining_sum += std::max(slow_start_end, now) - now;
+    }
+    std::ranges::sort(held.shards);
+    held.slow_start_end = now + remaining_sum / std::max<int64_t>(1, std::ssize(held.shards));
+  }
+  return version;
+}
+
+void DescribeVersion(const internal::VersionEntry& entry, v1::VersionInfo& info) {
+  info.set_version(entry.name());
+  info.set_space(entry.space());
+  info.set_dimension(entry.dimension());
+}
+
+}  // namespace
+
+RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& prepared_versions,
+                          std::shared_ptr<const BlockedIds> blocked_ids, const Routes* predecessor,
+                          TimePoint now) {
+  auto routes = std::make_shared<Routes>();
+  routes->nodes = BuildNodeRoutes(*table, predecessor, now);
+  const auto build_version = [&](const internal::VersionEntry& entry) {
+    return BuildVersionRoutes(entry, routes->nodes, prepared_versions, now);
+  };
+  if (table->has_active()) routes->active = build_version(table->active());
+  if (table->has_previous()) routes->previous = build_version(table->previous());
+  if (table->has_next()) routes->next = build_version(table->next());
+  routes->table = std::move(table);
+  routes->blocked_ids = std::move(blocked_ids);
+  return routes;
+}
+
+v1::EpochInfo DescribeEpoch(const internal::RoutingTable& table) {
+  v1::EpochInfo info;
+  info.set_epoch(table.epoch());
+  if (table.has_active()) DescribeVersion(table.active(), *info.mutable_active());
+  if (table.has_next()) DescribeVersion(table.next(), *info.mutable_next());
+  if (table.has_previous()) DescribeVersion(table.previous(), *info.mutable_previous());
+  return info;
+}
+
+}  // namespace lockstep::router

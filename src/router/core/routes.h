@@ -1,0 +1,88 @@
+// A routing table in the form that the query path needs.
+
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "cluster/table.h"
+#include "common/time.h"
+#include "index/query_planner.h"
+#include "lockstep/v1/search.pb.h"
+
+namespace lockstep::router {
+
+// Identifies a node name in all Routes that descend from one another.
+using NodeIndex = uint32_t;
+
+// The time over which a new replica, or a node that has recovered, rises to its full share.
+inline constexpr Duration kSlowStartDuration = std::chrono::seconds(2);
+
+// What the router needs of a manifest. Immutable.
+struct PreparedVersion {
+  // Indexed by shard.
+  std::vector<uint64_t> row_counts;
+  // Null gives empty, exhaustive plans.
+  std::shared_ptr<const index::QueryPlanner> planner;
+};
+
+// Keyed by manifest digest.
+using PreparedVersions = std::map<std::string, std::shared_ptr<const PreparedVersion>>;
+using BlockedIds = absl::flat_hash_set<uint64_t>;
+
+struct NodeRoute {
+  std::string name;
+  // Empty for a node that has left the table.
+  std::string query_address;
+  std::string peer_address;
+  bool suspect = false;
+  // When each routable replica, by segment digest, finishes its slow start.
+  std::map<std::string, TimePoint> slow_start_ends;
+};
+
+// The routable replicas of one version on one node.
+struct NodeShards {
+  // Ascending.
+  std::vector<uint32_t> shards;
+  // The mean over those replicas.
+  TimePoint slow_start_end;
+};
+
+struct VersionRoutes {
+  const internal::VersionEntry* entry = nullptr;
+  // Null until the manifest has been loaded.
+  std::shared_ptr<const PreparedVersion> prepared;
+  uint64_t row_count = 0;
+  // Indexed by shard.
+  std::vector<std::vector<NodeIndex>> replicas;
+  // Indexed by NodeIndex.
+  std::vector<NodeShards> nodes;
+};
+
+// Immutable, and shared by all threads.
+struct Routes {
+  cluster::TablePointer table;
+  std::vector<NodeRoute> nodes;
+  std::optional<VersionRoutes> active;
+  std::optional<VersionRoutes> previous;
+  std::optional<VersionRoutes> next;
+  // Null if no id is blocked.
+  std::shared_ptr<const BlockedIds> blocked_ids;
+};
+
+using RoutesPointer = std::shared_ptr<const Routes>;
+
+// `predecessor` is the result of the last call, or null for the first.
+RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& prepared_versions,
+                          std::shared_ptr<const BlockedIds> blocked_ids, const Routes* predecessor,
+                          TimePoint now);
+
+v1::EpochInfo DescribeEpoch(const internal::RoutingTable& table);
+
+}  // namespace lockstep::router

@@ -1,0 +1,112 @@
+#include "router/core/sub_query.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lockstep::router {
+namespace {
+
+double ComputeRowShare(const VersionRoutes& version, std::span<const uint32_t> shards) {
+  uint64_t row_count = 0;
+  for (const uint32_t shard : shards) row_count += version.prepared->row_counts[shard];
+  return static_cast<double>(row_count) /
+         static_cast<double>(std::max<uint64_t>(1, version.row_count));
+}
+
+template <typename Field, typename Range>
+void AppendValues(Field& field, const Range& values) {
+  if (values.empty()) return;
+  field.Reserve(values.size());
+  std::ranges::copy(values, field.AddNAlreadyReserved(values.size()));
+}
+
+// Also false if a score is NaN.
+bool IsOrdered(const internal::SubReply& reply) {
+  const float* scores = reply.scores().data();
+  const uint64_t* ids = reply.ids().data();
+  bool is_ordered = reply.scores().empty() || !std::isnan(scores[0]);
+  for (int position = 1; position < reply.ids_size(); ++position) {
+    is_ordered &= index::RanksBefore({ids[position - 1], scores[position - 1]},
+                                     {ids[position], scores[position]});
+  }
+  return is_ordered;
+}
+
+}  // namespace
+
+uint32_t ComputeLimit(uint32_t k, double share, double margin) {
+  const double mean = k * share;
+  // The second term corrects for the skew of the binomial distribution, which matters for small
+  // means. The last one is the hit that proves that nothing is hidden.
+  const double limit = mean + margin * std::sqrt(mean * (1 - share)) + margin * margin / 6 + 1;
+  return static_cast<uint32_t>(std::min<double>(k, std::ceil(limit)));
+}
+
+void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, TimePoint now,
+                   internal::SubQuery& message) {
+  const QueryTask& task = query.task;
+  Attempt& attempt = query.attempts[index];
+  const std::span<const uint32_t> shards = query.attempts.GetShards(index);
+  attempt.limit =
+      attempt.round > 0
+          ? query.GetK()
+          : ComputeLimit(query.GetK(), ComputeRowShare(*task.version, shards), truncation_margin);
+  message.set_request_id(attempt.request_id);
+  message.set_manifest_digest(task.version->entry->manifest().digest());
+  AppendValues(*message.mutable_shards(), shards);
+  message.set_limit(attempt.limit);
+  message.set_timeout_microseconds(
+      std::max<int64_t>(1, (task.deadline - now) / std::chrono::microseconds(1)));
+  if (query.is_lookup) {
+    message.set_lookup_id(task.request->item_id());
+    return;
+  }
+  AppendValues(*message.mutable_vector(), task.vector);
+  if (!query.plan.bytes.empty()) message.set_plan(query.plan.bytes);
+  if (attempt.minimum_score != kNoMinimumScore) message.set_minimum_score(attempt.minimum_score);
+  if (task.request->has_filter()) *message.mutable_filter() = task.request->filter();
+  AppendValues(*message.mutable_exclude_ids(), query.exclude_ids);
+}
+
+bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubReply& reply) {
+  const internal::VersionEntry& version = *query.task.version->entry;
+  if (reply.manifest_digest() != version.manifest().digest() ||
+      !std::ranges::is_permutation(reply.shards(), query.attempts.GetShards(index))) {
+    return false;
+  }
+  if (query.is_lookup) {
+    return reply.item_vector().empty() ||
+           static_cast<uint32_t>(reply.item_vector_size()) == version.dimension();
+  }
+  return reply.ids_size() == reply.scores_size() &&
+         static_cast<uint32_t>(reply.ids_size()) <= query.attempts[index].limit && IsOrdered(reply);
+}
+
+size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& reply) {
+  const size_t offset = query.hits.size();
+  query.hits.resize(offset + reply.ids_size());
+  std::ranges::transform(reply.ids(), reply.scores(), query.hits.begin() + offset,
+                         [](uint64_t id, float score) { return index::Hit{id, score}; });
+
+  const size_t excluded_count = query.exclude_ids.size();
+  if (const BlockedIds* blocked_ids = query.task.routes->blocked_ids.get()) {
+    for (const uint64_t id : reply.ids()) blocked_ids->prefetch(id);
+    const auto kept_end =
+        std::remove_if(query.hits.begin() + offset, query.hits.end(), [&](const index::Hit& hit) {
+          if (!blocked_ids->contains(hit.id)) return false;
+          query.exclude_ids.push_back(hit.id);
+          return true;
+        });
+    query.hits.erase(kept_end, query.hits.end());
+  }
+  const size_t blocked_count = query.exclude_ids.size() - excluded_count;
+  if (blocked_count > 0) query.SortExcludedIds();
+
+  Attempt& attempt = query.attempts[index];
+  attempt.hits = {static_cast<uint32_t>(offset), static_cast<uint32_t>(query.hits.size() - offset)};
+  attempt.is_truncated = reply.truncated();
+  attempt.had_blocked_hits = blocked_count > 0;
+  return blocked_count;
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,36 @@
+#include "router/http_api.h"
+
+#include "net/json.h"
+
+namespace lockstep::router {
+namespace {
+
+void HandleSearch(const HttpApiBackend& backend, bool is_batch, const std::string& body,
+                  HttpResponder respond) {
+  SearchCall call{.is_batch = is_batch, .arrival_time = Clock::now()};
+  if (const absl::Status status =
+          is_batch ? ParseJson(body, call.batch) : ParseJson(body, *call.batch.add_requests());
+      !status.ok()) {
+    return respond(MakeErrorResponse(status));
+  }
+  call.on_finish = [is_batch, respond = std::move(respond)](const absl::Status& status,
+                                                            v1::BatchSearchResponse& batch) {
+    if (!status.ok()) return respond(MakeErrorResponse(status));
+    respond({.body = is_batch ? FormatJson(batch) : FormatJson(batch.responses(0))});
+  };
+  backend.submit_call(std::move(call));
+}
+
+}  // namespace
+
+std::vector<HttpRoute> MakeApiRoutes(const HttpApiBackend& backend, const std::string& token) {
+  const auto get_epoch = [backend](const std::string&, const HttpResponder& respond) {
+    const absl::StatusOr<v1::EpochInfo> info = backend.get_epoch();
+    respond(info.ok() ? HttpResponse{.body = FormatJson(*info)} : MakeErrorResponse(info.status()));
+  };
+  return {{"POST", "/v1/search", token, std::bind_front(HandleSearch, backend, false)},
+          {"POST", "/v1/batch_search", token, std::bind_front(HandleSearch, backend, true)},
+          {"GET", "/v1/epoch", token, get_epoch}};
+}
+
+}  // namespace lockstep::router

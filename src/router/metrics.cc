@@ -1,0 +1,85 @@
+#include "router/metrics.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/metrics.h"
+
+namespace lockstep::router {
+namespace {
+
+struct BoundCounter {
+  uint64_t Statistics::* field;
+  prometheus::Counter* counter;
+};
+
+std::vector<BoundCounter> BindCounters() {
+  const auto bind_counter = [](uint64_t Statistics::* field, const char* name, const char* help) {
+    return BoundCounter{field, &GetCounter(fmt::format("lockstep_router_{}_total", name), help)};
+  };
+  using S = Statistics;
+  return {
+      bind_counter(&S::fallback_count, "fallback_queries", "Answers from the previous version."),
+      bind_counter(&S::partial_count, "partial_answers", "Answers with missing shards."),
+      bind_counter(&S::restart_count, "restarts", "Calls restarted for a newer table."),
+      bind_counter(&S::replan_count, "replans", "Short answers searched with a higher effort."),
+      bind_counter(&S::catch_up_count, "catch_ups", "Requests to a node for its newer table."),
+      bind_counter(&S::frame_count, "frames", "Frames with sub-queries or cancellations."),
+      bind_counter(&S::sub_query_count, "sub_queries", "Sub-queries sent, including hedges."),
+      bind_counter(&S::shard_count, "shard_searches", "Shards named by all sub-queries."),
+      bind_counter(&S::hedged_shard_count, "hedged_shard_searches", "Shards named by hedges."),
+      bind_counter(&S::hedge_count, "hedges", "Sub-queries sent while another copy was in flight."),
+      bind_counter(&S::hedge_win_count, "hedge_wins", "Hedges that answered before cancellation."),
+      bind_counter(&S::denied_hedge_count, "denied_hedges", "Hedges postponed by the budget."),
+      bind_counter(&S::cancellation_count, "cancellations", "Sub-queries cancelled."),
+      bind_counter(&S::failover_count, "failovers", "Sub-queries that were refused or lost."),
+      bind_counter(&S::second_round_count, "second_rounds", "Rounds after an unsafe truncation."),
+      bind_counter(&S::not_resident_count, "not_resident_replies", "Replies without the replica."),
+      bind_counter(&S::node_overloaded_count, "overloaded_replies", "Sub-queries shed by a node."),
+      bind_counter(&S::invalid_reply_count, "invalid_replies", "Replies that failed a check."),
+      bind_counter(&S::blocked_hit_count, "blocked_hits", "Blocked ids that a node returned."),
+  };
+}
+
+std::vector<prometheus::Counter*> BindQueryCounters() {
+  std::vector<prometheus::Counter*> counters;
+  counters.reserve(Statistics::kStatusCodeCount);
+  for (size_t code = 0; code < Statistics::kStatusCodeCount; ++code) {
+    counters.push_back(
+        &GetCounter("lockstep_router_queries_total", "Finished queries, by status code.",
+                    {{"code", absl::StatusCodeToString(static_cast<absl::StatusCode>(code))}}));
+  }
+  return counters;
+}
+
+void ExportLatencies(const std::vector<float>& latency_seconds) {
+  static prometheus::Histogram& histogram =
+      GetLatencyHistogram("lockstep_router_query_seconds", "Latency of successful queries.");
+  const prometheus::Histogram::BucketBoundaries& boundaries = GetLatencyBuckets();
+  std::vector<double> increments(boundaries.size() + 1);
+  for (const float seconds : latency_seconds) {
+    ++increments[std::ranges::lower_bound(boundaries, seconds) - boundaries.begin()];
+  }
+  histogram.ObserveMultiple(increments,
+                            std::reduce(latency_seconds.begin(), latency_seconds.end(), 0.0));
+}
+
+}  // namespace
+
+void ExportStatistics(const Statistics& statistics, Duration hedge_delay) {
+  static const std::vector<BoundCounter> counters = BindCounters();
+  static const std::vector<prometheus::Counter*> query_counters = BindQueryCounters();
+  static prometheus::Gauge& hedge_delay_gauge =
+      GetGauge("lockstep_router_hedge_delay_seconds", "The hedge delay of one of the threads.");
+  for (const auto& [field, counter] : counters) {
+    if (statistics.*field > 0) counter->Increment(statistics.*field);
+  }
+  for (size_t code = 0; code < query_counters.size(); ++code) {
+    const uint64_t count = statistics.query_counts[code];
+    if (count > 0) query_counters[code]->Increment(count);
+  }
+  ExportLatencies(statistics.latency_seconds);
+  hedge_delay_gauge.Set(ToSeconds(hedge_delay));
+}
+
+}  // namespace lockstep::router

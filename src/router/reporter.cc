@@ -1,0 +1,58 @@
+#include "router/reporter.h"
+
+#include "common/metrics.h"
+#include "router/metrics.h"
+
+namespace lockstep::router {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+WorkerObserver Reporter::MakeObserver(size_t worker_index) {
+  return {.on_status =
+              [this, worker_index](const EngineStatus& status) {
+                {
+                  const std::scoped_lock lock(mutex_);
+                  builder_.SetStatus(worker_index, status);
+                }
+                NotifyChange();
+              },
+          .on_statistics =
+              [this](const Statistics& statistics, Duration hedge_delay) {
+                ExportStatistics(statistics, hedge_delay);
+                const std::scoped_lock lock(mutex_);
+                builder_.AddStatistics(statistics, Clock::now());
+              }};
+}
+
+void Reporter::NotifyChange() {
+  const std::scoped_lock lock(mutex_);
+  has_changed_ = true;
+  changed_.notify_one();
+}
+
+void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSource& routes_source,
+                              cluster::Member& member, const std::stop_token& stop_token) {
+  prometheus::Gauge& epoch_gauge = GetGauge("lockstep_router_epoch", "The router's epoch.");
+  prometheus::Gauge& table_gauge =
+      GetGauge("lockstep_router_table_number", "The number of the router's routing table.");
+  while (!stop_token.stop_requested()) {
+    if (member.IsInitialized()) routes_source.FollowEmptyTable();
+    const RoutesSource::Snapshot snapshot = routes_source.GetSnapshot();
+    std::unique_lock lock(mutex_);
+    if (snapshot.routes != nullptr) {
+      const internal::RoutingTable& table = *snapshot.routes->table;
+      internal::RouterReport report = identity;
+      report.MergeFrom(builder_.BuildReport(table, snapshot.blocklist_digest, Clock::now()));
+      member.PublishReport(report.SerializeAsString());
+      epoch_gauge.Set(table.epoch());
+      table_gauge.Set(table.number());
+    }
+    changed_.wait_for(lock, stop_token, kPollInterval,
+                      [this] { return std::exchange(has_changed_, false); });
+  }
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,133 @@
+#include "router/routes_source.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/loaded_manifest.h"
+#include "common/metrics.h"
+#include "common/process.h"
+
+namespace lockstep::router {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
+// Room for the quantizer of the retired version, which a rollback needs.
+constexpr uint64_t kSpareCacheBytes = 64 << 20;
+
+}  // namespace
+
+RoutesSource::RoutesSource(cluster::BlobCache& cache, std::function<void()> on_change)
+    : cache_(cache),
+      on_change_(std::move(on_change)),
+      blocklist_follower_(cache, "", [this](const auto& blocklist) { ApplyBlocklist(*blocklist); }),
+      version_loader_(
+          [this](const cluster::TablePointer& table, const std::stop_token& stop_token) {
+            if (stop_token.stop_requested() || LoadVersions(*table)) return;
+            if (SleepFor(kRetryDelay, stop_token)) version_loader_.RetryValue(table);
+          }) {}
+
+void RoutesSource::FollowTable(cluster::TablePointer table) {
+  UpdateRoutes([&] { table_ = table; });
+  blocklist_follower_.FollowTable(table);
+  version_loader_.SubmitValue(std::move(table));
+}
+
+void RoutesSource::FollowEmptyTable() {
+  if (GetRevision() > 0) return;
+  UpdateRoutes([&] {
+    if (table_ == nullptr) table_ = std::make_shared<const internal::RoutingTable>();
+  });
+}
+
+RoutesSource::Snapshot RoutesSource::GetSnapshot() const {
+  const std::scoped_lock lock(mutex_);
+  return snapshot_;
+}
+
+absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
+  const RoutesPointer routes = GetSnapshot().routes;
+  if (routes == nullptr) return absl::UnavailableError("the router has no routing table yet");
+  return DescribeEpoch(*routes->table);
+}
+
+void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
+  {
+    const std::scoped_lock lock(mutex_);
+    change();
+    // Without a prepared version queries wait, as they must until the first blocklist is known.
+    snapshot_.routes = BuildRoutes(table_, has_blocklist_ ? prepared_versions_ : PreparedVersions(),
+                                   blocked_ids_, snapshot_.routes.get(), Clock::now());
+    revision_.fetch_add(1, std::memory_order_release);
+  }
+  on_change_();
+}
+
+void RoutesSource::ApplyBlocklist(const cluster::Blocklist& blocklist) {
+  std::shared_ptr<const BlockedIds> ids;
+  if (!blocklist.ids.empty()) {
+    ids = std::make_shared<const BlockedIds>(blocklist.ids.begin(), blocklist.ids.end());
+  }
+  UpdateRoutes([&] {
+    has_blocklist_ = true;
+    blocked_ids_.swap(ids);
+    snapshot_.blocklist_digest = blocklist.digest;
+  });
+}
+
+bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {
+  bool has_loaded_all = true;
+  std::set<std::string> listed_digests;
+  for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
+    const std::string& digest = entry->manifest().digest();
+    listed_digests.insert(digest);
+    if (loaded_versions_.contains(digest)) continue;
+    const absl::StatusOr<LoadedVersion> loaded = LoadVersion(*entry, table);
+    if (loaded.ok()) {
+      loaded_versions_[digest] = *loaded;
+      UpdateRoutes([&] { prepared_versions_[digest] = loaded->prepared; });
+    } else {
+      spdlog::warn("cannot load version {:?}: {}", entry->name(), loaded.status());
+      GetCounter("lockstep_router_failed_manifest_loads_total", "Manifest loads that are retried.")
+          .Increment();
+      has_loaded_all = false;
+    }
+  }
+
+  const auto is_unlisted = [&](const auto& entry) { return !listed_digests.contains(entry.first); };
+  {
+    const std::scoped_lock lock(mutex_);
+    // A newer table may list a version that `table` does not.
+    if (table_.get() != &table) return has_loaded_all;
+    std::erase_if(prepared_versions_, is_unlisted);
+  }
+  std::erase_if(loaded_versions_, is_unlisted);
+  TrimCache(table);
+  return has_loaded_all;
+}
+
+absl::StatusOr<RoutesSource::LoadedVersion> RoutesSource::LoadVersion(
+    const internal::VersionEntry& entry, const internal::RoutingTable& table) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::shared_ptr<const cluster::LoadedManifest> loaded,
+      cluster::LoadManifest(cache_, entry.manifest(), cluster::ChoosePeers(table, "")));
+  PreparedVersion prepared;
+  for (const internal::SegmentReference& segment : loaded->manifest.segments()) {
+    prepared.row_counts.push_back(segment.row_count());
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(prepared.planner,
+                            index::QueryPlanner::Create(loaded->schema, loaded->quantizer,
+                                                        loaded->manifest.calibration()));
+  return LoadedVersion{std::make_shared<const PreparedVersion>(std::move(prepared)),
+                       loaded->manifest.quantizer().digest()};
+}
+
+void RoutesSource::TrimCache(const internal::RoutingTable& table) {
+  std::set<std::string> digests = {table.blocklist().digest()};
+  for (const auto& [manifest_digest, version] : loaded_versions_) {
+    digests.insert({manifest_digest, version.quantizer_digest});
+  }
+  if (digests == cached_digests_) return;
+  cached_digests_ = std::move(digests);
+  cache_.TrimCache(cached_digests_, kSpareCacheBytes);
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "cluster/blob_cache.h"
+#include "cluster/blocklist_follower.h"
+#include "cluster/latest_value_worker.h"
+#include "router/core/routes.h"
+
+namespace lockstep::router {
+
+// Turns each routing table into Routes at once, and again when the manifests and the blocklist that
+// it names have been loaded in the background. Thread-safe.
+class RoutesSource {
+ public:
+  struct Snapshot {
+    // Null before the first table.
+    RoutesPointer routes;
+    std::string blocklist_digest;
+  };
+
+  // `cache` must outlive the source. `on_change` is called after each new snapshot, on any thread.
+  RoutesSource(cluster::BlobCache& cache, std::function<void()> on_change);
+
+  // GetSnapshot reflects `table` when this returns.
+  void FollowTable(cluster::TablePointer table);
+  // States that the cluster has no table yet. Does nothing once there is one.
+  void FollowEmptyTable();
+
+  Snapshot GetSnapshot() const;
+  // Fails with UNAVAILABLE before the first table.
+  absl::StatusOr<v1::EpochInfo> GetEpochInfo() const;
+  // Changes with each snapshot, and is cheap enough to read for every query.
+  uint64_t GetRevision() const { return revision_.load(std::memory_order_acquire); }
+
+ private:
+  struct LoadedVersion {
+    std::shared_ptr<const PreparedVersion> prepared;
+    std::string quantizer_digest;
+  };
+
+  // Applies `change` under the lock, and publishes a snapshot.
+  void UpdateRoutes(const std::function<void()>& change);
+  void ApplyBlocklist(const cluster::Blocklist& blocklist);
+  // Returns false if a load failed.
+  bool LoadVersions(const internal::RoutingTable& table);
+  absl::StatusOr<LoadedVersion> LoadVersion(const internal::VersionEntry& entry,
+                                            const internal::RoutingTable& table);
+  void TrimCache(const internal::RoutingTable& table);
+
+  cluster::BlobCache& cache_;
+  const std::function<void()> on_change_;
+  std::atomic<uint64_t> revision_ = 0;
+
+  mutable std::mutex mutex_;
+  cluster::TablePointer table_;
+  PreparedVersions prepared_versions_;
+  bool has_blocklist_ = false;
+  std::shared_ptr<const BlockedIds> blocked_ids_;
+  Snapshot snapshot_;
+
+  // Used by `version_loader_` only. Keyed by manifest digest.
+  std::map<std::string, LoadedVersion> loaded_versions_;
+  std::set<std::string> cached_digests_;
+
+  cluster::BlocklistFollower blocklist_follower_;
+  cluster::LatestValueWorker<cluster::TablePointer> version_loader_;
+};
+
+}  // namespace lockstep::router

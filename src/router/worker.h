@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "router/core/engine.h"
+#include "router/node_connections.h"
+#include "router/routes_source.h"
+
+namespace lockstep::router {
+
+// What a worker tells the rest of the router. Both are called on the worker's thread.
+struct WorkerObserver {
+  std::function<void(const EngineStatus&)> on_status;
+  std::function<void(const Statistics&, Duration hedge_delay)> on_statistics;
+};
+
+// An event-loop thread with its own engine and its own connections to the nodes. Workers share
+// nothing that a query writes.
+class Worker {
+ public:
+  // `routes_source` must stay valid until StopLoop has returned.
+  Worker(const EngineOptions& engine_options, NodeConnectionOptions connection_options,
+         const RoutesSource& routes_source, WorkerObserver observer);
+  ~Worker() { StopLoop(); }
+
+  boost::asio::io_context& GetContext() { return context_; }
+
+  // For the worker's own thread only.
+  void StartCall(SearchCall call);
+
+  // Thread-safe.
+  void SubmitCall(SearchCall call);
+  void NotifyRoutesChange();
+
+  // Fails the remaining calls, and those submitted later, with UNAVAILABLE, and joins the thread.
+  void StopLoop();
+
+ private:
+  void RunLoop();
+  void StartSubmittedCalls();
+  void RefreshRoutes();
+  void ScheduleWork();
+  void RunDueWork();
+  void SetTimer(TimePoint time);
+
+  const RoutesSource& routes_source_;
+  const WorkerObserver observer_;
+  boost::asio::io_context context_{1};
+  boost::asio::steady_timer timer_{context_};
+  NodeConnections connections_;
+  Engine engine_;
+  uint64_t routes_revision_ = 0;
+  uint64_t status_revision_ = 0;
+  bool is_work_scheduled_ = false;
+  TimePoint timer_time_ = TimePoint::max();
+  TimePoint statistics_time_;
+
+  std::mutex inbox_mutex_;
+  std::vector<SearchCall> inbox_;
+  bool is_stopped_ = false;
+
+  std::jthread thread_;
+};
+
+}  // namespace lockstep::router
