@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import pyarrow.compute
 import pyarrow.dataset
 from numpy.typing import NDArray
 
@@ -29,7 +28,7 @@ def _read_column(dataset: Any, column: str) -> Iterator[tuple[int, Any]]:
 
 def _refuse_nulls(values: Any, column: str, first_row: int) -> None:
     if values.null_count > 0:
-        row = first_row + pyarrow.compute.index(values.is_null(), True).as_py()
+        row = first_row + values.is_null().index(True).as_py()
         raise ValueError(f"column {column!r} is null in row {row}")
 
 
@@ -40,12 +39,12 @@ def _write_vectors(dataset: Any, column: str, path: Path) -> None:
             if not hasattr(values, "value_lengths"):
                 raise TypeError(f"column {column!r} has type {values.type}; expected a list type")
             _refuse_nulls(values, column, first_row)
-            lengths = pyarrow.compute.list_value_length(values).to_numpy()
+            lengths = values.value_lengths().to_numpy()
             if dimension is None:
                 dimension = int(lengths[0])
                 shape = (dataset.count_rows(), dimension)
                 header = {"descr": "<f4", "fortran_order": False, "shape": shape}
-                np.lib.format.write_array_header_1_0(file, header)  # type: ignore[no-untyped-call]
+                np.lib.format.write_array_header_1_0(file, header)
             if (wrong_rows := np.flatnonzero(lengths != dimension)).size > 0:
                 raise ValueError(
                     f"column {column!r} has {lengths[wrong_rows[0]]} values in row "

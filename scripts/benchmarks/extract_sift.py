@@ -15,7 +15,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-import cv2  # type: ignore[import]
+import cv2
 import numpy as np
 import numpy.typing as npt
 

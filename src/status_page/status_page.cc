@@ -1,0 +1,48 @@
+#include "status_page/status_page.h"
+
+#include "net/json.h"
+
+namespace lockstep::status_page {
+namespace {
+
+constexpr const char* kPage =
+#include "index.html.inc"
+    ;
+constexpr const char* kStyleSheet =
+#include "status.css.inc"
+    ;
+constexpr const char* kScript =
+#include "status.js.inc"
+    ;
+
+HttpRoute MakeAssetRoute(const char* path, const std::string& media_type, const char* content) {
+  const HttpResponse response = {.content_type = media_type + "; charset=utf-8", .body = content};
+  return {.method = "GET",
+          .path = path,
+          .handler = [response](const std::string&, const HttpResponder& respond) {
+            respond(response);
+          }};
+}
+
+}  // namespace
+
+std::vector<HttpRoute> MakeRoutes(const std::string& admin_token,
+                                  std::function<absl::StatusOr<v1::ClusterStatus>()> get_status) {
+  auto handle_status = [get_status = std::move(get_status)](const std::string&,
+                                                            const HttpResponder& respond) {
+    const absl::StatusOr<v1::ClusterStatus> status = get_status();
+    respond(status.ok() ? HttpResponse{.body = FormatJson(*status)}
+                        : MakeErrorResponse(status.status()));
+  };
+  return {
+      MakeAssetRoute("/", "text/html", kPage),
+      MakeAssetRoute("/status.css", "text/css", kStyleSheet),
+      MakeAssetRoute("/status.js", "text/javascript", kScript),
+      {.method = "GET",
+       .path = "/v1/status",
+       .token = admin_token,
+       .handler = std::move(handle_status)},
+  };
+}
+
+}  // namespace lockstep::status_page

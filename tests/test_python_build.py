@@ -1,0 +1,111 @@
+"""Building versions from arrays and Parquet files."""
+
+import json
+
+import lockstep
+import numpy as np
+import pytest
+from harness import make_catalog
+from harness.binary import BINARY
+
+ROW_COUNT = 40_000
+CATALOG = make_catalog(
+    ROW_COUNT,
+    dimension=4,
+    ids=np.uint64(2**63 - 5) + np.arange(ROW_COUNT, dtype=np.uint64),
+    tags=[["größe:48", "in stock"][: row % 3] for row in range(ROW_COUNT)],
+)
+OPTIONS = {"shard_count": CATALOG.shard_count, "binary": BINARY}
+
+
+def read_segments(store, name):
+    """Segments are content-addressed, so equal entries mean equal ids, vectors and tags."""
+    return json.loads((store.path / f"versions/{name}.json").read_text())["segments"]
+
+
+@pytest.fixture
+def build_from_parquet(store, tmp_path):
+    pyarrow = pytest.importorskip("pyarrow")
+    from lockstep.parquet import build_version_from_parquet
+    from pyarrow import parquet
+
+    def build(columns, **options):
+        table = pyarrow.table(columns)
+        directory = tmp_path / "parquet"
+        directory.mkdir()
+        for part, rows in enumerate([table[:20_001], table[20_001:]]):
+            parquet.write_table(rows, directory / f"part-{part}.parquet", row_group_size=7000)
+        build_version_from_parquet(store.uri, "v2", "model-a", directory, **OPTIONS, **options)
+
+    return build
+
+
+def test_arrays_give_the_same_segments_as_the_command(store):
+    store.build_version("v1", CATALOG)
+    inputs = {"ids": CATALOG.ids.tolist(), "shard_assignment": CATALOG.shards, "tags": CATALOG.tags}
+    vectors = np.asfortranarray(CATALOG.vectors, dtype=np.float64)
+    assert "v2" in lockstep.build_version(store.uri, "v2", "model-a", vectors, **inputs, **OPTIONS)
+    assert read_segments(store, "v2") == read_segments(store, "v1")
+
+
+def test_refresh_changes_only_its_shards(store):
+    store.build_version("v1", CATALOG)
+    rows = CATALOG.perturb_shards([2]).select_rows(np.flatnonzero(CATALOG.shards == 2))
+    inputs = {"ids": rows.ids, "shard_assignment": rows.shards, "base": "v1", "refresh_shards": [2]}
+    lockstep.build_version(store.uri, "v2", "model-a", rows.vectors, **inputs, binary=BINARY)
+    segments = zip(read_segments(store, "v1"), read_segments(store, "v2"), strict=True)
+    assert [shard for shard, (old, new) in enumerate(segments) if old != new] == [2]
+
+
+@pytest.mark.parametrize(
+    ("inputs", "error_type", "expected_message"),
+    [
+        ({"vectors": np.array([[1.0], [np.nan]])}, lockstep.BuildError, "row 1"),
+        ({"ids": [7, 7]}, lockstep.BuildError, "7"),
+        ({"ids": [1, -1]}, ValueError, "ids"),
+        ({"tags": [["a"], ["b,c"]]}, ValueError, "row 1"),
+        ({"tags": ["ab", "cd"]}, TypeError, "row 0"),
+    ],
+)
+def test_bad_input_publishes_nothing(store, inputs, error_type, expected_message):
+    inputs = {"vectors": np.ones((2, 1))} | inputs
+    with pytest.raises(error_type, match=expected_message):
+        lockstep.build_version(store.uri, "v1", "model-a", **inputs, **OPTIONS)
+    assert list(store.path.glob("versions/*")) == []
+
+
+@pytest.mark.parametrize("list_kind", ["list", "large_list", "fixed_size_list"])
+def test_parquet_gives_the_same_segments_as_the_command(store, build_from_parquet, list_kind):
+    import pyarrow
+
+    vector_type = {
+        "list": pyarrow.list_(pyarrow.float64()),
+        "large_list": pyarrow.large_list(pyarrow.float32()),
+        "fixed_size_list": pyarrow.list_(pyarrow.float32(), 4),
+    }[list_kind]
+    store.build_version("v1", CATALOG)
+    columns = {
+        "id": CATALOG.ids,
+        "vector": pyarrow.array(CATALOG.vectors.tolist(), vector_type),
+        "shard": CATALOG.shards,
+        "tags": [tags or None for tags in CATALOG.tags],
+    }
+    build_from_parquet(columns, shard_column="shard", tag_column="tags")
+    assert read_segments(store, "v2") == read_segments(store, "v1")
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected_message"),
+    [
+        ({"id": [1, 2], "vector": [[1.0, 2.0], [3.0]]}, "1 values in row 1"),
+        ({"id": [1, 2], "vector": [[1.0], None]}, "'vector' is null in row 1"),
+        ({"id": [1, 2], "vector": [[1.0], [None]]}, "row 1"),
+        ({"id": [1, None], "vector": [[1.0], [2.0]]}, "'id' is null in row 1"),
+        ({"id": [1.0, 2.0], "vector": [[1.0], [2.0]]}, "float64"),
+        ({"id": [1, 2], "vector": [1.0, 2.0]}, "expected a list type"),
+        ({"id": [1, 2], "embedding": [[1.0], [2.0]]}, "no column 'vector'"),
+    ],
+)
+def test_bad_parquet_names_the_cause(build_from_parquet, columns, expected_message):
+    with pytest.raises((ValueError, TypeError, lockstep.BuildError), match=expected_message):
+        build_from_parquet(columns)
