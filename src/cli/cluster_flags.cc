@@ -49,11 +49,13 @@ void AddClusterFlags(CLI::App& command, ClusterFlags& flags) {
   command
       .add_option("--controller-addresses", flags.controller_addresses,
                   "host:port of each controller's gRPC port, separated by commas")
-      ->delimiter(',');
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command
       .add_option("--router-addresses", flags.router_addresses,
                   "host:port of each router's gRPC port, separated by commas")
-      ->delimiter(',');
+      ->delimiter(',')
+      ->allow_extra_args(false);
   AddSecurityFlags(command, flags.security);
 }
 

@@ -12,6 +12,8 @@ namespace {
 // Replies that have arrived are read before hedges start, up to this many, so that a pause of this
 // process does not look like a pause of the routers.
 constexpr int kMaxEventsBetweenHedges = 256;
+// Twice the longest backoff of a channel.
+constexpr Duration kMaxConnectionWait = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -123,8 +125,12 @@ void CallDispatcher::StartAttempt(const std::shared_ptr<Call>& call, size_t rout
   call->used_routers.push_back(router);
   call->running_attempts.push_back(&attempt);
 
-  PrepareCall(attempt.context, call->unary.deadline - now, token_);
-  if (kind == AttemptKind::kWaitForConnection) attempt.context.set_wait_for_ready(true);
+  Duration timeout = call->unary.deadline - now;
+  if (kind == AttemptKind::kWaitForConnection) {
+    attempt.context.set_wait_for_ready(true);
+    timeout = std::min(timeout, kMaxConnectionWait);
+  }
+  PrepareCall(attempt.context, timeout, token_);
   attempt.reader = stubs_[router].PrepareUnaryCall(&attempt.context, *call->unary.method,
                                                    call->unary.request, &completion_queue_);
   attempt.reader->StartCall();

@@ -1,0 +1,151 @@
+#include <fmt/ranges.h>
+
+#include <deque>
+#include <future>
+
+#include "cli/cluster_flags.h"
+#include "cli/command.h"
+#include "client/search_client.h"
+#include "index/types.h"
+#include "net/json.h"
+#include "version/vector_file.h"
+
+namespace lockstep::cli {
+namespace {
+
+// A batch is bounded by its queries and by its hits, so that it ends well within the timeout.
+constexpr uint64_t kMaxBatchQueryCount = 32;
+constexpr uint64_t kMaxBatchHitCount = 32'000;
+constexpr size_t kMaxPendingBatchCount = 4;
+
+struct SearchFlags {
+  ClusterFlags cluster;
+  std::string space;
+  std::string query_file;
+  std::optional<uint64_t> item_id;
+  uint32_t k = 300;
+  uint64_t query_limit = std::numeric_limits<uint64_t>::max();
+  index::TagFilter filter;
+  std::vector<uint64_t> exclude_ids;
+  uint64_t min_epoch = 0;
+  Duration timeout = std::chrono::seconds(30);
+  bool allow_partial = false;
+  bool json = false;
+};
+
+v1::SearchRequest MakeRequest(const SearchFlags& flags) {
+  v1::SearchRequest request;
+  request.set_k(flags.k);
+  request.set_min_epoch(flags.min_epoch);
+  request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(flags.timeout).count());
+  request.set_allow_partial(flags.allow_partial);
+  request.mutable_exclude_ids()->Add(flags.exclude_ids.begin(), flags.exclude_ids.end());
+  if (flags.item_id) request.set_item_id(*flags.item_id);
+  for (const std::string& tag : flags.filter.all_of) request.mutable_filter()->add_all_of(tag);
+  for (const std::string& tag : flags.filter.any_of) request.mutable_filter()->add_any_of(tag);
+  for (const std::string& tag : flags.filter.none_of) request.mutable_filter()->add_none_of(tag);
+  return request;
+}
+
+std::string FormatResponse(const v1::SearchResponse& response, uint64_t row, bool json) {
+  if (json) return FormatJson(response) + "\n";
+  std::string text = fmt::format("query {}: version {}, space {}, epoch {}\n", row,
+                                 response.version(), response.space(), response.epoch());
+  auto output = std::back_inserter(text);
+  if (!response.missing_shards().empty()) {
+    fmt::format_to(output, "missing shards: {}\n", fmt::join(response.missing_shards(), ", "));
+  }
+  for (int rank = 0; rank < response.ids_size(); ++rank) {
+    fmt::format_to(output, "{:6} {:20} {}\n", rank + 1, response.ids(rank), response.scores(rank));
+  }
+  return text;
+}
+
+// Returns the output for `row_count` rows from `first_row` on. Thread-safe.
+absl::StatusOr<std::string> SearchRows(const SearchFlags& flags, const version::RowSource& queries,
+                                       uint64_t first_row, uint64_t row_count,
+                                       client::SearchClient& client) {
+  const uint32_t dimension = queries.GetDimension();
+  std::vector<float> values(row_count * dimension);
+  LOCKSTEP_RETURN_IF_ERROR(queries.ReadRows(first_row, values));
+  v1::BatchSearchRequest batch;
+  for (auto row = values.begin(); row != values.end(); row += dimension) {
+    v1::SearchRequest& request = *batch.add_requests() = MakeRequest(flags);
+    v1::QueryVector& vector = *request.add_vectors();
+    vector.set_space(flags.space);
+    vector.mutable_values()->Add(row, row + dimension);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto responses, client.BatchSearch(std::move(batch)));
+  std::string text;
+  for (const v1::SearchResponse& response : responses.responses()) {
+    text += FormatResponse(response, first_row++, flags.json);
+  }
+  return text;
+}
+
+absl::Status SearchFile(const SearchFlags& flags, client::SearchClient& client) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, version::OpenVectorFile(flags.query_file));
+  const uint64_t row_count = std::min(flags.query_limit, queries->GetRowCount());
+  const uint64_t batch_size = std::min(kMaxBatchQueryCount, kMaxBatchHitCount / flags.k);
+  std::deque<std::future<absl::StatusOr<std::string>>> pending_batches;
+  for (uint64_t row = 0; row < row_count || !pending_batches.empty();) {
+    if (row < row_count && pending_batches.size() < kMaxPendingBatchCount) {
+      pending_batches.push_back(std::async(std::launch::async, [&, row] {
+        return SearchRows(flags, *queries, row, std::min(batch_size, row_count - row), client);
+      }));
+      row += batch_size;
+      continue;
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string text, pending_batches.front().get());
+    pending_batches.pop_front();
+    fmt::print("{}", text);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RunSearch(const SearchFlags& flags) {
+  client::SearchClientOptions options{.security = flags.cluster.security};
+  // A batch takes much longer than the single query that the default suits.
+  options.hedging.min_delay = std::chrono::milliseconds(250);
+  LOCKSTEP_ASSIGN_OR_RETURN(options.router_addresses, GetRouterAddresses(flags.cluster));
+  client::SearchClient client(options);
+  if (!flags.item_id) return SearchFile(flags, client);
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::SearchResponse response, client.Search(MakeRequest(flags)));
+  fmt::print("{}", FormatResponse(response, 0, flags.json));
+  return absl::OkStatus();
+}
+
+CommandRunner ConfigureSearch(CLI::App& command) {
+  const auto flags = std::make_shared<SearchFlags>();
+  AddClusterFlags(command, flags->cluster);
+  CLI::Option* space = command.add_option("--space", flags->space, "The space of --queries");
+  CLI::Option* queries =
+      command.add_option("--queries", flags->query_file, "Query vectors: .npy, .fvecs or .fbin")
+          ->needs(space);
+  command.add_option("--item-id", flags->item_id, "Search with this item's vector")
+      ->excludes(queries);
+  command.add_option("--k", flags->k, "Items per answer")->check(CLI::Range(1U, index::kMaxK));
+  command.add_option("--limit", flags->query_limit, "Search only the first rows of --queries")
+      ->default_str("");
+  command.add_option("--all-of", flags->filter.all_of, "Require each of these tags")
+      ->delimiter(',');
+  command.add_option("--any-of", flags->filter.any_of, "Require one of these tags")->delimiter(',');
+  command.add_option("--none-of", flags->filter.none_of, "Omit items with one of these tags")
+      ->delimiter(',');
+  command.add_option("--exclude-ids", flags->exclude_ids, "Omit these items")->delimiter(',');
+  command.add_option("--min-epoch", flags->min_epoch, "Refuse answers from an older epoch");
+  AddDurationFlag(command, "--timeout", flags->timeout, "The timeout of each batch of queries");
+  command.add_flag("--allow-partial", flags->allow_partial, "Accept answers that lack shards");
+  command.add_flag("--json", flags->json, "Print one SearchResponse per line");
+  command.parse_complete_callback([flags] {
+    if (flags->query_file.empty() && !flags->item_id) {
+      throw CLI::RequiredError("--queries or --item-id");
+    }
+  });
+  return [flags] { return RunSearch(*flags); };
+}
+
+const Command kSearchCommand("search", "Print the top k items for each query", ConfigureSearch);
+
+}  // namespace
+}  // namespace lockstep::cli
