@@ -47,8 +47,9 @@ install_conda_tools() {
     exit 1
   fi
   micromamba create -q -y -p "$tools_directory/conda" -c conda-forge --override-channels \
-    grpcurl minio-server ruff python=3.12 grpcio numpy pip protobuf pyarrow pytest
-  ln -sf ../conda/bin/{grpcurl,minio,ruff} "$tools_directory/bin/"
+    grpcurl minio-server mypy ruff python=3.12 grpcio numpy pip protobuf pyarrow pytest requests \
+    types-protobuf types-requests
+  ln -sf ../conda/bin/{grpcurl,minio,mypy,ruff} "$tools_directory/bin/"
   ln -sf ../conda/bin/python "$tools_directory/bin/conda-python"
 }
 

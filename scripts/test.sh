@@ -34,6 +34,7 @@ run_unit() {
 run_cluster() {
   build_preset release lockstep
   run_pytest
+  conda-python -m pytest tests/test_python_*.py
 }
 
 run_lint() {

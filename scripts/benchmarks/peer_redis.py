@@ -36,7 +36,7 @@ def append_coordinate(vectors: Array, coordinate: Array | float) -> Array:
 
 
 def load_server(directory: Path, data_directory: Path, maximum_norm: float, server: int) -> None:
-    """Vector sets rank by cosine. One more coordinate equalizes the norms, which gives dot order."""
+    """Vector sets rank by cosine. With one more coordinate that equalizes norms, so does dot."""
     client = connect_to_server(directory, server)
     if client.dbsize() == len(list_shards(server)):
         return
