@@ -1,0 +1,53 @@
+#include <algorithm>
+#include <memory>
+
+#include "cli/command.h"
+#include "common/process.h"
+#include "controller/server.h"
+
+namespace lockstep::cli {
+namespace {
+
+constexpr uint32_t kMaxReplicas = 16;
+
+CommandRunner ConfigureController(CLI::App& command) {
+  auto options = std::make_shared<controller::ControllerOptions>();
+  controller::PlacementPolicy& policy = options->core.placement;
+  AddServerFlags(command, options->server);
+  command.add_option("--replicas", policy.replicas, "Replicas of each shard")
+      ->check(CLI::Range(1U, kMaxReplicas))
+      ->capture_default_str();
+  const CLI::Option* min_replicas =
+      command
+          .add_option("--min-replicas", policy.min_replicas,
+                      "Warm replicas that each shard keeps during a rollout (default: the lesser "
+                      "of 2 and --replicas)")
+          ->check(CLI::Range(1U, kMaxReplicas));
+  command.add_flag_callback(
+      "--mirrored-layout",
+      [options] { options->core.placement.layout = controller::Layout::kMirrored; },
+      "Give the nodes of every zone the same sets of shards");
+  AddDurationFlag(command, "--repair-grace-period", options->core.repair_grace_period,
+                  "How long a node may be missing before its replicas are rebuilt elsewhere");
+  AddDurationFlag(command, "--idle-period", options->core.idle_period,
+                  "How long the previous version must receive no query to count as idle");
+  command.add_option(
+      "--recover-cluster-id", options->recovered_cluster_id,
+      "After the loss of etcd and of every disk, continue this cluster from the store");
+
+  return [options, &policy, min_replicas]() -> absl::Status {
+    if (min_replicas->empty()) policy.min_replicas = std::min(policy.min_replicas, policy.replicas);
+    if (policy.min_replicas > policy.replicas) {
+      throw CLI::ValidationError(fmt::format("--min-replicas {} exceeds --replicas {}",
+                                             policy.min_replicas, policy.replicas));
+    }
+    LOCKSTEP_RETURN_IF_ERROR(CompleteServerOptions(options->server));
+    return controller::RunController(*options, GetShutdownToken());
+  };
+}
+
+const Command kController("controller", "Run a controller, which places replicas and runs rollouts",
+                          ConfigureController);
+
+}  // namespace
+}  // namespace lockstep::cli

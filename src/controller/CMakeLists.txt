@@ -1,0 +1,1 @@
+lockstep_add_module(controller DEPENDENCIES lockstep_cluster lockstep_status_page)

@@ -1,0 +1,235 @@
+#include "controller/archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "cluster/blocklist.h"
+#include "common/process.h"
+#include "controller/core/commands.h"
+#include "controller/record_log.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRetryDelay = 2s;
+constexpr const char* kControlPrefix = "control/";
+
+RecordLog OpenTableLog(store::Store& store, const std::string& cluster_id) {
+  return {store, fmt::format("{}{}/tables/", kControlPrefix, cluster_id)};
+}
+
+RecordLog OpenBlocklistLog(store::Store& store, const std::string& cluster_id) {
+  return {store, fmt::format("{}{}/blocklist/", kControlPrefix, cluster_id)};
+}
+
+std::vector<uint64_t> EditIds(std::vector<uint64_t> ids,
+                              const v1::UpdateBlocklistRequest& request) {
+  ids.insert(ids.end(), request.added_ids().begin(), request.added_ids().end());
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  std::vector<uint64_t> removed(request.removed_ids().begin(), request.removed_ids().end());
+  std::ranges::sort(removed);
+  std::erase_if(ids, [&](uint64_t id) { return std::ranges::binary_search(removed, id); });
+  return ids;
+}
+
+absl::Status CommitBlocklist(Leader& leader, const std::string& cluster_id,
+                             const std::string& request_id,
+                             const internal::BlocklistRecord& record) {
+  v1::CommandHeader header;
+  header.set_request_id(request_id);
+  const auto apply_record = [&](Draft& draft) -> absl::StatusOr<uint64_t> {
+    if (draft.table.cluster_id() != cluster_id) {
+      return absl::UnavailableError("the controller has recovered another cluster's table");
+    }
+    ApplyBlocklist(draft, record);
+    return 0;
+  };
+  return leader.RunCommand(header, apply_record).status();
+}
+
+}  // namespace
+
+Archive::Archive(Leader& leader, store::Store& store, std::string recovered_cluster_id)
+    : leader_(leader),
+      store_(store),
+      recovered_cluster_id_(std::move(recovered_cluster_id)),
+      thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
+
+absl::Status Archive::RecoverState() {
+  const std::scoped_lock lock(update_mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const internal::RoutingTable& table = *state->snapshot.table;
+  const std::pair key(state->term, table.cluster_id());
+  if (table.number() == 0 || key == recovered_term_and_cluster_) return absl::OkStatus();
+
+  const bool continues_other = table.epoch() == 0 && !recovered_cluster_id_.empty();
+  internal::RoutingTable saved;
+  const absl::Status status =
+      OpenTableLog(store_, continues_other ? recovered_cluster_id_ : table.cluster_id())
+          .ReadLatest(saved);
+  // Nodes and routers hold the table too, so a corrupt copy must not block rollouts.
+  if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
+  if (continues_other && saved.epoch() == 0) {
+    return absl::NotFoundError(
+        fmt::format("--recover-cluster-id: store {} has no valid table of {}", store_.GetUri(),
+                    recovered_cluster_id_));
+  }
+  if (status.ok()) LOCKSTEP_RETURN_IF_ERROR(leader_.OfferTable(std::move(saved)));
+  LOCKSTEP_RETURN_IF_ERROR(RecoverBlocklist());
+  recovered_term_and_cluster_ = key;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request) {
+  LOCKSTEP_RETURN_IF_ERROR(RecoverState());
+  const std::scoped_lock lock(update_mutex_);
+  internal::RoutingTable table;
+  LOCKSTEP_RETURN_IF_ERROR(leader_.InspectDraft([&](Draft& draft) {
+    table = std::move(draft.table);
+    return table.number() > 1 ? absl::OkStatus()
+                              : absl::AbortedError("busy: no node has joined the cluster yet");
+  }));
+  if (FindAppliedCommand(table, request.header().request_id()) != nullptr) {
+    return table.blocklist().size_bytes() / sizeof(uint64_t);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(table, request.header()));
+  LOCKSTEP_ASSIGN_OR_RETURN(internal::BlocklistRecord record, ReadBlocklistRecord(table));
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ReadIds(record));
+  ids = EditIds(std::move(ids), request);
+  if (ids.size() > cluster::kMaxBlockedIdCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the blocklist would have {} ids; the limit is {}", ids.size(),
+                    cluster::kMaxBlockedIdCount));
+  }
+  record.set_sequence(record.sequence() + 1);
+  record.clear_blob();
+  if (!ids.empty()) {
+    const auto blob = store::PutBlob(store_, cluster::SerializeBlockedIds(ids));
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(blob.status()));
+    *record.mutable_blob() = *blob;
+  }
+  const absl::Status status =
+      OpenBlocklistLog(store_, table.cluster_id()).AppendRecord(record.sequence(), record);
+  if (absl::IsAlreadyExists(status)) {
+    return absl::UnavailableError("another controller has changed the blocklist");
+  }
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
+  LOCKSTEP_RETURN_IF_ERROR(
+      CommitBlocklist(leader_, table.cluster_id(), request.header().request_id(), record));
+  return ids.size();
+}
+
+absl::StatusOr<std::vector<uint64_t>> Archive::ListBlockedIds() {
+  LOCKSTEP_RETURN_IF_ERROR(RecoverState());
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  internal::BlocklistRecord record;
+  const internal::RoutingTable& table = *state->snapshot.table;
+  if (table.has_blocklist()) *record.mutable_blob() = table.blocklist();
+  return ReadIds(record);
+}
+
+std::vector<std::string> Archive::ListWarnings() const {
+  const std::scoped_lock lock(warning_mutex_);
+  std::vector<std::string> warnings;
+  if (!store_status_.ok()) {
+    warnings.push_back(
+        fmt::format("the control state in the store is not current: {}", store_status_));
+  }
+  if (!other_cluster_id_.empty()) {
+    warnings.push_back(fmt::format(
+        "the store holds the blocklist of cluster {0}, which this new cluster does not apply; to "
+        "continue that cluster, restart the controllers with --recover-cluster-id {0}",
+        other_cluster_id_));
+  }
+  return warnings;
+}
+
+void Archive::RunLoop(const std::stop_token& stop_token) {
+  SetThreadName("archive");
+  uint64_t saved_epoch = 0;
+  const auto has_new_epoch = [&](const LeaderState& state) {
+    return state.snapshot.table->epoch() != saved_epoch;
+  };
+  while (!stop_token.stop_requested()) {
+    const absl::StatusOr<LeaderStatePointer> state =
+        leader_.WaitForState(kPollInterval, has_new_epoch);
+    if (!state.ok()) {
+      SleepFor(kPollInterval, stop_token);
+      continue;
+    }
+    const internal::RoutingTable& table = *(*state)->snapshot.table;
+    absl::Status status = has_new_epoch(**state) ? SaveTable(table) : absl::OkStatus();
+    if (status.ok()) saved_epoch = table.epoch();
+    status.Update(RecoverState());
+    {
+      const std::scoped_lock lock(warning_mutex_);
+      if (!status.ok() && status != store_status_) spdlog::warn("control state: {}", status);
+      store_status_ = status;
+      if (table.epoch() > 0) other_cluster_id_.clear();
+    }
+    if (!status.ok()) SleepFor(kRetryDelay, stop_token);
+  }
+}
+
+absl::Status Archive::SaveTable(const internal::RoutingTable& table) {
+  if (table.epoch() == 0) return absl::OkStatus();
+  const absl::Status status =
+      OpenTableLog(store_, table.cluster_id()).AppendRecord(table.epoch(), table);
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
+absl::Status Archive::RecoverBlocklist() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const internal::RoutingTable& table = *state->snapshot.table;
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::BlocklistRecord record, ReadBlocklistRecord(table));
+  if (table.epoch() == 0) LOCKSTEP_RETURN_IF_ERROR(FindOtherBlocklist(table));
+  if (record.sequence() == table.controller().blocklist_sequence()) return absl::OkStatus();
+  return CommitBlocklist(leader_, table.cluster_id(),
+                         fmt::format("recover-blocklist-{}", record.sequence()), record);
+}
+
+absl::Status Archive::FindOtherBlocklist(const internal::RoutingTable& table) {
+  const auto objects = store_.ListObjects(kControlPrefix);
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
+  for (const store::ObjectInfo& object : *objects) {
+    const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();
+    const std::string cluster_id = directory.parent_path().filename();
+    if (directory.filename() != "blocklist" || cluster_id == table.cluster_id()) continue;
+    const std::scoped_lock lock(warning_mutex_);
+    other_cluster_id_ = cluster_id;
+  }
+  return absl::OkStatus();
+}
+
+// The store is ahead of the table after an interrupted update, and behind it after a restore.
+absl::StatusOr<internal::BlocklistRecord> Archive::ReadBlocklistRecord(
+    const internal::RoutingTable& table) {
+  internal::BlocklistRecord record;
+  LOCKSTEP_RETURN_IF_ERROR(
+      MapStoreError(OpenBlocklistLog(store_, table.cluster_id()).ReadLatest(record)));
+  if (record.sequence() > table.controller().blocklist_sequence()) return record;
+  record.set_sequence(table.controller().blocklist_sequence());
+  record.clear_blob();
+  if (table.has_blocklist()) *record.mutable_blob() = table.blocklist();
+  return record;
+}
+
+absl::StatusOr<std::vector<uint64_t>> Archive::ReadIds(const internal::BlocklistRecord& record) {
+  if (!record.has_blob()) return std::vector<uint64_t>();
+  const absl::StatusOr<std::string> bytes = store::ReadBlob(store_, record.blob());
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(AddContext(bytes.status(), "blocklist")));
+  return cluster::ParseBlockedIds(*bytes);
+}
+
+absl::Status MapStoreError(const absl::Status& status) {
+  if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) return status;
+  return absl::AbortedError(fmt::format("the store is unavailable: {}", status));
+}
+
+}  // namespace lockstep::controller

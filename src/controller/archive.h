@@ -1,0 +1,60 @@
+#pragma once
+
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "controller/leader.h"
+#include "store/store.h"
+
+namespace lockstep::controller {
+
+// Keeps in the store what must survive the loss of etcd and of every disk: the blocklist, below
+// control/<cluster id>/blocklist/, and a table of each epoch, below control/<cluster id>/tables/.
+// A store outage delays neither the leader nor a rollback. Thread-safe.
+class Archive {
+ public:
+  // `leader` and `store` must outlive the archive. A cluster that has never activated a version
+  // continues the one named `recovered_cluster_id`, unless that is empty.
+  Archive(Leader& leader, store::Store& store, std::string recovered_cluster_id);
+
+  // Applies what the store has and the table lacks. Reads the store once per term.
+  absl::Status RecoverState();
+
+  // Returns the number of blocked ids once the change is durable in the store and in etcd.
+  absl::StatusOr<uint64_t> UpdateBlocklist(const v1::UpdateBlocklistRequest& request);
+  absl::StatusOr<std::vector<uint64_t>> ListBlockedIds();
+
+  // Returns the conditions of the store that need an operator's attention.
+  std::vector<std::string> ListWarnings() const;
+
+ private:
+  void RunLoop(const std::stop_token& stop_token);
+  absl::Status SaveTable(const internal::RoutingTable& table);
+  absl::Status RecoverBlocklist();
+  absl::Status FindOtherBlocklist(const internal::RoutingTable& table);
+  absl::StatusOr<internal::BlocklistRecord> ReadBlocklistRecord(
+      const internal::RoutingTable& table);
+  absl::StatusOr<std::vector<uint64_t>> ReadIds(const internal::BlocklistRecord& record);
+
+  Leader& leader_;
+  store::Store& store_;
+  const std::string recovered_cluster_id_;
+
+  // Held during store I/O.
+  std::mutex update_mutex_;
+  std::pair<int64_t, std::string> recovered_term_and_cluster_;
+
+  mutable std::mutex warning_mutex_;
+  absl::Status store_status_;
+  std::string other_cluster_id_;
+
+  std::jthread thread_;
+};
+
+// Returns an error of the store as ABORTED if it is transient. To a client, UNAVAILABLE would mean
+// that this controller is not the leader.
+absl::Status MapStoreError(const absl::Status& status);
+
+}  // namespace lockstep::controller

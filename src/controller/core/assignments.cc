@@ -1,0 +1,130 @@
+#include "controller/core/assignments.h"
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_map.h"
+
+namespace lockstep::controller {
+namespace {
+
+// Numbers the segments in the order of their first use.
+struct SegmentList {
+  SegmentIndex FindOrAddSegment(const std::string& digest) {
+    const auto [position, added] = indexes.try_emplace(digest, segments.size());
+    if (added) segments.push_back({.digest = digest});
+    return position->second;
+  }
+
+  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role) {
+    for (const internal::SegmentEntry& entry : version.segments()) {
+      PlacementSegment& segment = segments[FindOrAddSegment(entry.digest())];
+      segment.size_bytes = entry.size_bytes();
+      segment.*role = true;
+    }
+  }
+
+  // The keys point into the table.
+  absl::flat_hash_map<std::string_view, SegmentIndex> indexes;
+  std::vector<PlacementSegment> segments;
+};
+
+std::vector<PlacementNode> ReadNodes(const Draft& draft) {
+  std::map<std::string, uint32_t> zones;
+  std::vector<PlacementNode> nodes;
+  for (const internal::NodeEntry& node : draft.table.nodes()) {
+    const bool lost =
+        draft.observations.GetAbsence(node.name(), draft.now) >= draft.options.repair_grace_period;
+    const NodeHealth missing_health = lost ? NodeHealth::kLost : NodeHealth::kSuspect;
+    nodes.push_back({.name = node.name(),
+                     .zone = zones.try_emplace(node.zone(), zones.size()).first->second,
+                     .limit_bytes = node.index_memory_limit_bytes(),
+                     .health = node.suspect() ? missing_health : NodeHealth::kLive,
+                     .draining = node.draining()});
+  }
+  return nodes;
+}
+
+void AddCacheHints(const internal::RoutingTable& table, SegmentList& list) {
+  const internal::CachedVersion& cached = table.controller().rollback_target();
+  for (const internal::NodeShards& holder : cached.nodes()) {
+    const auto node =
+        std::ranges::lower_bound(table.nodes(), holder.node(), {}, &internal::NodeEntry::name);
+    if (node == table.nodes().end() || node->name() != holder.node()) continue;
+    for (const uint32_t shard : holder.shards()) {
+      const auto index = list.indexes.find(cached.version().segments(shard).digest());
+      if (index == list.indexes.end()) continue;
+      list.segments[index->second].cached_nodes.push_back(node - table.nodes().begin());
+    }
+  }
+}
+
+ReplicaStatus GetStatus(const internal::NodeReport* report,
+                        const internal::Assignment& assignment) {
+  if (report == nullptr) {
+    return assignment.routable() ? ReplicaStatus::kWarm : ReplicaStatus::kLoading;
+  }
+  const internal::ReplicaReport* replica = FindReplicaReport(*report, assignment);
+  if (replica == nullptr) return ReplicaStatus::kLoading;
+  if (replica->state() == internal::REPLICA_STATE_FAILED) return ReplicaStatus::kFailed;
+  return replica->state() == internal::REPLICA_STATE_WARM ? ReplicaStatus::kWarm
+                                                          : ReplicaStatus::kLoading;
+}
+
+void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number,
+               internal::NodeEntry& entry) {
+  std::vector<SegmentIndex> unassigned = placement.GetNodeSegments(node);
+  const auto get_digest = [&](SegmentIndex segment) -> const std::string& {
+    return placement.GetSegments()[segment].digest;
+  };
+  for (internal::Assignment& assignment : *entry.mutable_assignments()) {
+    const auto segment = std::ranges::find(unassigned, assignment.segment_digest(), get_digest);
+    const bool kept = segment != unassigned.end();
+    if (assignment.draining() == kept) {
+      assignment.set_draining(!kept);
+      assignment.set_routable(false);
+      assignment.set_repair(false);
+      assignment.set_table_number(table_number);
+    }
+    assignment.set_leaving(kept && placement.FindReplica(*segment, node)->leaving);
+    if (kept) unassigned.erase(segment);
+  }
+  for (const SegmentIndex segment : unassigned) {
+    internal::Assignment& assignment = *entry.add_assignments();
+    assignment.set_segment_digest(get_digest(segment));
+    assignment.set_repair(placement.IsInUse(segment));
+    assignment.set_table_number(table_number);
+  }
+}
+
+}  // namespace
+
+Placement ReadPlacement(const Draft& draft) {
+  const internal::RoutingTable& table = draft.table;
+  SegmentList list;
+  list.AddVersion(table.active(), &PlacementSegment::in_active);
+  list.AddVersion(table.previous(), &PlacementSegment::in_previous);
+  list.AddVersion(table.next(), &PlacementSegment::in_next);
+  AddCacheHints(table, list);
+
+  std::vector<std::pair<SegmentIndex, Replica>> replicas;
+  for (int node = 0; node < table.nodes_size(); ++node) {
+    const internal::NodeReport* report = FindLiveReport(draft.reports, table.nodes(node).name());
+    for (const internal::Assignment& assignment : table.nodes(node).assignments()) {
+      if (assignment.draining()) continue;
+      replicas.emplace_back(list.FindOrAddSegment(assignment.segment_digest()),
+                            Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment),
+                                    assignment.leaving()});
+    }
+  }
+  Placement placement(draft.options.placement, ReadNodes(draft), std::move(list.segments));
+  for (const auto& [segment, replica] : replicas) placement.AddReplica(segment, replica);
+  return placement;
+}
+
+void WritePlacement(const Placement& placement, Draft& draft) {
+  for (int node = 0; node < draft.table.nodes_size(); ++node) {
+    WriteNode(placement, node, draft.table.number(), *draft.table.mutable_nodes(node));
+  }
+}
+
+}  // namespace lockstep::controller

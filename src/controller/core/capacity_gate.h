@@ -1,0 +1,18 @@
+// Refuses a version that would overload the nodes at the peak of the last 24 hours.
+
+#pragma once
+
+#include "common/status.h"
+#include "controller/core/draft.h"
+
+namespace lockstep::controller {
+
+// Records the routers' total rate. The table changes only for a clearly higher hourly peak.
+void RecordPeakLoad(Draft& draft);
+
+double GetPeakQps(const internal::ControllerState& state, int64_t wall_time_ms);
+
+// Requires a next version. Passes while its cost has not been measured.
+absl::Status CheckCapacity(const Draft& draft);
+
+}  // namespace lockstep::controller

@@ -1,0 +1,219 @@
+#include "controller/core/commands.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+#include "controller/core/assignments.h"
+#include "controller/core/rollout.h"
+#include "controller/core/versions.h"
+#include "controller/planner/dry_run.h"
+
+namespace lockstep::controller {
+namespace {
+
+constexpr int kRolloutHistorySize = 32;
+// 100 years, so that adding it to a time cannot overflow.
+constexpr uint64_t kMaxRetainMs = 100ULL * 366 * 24 * 3'600'000;
+
+v1::Rollout& AddRollout(Draft& draft, const std::string& version, const v1::RolloutOptions& options,
+                        v1::RolloutPhase phase) {
+  auto& rollouts = *draft.GetMutableState().mutable_rollouts();
+  const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
+  if (rollouts.size() >= kRolloutHistorySize) {
+    rollouts.erase(std::ranges::find_if(rollouts, HasEnded));
+  }
+  v1::Rollout& rollout = *rollouts.Add();
+  rollout.set_id(id);
+  rollout.set_version(version);
+  rollout.set_phase(phase);
+  *rollout.mutable_options() = options;
+  rollout.set_start_time_ms(draft.wall_time_ms);
+  return rollout;
+}
+
+absl::Status CheckNoPendingRollout(Draft& draft) {
+  const v1::Rollout* rollout = FindOpenRollout(draft);
+  if (rollout == nullptr || rollout->phase() == v1::ROLLOUT_PHASE_ACTIVE) return absl::OkStatus();
+  return absl::AbortedError(
+      fmt::format("busy: the rollout of version {} is not yet active; wait for it or abort it",
+                  rollout->version()));
+}
+
+absl::Status CheckOptions(const v1::RolloutOptions& options) {
+  const uint64_t longest_ms = std::max(options.retain_ms(), options.max_retain_ms());
+  if (longest_ms <= kMaxRetainMs) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "retain_ms and max_retain_ms must not exceed {}, but one is {}", kMaxRetainMs, longest_ms));
+}
+
+absl::Status CheckContent(const Draft& draft, const Candidate& candidate, bool force) {
+  const internal::VersionEntry& active = draft.table.active();
+  if (!force && !candidate.base_manifest_digest.empty() &&
+      candidate.base_manifest_digest != active.manifest().digest()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "version {} is a refresh of base {}, which is not the active version ({}); rebuild it on "
+        "the active version or use --force",
+        candidate.version.name(), candidate.base_name,
+        draft.table.has_active() ? active.name() : "none"));
+  }
+  return candidate.space_check;
+}
+
+// Makes `version` the one to activate, and predicts its waves. A resident version needs none.
+absl::StatusOr<v1::RolloutPlan> StageVersion(Draft& draft, const internal::VersionEntry& version) {
+  v1::RolloutPlan plan;
+  if (!IsSameVersion(version, draft.table.previous()) &&
+      !IsSameVersion(version, draft.table.active())) {
+    RetirePreviousVersion(draft);
+    *draft.table.mutable_next() = version;
+    LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictRollout(ReadPlacement(draft)));
+  }
+  plan.set_version(version.name());
+  plan.set_shard_count(version.segments_size());
+  const ShardsByDigest active = IndexShards(draft.table.active());
+  plan.set_changed_segment_count(std::ranges::count_if(
+      version.segments(), [&](const auto& segment) { return !active.contains(segment.digest()); }));
+  return plan;
+}
+
+absl::StatusOr<v1::Rollout*> BeginStaging(Draft& draft, const internal::VersionEntry& version,
+                                          const v1::RolloutOptions& options) {
+  LOCKSTEP_RETURN_IF_ERROR(StageVersion(draft, version).status());
+  if (v1::Rollout* superseded = FindOpenRollout(draft)) {
+    superseded->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
+  }
+  return &AddRollout(draft, version.name(), options, v1::ROLLOUT_PHASE_STAGING);
+}
+
+// A rollout of the active version has nothing to do but to follow the one that activated it.
+uint64_t RepeatRollout(Draft& draft, const v1::RolloutOptions& options) {
+  if (const v1::Rollout* open = FindOpenRollout(draft)) return open->id();
+  v1::Rollout& rollout =
+      AddRollout(draft, draft.table.active().name(), options, v1::ROLLOUT_PHASE_ACTIVE);
+  rollout.set_epoch(draft.table.epoch());
+  return rollout.id();
+}
+
+absl::StatusOr<google::protobuf::RepeatedPtrField<internal::NodeEntry>::iterator> GetNode(
+    Draft& draft, const std::string& name) {
+  auto& nodes = *draft.table.mutable_nodes();
+  const auto node = std::ranges::find(nodes, name, &internal::NodeEntry::name);
+  if (node == nodes.end()) return absl::NotFoundError(fmt::format("no node is named {:?}", name));
+  return node;
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
+                                      const v1::RolloutOptions& options) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
+  if (IsSameVersion(candidate.version, draft.table.active())) return RepeatRollout(draft, options);
+  if (candidate.checked_epoch != draft.table.epoch()) {
+    return absl::AbortedError("busy: another version became active during validation");
+  }
+  if (const absl::Status status = CheckContent(draft, candidate, options.force()); !status.ok()) {
+    v1::Rollout& rollout =
+        AddRollout(draft, candidate.version.name(), options, v1::ROLLOUT_PHASE_REJECTED);
+    rollout.set_reason(std::string(status.message()));
+    return rollout.id();
+  }
+  if (IsWaitingForIdle(draft, candidate)) {
+    return absl::AbortedError(fmt::format(
+        "busy: the previous version {} (space {}) has been in use within the last {}; move its "
+        "clients to the active space, or free it with the retire command",
+        draft.table.previous().name(), draft.table.previous().space(),
+        FormatDuration(draft.options.idle_period)));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* rollout,
+                            BeginStaging(draft, candidate.version, options));
+  return rollout->id();
+}
+
+absl::StatusOr<v1::RolloutPlan> PlanRollout(Draft& draft, const Candidate& candidate,
+                                            const v1::RolloutOptions& options) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
+  if (!IsSameVersion(candidate.version, draft.table.active())) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckContent(draft, candidate, options.force()));
+  }
+  return StageVersion(draft, candidate.version);
+}
+
+bool IsWaitingForIdle(Draft& draft, const Candidate& candidate) {
+  return draft.table.has_previous() && CheckNoPendingRollout(draft).ok() &&
+         !IsSameVersion(candidate.version, draft.table.previous()) && !IsPreviousVersionIdle(draft);
+}
+
+absl::StatusOr<uint64_t> ReleaseHold(Draft& draft) {
+  v1::Rollout* rollout = FindOpenRollout(draft);
+  if (rollout == nullptr || !rollout->options().hold()) {
+    if (rollout != nullptr && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE) return rollout->id();
+    return absl::FailedPreconditionError("no rollout is waiting to be activated");
+  }
+  rollout->mutable_options()->set_hold(false);
+  return rollout->id();
+}
+
+absl::StatusOr<uint64_t> AbortRollout(Draft& draft) {
+  v1::Rollout* rollout = FindOpenRollout(draft);
+  if (rollout == nullptr) return absl::FailedPreconditionError("no rollout is in progress");
+  if (rollout->epoch() != 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("version {} is already active; use the rollback command", rollout->version()));
+  }
+  FailRollout(draft, *rollout, v1::ROLLOUT_PHASE_ABORTED, "aborted by the abort command");
+  return rollout->id();
+}
+
+absl::StatusOr<uint64_t> StartRollback(Draft& draft) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
+  if (!draft.GetState().has_rollback_target()) {
+    return absl::FailedPreconditionError("no other version has been active before");
+  }
+  v1::RolloutOptions options;
+  options.set_force(true);
+  const internal::VersionEntry version = draft.GetState().rollback_target().version();
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(draft, version, options));
+  rollout->set_rollback(true);
+  return rollout->id();
+}
+
+absl::StatusOr<uint64_t> RetireNow(Draft& draft) {
+  if (draft.table.has_previous()) LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
+  RetirePreviousVersion(draft);
+  const v1::Rollout* rollout = FindOpenRollout(draft);
+  return rollout != nullptr && rollout->epoch() != 0 ? rollout->id() : 0;
+}
+
+absl::StatusOr<uint64_t> SetNodeDraining(Draft& draft, const std::string& name, bool draining) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(draft, name));
+  node->set_draining(draining);
+  const auto remaining_count =
+      std::ranges::count(draft.table.nodes(), false, &internal::NodeEntry::draining);
+  if (draining && remaining_count < draft.options.placement.min_replicas) {
+    return absl::FailedPreconditionError(
+        fmt::format("draining node {} would leave {} nodes, fewer than min_replicas={}", name,
+                    remaining_count, draft.options.placement.min_replicas));
+  }
+  return 0;
+}
+
+absl::StatusOr<uint64_t> RemoveNode(Draft& draft, const std::string& name) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(draft, name));
+  if (!node->suspect()) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} is live; drain it and stop it before removing it", name));
+  }
+  draft.table.mutable_nodes()->erase(node);
+  return 0;
+}
+
+void ApplyBlocklist(Draft& draft, const internal::BlocklistRecord& record) {
+  if (record.sequence() <= draft.GetState().blocklist_sequence()) return;
+  draft.GetMutableState().set_blocklist_sequence(record.sequence());
+  draft.table.clear_blocklist();
+  if (record.has_blob()) *draft.table.mutable_blocklist() = record.blob();
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,45 @@
+// The admin commands, as edits of the next table. admin.proto documents their meaning. Each
+// returns the id of the rollout that it concerns, or 0. After an error, the draft is discarded.
+
+#pragma once
+
+#include <string>
+
+#include "common/status.h"
+#include "controller/core/draft.h"
+#include "lockstep/v1/admin.pb.h"
+
+namespace lockstep::controller {
+
+// What the store says about the version of a rollout.
+struct Candidate {
+  internal::VersionEntry version;
+  // Set for a refresh.
+  std::string base_name;
+  std::string base_manifest_digest;
+  // The outcome of comparing its vectors with those of the version that was active at this epoch.
+  absl::Status space_check;
+  uint64_t checked_epoch = 0;
+};
+
+// A version whose content is at fault is recorded as a rejected rollout.
+absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
+                                      const v1::RolloutOptions& options);
+absl::StatusOr<v1::RolloutPlan> PlanRollout(Draft& draft, const Candidate& candidate,
+                                            const v1::RolloutOptions& options);
+
+// Returns whether StartRollout is busy only until the previous version is idle.
+bool IsWaitingForIdle(Draft& draft, const Candidate& candidate);
+
+absl::StatusOr<uint64_t> ReleaseHold(Draft& draft);
+absl::StatusOr<uint64_t> AbortRollout(Draft& draft);
+absl::StatusOr<uint64_t> StartRollback(Draft& draft);
+absl::StatusOr<uint64_t> RetireNow(Draft& draft);
+
+absl::StatusOr<uint64_t> SetNodeDraining(Draft& draft, const std::string& name, bool draining);
+absl::StatusOr<uint64_t> RemoveNode(Draft& draft, const std::string& name);
+
+// Ignores a record that is not newer than the table's.
+void ApplyBlocklist(Draft& draft, const internal::BlocklistRecord& record);
+
+}  // namespace lockstep::controller

@@ -1,0 +1,108 @@
+#include "controller/core/core.h"
+
+#include <algorithm>
+
+#include "controller/core/capacity_gate.h"
+#include "controller/core/membership.h"
+#include "controller/core/versions.h"
+
+namespace lockstep::controller {
+namespace {
+
+constexpr size_t kMaxRequestIdBytes = 128;
+constexpr int kAppliedCommandCount = 128;
+// An unreachable process may hold a table that is newer than the adopted one by a few writes.
+constexpr uint64_t kAdoptionNumberGap = 10'000;
+
+}  // namespace
+
+Decision Core::ComputeDecision(const Snapshot& snapshot) {
+  return FinishDraft(snapshot, BeginDraft(snapshot));
+}
+
+absl::StatusOr<Decision> Core::ApplyCommand(const Snapshot& snapshot,
+                                            const v1::CommandHeader& header,
+                                            const CommandFunction& command) {
+  Draft draft = BeginDraft(snapshot);
+  uint64_t rollout_id = 0;
+  if (const auto* applied = FindAppliedCommand(*snapshot.table, header.request_id())) {
+    rollout_id = applied->rollout_id();
+  } else {
+    LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(*snapshot.table, header));
+    LOCKSTEP_ASSIGN_OR_RETURN(rollout_id, command(draft));
+    auto& commands = *draft.GetMutableState().mutable_applied_commands();
+    internal::AppliedCommand& record = *commands.Add();
+    record.set_request_id(header.request_id());
+    record.set_rollout_id(rollout_id);
+    TrimOldest(commands, kAppliedCommandCount);
+  }
+  Decision decision = FinishDraft(snapshot, std::move(draft));
+  decision.rollout_id = rollout_id;
+  return decision;
+}
+
+Draft Core::BeginDraft(const Snapshot& snapshot) {
+  observations_.RecordSnapshot(*snapshot.table, snapshot.reports, snapshot.now);
+  Draft draft{*snapshot.table, snapshot.reports, observations_,
+              options_,        snapshot.now,     snapshot.wall_time_ms};
+  draft.table.set_number(draft.table.number() + 1);
+  UpdateNodes(draft);
+  UpdateRoutability(draft);
+  if (!IsFrozen(draft.table)) RemoveDrainedAssignments(draft);
+  RecordPeakLoad(draft);
+  return draft;
+}
+
+Decision Core::FinishDraft(const Snapshot& snapshot, Draft draft) const {
+  Decision decision{.progress = AdvanceRollout(draft)};
+  const internal::RoutingTable& current = *snapshot.table;
+  if (observations_.GetTableAge(current.controller().activation_table_number(), snapshot.now) >=
+      options_.confirmation_timeout) {
+    decision.expired_routers = ListUnconfirmedRouters(current, snapshot.reports);
+  }
+  // The table has no map fields, so equal tables have equal bytes.
+  const uint64_t number = draft.table.number();
+  draft.table.set_number(current.number());
+  if (draft.table.SerializeAsString() != current.SerializeAsString()) {
+    draft.table.set_number(number);
+    decision.table = std::move(draft.table);
+  }
+  return decision;
+}
+
+absl::Status CheckCommandHeader(const internal::RoutingTable& table,
+                                const v1::CommandHeader& header) {
+  if (header.request_id().empty() || header.request_id().size() > kMaxRequestIdBytes) {
+    return absl::InvalidArgumentError(fmt::format("request_id must have 1 to {} bytes, but has {}",
+                                                  kMaxRequestIdBytes, header.request_id().size()));
+  }
+  if (header.has_expected_epoch() && header.expected_epoch() != table.epoch()) {
+    return absl::AbortedError(fmt::format("expected_epoch is {}, but the cluster is at epoch {}",
+                                          header.expected_epoch(), table.epoch()));
+  }
+  return absl::OkStatus();
+}
+
+const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable& table,
+                                                   const std::string& request_id) {
+  const auto& commands = table.controller().applied_commands();
+  const auto position =
+      std::ranges::find(commands, request_id, &internal::AppliedCommand::request_id);
+  return position == commands.end() ? nullptr : &*position;
+}
+
+bool IsAheadOfTable(const internal::RoutingTable& table, const std::string& cluster_id,
+                    uint64_t table_number) {
+  if (cluster_id == table.cluster_id() || table.number() == 0) return table_number > table.number();
+  // Between two clusters that have activated nothing, etcd's stands.
+  return table.epoch() == 0 && table_number >= kTableNumbersPerEpoch;
+}
+
+std::optional<internal::RoutingTable> AdoptTable(const internal::RoutingTable& current,
+                                                 internal::RoutingTable found) {
+  if (!IsAheadOfTable(current, found.cluster_id(), found.number())) return std::nullopt;
+  found.set_number(std::max(found.number(), current.number()) + kAdoptionNumberGap);
+  return found;
+}
+
+}  // namespace lockstep::controller

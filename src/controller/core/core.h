@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "controller/core/draft.h"
+#include "controller/core/rollout.h"
+
+namespace lockstep::controller {
+
+struct Decision {
+  // Unset if nothing changes. It must be committed on the condition that the stored table is still
+  // the snapshot's and that this controller still leads.
+  std::optional<internal::RoutingTable> table;
+  // The routers whose leases to revoke, because they did not confirm an activation in time.
+  std::vector<std::string> expired_routers;
+  Progress progress;
+  // The response to a command.
+  uint64_t rollout_id = 0;
+};
+
+// One of the functions in commands.h.
+using CommandFunction = std::function<absl::StatusOr<uint64_t>(Draft&)>;
+
+// The decisions of one leader during one term. It does no I/O and reads no clock, and the only
+// state that it keeps between calls is timers. Not thread-safe.
+class Core {
+ public:
+  explicit Core(CoreOptions options) : options_(options) {}
+
+  Decision ComputeDecision(const Snapshot& snapshot);
+
+  // Applies the command and its immediate consequences as one table. A request id that has been
+  // applied before changes nothing and gets the same response.
+  absl::StatusOr<Decision> ApplyCommand(const Snapshot& snapshot, const v1::CommandHeader& header,
+                                        const CommandFunction& command);
+
+  // Returns a draft that reflects the reports and refers to `snapshot`.
+  Draft BeginDraft(const Snapshot& snapshot);
+
+ private:
+  Decision FinishDraft(const Snapshot& snapshot, Draft draft) const;
+
+  CoreOptions options_;
+  Observations observations_;
+};
+
+absl::Status CheckCommandHeader(const internal::RoutingTable& table,
+                                const v1::CommandHeader& header);
+
+// Returns null unless the command with `request_id` is among the recently applied ones.
+const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable& table,
+                                                   const std::string& request_id);
+
+// Returns whether a process with that cluster id and table number proves that etcd, which holds
+// `table`, has lost writes.
+bool IsAheadOfTable(const internal::RoutingTable& table, const std::string& cluster_id,
+                    uint64_t table_number);
+
+// Returns the table to commit if `found`, which a process or the store holds, is ahead.
+std::optional<internal::RoutingTable> AdoptTable(const internal::RoutingTable& current,
+                                                 internal::RoutingTable found);
+
+}  // namespace lockstep::controller

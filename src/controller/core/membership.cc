@@ -1,0 +1,141 @@
+#include "controller/core/membership.h"
+
+#include <algorithm>
+#include <set>
+
+#include "controller/core/versions.h"
+
+namespace lockstep::controller {
+namespace {
+
+bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment) {
+  const internal::ReplicaReport* replica = FindReplicaReport(report, assignment);
+  return replica != nullptr && replica->state() == internal::REPLICA_STATE_WARM;
+}
+
+// Calls `visit` with each assignment on a live node and whether the replica is warm.
+template <typename Visitor>
+void VisitLiveAssignments(Draft& draft, const Visitor& visit) {
+  for (internal::NodeEntry& node : *draft.table.mutable_nodes()) {
+    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+    if (report == nullptr) continue;
+    for (internal::Assignment& assignment : *node.mutable_assignments()) {
+      if (!assignment.draining()) visit(assignment, IsReportedWarm(*report, assignment));
+    }
+  }
+}
+
+}  // namespace
+
+void UpdateNodes(Draft& draft) {
+  auto& nodes = *draft.table.mutable_nodes();
+  std::set<std::string> known_names;
+  for (const internal::NodeEntry& node : nodes) known_names.insert(node.name());
+  for (const auto& [name, report] : draft.reports.nodes) {
+    if (!known_names.contains(name) && !report->stopping()) nodes.Add()->set_name(name);
+  }
+  std::sort(nodes.pointer_begin(), nodes.pointer_end(),
+            [](const auto* left, const auto* right) { return left->name() < right->name(); });
+  for (internal::NodeEntry& node : nodes) {
+    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+    node.set_suspect(report == nullptr);
+    if (report == nullptr) continue;
+    node.set_zone(report->zone());
+    node.set_query_address(report->query_address());
+    node.set_grpc_address(report->grpc_address());
+    node.set_index_memory_limit_bytes(report->index_memory_limit_bytes());
+  }
+}
+
+void UpdateRoutability(Draft& draft) {
+  const ShardsByDigest active = IndexShards(draft.table.active());
+  const ShardsByDigest previous = IndexShards(draft.table.previous());
+  const auto is_in_use = [&](const internal::Assignment& assignment) {
+    return active.contains(assignment.segment_digest()) ||
+           previous.contains(assignment.segment_digest());
+  };
+  bool wave_finished = true;
+  VisitLiveAssignments(draft, [&](const internal::Assignment& assignment, bool warm) {
+    if (!warm && !is_in_use(assignment)) wave_finished = false;
+  });
+  VisitLiveAssignments(draft, [&](internal::Assignment& assignment, bool warm) {
+    const bool in_use = is_in_use(assignment);
+    if (!warm && in_use && assignment.routable()) assignment.set_repair(true);
+    if (warm) assignment.set_repair(false);
+    // No query needs a staged replica yet, so a whole wave shares one table write.
+    if (!warm || in_use || wave_finished) assignment.set_routable(warm);
+  });
+}
+
+void RemoveDrainedAssignments(Draft& draft) {
+  uint64_t drained_number = draft.table.number() - 1;
+  for (const auto& [name, router] : draft.reports.routers) {
+    drained_number = std::min(drained_number, router->drained_table_number());
+  }
+  const auto is_drained = [&](const internal::Assignment& assignment) {
+    return assignment.draining() &&
+           (assignment.table_number() <= drained_number ||
+            draft.observations.GetTableAge(assignment.table_number(), draft.now) >=
+                draft.options.drain_timeout);
+  };
+  for (internal::NodeEntry& node : *draft.table.mutable_nodes()) {
+    auto& assignments = *node.mutable_assignments();
+    assignments.erase(std::remove_if(assignments.begin(), assignments.end(), is_drained),
+                      assignments.end());
+  }
+}
+
+bool IsFrozen(const internal::RoutingTable& table) {
+  std::set<std::string> zones;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    if (node.suspect() && !node.assignments().empty()) zones.insert(node.zone());
+  }
+  return zones.size() > 1;
+}
+
+bool IsUnloading(const Draft& draft) {
+  return std::ranges::any_of(draft.table.nodes(), [&](const internal::NodeEntry& node) {
+    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+    if (report == nullptr) return false;
+    const auto is_unassigned = [&](const internal::ReplicaReport& replica) {
+      return replica.state() != internal::REPLICA_STATE_FAILED &&
+             std::ranges::count(node.assignments(), replica.segment_digest(),
+                                &internal::Assignment::segment_digest) == 0;
+    };
+    return std::ranges::any_of(node.assignments(), &internal::Assignment::draining) ||
+           std::ranges::any_of(report->replicas(), is_unassigned);
+  });
+}
+
+std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table) {
+  std::vector<std::string> names;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    if (node.suspect()) names.push_back(node.name());
+  }
+  return names;
+}
+
+std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,
+                                           const Reports& reports,
+                                           const internal::VersionEntry& version) {
+  const ShardsByDigest shards = IndexShards(version);
+  std::vector<uint32_t> counts(version.segments_size());
+  for (const internal::NodeEntry& node : table.nodes()) {
+    const internal::NodeReport* report = FindLiveReport(reports, node.name());
+    if (report == nullptr || FindManifestReport(*report, version) == nullptr) continue;
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards.find(assignment.segment_digest());
+      if (shard != shards.end() && assignment.routable()) ++counts[shard->second];
+    }
+  }
+  return counts;
+}
+
+const internal::ManifestReport* FindManifestReport(const internal::NodeReport& report,
+                                                   const internal::VersionEntry& version) {
+  const auto position = std::ranges::find(report.manifests(), version.manifest().digest(),
+                                          &internal::ManifestReport::manifest_digest);
+  return position == report.manifests().end() ? nullptr : &*position;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,39 @@
+// Brings the table's nodes and assignments in line with what nodes and routers report.
+
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "controller/core/draft.h"
+
+namespace lockstep::controller {
+
+// Adds new nodes, copies changed addresses and limits, and marks the nodes without a lease.
+void UpdateNodes(Draft& draft);
+
+// Makes a replica on a live node routable exactly while the node reports it warm.
+void UpdateRoutability(Draft& draft);
+
+// Removes the draining assignments to which no router can still send a query.
+void RemoveDrainedAssignments(Draft& draft);
+
+// Returns whether nodes with replicas are missing in more than one zone. That is more likely a
+// fault of the control plane or the network than of the nodes, so the reports are no evidence.
+bool IsFrozen(const internal::RoutingTable& table);
+
+// Returns whether a live node holds memory for a replica that was removed from it.
+bool IsUnloading(const Draft& draft);
+
+std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table);
+
+// Returns, for each shard of `version`, its routable replicas on live nodes that have its manifest.
+std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,
+                                           const Reports& reports,
+                                           const internal::VersionEntry& version);
+
+// Returns null if the node has not loaded the manifest of `version`.
+const internal::ManifestReport* FindManifestReport(const internal::NodeReport& report,
+                                                   const internal::VersionEntry& version);
+
+}  // namespace lockstep::controller

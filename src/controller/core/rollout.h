@@ -1,0 +1,36 @@
+// The state machine of a rollout.
+
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "controller/core/draft.h"
+#include "lockstep/v1/admin.pb.h"
+
+namespace lockstep::controller {
+
+// What the table does not store about the rollout in progress, because it changes too often.
+struct Progress {
+  std::string waiting_for;
+  uint32_t warm_replica_count = 0;
+  uint32_t planned_replica_count = 0;
+};
+
+bool HasEnded(const v1::Rollout& rollout);
+
+// Returns the rollout that has not ended, or null.
+v1::Rollout* FindOpenRollout(Draft& draft);
+
+// Ends a rollout that has not been activated. The planner then restores the active version.
+void FailRollout(Draft& draft, v1::Rollout& rollout, v1::RolloutPhase phase,
+                 const std::string& reason);
+
+// Plans the replicas, and takes the rollout in progress as far as the reports allow.
+Progress AdvanceRollout(Draft& draft);
+
+// Returns the routers that hold a lease and may still start a query on an older epoch.
+std::vector<std::string> ListUnconfirmedRouters(const internal::RoutingTable& table,
+                                                const Reports& reports);
+
+}  // namespace lockstep::controller

@@ -1,0 +1,30 @@
+#include "controller/core/snapshot.h"
+
+#include <algorithm>
+
+namespace lockstep::controller {
+
+Reports SelectOwnReports(Reports reports, const std::string& cluster_id) {
+  const auto is_foreign = [&](const auto& entry) {
+    return !entry.second->cluster_id().empty() && entry.second->cluster_id() != cluster_id;
+  };
+  std::erase_if(reports.nodes, is_foreign);
+  std::erase_if(reports.routers, is_foreign);
+  return reports;
+}
+
+const internal::NodeReport* FindLiveReport(const Reports& reports, const std::string& node_name) {
+  const auto position = reports.nodes.find(node_name);
+  if (position == reports.nodes.end() || position->second->stopping()) return nullptr;
+  return position->second.get();
+}
+
+const internal::ReplicaReport* FindReplicaReport(const internal::NodeReport& report,
+                                                 const internal::Assignment& assignment) {
+  if (report.table_number() < assignment.table_number()) return nullptr;
+  const auto position = std::ranges::find(report.replicas(), assignment.segment_digest(),
+                                          &internal::ReplicaReport::segment_digest);
+  return position == report.replicas().end() ? nullptr : &*position;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,54 @@
+// The inputs of the controller's decisions.
+
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "cluster/table.h"
+#include "common/time.h"
+#include "controller/planner/placement.h"
+#include "lockstep/internal/reports.pb.h"
+
+namespace lockstep::controller {
+
+struct CoreOptions {
+  PlacementPolicy placement;
+  // How long a node may be without a lease before its replicas are rebuilt elsewhere.
+  Duration repair_grace_period = std::chrono::seconds(30);
+  // The previous version is idle when no router has fallen back to it for this long.
+  Duration idle_period = std::chrono::seconds(10);
+  // A router that has not confirmed an activation by then loses its lease.
+  Duration confirmation_timeout = std::chrono::seconds(5);
+  // A replica is unloaded after this long even if a router still has a query pinned to its table.
+  Duration drain_timeout = std::chrono::seconds(15);
+};
+
+// The reports of the processes that hold a lease, by name.
+struct Reports {
+  std::map<std::string, std::shared_ptr<const internal::NodeReport>> nodes;
+  std::map<std::string, std::shared_ptr<const internal::RouterReport>> routers;
+};
+
+// The table and the reports at one revision of etcd. That is why a router that is missing from
+// `reports` cannot hold a lease together with a table older than `table`.
+struct Snapshot {
+  cluster::TablePointer table;
+  Reports reports;
+  TimePoint now;
+  // Since the Unix epoch. Only retention, the history and the peak load use it.
+  int64_t wall_time_ms = 0;
+};
+
+// Returns `reports` without the processes that hold the table of another cluster.
+Reports SelectOwnReports(Reports reports, const std::string& cluster_id);
+
+// Returns null unless the node holds a lease and is not shutting down.
+const internal::NodeReport* FindLiveReport(const Reports& reports, const std::string& node_name);
+
+// Returns what the node says about `assignment`, or null if its report predates the assignment.
+const internal::ReplicaReport* FindReplicaReport(const internal::NodeReport& report,
+                                                 const internal::Assignment& assignment);
+
+}  // namespace lockstep::controller

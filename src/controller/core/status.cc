@@ -1,0 +1,184 @@
+#include "controller/core/status.h"
+
+#include <algorithm>
+
+#include "common/status.h"
+#include "controller/core/capacity_gate.h"
+#include "controller/core/membership.h"
+#include "controller/core/versions.h"
+
+namespace lockstep::controller {
+namespace {
+
+v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::VersionEntry& version) {
+  v1::VersionStatus status;
+  status.set_version(version.name());
+  status.set_space(version.space());
+  status.set_dimension(version.dimension());
+  status.set_shard_count(version.segments_size());
+  status.set_item_count(version.item_count());
+  status.set_metric(version.metric());
+  status.set_index_type(version.index_type());
+  for (const internal::SegmentEntry& segment : version.segments()) {
+    status.set_index_bytes(status.index_bytes() + segment.size_bytes());
+  }
+  if (version.has_recall()) {
+    v1::RecallStatus& recall = *status.mutable_recall();
+    recall.set_target(version.recall().target());
+    recall.set_mean(version.recall().mean());
+    recall.set_first_percentile(version.recall().first_percentile());
+    recall.set_worst_shard(version.recall().worst_shard());
+  }
+  status.set_activation_epoch(version.activation_epoch());
+  status.set_min_serving_replica_count(
+      std::ranges::min(CountServingReplicas(*snapshot.table, snapshot.reports, version)));
+  return status;
+}
+
+v1::ReplicaState GetReplicaState(const internal::Assignment& assignment, bool live,
+                                 const internal::ReplicaReport* replica) {
+  if (assignment.draining()) return v1::REPLICA_STATE_DRAINING;
+  if (!live && assignment.routable()) return v1::REPLICA_STATE_SERVING;
+  switch (replica == nullptr ? internal::REPLICA_STATE_FETCHING : replica->state()) {
+    case internal::REPLICA_STATE_LOADING:
+      return v1::REPLICA_STATE_LOADING;
+    case internal::REPLICA_STATE_WARMING:
+      return v1::REPLICA_STATE_WARMING;
+    case internal::REPLICA_STATE_WARM:
+      return assignment.routable() ? v1::REPLICA_STATE_SERVING : v1::REPLICA_STATE_WARMING;
+    default:
+      return v1::REPLICA_STATE_FETCHING;
+  }
+}
+
+using VersionIndexes = std::vector<std::pair<std::string, ShardsByDigest>>;
+
+void DescribeReplicas(const internal::NodeEntry& node, const internal::NodeReport* report,
+                      const VersionIndexes& versions, v1::NodeStatus& status) {
+  for (const auto& [version_name, shards] : versions) {
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards.find(assignment.segment_digest());
+      if (shard == shards.end()) continue;
+      const internal::ReplicaReport* replica =
+          report == nullptr ? nullptr : FindReplicaReport(*report, assignment);
+      v1::ReplicaStatus& entry = *status.add_replicas();
+      entry.set_version(version_name);
+      entry.set_shard(shard->second);
+      entry.set_state(GetReplicaState(assignment, report != nullptr, replica));
+      if (replica != nullptr) entry.set_error(replica->error());
+    }
+  }
+}
+
+v1::NodeStatus DescribeNode(const internal::NodeEntry& node, const Reports& reports,
+                            const VersionIndexes& versions) {
+  v1::NodeStatus status;
+  const internal::NodeReport* report = FindLiveReport(reports, node.name());
+  status.set_name(node.name());
+  status.set_zone(node.zone());
+  status.set_live(report != nullptr);
+  status.set_draining(node.draining());
+  status.set_index_memory_limit_bytes(node.index_memory_limit_bytes());
+  if (report != nullptr) {
+    status.set_index_bytes(report->index_bytes());
+    status.set_peak_index_bytes(report->peak_index_bytes());
+    status.set_resident_set_bytes(report->resident_set_bytes());
+    status.set_fetched_segment_count(report->fetched_segment_count());
+  }
+  DescribeReplicas(node, report, versions, status);
+  return status;
+}
+
+void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
+  const internal::RoutingTable& table = *snapshot.table;
+  for (const auto& [name, report] : snapshot.reports.routers) {
+    v1::RouterStatus& router = *status.add_routers();
+    router.set_name(name);
+    router.set_grpc_address(report->grpc_address());
+    router.set_epoch_confirmed(report->table_number() >=
+                               table.controller().activation_table_number());
+    router.set_blocklist_confirmed(report->blocklist_digest() == table.blocklist().digest());
+    router.set_query_qps(report->query_qps());
+    router.set_fallback_qps(report->fallback_qps());
+    router.set_p99_ms(report->p99_seconds() * 1e3);
+    status.set_query_qps(status.query_qps() + report->query_qps());
+    status.set_fallback_qps(status.fallback_qps() + report->fallback_qps());
+  }
+}
+
+void AddWarnings(const internal::RoutingTable& table, v1::ClusterStatus& status) {
+  if (IsFrozen(table)) {
+    status.add_warnings(
+        "nodes are missing in more than one zone, so nothing is unloaded or activated; restart "
+        "them or remove them");
+  }
+  for (const v1::VersionStatus* version : {&status.active(), &status.previous()}) {
+    if (version->shard_count() > 0 &&
+        version->min_serving_replica_count() < status.min_replicas()) {
+      status.add_warnings(fmt::format(
+          "a shard of version {} has {} serving replicas, fewer than "
+          "min_replicas={}",
+          version->version(), version->min_serving_replica_count(), status.min_replicas()));
+    }
+  }
+}
+
+}  // namespace
+
+v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& options,
+                                  const Progress& progress, bool omit_replicas) {
+  const internal::RoutingTable& table = *snapshot.table;
+  const internal::ControllerState& state = table.controller();
+  v1::ClusterStatus status;
+  status.set_epoch(table.epoch());
+  if (table.has_active()) *status.mutable_active() = DescribeVersion(snapshot, table.active());
+  if (table.has_previous())
+    *status.mutable_previous() = DescribeVersion(snapshot, table.previous());
+  if (table.has_next()) *status.mutable_next() = DescribeVersion(snapshot, table.next());
+  if (!state.rollouts().empty()) {
+    *status.mutable_rollout() = DescribeRollout(*state.rollouts().rbegin(), progress);
+  }
+  VersionIndexes versions;
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    if (!omit_replicas) versions.emplace_back(version->name(), IndexShards(*version));
+  }
+  for (const internal::NodeEntry& node : table.nodes()) {
+    *status.add_nodes() = DescribeNode(node, snapshot.reports, versions);
+  }
+  DescribeRouters(snapshot, status);
+  *status.mutable_history() = state.history();
+  status.set_blocked_id_count(table.blocklist().size_bytes() / sizeof(uint64_t));
+  status.set_peak_qps(GetPeakQps(state, snapshot.wall_time_ms));
+  status.set_cluster_id(table.cluster_id());
+  status.set_table_number(table.number());
+  status.set_replicas(options.placement.replicas);
+  status.set_min_replicas(options.placement.min_replicas);
+  AddWarnings(table, status);
+  return status;
+}
+
+v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& progress) {
+  if (!HasEnded(rollout)) {
+    rollout.set_waiting_for(progress.waiting_for);
+    rollout.set_warm_replica_count(progress.warm_replica_count);
+    rollout.set_planned_replica_count(progress.planned_replica_count);
+  }
+  return rollout;
+}
+
+v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& table) {
+  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
+  if (table.controller().has_rollback_target()) {
+    versions.push_back(&table.controller().rollback_target().version());
+  }
+  v1::ListReferencesResponse response;
+  for (const internal::VersionEntry* version : versions) {
+    if (std::ranges::count(response.versions(), version->name()) > 0) continue;
+    response.add_versions(version->name());
+    response.add_blob_digests(version->manifest().digest());
+  }
+  if (table.has_blocklist()) response.add_blob_digests(table.blocklist().digest());
+  return response;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,19 @@
+// Describes a snapshot in the terms of the admin API.
+
+#pragma once
+
+#include "controller/core/rollout.h"
+#include "controller/core/snapshot.h"
+#include "lockstep/v1/admin.pb.h"
+
+namespace lockstep::controller {
+
+v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& options,
+                                  const Progress& progress, bool omit_replicas);
+
+// Returns a stored rollout with its progress fields filled.
+v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& progress);
+
+v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& table);
+
+}  // namespace lockstep::controller

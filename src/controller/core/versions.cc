@@ -1,0 +1,144 @@
+#include "controller/core/versions.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace lockstep::controller {
+namespace {
+
+constexpr uint64_t kDefaultRetainMs = 120'000;
+constexpr int kHistorySize = 32;
+
+internal::CachedVersion RecordHolders(const internal::RoutingTable& table,
+                                      const internal::VersionEntry& version) {
+  internal::CachedVersion cached;
+  *cached.mutable_version() = version;
+  const ShardsByDigest shards = IndexShards(version);
+  for (const internal::NodeEntry& node : table.nodes()) {
+    internal::NodeShards holder;
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards.find(assignment.segment_digest());
+      if (shard != shards.end()) holder.add_shards(shard->second);
+    }
+    holder.set_node(node.name());
+    if (!holder.shards().empty()) *cached.add_nodes() = std::move(holder);
+  }
+  return cached;
+}
+
+internal::Retention ComputeRetention(const Draft& draft, const v1::Rollout& rollout) {
+  internal::Retention retention;
+  // Clients that know only the withdrawn space are answered until an operator decides otherwise.
+  if (rollout.rollback() && draft.table.previous().space() != draft.table.active().space()) {
+    return retention;
+  }
+  const v1::RolloutOptions& options = rollout.options();
+  retention.set_earliest_time_ms(
+      draft.wall_time_ms + (options.has_retain_ms() ? options.retain_ms() : kDefaultRetainMs));
+  if (options.has_max_retain_ms()) {
+    retention.set_latest_time_ms(draft.wall_time_ms + options.max_retain_ms());
+  }
+  return retention;
+}
+
+}  // namespace
+
+ShardsByDigest IndexShards(const internal::VersionEntry& version) {
+  ShardsByDigest shards;
+  shards.reserve(version.segments_size());
+  for (int shard = 0; shard < version.segments_size(); ++shard) {
+    shards.emplace(version.segments(shard).digest(), shard);
+  }
+  return shards;
+}
+
+internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
+                                        const internal::BlobReference& manifest_blob) {
+  internal::VersionEntry version;
+  version.set_name(manifest.name());
+  version.set_space(manifest.space());
+  version.set_dimension(manifest.dimension());
+  *version.mutable_manifest() = manifest_blob;
+  version.set_metric(manifest.metric());
+  version.set_index_type(manifest.index_type());
+  if (manifest.has_recall()) *version.mutable_recall() = manifest.recall();
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    internal::SegmentEntry& entry = *version.add_segments();
+    entry.set_digest(segment.blob().digest());
+    entry.set_size_bytes(segment.blob().size_bytes());
+    version.set_item_count(version.item_count() + segment.row_count());
+  }
+  return version;
+}
+
+bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right) {
+  return left.manifest().digest() == right.manifest().digest();
+}
+
+void ActivateVersion(Draft& draft, v1::Rollout& rollout) {
+  internal::RoutingTable& table = draft.table;
+  internal::ControllerState& state = draft.GetMutableState();
+  internal::VersionEntry version = table.has_next() ? table.next() : table.previous();
+  table.clear_next();
+  if (table.has_active()) {
+    *state.mutable_rollback_target() = RecordHolders(table, table.active());
+    *table.mutable_previous() = table.active();
+  }
+  table.set_epoch(table.epoch() + 1);
+  table.set_number(std::max(table.number(), table.epoch() * kTableNumbersPerEpoch));
+  version.set_activation_epoch(table.epoch());
+  *table.mutable_active() = std::move(version);
+
+  rollout.set_epoch(table.epoch());
+  state.set_activation_table_number(table.number());
+  if (table.has_previous()) *state.mutable_retention() = ComputeRetention(draft, rollout);
+  v1::Activation& activation = *state.add_history();
+  activation.set_epoch(table.epoch());
+  activation.set_version(table.active().name());
+  activation.set_space(table.active().space());
+  activation.set_time_ms(draft.wall_time_ms);
+  activation.set_rollback(rollout.rollback());
+  TrimOldest(*state.mutable_history(), kHistorySize);
+}
+
+void RetirePreviousVersion(Draft& draft) {
+  draft.table.clear_previous();
+  draft.GetMutableState().clear_retention();
+}
+
+bool IsPreviousVersionIdle(const Draft& draft) {
+  // A router falls back only for a space that the active version does not have.
+  if (draft.table.previous().space() == draft.table.active().space()) return true;
+  const uint64_t activation_number = draft.GetState().activation_table_number();
+  const Duration idle_period = draft.options.idle_period;
+  return draft.observations.GetRouterStability(draft.now) >= idle_period &&
+         draft.observations.GetTableAge(activation_number, draft.now) >= idle_period &&
+         std::ranges::all_of(draft.reports.routers, [&](const auto& entry) {
+           return entry.second->table_number() >= activation_number &&
+                  entry.second->fallback_idle_seconds() >= ToSeconds(idle_period);
+         });
+}
+
+std::string ApplyRetention(Draft& draft) {
+  const internal::Retention& retention = draft.GetState().retention();
+  const std::string& name = draft.table.previous().name();
+  if (!retention.has_latest_time_ms() || draft.wall_time_ms < retention.latest_time_ms()) {
+    if (!retention.has_earliest_time_ms()) {
+      return fmt::format("the retire command to free the withdrawn version {}", name);
+    }
+    if (draft.wall_time_ms < retention.earliest_time_ms()) {
+      const std::chrono::milliseconds remaining(retention.earliest_time_ms() - draft.wall_time_ms);
+      return fmt::format("the retention of version {} to end in {}", name,
+                         FormatDuration(std::chrono::ceil<std::chrono::seconds>(remaining)));
+    }
+    if (!IsPreviousVersionIdle(draft)) {
+      return fmt::format("version {} to receive no query for {}", name,
+                         FormatDuration(draft.options.idle_period));
+    }
+  }
+  RetirePreviousVersion(draft);
+  return "";
+}
+
+}  // namespace lockstep::controller

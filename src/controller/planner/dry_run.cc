@@ -1,0 +1,141 @@
+#include "controller/planner/dry_run.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+#include "controller/planner/planner.h"
+
+namespace lockstep::controller {
+namespace {
+
+constexpr int kMaxStepCount = 200;
+
+// Returns `placement` with other nodes and segments, and with every load finished.
+Placement RebuildPlacement(const Placement& placement, std::vector<PlacementNode> nodes,
+                           std::vector<PlacementSegment> segments) {
+  Placement result(placement.GetPolicy(), std::move(nodes), std::move(segments));
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    for (Replica replica : placement.GetReplicas(segment)) {
+      if (replica.status == ReplicaStatus::kLoading) replica.status = ReplicaStatus::kWarm;
+      result.AddReplica(segment, replica);
+    }
+  }
+  return result;
+}
+
+class Prediction {
+ public:
+  explicit Prediction(const Placement& placement) : placement_(placement) {
+    std::vector<PlacementNode> nodes = placement.GetNodes();
+    for (NodeIndex node = 0; node < nodes.size(); ++node) {
+      if (nodes[node].health == NodeHealth::kSuspect) nodes[node].health = NodeHealth::kLost;
+      v1::PlannedNode& planned = *plan_.add_nodes();
+      planned.set_name(nodes[node].name);
+      planned.set_index_memory_limit_bytes(nodes[node].limit_bytes);
+      planned.set_index_bytes(placement.GetUsedBytes(node));
+      planned.set_peak_index_bytes(placement.GetUsedBytes(node));
+      planned.set_final_index_bytes(placement.GetUsedBytes(node));
+    }
+    placement_ = RebuildPlacement(placement, std::move(nodes), placement.GetSegments());
+  }
+
+  const Placement& GetPlacement() const { return placement_; }
+  const v1::RolloutPlan& GetPlan() const { return plan_; }
+
+  // Returns the shortfall of staging.
+  Shortfall RunWaves() {
+    for (int step = 0; step < kMaxStepCount; ++step) {
+      const Placement before = placement_;
+      const PlanResult result = PlanNextWave(placement_, {});
+      RecordWave(before);
+      if (result.settled) return result.shortfall;
+      placement_ = RebuildPlacement(placement_, placement_.GetNodes(), placement_.GetSegments());
+    }
+    return MeasureShortfall(placement_, placement_.GetPolicy().min_replicas);
+  }
+
+  // Activates the next version if there is one, else retires the previous one.
+  void AdvanceVersions() {
+    std::vector<PlacementSegment> segments = placement_.GetSegments();
+    const bool activating = placement_.HasNextVersion();
+    for (PlacementSegment& segment : segments) {
+      segment.in_previous = activating && segment.in_active;
+      if (activating) segment.in_active = std::exchange(segment.in_next, false);
+    }
+    placement_ = RebuildPlacement(placement_, placement_.GetNodes(), std::move(segments));
+  }
+
+ private:
+  void RecordWave(const Placement& before) {
+    for (SegmentIndex segment = 0; segment < before.GetSegments().size(); ++segment) {
+      for (const Replica& replica : before.GetReplicas(segment)) {
+        if (placement_.FindReplica(segment, replica.node) != nullptr) continue;
+        wave_.set_unloaded_replica_count(wave_.unloaded_replica_count() + 1);
+      }
+      for (const Replica& replica : placement_.GetReplicas(segment)) {
+        if (before.FindReplica(segment, replica.node) != nullptr) continue;
+        wave_.set_loaded_replica_count(wave_.loaded_replica_count() + 1);
+        wave_.set_loaded_bytes(wave_.loaded_bytes() + before.GetSize(segment));
+      }
+    }
+    for (NodeIndex node = 0; node < before.GetNodes().size(); ++node) {
+      v1::PlannedNode& planned = *plan_.mutable_nodes(static_cast<int>(node));
+      planned.set_final_index_bytes(placement_.GetUsedBytes(node));
+      planned.set_peak_index_bytes(
+          std::max(planned.peak_index_bytes(), planned.final_index_bytes()));
+    }
+    if (wave_.loaded_replica_count() == 0) return;
+    wave_.set_after_activation(!before.HasNextVersion());
+    *plan_.add_waves() = std::exchange(wave_, {});
+  }
+
+  Placement placement_;
+  v1::RolloutPlan plan_;
+  // Collects removals until the next wave that loads replicas.
+  v1::PlannedWave wave_;
+};
+
+absl::Status MakeRefusal(const Placement& placement, const Shortfall& shortfall,
+                         std::string_view requirement) {
+  uint32_t node_count = 0;
+  uint64_t limit_bytes = 0;
+  for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
+    if (!placement.IsEligible(node)) continue;
+    ++node_count;
+    limit_bytes += placement.GetNodes()[node].limit_bytes;
+  }
+  return absl::ResourceExhaustedError(
+      fmt::format("the version does not fit in index memory: the shortfall is {} ({} bytes, {} "
+                  "replicas) to {}, "
+                  "on {} available nodes with {} in total; raise --index-memory-limit or add nodes",
+                  FormatSize(shortfall.size_bytes), shortfall.size_bytes, shortfall.replica_count,
+                  requirement, node_count, FormatSize(limit_bytes)));
+}
+
+}  // namespace
+
+absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
+  Prediction prediction(placement);
+  if (const Shortfall shortfall = prediction.RunWaves(); shortfall.replica_count > 0) {
+    return MakeRefusal(placement, shortfall,
+                       fmt::format("keep min_replicas={} of each shard of each resident version",
+                                   placement.GetPolicy().min_replicas));
+  }
+  prediction.AdvanceVersions();
+  prediction.RunWaves();
+  prediction.AdvanceVersions();
+  prediction.RunWaves();
+  // While nodes are missing, the floor is all that can be required.
+  const bool all_live = std::ranges::all_of(placement.GetNodes(), [](const PlacementNode& node) {
+    return node.health == NodeHealth::kLive;
+  });
+  const Shortfall shortfall =
+      MeasureShortfall(prediction.GetPlacement(), placement.GetTargetCount());
+  if (all_live && shortfall.replica_count > 0) {
+    return MakeRefusal(placement, shortfall,
+                       fmt::format("hold replicas={} of each shard", placement.GetTargetCount()));
+  }
+  return prediction.GetPlan();
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,15 @@
+// Predicts a rollout by running the planner on a cluster in which every wave succeeds.
+
+#pragma once
+
+#include "common/status.h"
+#include "controller/planner/placement.h"
+#include "lockstep/v1/admin.pb.h"
+
+namespace lockstep::controller {
+
+// `placement` has a next version and no previous one. Fills the waves and the nodes of the plan, or
+// fails with RESOURCE_EXHAUSTED and the shortfall. Missing nodes are assumed not to return.
+absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement);
+
+}  // namespace lockstep::controller

@@ -1,0 +1,154 @@
+// The planner's model of a cluster: which node holds which segment.
+
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace lockstep::controller {
+
+using NodeIndex = uint32_t;
+using SegmentIndex = uint32_t;
+
+// How the shards of one node are distributed over the nodes of the other zones.
+enum class Layout : uint8_t {
+  // Over as many nodes as possible, so that they share the load of a dead node.
+  kSpread,
+  // Over one node per zone.
+  kMirrored,
+};
+
+struct PlacementPolicy {
+  uint32_t replicas = 3;
+  uint32_t min_replicas = 2;
+  // Applies when there is one zone per replica; otherwise only kMirrored keeps the fan-out low.
+  // kMirrored lowers the fan-out of hedges and failovers, but a dead node then raises the load of
+  // its mirrors by half. Choose it if nodes have that headroom (journal/replica-layout.md).
+  Layout layout = Layout::kSpread;
+};
+
+enum class NodeHealth : uint8_t {
+  kLive,
+  // Without a lease for less than the grace period. Its replicas are neither used nor replaced.
+  kSuspect,
+  // Its replicas are replaced.
+  kLost,
+};
+
+struct PlacementNode {
+  std::string name;
+  uint32_t zone = 0;
+  uint64_t limit_bytes = 0;
+  NodeHealth health = NodeHealth::kLive;
+  bool draining = false;
+};
+
+// A segment in none of the three versions is obsolete.
+struct PlacementSegment {
+  std::string digest;
+  uint64_t size_bytes = 0;
+  bool in_active = false;
+  bool in_previous = false;
+  bool in_next = false;
+  // Nodes that probably have the segment in their disk cache.
+  std::vector<NodeIndex> cached_nodes;
+};
+
+enum class ReplicaStatus : uint8_t { kLoading, kWarm, kFailed };
+
+struct Replica {
+  NodeIndex node = 0;
+  ReplicaStatus status = ReplicaStatus::kLoading;
+  // The replica is removed once the segment's other replicas are warm.
+  bool leaving = false;
+
+  bool operator==(const Replica&) const = default;
+};
+
+// The claims on memory, highest first. A replica may be evicted only for a higher claim.
+enum class Priority : uint8_t {
+  kLastReplica,
+  kActiveFloor,
+  kPreviousFloor,
+  kStagedFloor,
+  kActiveExtra,
+  kOtherExtra,
+};
+
+// A value type. A replica that is draining is not part of it.
+class Placement {
+ public:
+  Placement(PlacementPolicy policy, std::vector<PlacementNode> nodes,
+            std::vector<PlacementSegment> segments);
+
+  const PlacementPolicy& GetPolicy() const { return policy_; }
+  const std::vector<PlacementNode>& GetNodes() const { return nodes_; }
+  const std::vector<PlacementSegment>& GetSegments() const { return segments_; }
+  uint64_t GetSize(SegmentIndex segment) const { return segments_[segment].size_bytes; }
+
+  void AddReplica(SegmentIndex segment, Replica replica);
+  Replica RemoveReplica(SegmentIndex segment, NodeIndex node);
+  // Replaces the replica of `segment` on `replica.node`.
+  void UpdateReplica(SegmentIndex segment, Replica replica);
+
+  // Returns null if `node` has no replica of `segment`.
+  const Replica* FindReplica(SegmentIndex segment, NodeIndex node) const;
+  const std::vector<Replica>& GetReplicas(SegmentIndex segment) const { return replicas_[segment]; }
+  const std::vector<SegmentIndex>& GetNodeSegments(NodeIndex node) const {
+    return node_segments_[node];
+  }
+  uint64_t GetUsedBytes(NodeIndex node) const { return used_bytes_[node]; }
+  // The node's share of the goal version, which stands for its query load.
+  uint64_t GetGoalBytes(NodeIndex node) const { return goal_bytes_[node]; }
+  bool HasRoom(NodeIndex node, uint64_t size_bytes) const {
+    return used_bytes_[node] + size_bytes <= nodes_[node].limit_bytes;
+  }
+
+  bool HasNextVersion() const { return has_next_version_; }
+  // The goal version is the next one if there is one, else the active one.
+  bool IsGoal(SegmentIndex segment) const {
+    return has_next_version_ ? segments_[segment].in_next : segments_[segment].in_active;
+  }
+  bool IsInUse(SegmentIndex segment) const {
+    return segments_[segment].in_active || segments_[segment].in_previous;
+  }
+  bool IsEligible(NodeIndex node) const {
+    return nodes_[node].health == NodeHealth::kLive && !nodes_[node].draining;
+  }
+  // A held replica counts towards the segment's replica count.
+  bool IsHeld(const Replica& replica) const;
+  // A held replica that can answer queries now.
+  bool IsServing(const Replica& replica) const;
+  uint32_t CountHeld(SegmentIndex segment) const;
+  uint32_t CountServing(SegmentIndex segment) const;
+  uint32_t CountHeldInZone(SegmentIndex segment, uint32_t zone) const;
+
+  // The policy's replica count, or the number of nodes if that is lower.
+  uint32_t GetTargetCount() const { return static_cast<uint32_t>(zone_caps_.size()); }
+  // The most replicas that one zone may have when a segment has `replica_count` of them.
+  uint32_t GetZoneCap(uint32_t replica_count) const;
+  Layout GetLayout() const;
+
+  // Returns how many replicas of `segment` have a claim of `priority` or higher.
+  uint32_t GetProtectedCount(SegmentIndex segment, Priority priority) const;
+  // Returns whether the segment keeps its protected replicas, in distinct zones, without the one
+  // on `node`.
+  bool IsEvictable(SegmentIndex segment, NodeIndex node, Priority priority) const;
+
+ private:
+  PlacementPolicy policy_;
+  std::vector<PlacementNode> nodes_;
+  std::vector<PlacementSegment> segments_;
+  bool has_next_version_ = false;
+  uint32_t zone_count_ = 0;
+  // Indexed by the replica count minus 1.
+  std::vector<uint32_t> zone_caps_;
+
+  std::vector<std::vector<Replica>> replicas_;
+  std::vector<std::vector<SegmentIndex>> node_segments_;
+  std::vector<uint64_t> used_bytes_;
+  std::vector<uint64_t> goal_bytes_;
+};
+
+}  // namespace lockstep::controller

@@ -1,0 +1,228 @@
+#include "controller/planner/planner.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "controller/planner/release.h"
+#include "controller/planner/solver.h"
+#include "controller/planner/wave.h"
+
+namespace lockstep::controller {
+namespace {
+
+// A tight fit is attempted again with other tie-breaks, as often as the size of the problem (nodes
+// times segments) goes into this budget.
+constexpr uint64_t kAttemptBudget = 32'000;
+constexpr uint64_t kMaxAttemptCount = 24;
+
+// Returns the segments that match, largest first, which packs best.
+template <typename Predicate>
+std::vector<SegmentIndex> SelectSegments(const Placement& placement, const Predicate& matches) {
+  std::vector<SegmentIndex> segments;
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    if (matches(segment)) segments.push_back(segment);
+  }
+  std::ranges::stable_sort(segments, std::greater(),
+                           [&](SegmentIndex segment) { return placement.GetSize(segment); });
+  return segments;
+}
+
+std::vector<SegmentIndex> SelectGoalSegments(const Placement& placement) {
+  return SelectSegments(placement, [&](SegmentIndex segment) { return placement.IsGoal(segment); });
+}
+
+template <typename Predicate>
+uint32_t CountReplicas(const Placement& placement, SegmentIndex segment, const Predicate& matches) {
+  return std::ranges::count_if(placement.GetReplicas(segment), matches);
+}
+
+uint32_t CountLiveHeld(const Placement& placement, SegmentIndex segment) {
+  return CountReplicas(placement, segment, [&](const Replica& replica) {
+    return placement.IsHeld(replica) && placement.IsEligible(replica.node);
+  });
+}
+
+// Includes leaving replicas, so that a move or a drain never evicts another segment's floor.
+uint32_t CountPresent(const Placement& placement, SegmentIndex segment) {
+  return CountReplicas(placement, segment, [&](const Replica& replica) {
+    return replica.status != ReplicaStatus::kFailed &&
+           placement.GetNodes()[replica.node].health != NodeHealth::kLost;
+  });
+}
+
+bool IsLoading(const Placement& placement) {
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    for (const Replica& replica : placement.GetReplicas(segment)) {
+      if (replica.status == ReplicaStatus::kLoading && placement.IsEligible(replica.node)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Restores the replicas that have a claim of `priority`, as far as memory allows.
+void RepairSegments(Placement& placement, Priority priority, bool frozen) {
+  const auto is_short = [&](const Placement& state, SegmentIndex segment) {
+    const uint32_t count = priority == Priority::kPreviousFloor ? state.CountHeld(segment)
+                                                                : CountPresent(state, segment);
+    return count < state.GetProtectedCount(segment, priority);
+  };
+  const std::vector<SegmentIndex> segments =
+      SelectSegments(placement, [&](SegmentIndex segment) { return is_short(placement, segment); });
+  if (segments.empty()) return;
+  const Priority claim = frozen ? Priority::kOtherExtra : priority;
+  Solver solver(placement);
+  for (const SegmentIndex segment : segments) {
+    while (is_short(solver.GetTarget(), segment) &&
+           solver.PlaceReplica(segment, claim, SearchDepth::kRevise)) {
+    }
+  }
+  solver.RestoreEvictedReplicas();
+  StartWave(placement, solver.GetTarget(), claim,
+            frozen ? WaveScope::kFreeMemory : WaveScope::kAll);
+}
+
+// Raises `segments` towards the target count. Returns whether all reached it.
+bool PlaceExtras(Solver& solver, const std::vector<SegmentIndex>& segments, Priority priority,
+                 SearchDepth depth) {
+  bool complete = true;
+  for (const SegmentIndex segment : segments) {
+    while (solver.GetTarget().CountHeld(segment) < solver.GetTarget().GetTargetCount()) {
+      if (solver.PlaceReplica(segment, priority, depth)) continue;
+      complete = false;
+      break;
+    }
+  }
+  return complete;
+}
+
+Shortfall PlaceStagedFloor(Solver& solver, SearchDepth depth) {
+  const Placement& target = solver.GetTarget();
+  const uint32_t floor = target.GetPolicy().min_replicas;
+  Shortfall shortfall;
+  for (const SegmentIndex segment : SelectGoalSegments(target)) {
+    while (CountLiveHeld(target, segment) < floor &&
+           solver.PlaceReplica(segment, Priority::kStagedFloor, depth)) {
+    }
+    const uint32_t missing_count = floor - std::min(floor, CountLiveHeld(target, segment));
+    shortfall.replica_count += missing_count;
+    shortfall.size_bytes += missing_count * target.GetSize(segment);
+  }
+  return shortfall;
+}
+
+struct StagingTarget {
+  // Unset if there is a shortfall.
+  std::optional<Placement> placement;
+  Shortfall shortfall;
+};
+
+StagingTarget SolveStaging(const Placement& placement) {
+  const std::vector<SegmentIndex> changed = SelectSegments(placement, [&](SegmentIndex segment) {
+    return placement.IsGoal(segment) && !placement.IsInUse(segment);
+  });
+  if (Solver solver(placement);
+      PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict) &&
+      PlaceStagedFloor(solver, SearchDepth::kEvict).replica_count == 0) {
+    return {solver.GetTarget(), {}};
+  }
+  const uint64_t problem_size = placement.GetNodes().size() * placement.GetSegments().size();
+  const uint64_t attempt_count = std::clamp<uint64_t>(
+      kAttemptBudget / std::max<uint64_t>(problem_size, 1), 1, kMaxAttemptCount);
+  std::optional<Shortfall> least;
+  for (const SearchDepth depth : {SearchDepth::kRevise, SearchDepth::kMove}) {
+    for (uint64_t seed = 0; seed < attempt_count; ++seed) {
+      Solver solver(placement, seed);
+      const Shortfall shortfall = PlaceStagedFloor(solver, depth);
+      if (shortfall.replica_count == 0) {
+        solver.RestoreEvictedReplicas();
+        PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict);
+        return {solver.GetTarget(), {}};
+      }
+      if (!least || shortfall.size_bytes < least->size_bytes) least = shortfall;
+    }
+  }
+  return {std::nullopt, *least};
+}
+
+bool IsCanaryWarm(const Placement& placement) {
+  return !SelectSegments(placement, [&](SegmentIndex segment) {
+            return !placement.IsInUse(segment) && placement.CountServing(segment) > 0;
+          }).empty();
+}
+
+// Old replicas are trimmed as late as possible: the canary and the free memory come first.
+bool StartStagingWave(Placement& placement, const Placement& target) {
+  for (const WaveScope scope : {WaveScope::kCanary, WaveScope::kFreeMemory}) {
+    if (scope == WaveScope::kCanary && IsCanaryWarm(placement)) continue;
+    Placement after = placement;
+    // The next wave is solved anew, so a partial wave must leave a problem that the solver solves.
+    if (StartWave(after, target, Priority::kStagedFloor, scope) > 0 &&
+        SolveStaging(after).placement) {
+      placement = std::move(after);
+      return true;
+    }
+  }
+  return StartWave(placement, target, Priority::kStagedFloor, WaveScope::kAll) > 0;
+}
+
+bool RestoreReplicaCount(Placement& placement, bool may_move) {
+  Solver solver(placement);
+  PlaceExtras(solver, SelectGoalSegments(placement), Priority::kActiveExtra,
+              may_move ? SearchDepth::kMove : SearchDepth::kRevise);
+  solver.RestoreEvictedReplicas();
+  return StartWave(placement, solver.GetTarget(), Priority::kActiveExtra, WaveScope::kAll) > 0;
+}
+
+bool RebalanceNodes(Placement& placement) {
+  Solver solver(placement);
+  solver.BalanceNodes();
+  return StartWave(placement, solver.GetTarget(), Priority::kOtherExtra, WaveScope::kFreeMemory) >
+         0;
+}
+
+// Replicas move only while one version is resident and no node is about to return.
+bool MayMoveReplicas(const Placement& placement) {
+  return std::ranges::none_of(placement.GetSegments(), &PlacementSegment::in_previous) &&
+         std::ranges::count(placement.GetNodes(), NodeHealth::kSuspect, &PlacementNode::health) ==
+             0;
+}
+
+}  // namespace
+
+PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) {
+  const bool released = !conditions.frozen && ReleaseReplicas(placement);
+  for (const Priority priority :
+       {Priority::kLastReplica, Priority::kActiveFloor, Priority::kPreviousFloor}) {
+    RepairSegments(placement, priority, conditions.frozen);
+  }
+  if (conditions.frozen || conditions.unloading || released || IsLoading(placement)) return {};
+
+  Shortfall shortfall;
+  if (placement.HasNextVersion()) {
+    const StagingTarget target = SolveStaging(placement);
+    if (target.placement && StartStagingWave(placement, *target.placement)) return {};
+    shortfall = target.placement ? MeasureShortfall(placement, placement.GetPolicy().min_replicas)
+                                 : target.shortfall;
+  } else {
+    const bool may_move = MayMoveReplicas(placement);
+    if (may_move) MarkZoneConflicts(placement);
+    if (RestoreReplicaCount(placement, may_move)) return {};
+    if (may_move && RebalanceNodes(placement)) return {};
+  }
+  return {.settled = !ReleaseUnreplacedReplicas(placement), .shortfall = shortfall};
+}
+
+Shortfall MeasureShortfall(const Placement& placement, uint32_t replica_count) {
+  Shortfall shortfall;
+  for (const SegmentIndex segment : SelectGoalSegments(placement)) {
+    const uint32_t missing_count =
+        replica_count - std::min(replica_count, placement.CountHeld(segment));
+    shortfall.replica_count += missing_count;
+    shortfall.size_bytes += missing_count * placement.GetSize(segment);
+  }
+  return shortfall;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,110 @@
+#include "controller/planner/release.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace lockstep::controller {
+namespace {
+
+bool IsInCrowdedZone(const Placement& placement, SegmentIndex segment, const Replica& replica) {
+  return placement.CountHeldInZone(segment, placement.GetNodes()[replica.node].zone) >
+         placement.GetZoneCap(placement.GetTargetCount());
+}
+
+bool HasSuspectReplica(const Placement& placement, SegmentIndex segment) {
+  return std::ranges::any_of(placement.GetReplicas(segment), [&](const Replica& replica) {
+    return placement.GetNodes()[replica.node].health == NodeHealth::kSuspect;
+  });
+}
+
+// Requires a held replica.
+void MarkLeastUsefulReplica(Placement& placement, SegmentIndex segment) {
+  Replica victim =
+      std::ranges::max(placement.GetReplicas(segment), {}, [&](const Replica& replica) {
+        return std::tuple(placement.IsHeld(replica), IsInCrowdedZone(placement, segment, replica),
+                          replica.status != ReplicaStatus::kWarm,
+                          placement.GetGoalBytes(replica.node), replica.node);
+      });
+  victim.leaving = true;
+  placement.UpdateReplica(segment, victim);
+}
+
+// A move is cancelled when its destination is gone and the segment depends on the source.
+void CancelMoves(Placement& placement, SegmentIndex segment) {
+  for (const Replica& replica : std::vector(placement.GetReplicas(segment))) {
+    if (replica.leaving && placement.CountHeld(segment) < placement.GetPolicy().min_replicas) {
+      placement.UpdateReplica(segment, {replica.node, replica.status, false});
+    }
+  }
+}
+
+// Returns whether the held replicas are all warm, and enough to keep the floor.
+bool IsServedByHeldReplicas(const Placement& placement, SegmentIndex segment) {
+  const uint32_t serving_count = placement.CountServing(segment);
+  return serving_count == placement.CountHeld(segment) &&
+         serving_count >= placement.GetProtectedCount(segment, Priority::kPreviousFloor);
+}
+
+bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replica& replica) {
+  if (!placement.IsInUse(segment) && !placement.GetSegments()[segment].in_next) return true;
+  const PlacementNode& node = placement.GetNodes()[replica.node];
+  if (node.health != NodeHealth::kLive) return false;
+  const bool replaced = placement.CountHeld(segment) >= placement.GetTargetCount();
+  if (replica.status != ReplicaStatus::kWarm) {
+    // A node that restarted with a lower limit would wait for room forever.
+    return replica.leaving || node.draining || !placement.HasRoom(replica.node, 0) ||
+           (replica.status == ReplicaStatus::kFailed && replaced);
+  }
+  return (replica.leaving || (node.draining && replaced)) &&
+         IsServedByHeldReplicas(placement, segment);
+}
+
+template <typename Predicate>
+bool RemoveReplicasIf(Placement& placement, const Predicate& should_remove) {
+  bool removed = false;
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    for (const Replica& replica : std::vector(placement.GetReplicas(segment))) {
+      if (!should_remove(segment, replica)) continue;
+      placement.RemoveReplica(segment, replica.node);
+      removed = true;
+    }
+  }
+  return removed;
+}
+
+}  // namespace
+
+bool ReleaseReplicas(Placement& placement) {
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    CancelMoves(placement, segment);
+    if (HasSuspectReplica(placement, segment)) continue;
+    while (placement.CountHeld(segment) > placement.GetPolicy().replicas) {
+      MarkLeastUsefulReplica(placement, segment);
+    }
+  }
+  return RemoveReplicasIf(placement, [&](SegmentIndex segment, const Replica& replica) {
+    return IsReleasable(placement, segment, replica);
+  });
+}
+
+bool ReleaseUnreplacedReplicas(Placement& placement) {
+  return RemoveReplicasIf(placement, [&](SegmentIndex segment, const Replica& replica) {
+    const PlacementNode& node = placement.GetNodes()[replica.node];
+    return node.draining && node.health == NodeHealth::kLive &&
+           IsServedByHeldReplicas(placement, segment);
+  });
+}
+
+void MarkZoneConflicts(Placement& placement) {
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    const bool conflicts =
+        std::ranges::any_of(placement.GetReplicas(segment), [&](const Replica& replica) {
+          return placement.IsHeld(replica) && IsInCrowdedZone(placement, segment, replica);
+        });
+    if (conflicts && !HasSuspectReplica(placement, segment)) {
+      MarkLeastUsefulReplica(placement, segment);
+    }
+  }
+}
+
+}  // namespace lockstep::controller

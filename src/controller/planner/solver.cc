@@ -1,0 +1,244 @@
+#include "controller/planner/solver.h"
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <tuple>
+
+namespace lockstep::controller {
+namespace {
+
+constexpr int64_t kSearchWorkLimit = 4'000'000;
+// Nodes whose loads differ by less than this share of the mean are balanced.
+constexpr double kBalanceTolerance = 0.1;
+
+// Rounding makes nodes with the same number of similar segments tie, so that the layout decides.
+uint64_t RoundToSegments(uint64_t load_bytes, uint64_t segment_bytes) {
+  return (load_bytes + (segment_bytes / 2)) / std::max<uint64_t>(segment_bytes, 1);
+}
+
+}  // namespace
+
+Solver::Solver(const Placement& current, uint64_t seed)
+    : current_(current), seed_(seed), target_(current), remaining_work_(kSearchWorkLimit) {}
+
+bool Solver::PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth max_depth) {
+  priority_ = priority;
+  changes_.clear();
+  for (const SearchDepth depth : {SearchDepth::kEvict, SearchDepth::kRevise, SearchDepth::kMove}) {
+    if (depth > max_depth) break;
+    depth_ = depth;
+    visited_.assign(target_.GetNodes().size(), false);
+    if (SearchNode(segment, std::nullopt)) return true;
+  }
+  return false;
+}
+
+bool Solver::SearchNode(SegmentIndex segment, const std::optional<Displaced>& displaced) {
+  const std::vector<NodeIndex> nodes = RankNodes(segment, displaced);
+  for (const NodeIndex node : nodes) {
+    if (AddWithEvictions(segment, node)) return true;
+  }
+  if (depth_ == SearchDepth::kEvict) return false;
+  for (const NodeIndex node : nodes) {
+    if (remaining_work_ <= 0) break;
+    if (visited_[node]) continue;
+    visited_[node] = true;
+    if (AddWithDisplacements(segment, node)) return true;
+  }
+  return false;
+}
+
+bool Solver::AddWithEvictions(SegmentIndex segment, NodeIndex node) {
+  const size_t change_count = changes_.size();
+  AddReplica(segment, node);
+  if (EvictUntilFits(node, segment)) return true;
+  UndoChanges(change_count);
+  return false;
+}
+
+bool Solver::AddWithDisplacements(SegmentIndex segment, NodeIndex node) {
+  const size_t change_count = changes_.size();
+  const std::vector<SegmentIndex> residents = target_.GetNodeSegments(node);
+  AddReplica(segment, node);
+  EvictUntilFits(node, segment);
+  for (const SegmentIndex resident : residents) {
+    if (target_.HasRoom(node, 0) || remaining_work_ <= 0) break;
+    const Replica* replica = target_.FindReplica(resident, node);
+    if (replica == nullptr || !target_.IsHeld(*replica)) continue;
+    const bool resident_only =
+        depth_ == SearchDepth::kRevise && current_.FindReplica(resident, node) != nullptr;
+    const size_t count_before_removal = changes_.size();
+    remaining_work_ -= std::ssize(target_.GetNodes());
+    if (!SearchNode(resident, Displaced{RemoveReplica(resident, node), resident_only})) {
+      UndoChanges(count_before_removal);
+    }
+  }
+  if (target_.HasRoom(node, 0)) return true;
+  UndoChanges(change_count);
+  return false;
+}
+
+bool Solver::EvictUntilFits(NodeIndex node, SegmentIndex added_segment) {
+  while (!target_.HasRoom(node, 0)) {
+    const uint64_t excess_bytes = target_.GetUsedBytes(node) - target_.GetNodes()[node].limit_bytes;
+    // The lowest claim first; then the smallest replica that suffices, or else the largest.
+    const auto get_rank = [&](SegmentIndex segment) {
+      const uint64_t size_bytes = target_.GetSize(segment);
+      const bool suffices = size_bytes >= excess_bytes;
+      return std::tuple(target_.GetSegments()[segment].in_active, target_.IsGoal(segment),
+                        -int64_t{target_.CountServing(segment)},
+                        seed_ == 0 ? 0 : GetTieBreaker(segment, node) % 2, !suffices,
+                        suffices ? size_bytes : ~size_bytes, segment);
+    };
+    std::optional<SegmentIndex> victim;
+    for (const SegmentIndex segment : target_.GetNodeSegments(node)) {
+      if (segment == added_segment || !target_.IsEvictable(segment, node, priority_)) continue;
+      if (!victim || get_rank(segment) < get_rank(*victim)) victim = segment;
+    }
+    if (!victim) return false;
+    RemoveReplica(*victim, node);
+  }
+  return true;
+}
+
+void Solver::RestoreEvictedReplicas() {
+  for (SegmentIndex segment = 0; segment < current_.GetSegments().size(); ++segment) {
+    for (const Replica& replica : current_.GetReplicas(segment)) {
+      if (target_.CountHeld(segment) < current_.CountHeld(segment) &&
+          IsAllowed(segment, replica.node) &&
+          target_.HasRoom(replica.node, target_.GetSize(segment))) {
+        target_.AddReplica(segment, replica);
+      }
+    }
+  }
+}
+
+void Solver::BalanceNodes() {
+  std::vector<NodeIndex> nodes;
+  uint64_t total_bytes = 0;
+  for (NodeIndex node = 0; node < target_.GetNodes().size(); ++node) {
+    if (!target_.IsEligible(node)) continue;
+    nodes.push_back(node);
+    total_bytes += target_.GetGoalBytes(node);
+  }
+  if (nodes.empty()) return;
+  const auto tolerance_bytes =
+      static_cast<uint64_t>(kBalanceTolerance * total_bytes / nodes.size());
+  // Every move lowers the sum of the squared loads, so the loop ends.
+  for (bool moved = true; moved;) {
+    std::ranges::stable_sort(nodes, {}, [&](NodeIndex node) { return target_.GetGoalBytes(node); });
+    moved = std::any_of(nodes.rbegin(), nodes.rend(), [&](NodeIndex source) {
+      return MoveOneReplica(source, nodes, tolerance_bytes);
+    });
+  }
+}
+
+bool Solver::MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& nodes_by_load,
+                            uint64_t tolerance_bytes) {
+  const uint64_t source_bytes = target_.GetGoalBytes(source);
+  std::vector<SegmentIndex> segments = target_.GetNodeSegments(source);
+  for (const NodeIndex destination : nodes_by_load) {
+    if (target_.GetGoalBytes(destination) + tolerance_bytes >= source_bytes) break;
+    const uint64_t gap_bytes = source_bytes - target_.GetGoalBytes(destination);
+    for (const SegmentIndex segment : segments) {
+      // A move must gain half a segment, or segments of nearly equal size would trade nodes.
+      const uint64_t size_bytes = target_.GetSize(segment);
+      if (size_bytes + (size_bytes / 2) > gap_bytes || size_bytes < tolerance_bytes / 16 ||
+          !target_.HasRoom(destination, size_bytes) ||
+          !target_.IsHeld(*target_.FindReplica(segment, source))) {
+        continue;
+      }
+      changes_.clear();
+      RemoveReplica(segment, source);
+      if (IsAllowed(segment, destination)) {
+        AddReplica(segment, destination);
+        return true;
+      }
+      UndoChanges(0);
+    }
+  }
+  return false;
+}
+
+bool Solver::IsAllowed(SegmentIndex segment, NodeIndex node) const {
+  return target_.IsEligible(node) && target_.FindReplica(segment, node) == nullptr &&
+         target_.CountHeldInZone(segment, target_.GetNodes()[node].zone) <
+             target_.GetZoneCap(target_.CountHeld(segment) + 1);
+}
+
+std::vector<NodeIndex> Solver::RankNodes(SegmentIndex segment,
+                                         const std::optional<Displaced>& displaced) {
+  const PlacementSegment& entry = target_.GetSegments()[segment];
+  const std::vector<int32_t> shared_counts = CountSharedSegments(segment);
+  const int32_t layout_sign = target_.GetLayout() == Layout::kSpread ? 1 : -1;
+  std::vector<std::tuple<bool, bool, uint64_t, uint64_t, int32_t, uint64_t, NodeIndex>> ranks;
+  for (NodeIndex node = 0; node < target_.GetNodes().size(); ++node) {
+    const Replica* resident = current_.FindReplica(segment, node);
+    if (displaced) {
+      if (node == displaced->replica.node) continue;
+      if (resident == nullptr && displaced->resident_only) continue;
+      // A replica that is still loading cannot stand in for a warm one.
+      if (resident != nullptr && resident->status != ReplicaStatus::kWarm &&
+          displaced->replica.status == ReplicaStatus::kWarm) {
+        continue;
+      }
+    }
+    if (!IsAllowed(segment, node)) continue;
+    const bool has_copy = resident != nullptr || std::ranges::count(entry.cached_nodes, node) > 0;
+    ranks.emplace_back(!target_.HasRoom(node, entry.size_bytes), !has_copy,
+                       RoundToSegments(target_.GetGoalBytes(node), entry.size_bytes),
+                       RoundToSegments(target_.GetUsedBytes(node), entry.size_bytes),
+                       layout_sign * shared_counts[node], GetTieBreaker(segment, node), node);
+  }
+  // A node with room ends the search, so the order of the others does not matter then.
+  const auto best = std::ranges::min_element(ranks);
+  if (best != ranks.end() && !std::get<0>(*best)) return {std::get<6>(*best)};
+  std::ranges::sort(ranks);
+  std::vector<NodeIndex> nodes;
+  nodes.reserve(ranks.size());
+  for (const auto& rank : ranks) nodes.push_back(std::get<6>(rank));
+  return nodes;
+}
+
+// Counts, for each node, the segments of the same version that it shares with the nodes that hold
+// `segment`.
+std::vector<int32_t> Solver::CountSharedSegments(SegmentIndex segment) const {
+  std::vector<int32_t> counts(target_.GetNodes().size());
+  for (const Replica& holder : target_.GetReplicas(segment)) {
+    for (const SegmentIndex other : target_.GetNodeSegments(holder.node)) {
+      if (target_.IsGoal(other) != target_.IsGoal(segment)) continue;
+      for (const Replica& replica : target_.GetReplicas(other)) ++counts[replica.node];
+    }
+  }
+  return counts;
+}
+
+uint64_t Solver::GetTieBreaker(SegmentIndex segment, NodeIndex node) const {
+  return seed_ == 0 ? 0 : boost::hash_value(std::tuple(seed_, segment, node));
+}
+
+void Solver::AddReplica(SegmentIndex segment, NodeIndex node) {
+  const Replica* resident = current_.FindReplica(segment, node);
+  const Replica replica = resident != nullptr ? *resident : Replica{.node = node};
+  target_.AddReplica(segment, replica);
+  changes_.push_back({segment, replica, true});
+}
+
+Replica Solver::RemoveReplica(SegmentIndex segment, NodeIndex node) {
+  const Replica replica = target_.RemoveReplica(segment, node);
+  changes_.push_back({segment, replica, false});
+  return replica;
+}
+
+void Solver::UndoChanges(size_t kept_change_count) {
+  for (; changes_.size() > kept_change_count; changes_.pop_back()) {
+    const Change& change = changes_.back();
+    if (change.added) {
+      target_.RemoveReplica(change.segment, change.replica.node);
+    } else {
+      target_.AddReplica(change.segment, change.replica);
+    }
+  }
+}
+
+}  // namespace lockstep::controller

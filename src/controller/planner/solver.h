@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "controller/planner/placement.h"
+
+namespace lockstep::controller {
+
+// How far the solver may go to find room for a replica. Each level includes the earlier ones.
+enum class SearchDepth : uint8_t {
+  // Use free memory, or evict replicas that have a lower claim.
+  kEvict,
+  // Revise the solver's own earlier choices, which costs the cluster nothing.
+  kRevise,
+  // Copy resident replicas to other nodes.
+  kMove,
+};
+
+// Computes a target placement: bin packing with zone constraints, by a greedy choice and, where
+// that fails, a search for a chain of displacements. Deterministic. Not thread-safe.
+class Solver {
+ public:
+  // `current` must outlive the solver. A nonzero `seed` perturbs the greedy choices.
+  explicit Solver(const Placement& current, uint64_t seed = 0);
+
+  const Placement& GetTarget() const { return target_; }
+
+  // Adds one replica of `segment`, with a claim of `priority`. Changes nothing if it fails.
+  bool PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth max_depth);
+
+  // Takes back the evictions that later choices made unnecessary.
+  void RestoreEvictedReplicas();
+
+  // Moves replicas of the goal version from the fullest nodes to the emptiest.
+  void BalanceNodes();
+
+ private:
+  struct Change {
+    SegmentIndex segment;
+    Replica replica;
+    bool added;
+  };
+  // The replica that a nested search must find another node for.
+  struct Displaced {
+    Replica replica;
+    // The replica is resident, and the search may not copy it.
+    bool resident_only;
+  };
+
+  bool SearchNode(SegmentIndex segment, const std::optional<Displaced>& displaced);
+  bool AddWithEvictions(SegmentIndex segment, NodeIndex node);
+  bool AddWithDisplacements(SegmentIndex segment, NodeIndex node);
+  bool EvictUntilFits(NodeIndex node, SegmentIndex added_segment);
+  bool MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& nodes_by_load,
+                      uint64_t tolerance_bytes);
+
+  bool IsAllowed(SegmentIndex segment, NodeIndex node) const;
+  std::vector<NodeIndex> RankNodes(SegmentIndex segment, const std::optional<Displaced>& displaced);
+  std::vector<int32_t> CountSharedSegments(SegmentIndex segment) const;
+  uint64_t GetTieBreaker(SegmentIndex segment, NodeIndex node) const;
+
+  void AddReplica(SegmentIndex segment, NodeIndex node);
+  Replica RemoveReplica(SegmentIndex segment, NodeIndex node);
+  void UndoChanges(size_t kept_change_count);
+
+  const Placement& current_;
+  const uint64_t seed_;
+  Placement target_;
+  std::vector<Change> changes_;
+  // Bounds the time of the displacement searches, in nodes ranked.
+  int64_t remaining_work_;
+
+  // The state of one PlaceReplica call.
+  Priority priority_ = Priority::kOtherExtra;
+  SearchDepth depth_ = SearchDepth::kEvict;
+  std::vector<bool> visited_;
+};
+
+}  // namespace lockstep::controller

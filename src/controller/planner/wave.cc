@@ -1,0 +1,95 @@
+#include "controller/planner/wave.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+namespace lockstep::controller {
+namespace {
+
+constexpr size_t kCanaryReplicaCount = 2;
+
+struct Addition {
+  SegmentIndex segment;
+  NodeIndex node;
+  // The node of the replica that this one replaces.
+  std::optional<NodeIndex> source;
+};
+
+// Moves come first, because other additions wait for the memory that they free.
+std::vector<Addition> ListAdditions(const Placement& placement, const Placement& target) {
+  std::vector<Addition> additions;
+  for (SegmentIndex segment = 0; segment < target.GetSegments().size(); ++segment) {
+    std::vector<NodeIndex> sources;
+    for (const Replica& replica : placement.GetReplicas(segment)) {
+      if (target.FindReplica(segment, replica.node) == nullptr) sources.push_back(replica.node);
+    }
+    for (const Replica& replica : target.GetReplicas(segment)) {
+      if (placement.FindReplica(segment, replica.node) != nullptr) continue;
+      additions.push_back({segment, replica.node, std::nullopt});
+      if (sources.empty()) continue;
+      auto source = std::ranges::find(sources, target.GetNodes()[replica.node].zone,
+                                      [&](NodeIndex node) { return target.GetNodes()[node].zone; });
+      if (source == sources.end()) source = sources.begin();
+      additions.back().source = *source;
+      sources.erase(source);
+    }
+  }
+  std::ranges::stable_partition(
+      additions, [](const Addition& addition) { return addition.source.has_value(); });
+  return additions;
+}
+
+bool MakeRoom(Placement& placement, const Placement& target, const Addition& addition,
+              Priority priority) {
+  const uint64_t limit_bytes = placement.GetNodes()[addition.node].limit_bytes;
+  uint64_t needed_bytes =
+      placement.GetUsedBytes(addition.node) + placement.GetSize(addition.segment);
+  std::vector<SegmentIndex> victims;
+  for (const SegmentIndex segment : placement.GetNodeSegments(addition.node)) {
+    if (needed_bytes <= limit_bytes) break;
+    if (target.FindReplica(segment, addition.node) == nullptr &&
+        placement.IsEvictable(segment, addition.node, priority)) {
+      victims.push_back(segment);
+      needed_bytes -= placement.GetSize(segment);
+    }
+  }
+  if (needed_bytes > limit_bytes) return false;
+  for (const SegmentIndex segment : victims) placement.RemoveReplica(segment, addition.node);
+  return true;
+}
+
+}  // namespace
+
+uint32_t StartWave(Placement& placement, const Placement& target, Priority priority,
+                   WaveScope scope) {
+  std::vector<Addition> additions = ListAdditions(placement, target);
+  if (scope == WaveScope::kCanary) {
+    std::erase_if(additions,
+                  [&](const Addition& addition) { return placement.IsInUse(addition.segment); });
+    std::ranges::stable_partition(additions, [&](const Addition& addition) {
+      return placement.HasRoom(addition.node, placement.GetSize(addition.segment));
+    });
+  }
+  std::vector<NodeIndex> started_nodes;
+  for (const Addition& addition : additions) {
+    if (scope == WaveScope::kCanary) {
+      if (started_nodes.size() == kCanaryReplicaCount) break;
+      if (std::ranges::count(started_nodes, addition.node) > 0) continue;
+    }
+    if (!placement.HasRoom(addition.node, placement.GetSize(addition.segment)) &&
+        (scope == WaveScope::kFreeMemory || !MakeRoom(placement, target, addition, priority))) {
+      continue;
+    }
+    placement.AddReplica(addition.segment, {.node = addition.node});
+    started_nodes.push_back(addition.node);
+    const Replica* source =
+        addition.source ? placement.FindReplica(addition.segment, *addition.source) : nullptr;
+    if (source != nullptr) {
+      placement.UpdateReplica(addition.segment, {source->node, source->status, true});
+    }
+  }
+  return started_nodes.size();
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,54 @@
+#include "controller/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/process.h"
+#include "controller/admin_service.h"
+#include "controller/telemetry.h"
+#include "net/grpc.h"
+#include "net/http_server.h"
+#include "status_page/status_page.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMetricsInterval = 250ms;
+constexpr Duration kShutdownGracePeriod = 200ms;
+
+}  // namespace
+
+absl::Status RunController(const ControllerOptions& options, const std::stop_token& stop_token) {
+  const ServerOptions& server = options.server;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(server.store_uri));
+  Leader leader(server, options.core);
+  Archive archive(leader, *store, options.recovered_cluster_id);
+  AdminService admin(server, options.core, leader, archive, *store);
+
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const GrpcServer grpc,
+      StartGrpcServer(server.GetListenAddress(server.grpc_port), server.security,
+                      Audience::kClients,
+                      [&](grpc::ServerBuilder& builder) { builder.RegisterService(&admin); }));
+  const auto get_status = [&] { return admin.DescribeStatus(false); };
+  const auto check_readiness = [&] {
+    return leader.IsInitialized() ? absl::OkStatus()
+                                  : absl::UnavailableError("etcd has not been reached");
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const auto http,
+      HttpServer::Start({.address = server.GetListenAddress(server.http_port),
+                         .security = server.security,
+                         .routes = status_page::MakeRoutes(server.security.admin_token, get_status),
+                         .check_readiness = check_readiness}));
+  spdlog::info("controller {} serves gRPC on port {} and HTTP on port {}", server.name, grpc.port,
+               http->GetPort());
+  do {
+    ExportStatus(admin.DescribeStatus(true).value_or(v1::ClusterStatus()));
+  } while (SleepFor(kMetricsInterval, stop_token));
+  StopGrpcServer(*grpc.server, kShutdownGracePeriod);
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,97 @@
+#include "controller/telemetry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "absl/strings/ascii.h"
+#include "cluster/table.h"
+#include "common/metrics.h"
+
+namespace lockstep::controller {
+namespace {
+
+std::string GetPhaseName(v1::RolloutPhase phase) {
+  return absl::AsciiStrToLower(
+      v1::RolloutPhase_Name(phase).substr(std::string_view("ROLLOUT_PHASE_").size()));
+}
+
+prometheus::Counter& GetPhaseCounter(v1::RolloutPhase phase) {
+  return GetCounter("lockstep_controller_rollout_transitions_total",
+                    "Rollouts that entered a phase.", {{"phase", GetPhaseName(phase)}});
+}
+
+void RecordRolloutChanges(const internal::ControllerState& before,
+                          const internal::ControllerState& after) {
+  for (const v1::Rollout& rollout : after.rollouts()) {
+    const auto earlier = std::ranges::find(before.rollouts(), rollout.id(), &v1::Rollout::id);
+    if (earlier != before.rollouts().end() && earlier->phase() == rollout.phase()) continue;
+    spdlog::info("rollout {} of version {:?}: {} {}", rollout.id(), rollout.version(),
+                 GetPhaseName(rollout.phase()), rollout.reason());
+    GetPhaseCounter(rollout.phase()).Increment();
+  }
+}
+
+void RecordAssignmentChanges(const internal::RoutingTable& table) {
+  int added_count = 0;
+  int repair_count = 0;
+  int draining_count = 0;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    for (const internal::Assignment& assignment : node.assignments()) {
+      if (assignment.table_number() != table.number()) continue;
+      ++(assignment.draining() ? draining_count : added_count);
+      if (assignment.repair()) ++repair_count;
+    }
+  }
+  if (added_count + draining_count == 0) return;
+  spdlog::info("table {}: loading {} replicas, draining {}", table.number(), added_count,
+               draining_count);
+  GetCounter("lockstep_controller_repairs_total", "Replicas assigned for a version in use.")
+      .Increment(repair_count);
+}
+
+void SetGauge(const std::string& name, const std::string& help, double value,
+              const prometheus::Labels& labels = {}) {
+  GetGauge("lockstep_controller_" + name, help, labels).Set(value);
+}
+
+}  // namespace
+
+void RecordTableChange(const internal::RoutingTable& before, const internal::RoutingTable& after) {
+  GetCounter("lockstep_controller_table_writes_total", "Routing tables committed.").Increment();
+  for (const internal::NodeEntry& node : after.nodes()) {
+    const internal::NodeEntry* earlier = cluster::FindNode(before, node.name());
+    if (earlier != nullptr && earlier->suspect() == node.suspect()) continue;
+    spdlog::info("node {:?} is {}", node.name(), node.suspect() ? "missing" : "live");
+  }
+  RecordAssignmentChanges(after);
+  if (after.epoch() != before.epoch()) {
+    spdlog::info("epoch {} activates version {:?}", after.epoch(), after.active().name());
+  }
+  RecordRolloutChanges(before.controller(), after.controller());
+}
+
+void ExportStatus(const v1::ClusterStatus& status) {
+  SetGauge("leader", "1 on the elected controller.", status.leader().empty() ? 0 : 1);
+  SetGauge("epoch", "The cluster's epoch.", status.epoch());
+  const auto live_count = std::ranges::count_if(status.nodes(), &v1::NodeStatus::live);
+  SetGauge("nodes", "Known nodes.", live_count, {{"state", "live"}});
+  SetGauge("nodes", "Known nodes.", status.nodes_size() - live_count, {{"state", "missing"}});
+  SetGauge("routers", "Routers that hold a lease.", status.routers_size());
+  SetGauge("min_replicas", "The configured replica floor.", status.min_replicas());
+  SetGauge("min_serving_replicas", "Serving replicas of the active shard that has the fewest.",
+           status.active().min_serving_replica_count());
+  SetGauge("fallback_qps", "Queries answered by the previous version.", status.fallback_qps());
+  SetGauge("peak_qps", "The highest query rate of the last 24 hours.", status.peak_qps());
+  SetGauge("blocked_ids", "The size of the blocklist.", status.blocked_id_count());
+  SetGauge("warnings", "Warnings in the cluster status.", status.warnings_size());
+  for (int number = v1::ROLLOUT_PHASE_VALIDATING; number <= v1::RolloutPhase_MAX; ++number) {
+    const auto phase = static_cast<v1::RolloutPhase>(number);
+    SetGauge("rollout_phase", "1 for the phase of the latest rollout.",
+             status.rollout().phase() == phase ? 1 : 0, {{"phase", GetPhaseName(phase)}});
+    // An alert on an increase needs the series to exist beforehand.
+    GetPhaseCounter(phase);
+  }
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "controller/core/commands.h"
+#include "store/store.h"
+
+namespace lockstep::controller {
+
+// Reads the version `name` and compares it with the active version of `table`. Blocks. Fails with
+// NOT_FOUND if it was never published, and with ABORTED while the store is unavailable.
+absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
+                                          const std::string& name);
+
+}  // namespace lockstep::controller
