@@ -19,6 +19,9 @@ CommandRunner ConfigureNode(CLI::App& command) {
               "The most index bytes to hold (default: 80% of memory or of the cgroup limit)");
   command.add_option("--threads", options->thread_count, "Cores to search on (default: all)")
       ->check(CLI::Range(1, 1024));
+  AddDurationFlag(
+      command, "--inline-time-slice", options->inline_time_slice,
+      "How long a connection's thread runs short searches itself; 0 passes all to the search pool");
   AddSizeFlag(command, "--staging-rate", options->staging_bytes_per_second,
               "Bytes per second to load under query load; 8 times that when idle, and down to a "
               "quarter while query latency is raised");

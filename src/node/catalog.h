@@ -18,13 +18,15 @@
 
 namespace lockstep::node {
 
-// A verified segment in memory. Immutable once it is in a catalog, apart from `query_count`.
+// A verified segment in memory. Immutable once it is in a catalog, apart from the
+// atomic members.
 struct Replica {
   std::span<const std::byte> bytes;
   const index::Segment* segment = nullptr;
   TimePoint load_time;
   // The CPU time of one sample query at the batch size of a loaded node.
-  double cpu_seconds_per_query = 0;
+  mutable std::atomic<double> cpu_seconds_per_query = 0;
+  mutable std::atomic<TimePoint> cost_measurement_time{};
   // Counted only while a fault is injected.
   mutable std::atomic<uint64_t> query_count = 0;
 };

@@ -55,6 +55,7 @@ class Node {
         QueryServer::Start({.address = server.GetListenAddress(options_.query_port),
                             .security = server.security,
                             .thread_count = options_.thread_count,
+                            .inline_time_slice = options_.inline_time_slice,
                             .on_newer_table = std::bind_front(&Node::RecordNewerTable, this)},
                            catalog_, faults_, statistics_));
     LOCKSTEP_ASSIGN_OR_RETURN(

@@ -8,6 +8,7 @@
 
 #include "common/status.h"
 #include "net/server_options.h"
+#include "node/query_loop.h"
 #include "node/replica_host.h"
 
 namespace lockstep::node {
@@ -18,6 +19,9 @@ struct NodeOptions {
   uint16_t query_port = 0;
   uint64_t index_memory_limit_bytes = 0;
   uint32_t thread_count = 1;
+  // 0 passes every search to the pool, which costs two more thread wake-ups per sub-query. See
+  // journal/node-threading.md.
+  Duration inline_time_slice = kDefaultInlineTimeSlice;
   // See StagingPacer.
   uint64_t staging_bytes_per_second = 128 << 20;
   WarmUpOptions warm_up;

@@ -14,8 +14,6 @@ namespace {
 
 namespace asio = boost::asio;
 
-// The longest that the loop searches before it reads and writes its connections again.
-constexpr Duration kInlineTimeSlice = std::chrono::milliseconds(2);
 constexpr size_t kMaxFreeTaskCount = 256;
 // Larger messages are not kept for reuse, so that one of them does not hold its memory for ever.
 constexpr size_t kMaxReusedFrameBytes = 256 << 10;
@@ -150,14 +148,15 @@ void QueryLoop::StartTask(uint64_t session_id, Session& session, internal::SubQu
 void QueryLoop::RunPendingTasks() {
   run_scheduled_ = false;
   TimePoint now = Clock::now();
-  const TimePoint slice_end = now + kInlineTimeSlice;
+  const TimePoint slice_end = now + dependencies_.inline_time_slice;
   for (TaskPointer& task : short_tasks_) {
     if (FinishIfAbandoned(*task, now)) FinishTask(std::move(task), now);
   }
   std::erase(short_tasks_, nullptr);
   // What cannot finish within the slice goes to the pool at once, where idle cores can start on it.
-  const size_t inline_count = std::min<size_t>(
-      short_tasks_.size(), 1 + kInlineTimeSlice / std::max(inline_search_time_, Duration(1)));
+  const size_t inline_count =
+      std::min<size_t>(short_tasks_.size(), 1 + dependencies_.inline_time_slice /
+                                                    std::max(inline_search_time_, Duration(1)));
   std::move(short_tasks_.begin() + inline_count, short_tasks_.end(),
             std::back_inserter(pool_tasks_));
   SubmitToPool(now);
@@ -183,7 +182,8 @@ void QueryLoop::SearchInline(std::span<TaskPointer> tasks) {
   auto results = searcher_.SearchTasks(tasks);
   const TimePoint now = Clock::now();
   // Capped, so that one preemption does not send the following tasks to the pool.
-  const Duration task_time = std::min(kInlineTimeSlice, (now - start_time) / std::ssize(tasks));
+  const Duration task_time =
+      std::min(dependencies_.inline_time_slice, (now - start_time) / std::ssize(tasks));
   inline_search_time_ += (task_time - inline_search_time_) / 16;
   for (size_t i = 0; i < tasks.size(); ++i) {
     MergeResult(std::move(results[i]), *tasks[i]);

@@ -21,6 +21,9 @@ namespace lockstep::node {
 using NewerTableCallback =
     std::function<void(uint64_t table_number, const std::string& peer_address)>;
 
+// The longest that a loop searches before it reads and writes its connections again.
+inline constexpr Duration kDefaultInlineTimeSlice = std::chrono::milliseconds(2);
+
 // One thread that owns some router connections. It runs short searches itself, so that a sub-query
 // costs at most one thread wake-up, and passes the rest to the search pool.
 //
@@ -37,6 +40,7 @@ class QueryLoop {
     SearchPool& pool;
     transport::ConnectionOptions connection_options;
     NewerTableCallback on_newer_table;
+    Duration inline_time_slice;
   };
 
   QueryLoop(uint32_t loop_index, Dependencies dependencies);

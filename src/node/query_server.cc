@@ -36,7 +36,8 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
       .statistics = statistics,
       .pool = *server->pool_,
       .connection_options = {.tls_context = tls_context, .silence_timeout = kSilenceTimeout},
-      .on_newer_table = options.on_newer_table};
+      .on_newer_table = options.on_newer_table,
+      .inline_time_slice = options.inline_time_slice};
   for (uint32_t i = 0; i < options.thread_count; ++i) {
     server->loops_.push_back(std::make_unique<QueryLoop>(i, dependencies));
   }

@@ -15,6 +15,7 @@ struct QueryServerOptions {
   Address address;
   Security security;
   uint32_t thread_count = 1;
+  Duration inline_time_slice = kDefaultInlineTimeSlice;
   NewerTableCallback on_newer_table;
 };
 

@@ -43,13 +43,13 @@ class ReplicaStager {
   }
 
   // Runs the canary and the warm gate, and measures the replica's cost.
-  absl::Status AdmitReplica(const LoadedVersion& version, Replica& replica,
+  absl::Status AdmitReplica(const LoadedVersion& version, const Replica& replica,
                             const ReplicaEvents& events) const {
     ReplicaProbe probe(version, replica, environment_.faults);
     LOCKSTEP_RETURN_IF_ERROR(probe.CheckExpectedAnswers());
     events.on_warming();
     if (environment_.warm_up.gate_enabled) LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(probe));
-    replica.cpu_seconds_per_query = probe.MeasureQueryCost(*environment_.catalog.GetCatalog());
+    probe.MeasureQueryCosts(*environment_.catalog.GetCatalog());
     return absl::OkStatus();
   }
 
@@ -111,7 +111,7 @@ absl::Status RunLifeCycle(const ReplicaEnvironment& environment, const LoadActio
   const auto segment = index::Segment::Open(blob.buffer.GetBytes());
   if (!segment.ok()) return absl::DataLossError(segment.status().message());
   LOCKSTEP_RETURN_IF_ERROR(CheckSegmentMatches(**segment, *version, action.shard));
-  Replica replica{
+  const Replica replica{
       .bytes = blob.buffer.GetBytes(), .segment = segment->get(), .load_time = Clock::now()};
   LOCKSTEP_RETURN_IF_ERROR(stager.AdmitReplica(*version, replica, events));
   // A segment can outlive its manifest by many refreshes.

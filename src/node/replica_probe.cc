@@ -134,19 +134,37 @@ WarmRound ReplicaProbe::MeasureRound(const Catalog& catalog) {
   return round;
 }
 
-double ReplicaProbe::MeasureQueryCost(const Catalog& catalog) {
-  std::vector<const index::Segment*> segments = {replica_.segment};
-  const ServedVersion* served = catalog.FindVersion(version_.digest);
-  if (served != nullptr && version_.schema.type == index::IndexType::kIvf) {
-    for (const auto& replica : served->replicas) {
-      if (replica && segments.size() < kMaxCostSegmentCount) segments.push_back(replica->segment);
+void ReplicaProbe::MeasureQueryCosts(const Catalog& catalog) {
+  MeasureQueryCost(version_, replica_, catalog);
+  const auto get_measurement_time = [](const std::shared_ptr<const Replica>& replica) {
+    return replica ? replica->cost_measurement_time.load() : TimePoint::max();
+  };
+  for (const ServedVersion& served : catalog.versions) {
+    if (served.loaded->digest == version_.digest) continue;
+    const auto& oldest = *std::ranges::min_element(served.replicas, {}, get_measurement_time);
+    MeasureQueryCost(*served.loaded, *oldest, catalog);
+  }
+}
+
+void ReplicaProbe::MeasureQueryCost(const LoadedVersion& version, const Replica& replica,
+                                    const Catalog& catalog) {
+  // The segments of an ivf sub-query share its set-up and its threshold.
+  std::vector<const index::Segment*> segments = {replica.segment};
+  const ServedVersion* served = catalog.FindVersion(version.digest);
+  if (served != nullptr && version.schema.type == index::IndexType::kIvf) {
+    for (const auto& other : served->replicas) {
+      if (other && other.get() != &replica && segments.size() < kMaxCostSegmentCount) {
+        segments.push_back(other->segment);
+      }
     }
   }
   // The first batch also grows the searcher's scratch memory.
-  const double first_seconds = SearchSamples(version_, segments, kCostQueryCount, 1).cpu_seconds;
+  const double first_seconds = SearchSamples(version, segments, kCostQueryCount, 1).cpu_seconds;
   next_sample_index_ += kCostQueryCount;
-  const double second_seconds = SearchSamples(version_, segments, kCostQueryCount, 1).cpu_seconds;
-  return std::min(first_seconds, second_seconds) / (kCostQueryCount * segments.size());
+  const double second_seconds = SearchSamples(version, segments, kCostQueryCount, 1).cpu_seconds;
+  replica.cpu_seconds_per_query =
+      std::min(first_seconds, second_seconds) / (kCostQueryCount * segments.size());
+  replica.cost_measurement_time = Clock::now();
 }
 
 ReplicaProbe::BatchCost ReplicaProbe::SearchSamples(const LoadedVersion& version,

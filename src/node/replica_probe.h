@@ -24,9 +24,9 @@ class ReplicaProbe {
   // one.
   WarmRound MeasureRound(const Catalog& catalog);
 
-  // Returns the CPU seconds of one query per shard. The version's replicas in `catalog` join the
-  // measurement where a sub-query would share work among them.
-  double MeasureQueryCost(const Catalog& catalog);
+  // Sets the replica's cpu_seconds_per_query. The capacity gate compares versions, so one replica
+  // of each other version in `catalog` is measured again under the same conditions.
+  void MeasureQueryCosts(const Catalog& catalog);
 
  private:
   struct BatchCost {
@@ -37,6 +37,8 @@ class ReplicaProbe {
   BatchCost SearchSamples(const LoadedVersion& version,
                           std::span<const index::Segment* const> segments, size_t query_count,
                           double slowdown);
+  void MeasureQueryCost(const LoadedVersion& version, const Replica& replica,
+                        const Catalog& catalog);
   double MeasureSearchCost(const LoadedVersion& version, const Replica& replica);
   double MeasureScanCost(std::span<const std::byte> bytes, double slowdown);
 
