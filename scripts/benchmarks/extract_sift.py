@@ -53,8 +53,8 @@ def extract_descriptors(path: Path) -> Descriptors:
 
 
 def remove_duplicates(descriptors: Descriptors) -> Descriptors:
-    rows = np.unique(descriptors.view(f"V{DIMENSION}"))
-    return rows.view(np.uint8).reshape(-1, DIMENSION)
+    rows: Descriptors = np.unique(descriptors.view(f"V{DIMENSION}")).view(np.uint8)
+    return rows.reshape(-1, DIMENSION)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -82,7 +82,8 @@ def main() -> None:
         sys.exit(f"{len(descriptors)} descriptors are too few for {arguments.query_count} queries")
     order = np.random.default_rng(arguments.seed).permutation(len(descriptors))
     arguments.output.mkdir(parents=True, exist_ok=True)
-    for name, rows in zip(("queries", "vectors"), np.split(order, [arguments.query_count])):
+    query_rows, vector_rows = np.split(order, [arguments.query_count])
+    for name, rows in (("queries", query_rows), ("vectors", vector_rows)):
         np.save(arguments.output / f"{name}.npy", descriptors[rows].astype(np.float32))
         print(f"{name}.npy: {len(rows)} rows from {len(paths)} images")
 

@@ -127,6 +127,7 @@ TEST_P(ExactSearchTest, SearchesDifferentSegmentsAndLimitsInOneBatch) {
   BuildShards(MakeGaussianItems(1500, 16, 1), 6);
   const std::vector<TestItem> vectors = MakeGaussianItems(300, 16, 2);
   std::vector<SearchQuery> queries;
+  queries.reserve(vectors.size());
   for (uint32_t i = 0; i < vectors.size(); ++i) {
     queries.push_back({.segments = std::span(segments_).subspan(i % 4, 1 + i % 3),
                        .vector = vectors[i].vector,

@@ -39,14 +39,12 @@ size_t ScanBlocks(const std::array<BlockFunction, kMaxBlockSize>& functions, con
   return end - matches;
 }
 
-[[gnu::always_inline]] inline const int8_t* GetQueryCodes(const TileScan& scan, size_t query) {
-  return scan.query_codes + query * scan.group_count * kGroupDimensionCount;
-}
-
 [[gnu::always_inline]] inline int32_t LoadQueryGroup(const TileScan& scan, size_t query,
                                                      size_t group) {
+  // In two steps, because clang turns a single index expression into slow vector arithmetic.
+  const int8_t* query_codes = scan.query_codes + query * scan.group_count * kGroupDimensionCount;
   int32_t codes;
-  std::memcpy(&codes, GetQueryCodes(scan, query) + group * kGroupDimensionCount, sizeof(codes));
+  std::memcpy(&codes, query_codes + group * kGroupDimensionCount, sizeof(codes));
   return codes;
 }
 
@@ -148,20 +146,23 @@ LOCKSTEP_TARGET_AVX2 TileMatch* ScanBlockAvx2(const TileScan& scan, const QueryB
                         [](const TileMatch& match) { return match.row_mask == 0; });
 }
 
+// Uses SSE2, which every x86-64 processor has, on the even and the odd bytes as 16-bit values.
 TileMatch* ScanQueryPortable(const TileScan& scan, const QueryBlock& block, TileMatch* match) {
-  const int8_t* codes = GetQueryCodes(scan, block.first_query);
-  std::array<int32_t, kTileRowCount> sums = {};
-  for (size_t group = 0; group < scan.group_count; ++group, codes += kGroupDimensionCount) {
-    const uint8_t* rows = scan.tile + group * kGroupSizeBytes;
-    for (size_t row = 0; row < kTileRowCount; ++row) {
-      for (size_t i = 0; i < kGroupDimensionCount; ++i) {
-        sums[row] += rows[row * kGroupDimensionCount + i] * codes[i];
-      }
+  *match = {.query_index = block.first_query};
+  auto* const sums = reinterpret_cast<__m128i*>(match->products.data());
+  for (size_t group = 0; group < scan.group_count; ++group) {
+    const __m128i codes = _mm_set1_epi32(LoadQueryGroup(scan, block.first_query, group));
+    const __m128i even_codes = _mm_srai_epi16(_mm_slli_epi16(codes, 8), 8);
+    const __m128i odd_codes = _mm_srai_epi16(codes, 8);
+    const auto* rows = reinterpret_cast<const __m128i*>(scan.tile + group * kGroupSizeBytes);
+    for (size_t r = 0; r < kTileRowCount / 4; ++r) {
+      const __m128i even = _mm_madd_epi16(_mm_and_si128(rows[r], _mm_set1_epi16(255)), even_codes);
+      const __m128i odd = _mm_madd_epi16(_mm_srli_epi16(rows[r], 8), odd_codes);
+      sums[r] = _mm_add_epi32(sums[r], _mm_add_epi32(even, odd));
     }
   }
-  *match = {.products = sums, .query_index = block.first_query};
   for (size_t row = 0; row < kTileRowCount; ++row) {
-    match->row_mask |= uint64_t{sums[row] >= scan.thresholds[block.first_query]} << row;
+    match->row_mask |= uint64_t{match->products[row] >= scan.thresholds[block.first_query]} << row;
   }
   return match + (match->row_mask != 0 ? 1 : 0);
 }
