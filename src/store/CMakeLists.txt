@@ -1,2 +1,3 @@
 lockstep_add_module(store
-  DEPENDENCIES lockstep_common lockstep_proto CURL::libcurl pugixml::pugixml)
+  DEPENDENCIES lockstep_common lockstep_proto CURL::libcurl pugixml::pugixml
+  TEST_DEPENDENCIES lockstep_common_testing)

@@ -1,0 +1,89 @@
+#include "common/testing/assertions.h"
+#include "store/testing/test_store.h"
+
+namespace lockstep::store {
+namespace {
+
+using absl::StatusCode;
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::IsEmpty;
+
+std::string ReadRange(Store& store, const std::string& key, ByteRange range) {
+  std::string bytes;
+  EXPECT_OK(store.ReadObject(key, range, [&](std::string_view chunk) {
+    EXPECT_LE(chunk.size(), kMaxChunkBytes);
+    bytes.append(chunk);
+    return absl::OkStatus();
+  }));
+  return bytes;
+}
+
+TEST(DirectoryStoreTest, ReadsRanges) {
+  const TestStore store;
+  const std::string bytes = std::string(2 * kMaxChunkBytes, 'a') + "tail";
+  ASSERT_OK(store->PutObject("a/b", bytes, PutMode::kIfAbsent));
+  EXPECT_EQ(ReadRange(*store, "a/b", {}), bytes);
+  EXPECT_EQ(ReadRange(*store, "a/b", {.offset = bytes.size() - 5, .size_bytes = 3}), "ata");
+  EXPECT_EQ(ReadRange(*store, "a/b", {.offset = bytes.size() - 2}), "il");
+  EXPECT_EQ(ReadRange(*store, "a/b", {.offset = bytes.size() + 1}), "");
+  EXPECT_THAT(ReadWholeObject(*store, "a/b", 10), HasError(StatusCode::kOutOfRange, "10 bytes"));
+}
+
+TEST(DirectoryStoreTest, ConditionalPutKeepsTheExistingObject) {
+  const TestStore store;
+  ASSERT_OK(store->PutObject("key", "first", PutMode::kIfAbsent));
+  EXPECT_THAT(store->PutObject("key", "second", PutMode::kIfAbsent),
+              HasError(StatusCode::kAlreadyExists, "key"));
+  EXPECT_EQ(ReadRange(*store, "key", {}), "first");
+}
+
+TEST(DirectoryStoreTest, ListsRecursivelyInKeyOrder) {
+  const TestStore store;
+  for (const char* key : {"a/z", "a/b/c", "a/deleted", "other/x"}) {
+    ASSERT_OK(store->PutObject(key, "bytes", PutMode::kReplace));
+  }
+  EXPECT_OK(store->DeleteObject("a/deleted"));
+  EXPECT_OK(store->DeleteObject("a/deleted"));
+  EXPECT_THAT(store->ListObjects("a/").value(),
+              ElementsAre(Field(&ObjectInfo::key, "a/b/c"), Field(&ObjectInfo::key, "a/z")));
+  EXPECT_THAT(store->ListObjects("absent/").value(), IsEmpty());
+}
+
+TEST(DirectoryStoreTest, UnmountedStoreIsUnavailableAndStaysEmpty) {
+  const TestStore store;
+  const internal::BlobReference blob = PutBlob(*store, "bytes").value();
+  EXPECT_THAT(store->GetObjectInfo("absent"), HasError(StatusCode::kNotFound, "absent"));
+
+  std::filesystem::remove_all(store.GetPath("blobs"));
+  const auto is_unavailable = HasError(StatusCode::kUnavailable, "not mounted");
+  EXPECT_THAT(ReadBlob(*store, blob), is_unavailable);
+  EXPECT_THAT(PutBlob(*store, "bytes"), is_unavailable);
+  EXPECT_THAT(store->GetObjectInfo("absent"), is_unavailable);
+  EXPECT_THAT(store->ListObjects("versions/"), is_unavailable);
+  EXPECT_THAT(store->DeleteObject("absent"), is_unavailable);
+  EXPECT_TRUE(std::filesystem::is_empty(store.GetPath("")));
+}
+
+TEST(BlobTest, DamageIsDataLossAndPutRepairsIt) {
+  const TestStore store;
+  const internal::BlobReference blob = PutBlob(*store, "bytes").value();
+  const std::string key = GetBlobKey(blob.digest());
+  for (const char* damaged : {"bytez", "byte", "bytes+"}) {
+    ASSERT_OK(store->PutObject(key, damaged, PutMode::kReplace));
+    EXPECT_THAT(ReadBlob(*store, blob), HasError(StatusCode::kDataLoss, "corrupt"));
+  }
+  ASSERT_OK(PutBlob(*store, "bytes"));
+  EXPECT_EQ(ReadBlob(*store, blob).value(), "bytes");
+  EXPECT_THAT(StreamBlob(*store, blob, [](std::string_view) { return absl::NotFoundError("own"); }),
+              HasError(StatusCode::kNotFound, "own"));
+  ASSERT_OK(store->DeleteObject(key));
+  EXPECT_THAT(ReadBlob(*store, blob), HasError(StatusCode::kDataLoss, "missing"));
+}
+
+TEST(OpenStoreTest, RefusesUnknownSchemes) {
+  EXPECT_THAT(OpenStore("gs://bucket"), HasError(StatusCode::kInvalidArgument, "gs://bucket"));
+}
+
+}  // namespace
+}  // namespace lockstep::store

@@ -1,0 +1,125 @@
+#include "version/garbage_collector.h"
+
+#include "common/testing/assertions.h"
+#include "store/testing/test_store.h"
+#include "version/dataset_writer.h"
+#include "version/split_build.h"
+#include "version/testing/test_version.h"
+
+namespace lockstep::version {
+namespace {
+
+using absl::StatusCode;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using namespace std::chrono_literals;
+
+class GarbageCollectorTest : public ::testing::Test {
+ protected:
+  GarbageCollectorTest() {
+    // The two versions share their id lists.
+    BuildTestVersion(*store_, {.name = "old", .values = MakeGaussianValues(160, 1)});
+    BuildTestVersion(*store_, {.name = "active", .values = MakeGaussianValues(160, 2)});
+    store_.AgeObjects("", 48h);
+  }
+
+  absl::StatusOr<CollectionResult> RunCollector(const ReferenceSource& get_references) {
+    const auto locked = store::LockStore(*store_, store::LockRole::kCollector).value();
+    return CollectGarbage(*locked, get_references, options_);
+  }
+
+  absl::StatusOr<CollectionResult> RunCollector() {
+    return RunCollector([&] { return references_; });
+  }
+
+  absl::Status ReadWholeVersion(const std::string& name) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const StoredManifest stored, ReadManifest(*store_, name));
+    for (const internal::BlobReference& blob : ListBlobs(stored.manifest)) {
+      LOCKSTEP_RETURN_IF_ERROR(store::ReadBlob(*store_, blob).status());
+    }
+    return absl::OkStatus();
+  }
+
+  store::TestStore store_;
+  ClusterReferences references_{.versions = {"active"}};
+  CollectionOptions options_{.recheck_delay = 0s};
+};
+
+TEST_F(GarbageCollectorTest, LeavesExactlyTheBlobsOfKeptVersions) {
+  EXPECT_THAT(RunCollector()->versions, ElementsAre("old"));
+  EXPECT_OK(ReadWholeVersion("active"));
+  EXPECT_EQ(store_->ListObjects("blobs/")->size(),
+            ListBlobs(ReadManifest(*store_, "active")->manifest).size() + 1);
+}
+
+TEST_F(GarbageCollectorTest, KeepsNamedAndYoungVersions) {
+  options_.kept_versions = {"old"};
+  EXPECT_THAT(RunCollector()->blobs, IsEmpty());
+  options_ = {.min_age = 72h};
+  EXPECT_THAT(RunCollector()->blobs, IsEmpty());
+}
+
+TEST_F(GarbageCollectorTest, KeepsTheBlocklistYoungBlobsAndForeignObjects) {
+  const auto blocklist = store::PutBlob(*store_, "blocklist").value();
+  const auto orphan = store::PutBlob(*store_, "orphan").value();
+  ASSERT_OK(store_->PutObject("control/state", "", store::PutMode::kReplace));
+  store_.AgeObjects("", 48h);
+  const auto young = store::PutBlob(*store_, "the next blocklist").value();
+  references_.blob_digests = {blocklist.digest()};
+  options_.min_age = 0s;
+  ASSERT_OK(RunCollector());
+  EXPECT_OK(store::ReadBlob(*store_, blocklist));
+  EXPECT_OK(store::ReadBlob(*store_, young));
+  EXPECT_OK(store_->GetObjectInfo("control/state"));
+  EXPECT_THAT(store::ReadBlob(*store_, orphan), HasError(StatusCode::kDataLoss, "missing"));
+}
+
+TEST_F(GarbageCollectorTest, KeepsABlobThatIsWrittenAgainDuringTheCollection) {
+  const auto blocklist = store::PutBlob(*store_, "blocklist").value();
+  store_.AgeObjects("", 48h);
+  int call_count = 0;
+  ASSERT_OK(RunCollector([&] {
+    if (++call_count == 2) EXPECT_OK(store::PutBlob(*store_, "blocklist"));
+    return references_;
+  }));
+  EXPECT_OK(store::ReadBlob(*store_, blocklist));
+}
+
+TEST_F(GarbageCollectorTest, RestoresVersionsIfARolloutStartsOrTheClusterDisappears) {
+  for (const absl::StatusOr<ClusterReferences>& second_result :
+       {absl::StatusOr<ClusterReferences>(ClusterReferences{.versions = {"active", "old"}}),
+        absl::StatusOr<ClusterReferences>(absl::UnavailableError("no controller"))}) {
+    store_.AgeObjects("", 48h);
+    int call_count = 0;
+    EXPECT_FALSE(
+        RunCollector([&] { return ++call_count == 1 ? references_ : second_result; }).ok());
+    EXPECT_OK(ReadWholeVersion("old"));
+  }
+}
+
+TEST_F(GarbageCollectorTest, DeletesNothingIfAManifestIsUnreadable) {
+  ASSERT_OK(store_->PutObject("versions/future.json", "{", store::PutMode::kReplace));
+  EXPECT_THAT(RunCollector(), HasError(StatusCode::kDataLoss, "versions/future.json"));
+  EXPECT_OK(ReadWholeVersion("old"));
+}
+
+TEST_F(GarbageCollectorTest, KeepsASplitBuildUntilItIsAbandoned) {
+  const TemporaryDirectory input;
+  ASSERT_OK(WriteDataset({.generator = {.dimension = 4}, .row_count = 100}, input.GetPath()));
+  BuildOptions build{.version = {"abandoned", "model-b", 2},
+                     .files = {input.GetPath() / "vectors.npy"}};
+  ASSERT_OK(PrepareSplitBuild(*store_, build, std::nullopt));
+  build.version.name = "split";
+  ASSERT_OK(PrepareSplitBuild(*store_, build, std::nullopt));
+  ASSERT_OK(BuildSplitShards(*store_, build, {"0"}));
+  store_.AgeObjects("", 48h);
+  ASSERT_OK(BuildSplitShards(*store_, build, {"1"}));
+
+  ASSERT_OK(RunCollector());
+  ASSERT_OK(PublishSplitBuild(*store_, "split"));
+  EXPECT_OK(ReadWholeVersion("split"));
+  EXPECT_THAT(store_->ListObjects("builds/").value(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep::version
