@@ -1,0 +1,176 @@
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <future>
+
+#include "absl/cleanup/cleanup.h"
+#include "bench/load_generator.h"
+#include "bench/report.h"
+#include "cli/command.h"
+#include "client/admin_client.h"
+#include "common/process.h"
+#include "launcher/local_cluster.h"
+#include "version/builder.h"
+#include "version/dataset_writer.h"
+#include "version/vector_file.h"
+
+namespace lockstep::cli {
+namespace {
+
+constexpr uint32_t kShardCount = 48;
+constexpr uint64_t kQueryCount = 10'000;
+// The catalog and the load grow with the cores, up to this many, and leave most of them idle.
+constexpr uint32_t kMaxCoreCount = 16;
+constexpr uint64_t kItemsPerCore = 12'000;
+constexpr double kQpsPerCore = 75;
+constexpr Duration kTimeBetweenEvents = std::chrono::seconds(6);
+// The end of the timeline stops the load earlier.
+constexpr Duration kMaxLoadDuration = std::chrono::minutes(10);
+
+struct DemoVersion {
+  const char* name;
+  const char* space;
+  uint64_t space_seed;
+};
+constexpr DemoVersion kFirstVersion{"v1", "model-a", 1};
+constexpr DemoVersion kSecondVersion{"v2", "model-b", 2};
+
+void PrintLine(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+class Demo {
+ public:
+  Demo(std::filesystem::path directory, std::stop_token stop_token)
+      : directory_(std::move(directory)), stop_token_(std::move(stop_token)) {}
+
+  absl::Status RunScenario() {
+    PrintLine(fmt::format("== Building two versions of {} items in {} shards, in {}",
+                          core_count_ * kItemsPerCore, kShardCount, directory_.string()));
+    LOCKSTEP_RETURN_IF_ERROR(BuildVersion(kFirstVersion));
+    LOCKSTEP_RETURN_IF_ERROR(BuildVersion(kSecondVersion));
+    LOCKSTEP_RETURN_IF_ERROR(StartCluster());
+    LOCKSTEP_RETURN_IF_ERROR(RollOutVersion(kFirstVersion));
+    LOCKSTEP_ASSIGN_OR_RETURN(const bench::RunResult result, RunTimelineUnderLoad());
+
+    fmt::print("\n{}", bench::FormatTextReport(result));
+    LOCKSTEP_RETURN_IF_ERROR(result.checks.GetStatus());
+    uint64_t error_count = 0;
+    for (const auto& interval : result.intervals) error_count += interval.GetErrorCount();
+    if (error_count == 0) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format("{} queries failed", error_count));
+  }
+
+ private:
+  std::string GetStoreUri() const { return directory_ / "store"; }
+
+  absl::Status BuildVersion(const DemoVersion& demo_version) {
+    const std::filesystem::path input = directory_ / demo_version.name;
+    const version::DatasetOptions dataset{.generator = {.space_seed = demo_version.space_seed},
+                                          .row_count = core_count_ * kItemsPerCore,
+                                          .query_count = kQueryCount};
+    LOCKSTEP_RETURN_IF_ERROR(version::WriteDataset(dataset, input).status());
+
+    version::BuildOptions options;
+    options.version.name = demo_version.name;
+    options.version.space = demo_version.space;
+    options.version.shard_count = kShardCount;
+    options.version.queries_file = input / "calibration_queries.npy";
+    options.files.vectors = input / "vectors.npy";
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(GetStoreUri()));
+    LOCKSTEP_RETURN_IF_ERROR(store->CreateIfAbsent());
+    LOCKSTEP_RETURN_IF_ERROR(version::BuildVersion(*store, options).status());
+
+    bench::CatalogPart part{.included_shards = std::vector<bool>(kShardCount, true)};
+    LOCKSTEP_ASSIGN_OR_RETURN(part.vectors, version::OpenVectorFile(input / "vectors.npy"));
+    catalogs_[demo_version.name] = {
+        .space = demo_version.space, .shard_count = kShardCount, .parts = {part}};
+    LOCKSTEP_ASSIGN_OR_RETURN(spaces_.emplace_back(),
+                              bench::ReadSpaceQueries(demo_version.space, input / "queries.npy"));
+    return absl::OkStatus();
+  }
+
+  absl::Status StartCluster() {
+    const launcher::ClusterOptions options{.directory = directory_ / "cluster",
+                                           .store_uri = GetStoreUri()};
+    PrintLine(fmt::format(
+        "== Starting {} nodes for {} replicas per shard, {} routers, {} controllers and etcd",
+        options.node_count, options.replica_count, options.router_count, options.controller_count));
+    LOCKSTEP_ASSIGN_OR_RETURN(cluster_, launcher::LocalCluster::Start(options, stop_token_));
+    return absl::OkStatus();
+  }
+
+  absl::Status RollOutVersion(const DemoVersion& demo_version) {
+    PrintLine(fmt::format("== Rolling out {} in space {}", demo_version.name, demo_version.space));
+    client::AdminClient admin(
+        {.controller_addresses = cluster_->ListGrpcAddresses(launcher::Role::kController),
+         .stop_token = stop_token_});
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, admin.StartRollout(demo_version.name));
+    LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout rollout,
+                              admin.WaitForRollout(rollout_id, v1::ROLLOUT_PHASE_ACTIVE));
+    PrintLine(fmt::format("== {} is active at epoch {}", demo_version.name, rollout.epoch()));
+    return absl::OkStatus();
+  }
+
+  absl::Status WaitForNextEvent() const {
+    if (SleepFor(kTimeBetweenEvents, stop_token_)) return absl::OkStatus();
+    return absl::CancelledError("interrupted");
+  }
+
+  absl::Status RunTimeline() {
+    LOCKSTEP_RETURN_IF_ERROR(WaitForNextEvent());
+    LOCKSTEP_RETURN_IF_ERROR(RollOutVersion(kSecondVersion));
+    LOCKSTEP_RETURN_IF_ERROR(WaitForNextEvent());
+    PrintLine("== Killing node-0 with SIGKILL");
+    cluster_->KillProcess("node-0");
+    return WaitForNextEvent();
+  }
+
+  absl::StatusOr<bench::RunResult> RunTimelineUnderLoad() {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, bench::QuerySet::Create(spaces_, {}));
+    const bench::LoadOptions options{
+        .client = {.router_addresses = cluster_->ListGrpcAddresses(launcher::Role::kRouter)},
+        .qps = core_count_ * kQpsPerCore,
+        .duration = kMaxLoadDuration,
+        .on_progress = PrintLine};
+    PrintLine(fmt::format("== Sending {} top-{} queries per second, each in both spaces",
+                          options.qps, options.k));
+    std::stop_source load_stop_source;
+    auto load = std::async(std::launch::async, [&] {
+      return bench::RunLoad(options, queries, catalogs_, load_stop_source.get_token());
+    });
+    const absl::Status timeline_status = RunTimeline();
+    load_stop_source.request_stop();
+    LOCKSTEP_RETURN_IF_ERROR(timeline_status);
+    return load.get();
+  }
+
+  const std::filesystem::path directory_;
+  const std::stop_token stop_token_;
+  const uint32_t core_count_ = std::min(GetAvailableCoreCount(), kMaxCoreCount);
+  bench::CatalogsByVersion catalogs_;
+  std::vector<bench::SpaceQueries> spaces_;
+  std::unique_ptr<launcher::LocalCluster> cluster_;
+};
+
+absl::Status RunDemo() {
+  const std::stop_token stop_token = GetShutdownToken();
+  spdlog::set_level(spdlog::level::warn);
+  std::string directory = std::filesystem::temp_directory_path() / "lockstep-demo-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) return MakeErrnoStatus(directory);
+  const absl::Cleanup remove_directory = [&] {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(directory, ignored_error);
+  };
+  return Demo(directory, stop_token).RunScenario();
+}
+
+CommandRunner ConfigureDemo(CLI::App& /*command*/) { return RunDemo; }
+
+const Command kDemoCommand("demo",
+                           "Run a local cluster under load through a rollout and a node failure",
+                           ConfigureDemo);
+
+}  // namespace
+}  // namespace lockstep::cli
