@@ -1,0 +1,143 @@
+#!/usr/bin/python3
+"""Runs one step of a scenario on one host, or the whole scenario on this machine.
+
+docs/load-testing.md gives the order of the steps.
+"""
+
+import argparse
+import functools
+import json
+import os
+import secrets
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from scenario import config, report, servers, versions
+from scenario.context import Context
+from scenario.timeline import Timeline
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+# Lets the load generators write their queries and connect.
+LOCAL_START_DELAY_SECONDS = 8
+
+Step = Callable[[Context], None]
+SETUP_STEPS: dict[str, Step] = {
+    "start-store": servers.start_store,
+    "train": versions.train_versions,
+    "build": versions.build_shards,
+    "publish": versions.publish_versions,
+    "start-cluster": servers.start_cluster,
+    "activate": servers.activate_initial_version,
+}
+TEARDOWN_STEPS: dict[str, Step] = {
+    "stop-cluster": servers.stop_cluster,
+    "stop-store": servers.stop_store,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("step", choices=["local", *SETUP_STEPS, "run", *TEARDOWN_STEPS, "report"])
+    parser.add_argument("scenarios", nargs="+", type=Path, help="TOML files; later ones override")
+    parser.add_argument("--set", action="append", default=[], help="such as load.qps=1000")
+    parser.add_argument("--hosts", help="all host names, separated by commas")
+    parser.add_argument("--host-index", type=int, help="this host's position in --hosts, from 0")
+    parser.add_argument("--start-time", type=float, help="for run: seconds since 1970")
+    parser.add_argument("--first-port", type=int, default=7000)
+    parser.add_argument("--data-directory", type=Path, default="/var/tmp/lockstep-scenario")
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--lockstep", type=Path, default=REPOSITORY / "build/release/lockstep")
+    parser.add_argument("--minio", type=Path, default=REPOSITORY / ".tools/bin/minio")
+    parser.add_argument("--chart", type=Path, help="for report and local: a .png or .svg file")
+    arguments = parser.parse_args()
+    if arguments.step not in ("local", "report") and None in (
+        arguments.hosts,
+        arguments.host_index,
+    ):
+        parser.error(f"{arguments.step} requires --hosts and --host-index")
+    if arguments.step == "run" and arguments.start_time is None:
+        parser.error("run requires --start-time")
+    return arguments
+
+
+def create_context(
+    arguments: argparse.Namespace,
+    settings: config.Settings,
+    host_names: list[str],
+    host_index: int,
+    data_directory: Path,
+) -> Context:
+    hosts = config.assign_roles(settings, host_names, arguments.first_port)
+    for directory in (data_directory, arguments.output_directory):
+        directory.mkdir(parents=True, exist_ok=True)
+    return Context(
+        settings,
+        hosts,
+        hosts[host_index],
+        arguments.lockstep.resolve(),
+        arguments.minio,
+        data_directory.resolve(),
+        arguments.output_directory,
+    )
+
+
+def run_timeline(start_time: float, context: Context) -> None:
+    Timeline(context, start_time).run_tasks()
+
+
+def run_locally(arguments: argparse.Namespace, settings: config.Settings) -> None:
+    os.environ.update(AWS_ACCESS_KEY_ID="lockstep", AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
+    names = ["127.0.0.1"] * config.count_hosts(settings)
+    contexts = [
+        create_context(arguments, settings, names, index, arguments.data_directory / str(index))
+        for index in range(len(names))
+    ]
+
+    def run_on_all_hosts(step: Step) -> None:
+        with ThreadPoolExecutor(len(contexts)) as executor:
+            list(executor.map(step, contexts))
+
+    try:
+        for step in SETUP_STEPS.values():
+            run_on_all_hosts(step)
+        run_on_all_hosts(functools.partial(run_timeline, time.time() + LOCAL_START_DELAY_SECONDS))
+    finally:
+        for step in TEARDOWN_STEPS.values():
+            run_on_all_hosts(step)
+
+
+def write_report(arguments: argparse.Namespace, settings: config.Settings) -> bool:
+    """Returns whether the run met all criteria."""
+    result = report.create_report(settings, arguments.lockstep, arguments.output_directory)
+    (arguments.output_directory / "report.json").write_text(json.dumps(result))
+    print(report.format_report(result))
+    if arguments.chart:
+        from scenario.chart import draw_chart  # The hosts need not have Matplotlib.
+
+        draw_chart(settings, result, arguments.chart)
+    return all(result["criteria"].values())
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    settings = config.read_settings(arguments.scenarios, arguments.set)
+    if arguments.step == "local":
+        run_locally(arguments, settings)
+    if arguments.step in ("local", "report"):
+        return 0 if write_report(arguments, settings) else 1
+    names = arguments.hosts.split(",")
+    context = create_context(
+        arguments, settings, names, arguments.host_index, arguments.data_directory
+    )
+    if arguments.step == "run":
+        run_timeline(arguments.start_time, context)
+    else:
+        (SETUP_STEPS | TEARDOWN_STEPS)[arguments.step](context)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,80 @@
+"""What one host knows about the scenario, and how it runs programs."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from scenario.config import Host, Settings
+
+BUCKET = "scenario"
+STORE_URI = f"s3://{BUCKET}/store"
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_seconds:.0f} s for {description}")
+        time.sleep(0.2)
+
+
+@dataclass(frozen=True)
+class Context:
+    settings: Settings
+    hosts: list[Host]
+    host: Host
+    lockstep_binary: Path
+    minio_binary: Path
+    data_directory: Path
+    output_directory: Path
+
+    def list_hosts(self, role: str) -> list[Host]:
+        return [host for host in self.hosts if role in host.roles]
+
+    def get_rank(self, role: str) -> int | None:
+        """Returns this host's position among the hosts with role."""
+        return self.list_hosts(role).index(self.host) if role in self.host.roles else None
+
+    def join_addresses(self, role: str) -> str:
+        return ",".join(host.get_address(role) for host in self.list_hosts(role))
+
+    def get_store_url(self) -> str:
+        """Spreads the hosts over the store's servers."""
+        servers = self.list_hosts("store")
+        return f"http://{servers[self.host.index % len(servers)].get_address('store')}"
+
+    def get_environment(self) -> dict[str, str]:
+        return {**os.environ, "AWS_ENDPOINT_URL": self.get_store_url(), "no_proxy": "*"}
+
+    def request_store(self, method: str, path: str) -> subprocess.CompletedProcess[str]:
+        credentials = f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
+        command = ["curl", "--silent", "--show-error", "--fail", "--config", "-"]
+        command += ["--request", method, "--aws-sigv4", "aws:amz:us-east-1:s3"]
+        command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        return subprocess.run(
+            [*command, f"{self.get_store_url()}/{BUCKET}{path}"],
+            input=f"user = {json.dumps(credentials)}",
+            env=self.get_environment(),
+            capture_output=True,
+            text=True,
+        )
+
+    def run_lockstep(self, *arguments: object) -> str:
+        """Returns the command's standard output."""
+        command = [str(self.lockstep_binary), *map(str, arguments)]
+        return subprocess.check_output(command, env=self.get_environment(), text=True)
+
+    def run_admin_command(self, *arguments: object) -> str:
+        addresses = self.join_addresses("controller")
+        return self.run_lockstep(*arguments, f"--controller-addresses={addresses}")
+
+    def get_status(self) -> dict[str, Any]:
+        return dict(json.loads(self.run_admin_command("status", "--json")))
+
+    def get_output_path(self, name: str) -> Path:
+        return self.output_directory / f"host-{self.host.index}-{name}"

@@ -1,0 +1,162 @@
+"""This host's part of a run: load, rollouts, the node failure and sampling.
+
+Hosts share only the settings and the start time. Times in the output are seconds since the start.
+"""
+
+import contextlib
+import json
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from scenario import servers, versions
+from scenario.config import NEW_SPACE, PROVISIONED_ROLES, REFRESH, Version
+from scenario.context import Context
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def read_host_cpu_seconds() -> dict[str, float]:
+    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+    user, nice, system, _, _, interrupt, soft_interrupt, steal = ticks
+    busy = user + nice + system + interrupt + soft_interrupt
+    return {"host": busy / TICKS_PER_SECOND, "steal": steal / TICKS_PER_SECOND}
+
+
+def read_process_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+
+
+class Timeline:
+    def __init__(self, context: Context, start_time: float) -> None:
+        self.context = context
+        self.start_time = start_time
+        self.schedule = context.settings["timeline"]
+        self.duration_seconds = context.settings["load"]["duration_seconds"]
+        self.record: dict[str, Any] = {
+            "roles": context.host.roles,
+            "events": {},
+            "status": [],
+            "cpu_seconds": [],
+        }
+
+    def get_time(self) -> float:
+        return time.time() - self.start_time
+
+    def sleep_until(self, offset_seconds: float) -> None:
+        time.sleep(max(0, offset_seconds - self.get_time()))
+
+    def iterate_seconds(self) -> Iterator[int]:
+        """Yields at each second of the run, except those that pass during an iteration."""
+        for second in range(self.duration_seconds + 1):
+            if self.get_time() < second + 0.5:
+                self.sleep_until(second)
+                yield second
+
+    def record_event(self, name: str) -> None:
+        self.record["events"][name] = self.get_time()
+
+    def send_load(self) -> None:
+        context, load = self.context, self.context.settings["load"]
+        command = [
+            str(context.lockstep_binary),
+            "bench",
+            f"--router-addresses={context.join_addresses('router')}",
+            f"--qps={load['qps'] / len(context.list_hosts('load'))}",
+            f"--duration={self.duration_seconds}s",
+            f"--k={load['k']}",
+            f"--samples={load['samples']}",
+            f"--seed={context.host.index + 1}",
+            f"--start-time={self.start_time}",
+            f"--result-file={context.get_output_path('load.json')}",
+            *versions.write_bench_inputs(context),
+            *load["flags"],
+        ]
+        # Wrong answers give exit status 1 and a result file, which the report judges.
+        with context.get_output_path("load.log").open("w") as log:
+            subprocess.run(command, env=context.get_environment(), stdout=log, stderr=log)
+
+    def roll_out_version(self, version: Version, offset_seconds: float) -> None:
+        self.sleep_until(offset_seconds)
+        self.record_event(f"{version.name} started")
+        retain_flag = f"--retain={self.schedule['retain_seconds']}s"
+        self.context.run_admin_command("rollout", version.name, retain_flag)
+        self.record_event(f"{version.name} active")
+
+    def roll_out_versions(self) -> None:
+        self.roll_out_version(REFRESH, self.schedule["refresh_at_seconds"])
+        self.roll_out_version(NEW_SPACE, self.schedule["rollout_at_seconds"])
+
+    def is_staging_new_space(self) -> bool:
+        rollout = self.context.get_status()["rollout"]
+        return bool(rollout["version"] == NEW_SPACE.name and rollout["phase"] == "staging")
+
+    def fail_node(self) -> None:
+        self.sleep_until(self.schedule["rollout_at_seconds"])
+        while not self.is_staging_new_space():
+            if self.get_time() > self.duration_seconds:
+                return
+            time.sleep(0.2)
+        time.sleep(self.schedule["kill_after_staging_seconds"])
+        self.record_event("node killed")
+        servers.kill_server(self.context, "node")
+        self.sleep_until(self.record["events"]["node killed"] + self.schedule["downtime_seconds"])
+        self.record_event("node restarted")
+        servers.start_server(self.context, "node")
+        servers.inject_faults(self.context)
+
+    def sample_status(self) -> None:
+        for _ in self.iterate_seconds():
+            with contextlib.suppress(subprocess.CalledProcessError):
+                status = self.context.get_status()
+                sample = {
+                    name: max(int(node[name]) for node in status["nodes"])
+                    for name in (
+                        "index_bytes",
+                        "peak_index_bytes",
+                        "resident_set_bytes",
+                        "index_memory_limit_bytes",
+                    )
+                }
+                self.record["status"].append(
+                    sample | {"time": self.get_time(), "rollout": status["rollout"]}
+                )
+
+    def sample_cpu_time(self) -> None:
+        for second in self.iterate_seconds():
+            sample = {"time": second, **read_host_cpu_seconds()}
+            for role in PROVISIONED_ROLES:
+                with contextlib.suppress(OSError):
+                    if pid := servers.find_pid(self.context, role):
+                        sample[role] = read_process_cpu_seconds(pid)
+            self.record["cpu_seconds"].append(sample)
+
+    def save_metrics(self) -> None:
+        for role in {"router", "node"} & set(self.context.host.roles):
+            metrics = servers.request_http(self.context, role, "/metrics")
+            self.context.get_output_path(f"{role}-metrics.txt").write_text(metrics or "")
+
+    def run_tasks(self) -> None:
+        context = self.context
+        tasks = [self.sample_cpu_time]
+        if "node" in context.host.roles:
+            servers.inject_faults(context)
+        if "load" in context.host.roles:
+            tasks.append(self.send_load)
+        if context.get_rank("load") == 0:
+            tasks.append(self.sample_status)
+        if self.schedule["enabled"] and context.get_rank("load") == 0:
+            tasks.append(self.roll_out_versions)
+        if self.schedule["enabled"] and context.get_rank("node") == 0:
+            tasks.append(self.fail_node)
+        with ThreadPoolExecutor(len(tasks)) as executor:
+            futures = [executor.submit(task) for task in tasks]
+        context.get_output_path("timeline.json").write_text(json.dumps(self.record))
+        self.save_metrics()
+        for future in futures:
+            future.result()

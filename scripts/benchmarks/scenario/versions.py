@@ -1,0 +1,113 @@
+"""Builds the scenario's three versions with the split build. No host holds a whole catalog."""
+
+import contextlib
+import json
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from scenario.config import INITIAL, NEW_SPACE, REFRESH, Version
+from scenario.context import STORE_URI, Context
+
+WHOLE_VERSIONS = (INITIAL, NEW_SPACE)
+
+
+def generate_files(context: Context, version: Version, directory: Path, *flags: str) -> None:
+    context.run_lockstep(
+        "generate",
+        f"--output={directory}",
+        f"--shards={context.settings['catalog']['shards']}",
+        f"--space-seed={version.space_seed}",
+        f"--change-seed={version.change_seed}",
+        *flags,
+    )
+
+
+@contextlib.contextmanager
+def generate_input(context: Context, version: Version, *flags: str) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir=context.data_directory) as directory:
+        generate_files(context, version, Path(directory), *flags)
+        yield Path(directory)
+
+
+def run_build(context: Context, version: Version, directory: Path | None, *flags: str) -> None:
+    command = ["build", f"--store={STORE_URI}", f"--version={version.name}", *flags]
+    if directory is not None:
+        command += [f"--vectors={directory / 'vectors.npy'}", f"--ids={directory / 'ids.npy'}"]
+    print(context.run_lockstep(*command), end="")
+
+
+def list_own_versions(context: Context) -> list[Version]:
+    """Returns the versions that this host trains and publishes."""
+    rank = context.get_rank("build")
+    return [] if rank is None else list(WHOLE_VERSIONS[rank :: len(context.list_hosts("build"))])
+
+
+def train_versions(context: Context) -> None:
+    catalog = context.settings["catalog"]
+    for version in list_own_versions(context):
+        with generate_input(context, version, f"--items={catalog['training_items']}") as directory:
+            run_build(
+                context,
+                version,
+                directory,
+                "--step=prepare",
+                f"--space={version.space}",
+                f"--shards={catalog['shards']}",
+                f"--index={catalog['index']}",
+                f"--total-items={catalog['items']}",
+                f"--queries={directory / 'calibration_queries.npy'}",
+            )
+
+
+def build_shards(context: Context) -> None:
+    catalog, rank = context.settings["catalog"], context.get_rank("build")
+    if rank is None or rank >= catalog["shards"]:
+        return
+    shards = range(rank, catalog["shards"], len(context.list_hosts("build")))
+    shard_flag = f"--only-shards={','.join(map(str, shards))}"
+    for version in WHOLE_VERSIONS:
+        with generate_input(context, version, f"--items={catalog['items']}", shard_flag) as files:
+            run_build(context, version, files, "--step=shards", shard_flag)
+
+
+def publish_versions(context: Context) -> None:
+    catalog = context.settings["catalog"]
+    for version in list_own_versions(context):
+        run_build(context, version, None, "--step=publish")
+    if INITIAL in list_own_versions(context):
+        shards = f"0-{catalog['refreshed_shards'] - 1}"
+        input_flags = (f"--items={catalog['items']}", f"--only-shards={shards}")
+        with generate_input(context, REFRESH, *input_flags) as directory:
+            flags = (f"--base={INITIAL.name}", f"--refresh-shards={shards}")
+            run_build(context, REFRESH, directory, f"--space={REFRESH.space}", *flags)
+
+
+def write_bench_inputs(context: Context) -> list[str]:
+    """Writes the queries of both spaces and the list of catalogs. Returns the flags of bench."""
+    catalog = context.settings["catalog"]
+    catalogs_path = context.data_directory / "catalogs.json"
+    flags = [f"--catalogs={catalogs_path}"]
+    for version in WHOLE_VERSIONS:
+        directory = context.data_directory / version.space
+        query_flag = f"--query-count={catalog['query_count']}"
+        generate_files(context, version, directory, "--items=1", query_flag)
+        flags += [f"--space={version.space}", f"--queries={directory / 'queries.npy'}"]
+    entries = {
+        version: {
+            "version": version.name,
+            "space": version.space,
+            "shards": catalog["shards"],
+            "index": catalog["index"],
+            "generator": {
+                "items": catalog["items"],
+                "space_seed": version.space_seed,
+                "change_seed": version.change_seed,
+            },
+        }
+        for version in (INITIAL, REFRESH, NEW_SPACE)
+    }
+    refresh_shards = list(range(catalog["refreshed_shards"]))
+    entries[REFRESH] |= {"base": INITIAL.name, "refresh_shards": refresh_shards}
+    catalogs_path.write_text(json.dumps({"versions": list(entries.values())}))
+    return flags
