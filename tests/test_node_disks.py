@@ -1,0 +1,132 @@
+"""A node that returns with an old, empty, corrupt or full disk, or without etcd and the store."""
+
+import shutil
+
+import pytest
+from harness import BackgroundLoad, check_answer, make_catalog, make_queries, wait_until
+
+QUERIES = make_queries(20)
+SHARD_COUNT = 6
+# With SIGXFSZ ignored, every write to a file fails, as on a full disk.
+FULL_DISK_PREFIX = ["/bin/sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
+
+
+@pytest.fixture
+def cluster(store, start_cluster):
+    """Three nodes that each hold every shard of v1."""
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    return cluster
+
+
+def count_segment_reads(node, source):
+    return node.get_metric("lockstep_node_segment_reads_total", source=source)
+
+
+def wait_until_warm(node):
+    wait_until(
+        lambda: node.get_metric("lockstep_node_replicas", state="warm") == SHARD_COUNT,
+        f"{node} to be warm",
+    )
+
+
+def check_node_alone(cluster, node, version_name):
+    """Kills the other nodes, so that every answer comes from node."""
+    wait_until_warm(node)
+    for other_node in cluster.nodes:
+        if other_node is not node:
+            other_node.kill()
+    wait_until(lambda: cluster.try_search(QUERIES[0]), f"an answer from {node}")
+    for query in QUERIES:
+        check_answer(cluster.search(query, 50), cluster.store.versions[version_name], query, 50)
+
+
+def test_restart_needs_neither_etcd_nor_the_store(cluster):
+    node = cluster.nodes[0]
+    node.terminate()
+    for process in cluster.controllers + cluster.etcd_members + cluster.nodes:
+        process.kill()
+    shutil.rmtree(cluster.store.path)
+    node.restart()
+    check_node_alone(cluster, node, "v1")
+    assert count_segment_reads(node, "disk_cache") == SHARD_COUNT
+
+
+def test_empty_disk_is_filled_from_peers_while_the_store_is_down(cluster):
+    node = cluster.nodes[0]
+    shutil.rmtree(cluster.store.path)
+    with BackgroundLoad(cluster, {"model-a": QUERIES}) as load:
+        node.kill()
+        shutil.rmtree(node.data_directory)
+        node.restart()
+        wait_until_warm(node)
+        load.wait_for_queries()
+    load.check_answers()
+    check_node_alone(cluster, node, "v1")
+    assert count_segment_reads(node, "remote") == SHARD_COUNT
+
+
+def test_empty_disk_gets_the_table_from_a_router_while_etcd_is_down(cluster):
+    node = cluster.nodes[0]
+    for process in [*cluster.controllers, *cluster.etcd_members, node]:
+        process.kill()
+    shutil.rmtree(node.data_directory)
+    node.restart()
+    check_node_alone(cluster, node, "v1")
+    assert node.get_metric("lockstep_node_table_catch_ups_total") > 0
+
+
+def test_corrupt_files_are_fetched_again(cluster):
+    node = cluster.nodes[0]
+    node.kill()
+    paths = sorted(path for path in node.data_directory.rglob("*") if path.is_file())
+    for index, path in enumerate(paths):
+        content = bytearray(path.read_bytes())
+        if content and index % 2 == 0:
+            content[len(content) // 2] ^= 1
+        else:
+            del content[len(content) // 2 :]
+        path.write_bytes(content)
+    node.restart()
+    check_node_alone(cluster, node, "v1")
+    assert count_segment_reads(node, "disk_cache") == 0
+
+
+def test_old_disk_catches_up_and_frees_the_old_version(cluster, tmp_path):
+    node = cluster.nodes[0]
+    shutil.copytree(node.data_directory / "blobs", tmp_path / "old" / "blobs")
+    for path in node.data_directory.glob("*table*"):
+        shutil.copy(path, tmp_path / "old")
+    cluster.store.build_version("v2", make_catalog().perturb_shards(range(SHARD_COUNT)))
+    cluster.run_command("rollout", "v2", "--wait-for=complete", "--retain=0s")
+    index_bytes = node.get_metric("lockstep_node_index_bytes")
+    with BackgroundLoad(cluster, {"model-a": QUERIES}) as load:
+        node.kill()
+        shutil.rmtree(node.data_directory)
+        shutil.move(tmp_path / "old", node.data_directory)
+        node.restart()
+        load.wait_for_queries()
+    assert load.check_answers() == {"v2"}
+    check_node_alone(cluster, node, "v2")
+    assert node.get_metric("lockstep_node_index_bytes") == index_bytes
+
+
+def test_full_disk_serves_from_memory(cluster):
+    node = cluster.nodes[0]
+    node.kill()
+    shutil.rmtree(node.data_directory / "blobs")
+    node.argv = FULL_DISK_PREFIX + node.argv
+    node.restart()
+    cluster.store.build_version("v2", make_catalog().perturb_shards(range(SHARD_COUNT)))
+    cluster.run_command("rollout", "v2", "--wait-for=complete", "--retain=0s")
+    check_node_alone(cluster, node, "v2")
+    assert node.get_metric("lockstep_failed_cache_writes_total") >= 2 * SHARD_COUNT
+
+
+def test_rollback_after_retirement_reads_the_disk_cache(cluster):
+    cluster.store.build_version("v2", make_catalog().perturb_shards(range(SHARD_COUNT)))
+    cluster.run_command("rollout", "v2", "--wait-for=complete", "--retain=0s")
+    cluster.run_command("rollback")
+    assert cluster.search(QUERIES[0]).version == "v1"
+    assert [count_segment_reads(node, "remote") for node in cluster.nodes] == [2 * SHARD_COUNT] * 3
