@@ -1,6 +1,7 @@
 """Building versions from arrays and Parquet files."""
 
 import json
+from dataclasses import replace
 
 import lockstep
 import numpy as np
@@ -48,10 +49,18 @@ def test_arrays_give_the_same_segments_as_the_command(store):
     assert read_segments(store, "v2") == read_segments(store, "v1")
 
 
+def test_default_shards_match_the_builder(store):
+    shards = lockstep.get_default_shards(CATALOG.ids, CATALOG.shard_count)
+    store.build_version("v1", replace(CATALOG, shards=None))
+    store.build_version("v2", replace(CATALOG, shards=shards))
+    assert read_segments(store, "v2") == read_segments(store, "v1")
+
+
 def test_refresh_changes_only_its_shards(store):
     store.build_version("v1", CATALOG)
     rows = CATALOG.perturb_shards([2]).select_rows(np.flatnonzero(CATALOG.shards == 2))
     inputs = {"ids": rows.ids, "shard_assignment": rows.shards, "base": "v1", "refresh_shards": [2]}
+    inputs["tags"] = rows.tags
     lockstep.build_version(store.uri, "v2", "model-a", rows.vectors, **inputs, binary=BINARY)
     segments = zip(read_segments(store, "v1"), read_segments(store, "v2"), strict=True)
     assert [shard for shard, (old, new) in enumerate(segments) if old != new] == [2]

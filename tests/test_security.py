@@ -152,11 +152,12 @@ def test_resumed_cluster_keeps_its_credentials(start_cluster, credentials):
     assert "token" in result.stderr
 
 
-def test_version_names_cannot_leave_the_store(start_cluster, tmp_path):
+def test_version_names_cannot_leave_the_store(start_cluster, tmp_path, monkeypatch):
     parent = tmp_path / "a/b/c"
     store = Store(parent / "store")
     cluster = start_cluster(store)
-    for name in ["..", "../../escaped", f"{parent}/absolute", "%2e%2e%2f", "a\\..\\b"]:
+    monkeypatch.chdir(parent)
+    for name in ["..", "../../escaped", "/proc/self/cwd/absolute", "%2e%2e%2f", "a\\..\\b"]:
         version = store.build_version(name, make_catalog(100))
         cluster.run_command("rollout", name, "--retain=0s", "--wait-for=complete")
         check_answer(cluster.search(QUERY), version, QUERY, 10)

@@ -2,7 +2,7 @@
 
 from lockstep._connection import read_controller_addresses, read_router_addresses
 from lockstep.admin_client import AdminClient, AsyncAdminClient
-from lockstep.build import build_version
+from lockstep.build import build_version, get_default_shards
 from lockstep.client import AsyncClient, Client
 from lockstep.errors import (
     BuildError,
@@ -36,6 +36,7 @@ __all__ = [
     "UnavailableError",
     "VersionInfo",
     "build_version",
+    "get_default_shards",
     "read_controller_addresses",
     "read_router_addresses",
 ]

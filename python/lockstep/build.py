@@ -18,6 +18,16 @@ from lockstep.errors import BuildError
 Matrix = NDArray[np.floating[Any]]
 
 
+def get_default_shards(ids: Ids, shard_count: int) -> NDArray[np.uint64]:
+    """Returns the shard of each id in a version built without shard_assignment (SplitMix64)."""
+    if shard_count < 1:
+        raise ValueError(f"shard_count is {shard_count}; expected at least 1")
+    hashes = convert_ids(ids, "ids") + np.uint64(0x9E3779B97F4A7C15)
+    hashes = (hashes ^ (hashes >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    hashes = (hashes ^ (hashes >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return (hashes ^ (hashes >> np.uint64(31))) % np.uint64(shard_count)
+
+
 def _save_array(values: Any, path: Path) -> FilePath:
     """Returns values if it is a path already."""
     if isinstance(values, str | os.PathLike):

@@ -1,0 +1,101 @@
+# docs/monitoring.md says what to do about each alert. A standby controller exports zeros, so
+# cluster-wide gauges are read with max().
+groups:
+  - name: lockstep-queries
+    rules:
+      - alert: LockstepQueriesFailing
+        expr: |
+          sum(rate(lockstep_router_queries_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[1m]))
+            > 0.001 * sum(rate(lockstep_router_queries_total[1m]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 0.1% of queries fail
+      - alert: LockstepSheddingLoad
+        expr: sum(rate(lockstep_router_queries_total{code="RESOURCE_EXHAUSTED"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Routers shed {{ $value | humanize }} queries per second
+      - alert: LockstepQueriesInWrongSpace
+        expr: sum(rate(lockstep_router_queries_total{code="FAILED_PRECONDITION"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Clients send vectors in a space that no resident version has
+      - alert: LockstepLatencyHigh
+        expr: histogram_quantile(0.99, sum by (le) (rate(lockstep_router_query_seconds_bucket[1m]))) > 0.03
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 latency is {{ $value | humanizeDuration }}
+      - alert: LockstepInvalidReplies
+        expr: increase(lockstep_router_invalid_replies_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} discarded a node's reply that failed its checks"
+
+  - name: lockstep-cluster
+    rules:
+      - alert: LockstepProcessDown
+        expr: up{job=~"lockstep.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: LockstepNoLeader
+        expr: absent(lockstep_controller_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller is elected, so nothing is repaired or rolled out
+      - alert: LockstepShardUnavailable
+        expr: max(lockstep_controller_min_serving_replicas) == 0 and max(lockstep_controller_epoch) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A shard of the active version has no serving replica
+      - alert: LockstepReplicasBelowFloor
+        expr: |
+          max(lockstep_controller_min_serving_replicas) < max(lockstep_controller_min_replicas)
+            and max(lockstep_controller_epoch) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A shard of the active version has only {{ $value }} serving replicas
+      - alert: LockstepNodeMissing
+        expr: max(lockstep_controller_nodes{state="missing"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes hold no lease"
+      - alert: LockstepRouterBehind
+        expr: lockstep_router_epoch < scalar(max(lockstep_controller_epoch))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still at epoch {{ $value }}"
+
+  - name: lockstep-rollouts
+    rules:
+      - alert: LockstepRolloutRejected
+        expr: max(lockstep_controller_rollout_phase{phase="rejected"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The latest rollout was rejected, and the earlier version keeps serving
+      - alert: LockstepRolloutSlow
+        expr: max(sum by (instance) (lockstep_controller_rollout_phase{phase=~"validating|staging"})) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A rollout has been staging for 30 minutes
+      - alert: LockstepPreviousVersionInUse
+        expr: max(lockstep_controller_fallback_qps) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Clients on the old encoder keep the previous version resident
+      - alert: LockstepVersionStale
+        expr: max(lockstep_controller_epoch) > 0 and max(lockstep_controller_epoch) == max(lockstep_controller_epoch offset 3h)
+        labels: {severity: warning}
+        annotations:
+          summary: No version has been activated for 3 hours

@@ -1,0 +1,106 @@
+"""The documented examples work with packages that are installed outside the checkout."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+
+import pytest
+from google.protobuf import json_format
+from harness import REPOSITORY, check_answer, find_tool, make_catalog, make_queries, run_lockstep
+from harness.binary import BINARY
+from harness.examples import list_examples, run_examples
+from harness.search import convert_response
+from lockstep.v1 import search_pb2
+
+PIP_FLAGS = ["--no-build-isolation", "--no-index", "--no-cache-dir"]
+
+
+def run_program(*argv, **options):
+    result = subprocess.run(argv, capture_output=True, text=True, timeout=300, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def install_client(directory, requirement):
+    """Returns the bin directory of a new virtual environment that holds requirement."""
+    run_program(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", directory)
+    run_program(directory / "bin/python3", "-m", "pip", "install", *PIP_FLAGS, requirement)
+    return directory / "bin"
+
+
+@pytest.fixture
+def client_source(tmp_path):
+    """A copy, because building a wheel writes into the source directory."""
+    ignored = shutil.ignore_patterns("build", "*.egg-info", "__pycache__")
+    return shutil.copytree(REPOSITORY / "python", tmp_path / "source/python", ignore=ignored)
+
+
+def test_pipeline_runs_on_the_release_archive_and_the_wheel(tmp_path, client_source):
+    distribution = tmp_path / "dist"
+    run_program(REPOSITORY / "scripts/package.sh", distribution)
+    shutil.unpack_archive(next(distribution.glob("*.tar.gz")), tmp_path / "opt")
+    pip_wheel = [sys.executable, "-m", "pip", "wheel", "--no-deps", *PIP_FLAGS]
+    run_program(*pip_wheel, "--wheel-dir", distribution, client_source)
+    client_directory = install_client(tmp_path / "venv", next(distribution.glob("*.whl")))
+    shutil.rmtree(distribution)
+    run_examples("pipeline.md", tmp_path, [tmp_path / "opt/lockstep", client_directory])
+    shutil.rmtree(tmp_path / "opt")
+
+
+def test_python_page_runs_on_an_install_from_a_git_url(tmp_path, client_source, start_cluster):
+    repository = client_source.parent
+    identity = ["-c", "user.name=test", "-c", "user.email=test@example.com"]
+    for arguments in [["init"], ["add", "."], [*identity, "commit", "--message=Add the client"]]:
+        run_program("git", *arguments, cwd=repository)
+    url = f"git+{repository.as_uri()}#subdirectory=python"
+    python = install_client(tmp_path / "venv", url) / "python3"
+    assert list((tmp_path / "venv").glob("lib/*/site-packages/lockstep/py.typed"))
+
+    (tmp_path / "cluster").symlink_to(start_cluster().directory)
+    script = "\n".join(code for _, code in list_examples("python.md"))
+    run_program(python, "-c", script, cwd=tmp_path, env={"PATH": str(BINARY.parent)})
+
+
+def test_security_page_runs(tmp_path):
+    run_examples("security.md", tmp_path, [BINARY.parent])
+
+
+def test_cli_page_names_every_command_and_only_existing_flags():
+    page = (REPOSITORY / "docs/cli.md").read_text()
+    overview = run_lockstep("--help").stdout
+    commands = re.findall(r"^  ([a-z][a-z-]+) ", overview, re.MULTILINE)
+    assert [command for command in commands if f"`{command}`" not in page] == []
+    help_text = overview + "".join(run_lockstep(command, "--help").stdout for command in commands)
+    flag_pattern = re.compile(r"(?<![\w-])--[a-z][a-z-]*")
+    assert set(flag_pattern.findall(page)) - set(flag_pattern.findall(help_text)) == set()
+
+
+def test_curl_and_grpcurl_search_a_router(store, start_cluster):
+    version = store.build_version("v1", make_catalog())
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    router = cluster.routers[0]
+    query = make_queries(1)[0]
+    vectors = [{"space": "model-a", "values": query.tolist()}]
+    body = json.dumps({"vectors": vectors, "k": 10, "timeout_ms": 10_000})
+    grpcurl = [find_tool("grpcurl"), "-plaintext", "-d", body, router.grpc_address]
+    assert "lockstep.v1.SearchService" in run_program(*grpcurl, "list")
+    for argv in [
+        ["curl", "--fail", "--data", body, f"http://{router.http_address}/v1/search"],
+        [*grpcurl, "lockstep.v1.SearchService/Search"],
+    ]:
+        output = run_program(*argv, env=os.environ | {"no_proxy": "*"})
+        response = json_format.Parse(output, search_pb2.SearchResponse())
+        check_answer(convert_response(response), version, query, 10)
+
+
+def test_generated_python_modules_match_the_protos(tmp_path):
+    run_program(REPOSITORY / "scripts/generate_python_protos.sh", tmp_path)
+    generated_files = list(tmp_path.glob("lockstep/v1/*"))
+    assert generated_files
+    for path in generated_files:
+        committed_path = REPOSITORY / "python" / path.relative_to(tmp_path)
+        assert committed_path.read_text() == path.read_text(), "run generate_python_protos.sh"
