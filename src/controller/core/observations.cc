@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/core/membership.h"
+
 namespace lockstep::controller {
 namespace {
 
@@ -12,6 +14,12 @@ constexpr Duration kTableTimeRetention = std::chrono::minutes(2);
 
 void Observations::RecordSnapshot(const internal::RoutingTable& table, const Reports& reports,
                                   TimePoint now) {
+  // After a wide outage the nodes return one by one, and the first must not receive the replicas of
+  // the others.
+  const bool node_returned = std::ranges::any_of(absent_since_, [&](const auto& entry) {
+    return FindLiveReport(reports, entry.first) != nullptr;
+  });
+  if (node_returned && IsFrozen(table)) absent_since_.clear();
   std::map<std::string, TimePoint> absent_since;
   for (const internal::NodeEntry& node : table.nodes()) {
     if (FindLiveReport(reports, node.name()) != nullptr) continue;

@@ -1,0 +1,315 @@
+#include "controller/core/core.h"
+
+#include "common/testing/assertions.h"
+#include "controller/core/versions.h"
+#include "controller/testing/test_cluster.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using absl::StatusCode;
+using ::testing::Each;
+using ::testing::HasSubstr;
+using ::testing::SizeIs;
+
+Candidate MakeVersion(const std::string& name, const std::string& space) {
+  return MakeCandidate(name, space, MakeEvenSizes(12));
+}
+
+v1::RolloutOptions MakeHoldOptions() {
+  v1::RolloutOptions options;
+  options.set_hold(true);
+  return options;
+}
+
+class CoreTest : public testing::Test {
+ protected:
+  CoreTest() {
+    EXPECT_OK(cluster.CompleteRollout(first));
+    cluster.RationMemory(3);
+  }
+
+  void RunRollout(const Candidate& candidate, const v1::RolloutOptions& options = {}) {
+    ASSERT_OK(cluster.BeginRollout(candidate, options));
+    cluster.RunUntilStable();
+  }
+  void RunCommand(const CommandFunction& command) {
+    ASSERT_OK(cluster.ApplyCommand(command));
+    cluster.RunUntilStable();
+  }
+  v1::RolloutPhase GetPhase() const { return cluster.GetRollout().phase(); }
+  const internal::RoutingTable& GetTable() const { return cluster.GetTable(); }
+  TestRouter& GetRouter() { return cluster.routers.at("router-1"); }
+
+  const Candidate first = MakeVersion("v1", "a");
+  const Candidate second = MakeVersion("v2", "b");
+  TestCluster cluster{6};
+};
+
+TEST_F(CoreTest, WritesNothingWhileNothingChanges) {
+  cluster.AdvanceTime(48h);
+  cluster.ReplaceLeader();
+  cluster.AdvanceTime(1h);
+  EXPECT_EQ(cluster.write_count, 0);
+}
+
+TEST_F(CoreTest, HoldStopsAtStagedUntilActivate) {
+  RunRollout(second, MakeHoldOptions());
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_STAGED);
+  EXPECT_EQ(GetTable().epoch(), 1);
+  EXPECT_THAT(cluster.BeginRollout(MakeVersion("v3", "c")), HasError(StatusCode::kAborted, "v2"));
+  EXPECT_THAT(cluster.ApplyCommand(StartRollback), HasError(StatusCode::kAborted, "v2"));
+  RunCommand(ReleaseHold);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+  EXPECT_EQ(GetTable().active().activation_epoch(), 2);
+  EXPECT_EQ(GetTable().previous().activation_epoch(), 1);
+  EXPECT_THAT(cluster.ApplyCommand(AbortRollout),
+              HasError(StatusCode::kFailedPrecondition, "rollback"));
+}
+
+TEST_F(CoreTest, ActivationWaitsForReplicasThatRestartedAfterStaging) {
+  RunRollout(second, MakeHoldOptions());
+  cluster.GetNode(0).warm_digests.clear();
+  cluster.GetNode(0).stalled = true;
+  RunCommand(ReleaseHold);
+  EXPECT_EQ(GetTable().epoch(), 1);
+  for (const auto& assignment : cluster::FindNode(GetTable(), "node-0")->assignments()) {
+    EXPECT_FALSE(assignment.routable());
+  }
+  cluster.GetNode(0).stalled = false;
+  cluster.RunUntilStable();
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
+TEST_F(CoreTest, ActivationWaitsForPreparedRouters) {
+  GetRouter().prepares_versions = false;
+  RunRollout(second);
+  EXPECT_EQ(GetTable().epoch(), 1);
+  EXPECT_THAT(cluster.GetRollout().waiting_for(), HasSubstr("router-1"));
+}
+
+TEST_F(CoreTest, RouterThatDoesNotConfirmLosesItsLeaseBeforeActiveIsReported) {
+  RunRollout(second, MakeHoldOptions());
+  GetRouter().stalled = true;
+  RunCommand(ReleaseHold);
+  cluster.AdvanceTime(4s);
+  EXPECT_EQ(GetTable().epoch(), 2);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_STAGED);
+  cluster.AdvanceTime(1s);
+  EXPECT_FALSE(cluster.routers.contains("router-1"));
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
+TEST_F(CoreTest, UnloadWaitsForPinnedQueriesUntilTheDrainTimeout) {
+  RunRollout(second);
+  GetRouter().has_pinned_queries = true;
+  RunCommand(RetireNow);
+  EXPECT_THAT(cluster.GetNode(0).warm_digests, SizeIs(12));
+  EXPECT_EQ(cluster.GetRollout().waiting_for(), "replicas to drain");
+  cluster.AdvanceTime(CoreOptions().drain_timeout);
+  EXPECT_THAT(cluster.GetNode(0).warm_digests, SizeIs(6));
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
+}
+
+TEST_F(CoreTest, RetiresAfterTheRetentionAndOnlyWhenIdle) {
+  RunRollout(second);
+  cluster.AdvanceTime(119s);
+  EXPECT_TRUE(GetTable().has_previous());
+  GetRouter().fallback_idle_seconds = 9;
+  cluster.AdvanceTime(24h);
+  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_THAT(cluster.BeginRollout(MakeVersion("v3", "c")),
+              HasError(StatusCode::kAborted, "in use"));
+  GetRouter().fallback_idle_seconds = 10;
+  cluster.RunUntilStable();
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
+}
+
+TEST_F(CoreTest, LossOfARouterIsNoEvidenceOfIdleness) {
+  GetRouter().fallback_idle_seconds = 0;
+  RunRollout(second);
+  cluster.AdvanceTime(1h);
+  cluster.routers.erase("router-1");
+  cluster.AdvanceTime(9s);
+  EXPECT_TRUE(GetTable().has_previous());
+  cluster.AdvanceTime(1s);
+  EXPECT_FALSE(GetTable().has_previous());
+}
+
+TEST_F(CoreTest, MaxRetainRetiresAVersionInUse) {
+  v1::RolloutOptions options;
+  options.set_max_retain_ms(5000);
+  GetRouter().fallback_idle_seconds = 0;
+  RunRollout(second, options);
+  cluster.AdvanceTime(5s);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
+}
+
+TEST_F(CoreTest, NewRolloutEndsTheRetentionAndNeverHoldsThreeVersions) {
+  RunRollout(MakeVersion("v2", "a"));
+  RunRollout(MakeVersion("v3", "a"));
+  EXPECT_EQ(GetTable().previous().name(), "v2");
+  EXPECT_EQ(GetTable().controller().rollouts(1).phase(), v1::ROLLOUT_PHASE_COMPLETE);
+  EXPECT_LT(cluster.GetNode(0).peak_bytes, 13 * kTestSegmentBytes);
+}
+
+TEST_F(CoreTest, RollbackOfAResidentVersionIsOneWriteAndKeepsTheWithdrawnSpace) {
+  RunRollout(second);
+  cluster.write_count = 0;
+  ASSERT_OK(cluster.ApplyCommand(StartRollback));
+  EXPECT_EQ(cluster.write_count, 1);
+  EXPECT_EQ(GetTable().epoch(), 3);
+  EXPECT_EQ(GetTable().active().name(), "v1");
+  cluster.AdvanceTime(24h);
+  EXPECT_EQ(GetTable().previous().name(), "v2");
+  EXPECT_TRUE(cluster.GetStatus().history(2).rollback());
+}
+
+TEST_F(CoreTest, RollbackOfARetiredVersionReturnsToTheSameNodes) {
+  const auto holders = cluster.ListHolders(first.version);
+  ASSERT_OK(cluster.CompleteRollout(MakeCandidate("v2", "b", MakeSkewedSizes(12, 1.3, 7))));
+  RunCommand(StartRollback);
+  EXPECT_EQ(GetTable().active().name(), "v1");
+  EXPECT_EQ(cluster.ListHolders(first.version), holders);
+}
+
+TEST_F(CoreTest, AbortRestoresTheReplicaCount) {
+  cluster.RationMemory(1.4);
+  RunRollout(second, MakeHoldOptions());
+  EXPECT_EQ(cluster.fewest_active_replicas, 2);
+  RunCommand(AbortRollout);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ABORTED);
+  EXPECT_THAT(cluster.ListHolders(first.version), Each(SizeIs(3)));
+  EXPECT_THAT(cluster.ListHolders(second.version), Each(SizeIs(0)));
+}
+
+TEST_F(CoreTest, FailedReplicaRejectsEachRolloutAndLeavesTheActiveVersion) {
+  cluster.corrupt_digests = {"v2/7", "v3/0"};
+  RunRollout(second);
+  EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("shard 7 failed"));
+  RunRollout(MakeVersion("v3", "c"));
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_REJECTED);
+  EXPECT_EQ(GetTable().epoch(), 1);
+  EXPECT_EQ(cluster.fewest_active_replicas, 3);
+  EXPECT_THAT(cluster.GetNode(0).warm_digests, SizeIs(6));
+}
+
+TEST_F(CoreTest, ForceOverridesAStaleBaseButNotAWrongSpace) {
+  v1::RolloutOptions force;
+  force.set_force(true);
+  Candidate refresh = MakeRefresh("r1", second, {0});
+  RunRollout(refresh);
+  EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("not the active version"));
+  refresh.space_check = absl::FailedPreconditionError("the vectors differ");
+  RunRollout(refresh, force);
+  EXPECT_EQ(cluster.GetRollout().reason(), "the vectors differ");
+  refresh.space_check = absl::OkStatus();
+  RunRollout(refresh, force);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
+TEST_F(CoreTest, CapacityGateUsesThePeakOfTheLast24Hours) {
+  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-4}, {"v2", 1e-3}};
+  GetRouter().query_qps = 1000;
+  cluster.RunUntilStable();
+  GetRouter().query_qps = 0;
+  cluster.AdvanceTime(23h);
+  RunRollout(second);
+  EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("peak of 1000 QPS"));
+  cluster.AdvanceTime(2h);
+  RunRollout(second);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
+TEST_F(CoreTest, CapacityGatePassesAnEqualCostAndAForcedRollout) {
+  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1.2e-3}, {"v3", 1}};
+  GetRouter().query_qps = 1e6;
+  EXPECT_OK(cluster.CompleteRollout(second));
+  v1::RolloutOptions force;
+  force.set_force(true);
+  RunRollout(MakeVersion("v3", "c"), force);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
+TEST_F(CoreTest, NodesMissingInTwoZonesStopActivation) {
+  RunRollout(second, MakeHoldOptions());
+  cluster.GetNode(0).live = cluster.GetNode(4).live = false;
+  RunCommand(ReleaseHold);
+  cluster.AdvanceTime(1h);
+  EXPECT_EQ(GetTable().epoch(), 1);
+  EXPECT_THAT(cluster.GetRollout().waiting_for(), HasSubstr("node-0, node-4"));
+  RunCommand([](Draft& draft) { return RemoveNode(draft, "node-0"); });
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
+TEST_F(CoreTest, ExpiryOfEveryLeaseUnloadsNothing) {
+  RunRollout(second);
+  const uint64_t load_count = cluster.CountLoads();
+  cluster.routers.clear();
+  for (auto& [name, node] : cluster.nodes) node.live = false;
+  cluster.AdvanceTime(1h);
+  EXPECT_TRUE(GetTable().has_previous());
+  for (const internal::NodeEntry& node : GetTable().nodes()) {
+    EXPECT_TRUE(node.suspect());
+    EXPECT_EQ(std::ranges::count_if(node.assignments(), &internal::Assignment::routable), 12);
+  }
+  for (auto& [name, node] : cluster.nodes) {
+    node.live = true;
+    cluster.RunStep();
+  }
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.CountLoads(), load_count);
+}
+
+TEST_F(CoreTest, RetryOfACommandActsOnce) {
+  RunRollout(second);
+  v1::CommandHeader header;
+  header.set_request_id("rollback");
+  header.set_expected_epoch(2);
+  const absl::StatusOr<uint64_t> rollout_id = cluster.ApplyCommand(StartRollback, header);
+  cluster.ReplaceLeader();
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.ApplyCommand(StartRollback, header), rollout_id);
+  header.set_request_id("another");
+  EXPECT_THAT(cluster.ApplyCommand(StartRollback, header),
+              HasError(StatusCode::kAborted, "epoch 3"));
+  EXPECT_EQ(GetTable().epoch(), 3);
+}
+
+TEST_F(CoreTest, RolloutOfTheActiveVersionStartsNoEpoch) {
+  RunRollout(first);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
+  EXPECT_EQ(GetTable().epoch(), 1);
+}
+
+TEST_F(CoreTest, TableSizeIsBoundedOverManyCutovers) {
+  size_t size_bytes = 0;
+  for (int round = 200; round < 500; ++round) {
+    ASSERT_OK(cluster.CompleteRollout(MakeVersion(std::to_string(round), "a")));
+    if (round == 350) size_bytes = GetTable().ByteSizeLong();
+  }
+  EXPECT_LT(GetTable().ByteSizeLong(), size_bytes * 1.05);
+}
+
+TEST(AdoptTableTest, AdoptsOnlyATableThatProvesLostWrites) {
+  const auto make_table = [](const std::string& cluster_id, uint64_t epoch, uint64_t write_count) {
+    internal::RoutingTable table;
+    table.set_cluster_id(cluster_id);
+    table.set_epoch(epoch);
+    table.set_number((epoch * kTableNumbersPerEpoch) + write_count);
+    return table;
+  };
+  EXPECT_GT(AdoptTable(make_table("a", 2, 9), make_table("a", 3, 1))->number(),
+            make_table("a", 3, 1).number());
+  EXPECT_TRUE(AdoptTable(make_table("a", 2, 9), make_table("a", 2, 10)));
+  EXPECT_TRUE(AdoptTable({}, make_table("a", 0, 1)));
+  EXPECT_TRUE(AdoptTable(make_table("b", 0, 9), make_table("a", 1, 0)));
+  EXPECT_FALSE(AdoptTable(make_table("a", 2, 9), make_table("a", 2, 9)));
+  EXPECT_FALSE(AdoptTable(make_table("b", 0, 1), make_table("a", 0, 9)));
+  EXPECT_FALSE(AdoptTable(make_table("b", 1, 0), make_table("a", 5, 0)));
+  EXPECT_FALSE(AdoptTable({}, {}));
+}
+
+}  // namespace
+}  // namespace lockstep::controller

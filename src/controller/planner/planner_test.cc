@@ -1,0 +1,323 @@
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "common/testing/assertions.h"
+#include "controller/testing/test_cluster.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::Each;
+using ::testing::HasSubstr;
+using ::testing::SizeIs;
+
+constexpr uint32_t kShardCount = 48;
+constexpr Duration kGracePeriod = CoreOptions().repair_grace_period;
+
+Candidate MakeEvenVersion(const std::string& name, uint64_t seed = 0) {
+  return MakeCandidate(name, "space-" + name, MakeEvenSizes(kShardCount, seed));
+}
+
+TestCluster StartCluster(uint32_t node_count, double memory_factor,
+                         const Candidate& version = MakeEvenVersion("v1")) {
+  TestCluster cluster(node_count);
+  EXPECT_OK(cluster.CompleteRollout(version));
+  cluster.RationMemory(memory_factor);
+  return cluster;
+}
+
+void ExpectReplicasInDistinctZones(TestCluster& cluster, size_t replica_count = 3) {
+  for (const auto& holders : cluster.ListHolders(cluster.GetTable().active())) {
+    std::set<std::string> zones;
+    for (const std::string& name : holders) zones.insert(cluster.nodes[name].zone);
+    EXPECT_THAT(holders, SizeIs(replica_count));
+    EXPECT_THAT(zones, SizeIs(replica_count));
+  }
+}
+
+// The fullest live node's bytes over the mean.
+double MeasureImbalance(const TestCluster& cluster) {
+  std::vector<double> loads;
+  for (const auto& [name, node] : cluster.nodes) {
+    if (node.live) loads.push_back(cluster.GetAssignedBytes(name));
+  }
+  return std::ranges::max(loads) * loads.size() / std::reduce(loads.begin(), loads.end());
+}
+
+// Counts the nodes that a greedy cover of the active version's shards needs.
+size_t MeasureFanOut(const TestCluster& cluster) {
+  auto holders = cluster.ListHolders(cluster.GetTable().active());
+  size_t node_count = 0;
+  for (; !holders.empty(); ++node_count) {
+    std::map<std::string, int> counts;
+    for (const auto& names : holders) {
+      for (const std::string& name : names) ++counts[name];
+    }
+    const std::string best =
+        std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
+    std::erase_if(holders, [&](const auto& names) { return std::ranges::count(names, best) > 0; });
+  }
+  return node_count;
+}
+
+absl::StatusOr<uint64_t> DrainNode(TestCluster& cluster, const std::string& name) {
+  return cluster.ApplyCommand([&](Draft& draft) { return SetNodeDraining(draft, name, true); });
+}
+
+TEST(PlannerTest, PlacesBalancedReplicasInDistinctZones) {
+  TestCluster cluster = StartCluster(12, 2);
+  ExpectReplicasInDistinctZones(cluster);
+  EXPECT_LT(MeasureImbalance(cluster), 1.01);
+  EXPECT_EQ(MeasureFanOut(cluster), 4);
+}
+
+TEST(PlannerTest, SpreadsTheShardsOfANodeOverAllNodesOfTheOtherZones) {
+  TestCluster cluster = StartCluster(12, 2);
+  std::map<std::string, int> shared_counts;
+  for (const auto& holders : cluster.ListHolders(cluster.GetTable().active())) {
+    if (std::ranges::count(holders, "node-0") == 0) continue;
+    for (const std::string& name : holders) ++shared_counts[name];
+  }
+  shared_counts.erase("node-0");
+  EXPECT_THAT(shared_counts, SizeIs(8));
+  for (const auto& [name, count] : shared_counts) EXPECT_LE(count, 4) << name;
+}
+
+TEST(PlannerTest, UsesDistinctNodesAndKeepsTheFanOutLowWithAnyZoneCount) {
+  for (const uint32_t zone_count : {1, 2, 4, 12}) {
+    SCOPED_TRACE(zone_count);
+    TestCluster cluster(12, {}, zone_count);
+    ASSERT_OK(cluster.CompleteRollout(MakeEvenVersion("v1")));
+    for (const auto& holders : cluster.ListHolders(cluster.GetTable().active())) {
+      std::set<std::string> zones;
+      for (const std::string& name : holders) zones.insert(cluster.nodes[name].zone);
+      EXPECT_THAT(holders, SizeIs(3));
+      EXPECT_THAT(zones, SizeIs(std::min(zone_count, 3U)));
+    }
+    EXPECT_LT(MeasureImbalance(cluster), 1.1);
+    EXPECT_LE(MeasureFanOut(cluster), 6);
+  }
+}
+
+TEST(PlannerTest, KeepsEveryOldReplicaWithAmpleMemory) {
+  TestCluster cluster = StartCluster(12, 2.1);
+  ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.fewest_active_replicas, 3);
+  EXPECT_THAT(cluster.ListHolders(cluster.GetTable().previous()), Each(SizeIs(3)));
+}
+
+TEST(PlannerTest, TwelveNodesFitRepeatedlyAtOnePointFourTimesSteadyMemory) {
+  TestCluster cluster = StartCluster(12, 1.4);
+  for (int round = 1; round <= 10; ++round) {
+    ASSERT_OK(cluster.CompleteRollout(MakeEvenVersion(fmt::format("w{}", round), round)));
+    EXPECT_EQ(cluster.CountLoads(), round * 144);
+    ExpectReplicasInDistinctZones(cluster);
+    EXPECT_LT(MeasureImbalance(cluster), 1.01);
+  }
+  EXPECT_EQ(cluster.fewest_active_replicas, 2);
+}
+
+TEST(PlannerTest, NineFoldSkewFitsAtOnePointFourTimesSteadyMemory) {
+  std::vector<uint64_t> two_sizes(kShardCount, kTestSegmentBytes);
+  std::fill_n(two_sizes.begin(), 6, 9 * kTestSegmentBytes);
+  std::vector<uint64_t> linear_sizes;
+  for (uint32_t shard = 0; shard < kShardCount; ++shard) {
+    linear_sizes.push_back(kTestSegmentBytes * (1 + (shard % 9)));
+  }
+  for (const auto& sizes : {MakeSkewedSizes(kShardCount, 9), two_sizes, linear_sizes}) {
+    TestCluster cluster = StartCluster(12, 1.4, MakeCandidate("v1", "a", sizes));
+    for (int round = 1; round <= 5; ++round) {
+      SCOPED_TRACE(fmt::format("first size {}, round {}", sizes[0], round));
+      EXPECT_LT(MeasureImbalance(cluster), 1.15);
+      ASSERT_OK(cluster.CompleteRollout(MakeCandidate(fmt::format("w{}", round), "b", sizes)));
+      ExpectReplicasInDistinctZones(cluster);
+    }
+    EXPECT_EQ(cluster.fewest_active_replicas, 2);
+  }
+}
+
+TEST(PlannerTest, SingleReplicaNodesNeedTwiceTheMemoryOrSpareNodes) {
+  TestCluster doubled = StartCluster(144, 2);
+  EXPECT_OK(doubled.CompleteRollout(MakeEvenVersion("v2", 1)));
+  EXPECT_EQ(MeasureFanOut(doubled), kShardCount);
+
+  TestCluster spared = StartCluster(144, 1.4);
+  EXPECT_THAT(spared.BeginRollout(MakeEvenVersion("v2", 1)),
+              HasError(absl::StatusCode::kResourceExhausted, "48 replicas"));
+  for (uint32_t index = 0; index < 48; ++index) {
+    spared.AddNode(index % 3, spared.GetNode(0).limit_bytes);
+  }
+  for (const std::string name : {"v2", "v3", "v4"}) {
+    ASSERT_OK(spared.CompleteRollout(MakeEvenVersion(name, 1)));
+    ExpectReplicasInDistinctZones(spared);
+  }
+  EXPECT_EQ(spared.fewest_active_replicas, 2);
+}
+
+TEST(PlannerTest, RefusesWithTheShortfallAndChangesNothing) {
+  TestCluster cluster = StartCluster(12, 1.3);
+  EXPECT_THAT(cluster.BeginRollout(MakeEvenVersion("v2")),
+              HasError(absl::StatusCode::kResourceExhausted, "12 replicas"));
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.write_count, 0);
+}
+
+TEST(PlannerTest, RefusesAFirstVersionWhoseReplicasDoNotAllFit) {
+  TestCluster cluster(3);
+  for (auto& [name, node] : cluster.nodes) node.limit_bytes = 40 * kTestSegmentBytes;
+  EXPECT_THAT(cluster.BeginRollout(MakeEvenVersion("v1")),
+              HasError(absl::StatusCode::kResourceExhausted, "replicas=3"));
+}
+
+TEST(PlannerTest, DryRunPredictsTheLoadsAndThePeaks) {
+  TestCluster cluster = StartCluster(12, 1.4);
+  const Candidate version = MakeEvenVersion("v2", 1);
+  const absl::StatusOr<v1::RolloutPlan> plan = cluster.Predict(version);
+  ASSERT_OK(plan);
+  std::vector<uint32_t> loaded_counts;
+  for (const v1::PlannedWave& wave : plan->waves())
+    loaded_counts.push_back(wave.loaded_replica_count());
+  EXPECT_THAT(loaded_counts, testing::ElementsAre(2, 46, 48, 48));
+  ASSERT_OK(cluster.CompleteRollout(version));
+  for (const v1::PlannedNode& node : plan->nodes()) {
+    EXPECT_EQ(node.peak_index_bytes(), cluster.nodes[node.name()].peak_bytes);
+    EXPECT_EQ(node.final_index_bytes(), cluster.GetAssignedBytes(node.name()));
+  }
+}
+
+TEST(PlannerTest, RefreshLoadsOnlyTheChangedSegments) {
+  Candidate base = MakeEvenVersion("v1");
+  TestCluster cluster = StartCluster(12, 1.4, base);
+  for (uint32_t round = 1; round <= 20; ++round) {
+    base = MakeRefresh(fmt::format("r{}", round), base, {0, 1, 2, 3, 4, 5 + round});
+    ASSERT_OK(cluster.CompleteRollout(base));
+    ASSERT_EQ(cluster.CountLoads(), round * 18);
+    EXPECT_LT(MeasureImbalance(cluster), 1.01);
+  }
+  EXPECT_EQ(cluster.fewest_active_replicas, 3);
+}
+
+TEST(PlannerTest, RefreshTrimsUnchangedReplicasWhenNoMemoryIsFree) {
+  const Candidate base = MakeEvenVersion("v1");
+  TestCluster cluster = StartCluster(12, 1.01, base);
+  ASSERT_OK(cluster.CompleteRollout(MakeRefresh("r1", base, {0, 1, 2, 3, 4, 5})));
+  ExpectReplicasInDistinctZones(cluster);
+  EXPECT_EQ(cluster.fewest_active_replicas, 2);
+}
+
+// The node dies after each number of steps, and returns empty before or after the grace period.
+TEST(PlannerTest, RationedRolloutFinishesAfterANodeReturnsEmpty) {
+  for (const Duration absence : {kGracePeriod / 2, 2 * kGracePeriod}) {
+    for (int step_count = 0; step_count < 12; ++step_count) {
+      SCOPED_TRACE(fmt::format("absence {} s, step_count {}", ToSeconds(absence), step_count));
+      TestCluster cluster = StartCluster(12, 1.4);
+      ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
+      for (int step = 0; step < step_count; ++step) cluster.RunStep();
+      TestNode& node = cluster.GetNode(step_count);
+      node.live = false;
+      node.warm_digests.clear();
+      cluster.AdvanceTime(absence);
+      EXPECT_GE(cluster.fewest_active_replicas, 1);
+      if (absence > kGracePeriod) {
+        EXPECT_GE(cluster.GetStatus().active().min_serving_replica_count(), 2);
+      }
+      node.live = true;
+      cluster.AdvanceTime(10min);
+      EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
+      ExpectReplicasInDistinctZones(cluster);
+      EXPECT_LT(MeasureImbalance(cluster), 1.1);
+    }
+  }
+}
+
+TEST(PlannerTest, WaitsWithoutTrimmingWhileTheVersionCannotFit) {
+  TestCluster cluster = StartCluster(12, 1.4);
+  ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
+  cluster.GetNode(5).live = false;
+  cluster.AdvanceTime(2 * kGracePeriod);
+  EXPECT_THAT(cluster.GetRollout().waiting_for(), HasSubstr("or the return of node-5"));
+  EXPECT_EQ(cluster.fewest_active_replicas, 2);
+}
+
+TEST(PlannerTest, FinishesWithOneDeadNodeAtOnePointFiveTimesSteadyMemory) {
+  for (int step_count = 0; step_count < 8; ++step_count) {
+    SCOPED_TRACE(step_count);
+    TestCluster cluster = StartCluster(12, 1.51);
+    ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
+    for (int step = 0; step < step_count; ++step) cluster.RunStep();
+    cluster.GetNode(step_count).live = false;
+    cluster.AdvanceTime(2 * kGracePeriod);
+    EXPECT_EQ(cluster.GetTable().epoch(), 2) << cluster.GetRollout().waiting_for();
+  }
+}
+
+TEST(PlannerTest, RepairsAfterTheGracePeriodAndRebalancesAfterTheReturn) {
+  TestCluster cluster = StartCluster(12, 1.4);
+  cluster.GetNode(0).live = false;
+  cluster.AdvanceTime(kGracePeriod - 1s);
+  EXPECT_EQ(cluster.CountLoads(), 0);
+  cluster.AdvanceTime(1s);
+  EXPECT_EQ(cluster.CountLoads(), 12);
+  ExpectReplicasInDistinctZones(cluster);
+  EXPECT_GT(cluster.GetAssignedBytes("node-0"), 0);
+
+  cluster.GetNode(0).live = true;
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.CountLoads(), 12);
+  ExpectReplicasInDistinctZones(cluster);
+  EXPECT_LT(MeasureImbalance(cluster), 1.01);
+}
+
+TEST(PlannerTest, LossOfAZoneAddsNoReplicasToTheOthers) {
+  TestCluster cluster = StartCluster(12, 2);
+  for (const uint32_t index : {0, 3, 6, 9}) cluster.GetNode(index).live = false;
+  cluster.AdvanceTime(2 * kGracePeriod);
+  EXPECT_EQ(cluster.CountLoads(), 0);
+  EXPECT_OK(cluster.CompleteRollout(MakeEvenVersion("v2")));
+  ExpectReplicasInDistinctZones(cluster, 2);
+}
+
+TEST(PlannerTest, MovesReplicasOntoAddedNodesWithoutLoweringTheCount) {
+  TestCluster cluster = StartCluster(6, 1.4);
+  for (uint32_t index = 0; index < 6; ++index) cluster.AddNode(index % 3);
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.CountLoads(), 72);
+  EXPECT_EQ(cluster.fewest_active_replicas, 3);
+  ExpectReplicasInDistinctZones(cluster);
+  EXPECT_LT(MeasureImbalance(cluster), 1.01);
+}
+
+TEST(PlannerTest, SeparatesReplicasWhenZonesAreAdded) {
+  TestCluster cluster(3, {}, 1);
+  ASSERT_OK(cluster.CompleteRollout(MakeEvenVersion("v1")));
+  cluster.AddNode(1);
+  cluster.AddNode(2);
+  cluster.RunUntilStable();
+  ExpectReplicasInDistinctZones(cluster);
+  EXPECT_EQ(cluster.fewest_active_replicas, 3);
+}
+
+TEST(PlannerTest, DrainReplacesEachReplicaBeforeItIsRemoved) {
+  TestCluster cluster = StartCluster(12, 1.4);
+  ASSERT_OK(DrainNode(cluster, "node-0"));
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetAssignedBytes("node-0"), 0);
+  EXPECT_EQ(cluster.fewest_active_replicas, 3);
+  ExpectReplicasInDistinctZones(cluster);
+}
+
+TEST(PlannerTest, DrainWithoutRoomStopsAtTheFloor) {
+  TestCluster cluster = StartCluster(3, 1.4);
+  ASSERT_OK(DrainNode(cluster, "node-0"));
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetAssignedBytes("node-0"), 0);
+  EXPECT_THAT(DrainNode(cluster, "node-1"),
+              HasError(absl::StatusCode::kFailedPrecondition, "min_replicas=2"));
+  EXPECT_EQ(cluster.fewest_active_replicas, 2);
+}
+
+}  // namespace
+}  // namespace lockstep::controller

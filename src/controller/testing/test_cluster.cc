@@ -1,0 +1,216 @@
+#include "controller/testing/test_cluster.h"
+
+#include <algorithm>
+
+#include "controller/core/versions.h"
+
+namespace lockstep::controller {
+namespace {
+
+constexpr int kMaxStepCount = 500;
+
+void UpdateRouterReport(const internal::RoutingTable& table, TestRouter& router) {
+  internal::RouterReport& report = router.report;
+  report.set_table_number(table.number());
+  if (!router.has_pinned_queries) report.set_drained_table_number(table.number());
+  report.set_query_qps(router.query_qps);
+  report.set_fallback_idle_seconds(router.fallback_idle_seconds);
+  report.clear_prepared_manifest_digests();
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    if (router.prepares_versions)
+      report.add_prepared_manifest_digests(version->manifest().digest());
+  }
+}
+
+}  // namespace
+
+TestCluster::TestCluster(uint32_t node_count, CoreOptions options, uint32_t zone_count)
+    : options_(options), core_(options) {
+  snapshot_.table = std::make_shared<internal::RoutingTable>();
+  for (uint32_t index = 0; index < node_count; ++index) AddNode(index % zone_count);
+  RunUntilStable();
+}
+
+void TestCluster::AddNode(uint32_t zone, uint64_t limit_bytes) {
+  GetNode(nodes.size()) = {.zone = fmt::format("zone-{}", zone), .limit_bytes = limit_bytes};
+}
+
+void TestCluster::RationMemory(double factor) {
+  uint64_t steady_bytes = 0;
+  for (const auto& [name, node] : nodes)
+    steady_bytes = std::max(steady_bytes, GetAssignedBytes(name));
+  for (auto& [name, node] : nodes) {
+    node.limit_bytes = steady_bytes * factor;
+    node.peak_bytes = 0;
+    node.load_count = 0;
+  }
+  RunUntilStable();
+  write_count = 0;
+  fewest_active_replicas = UINT32_MAX;
+}
+
+bool TestCluster::RunStep() {
+  CollectReports();
+  const TimePoint start_time = Clock::now();
+  Decision decision = core_.ComputeDecision(snapshot_);
+  slowest_decision = std::max(slowest_decision, Clock::now() - start_time);
+  return CommitDecision(std::move(decision));
+}
+
+void TestCluster::RunUntilStable() {
+  // A load takes two steps, of which the first may change nothing.
+  for (int step = 0, unchanged_count = 0; unchanged_count < 2; ++step) {
+    LOCKSTEP_CHECK(step < kMaxStepCount);
+    unchanged_count = RunStep() ? 0 : unchanged_count + 1;
+  }
+}
+
+void TestCluster::AdvanceTime(Duration duration) {
+  RunUntilStable();
+  snapshot_.now += duration;
+  snapshot_.wall_time_ms += duration / std::chrono::milliseconds(1);
+  RunUntilStable();
+}
+
+absl::StatusOr<uint64_t> TestCluster::ApplyCommand(const CommandFunction& command,
+                                                   v1::CommandHeader header) {
+  if (header.request_id().empty()) header.set_request_id(std::to_string(++request_count_));
+  CollectReports();
+  LOCKSTEP_ASSIGN_OR_RETURN(Decision decision, core_.ApplyCommand(snapshot_, header, command));
+  const uint64_t rollout_id = decision.rollout_id;
+  CommitDecision(std::move(decision));
+  return rollout_id;
+}
+
+absl::StatusOr<uint64_t> TestCluster::BeginRollout(Candidate candidate,
+                                                   const v1::RolloutOptions& options) {
+  candidate.checked_epoch = GetTable().epoch();
+  return ApplyCommand([&](Draft& draft) { return StartRollout(draft, candidate, options); });
+}
+
+absl::StatusOr<v1::RolloutPlan> TestCluster::Predict(const Candidate& candidate) {
+  CollectReports();
+  Draft draft = core_.BeginDraft(snapshot_);
+  return PlanRollout(draft, candidate, {});
+}
+
+absl::Status TestCluster::CompleteRollout(const Candidate& candidate) {
+  LOCKSTEP_RETURN_IF_ERROR(BeginRollout(candidate).status());
+  RunUntilStable();
+  LOCKSTEP_RETURN_IF_ERROR(ApplyCommand(RetireNow).status());
+  RunUntilStable();
+  if (GetRollout().phase() == v1::ROLLOUT_PHASE_COMPLETE) return absl::OkStatus();
+  return absl::InternalError(GetRollout().ShortDebugString());
+}
+
+v1::ClusterStatus TestCluster::GetStatus() const {
+  return DescribeCluster(snapshot_, options_, progress_, false);
+}
+
+std::vector<std::vector<std::string>> TestCluster::ListHolders(
+    const internal::VersionEntry& version) const {
+  const ShardsByDigest shards = IndexShards(version);
+  std::vector<std::vector<std::string>> holders(version.segments_size());
+  for (const internal::NodeEntry& node : GetTable().nodes()) {
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards.find(assignment.segment_digest());
+      if (shard != shards.end() && assignment.routable() && !node.suspect()) {
+        holders[shard->second].push_back(node.name());
+      }
+    }
+  }
+  return holders;
+}
+
+uint64_t TestCluster::GetAssignedBytes(const std::string& node_name) const {
+  uint64_t size_bytes = 0;
+  if (const internal::NodeEntry* node = cluster::FindNode(GetTable(), node_name)) {
+    for (const internal::Assignment& assignment : node->assignments()) {
+      if (!assignment.draining()) size_bytes += segment_sizes_.at(assignment.segment_digest());
+    }
+  }
+  return size_bytes;
+}
+
+uint64_t TestCluster::CountLoads() const {
+  uint64_t load_count = 0;
+  for (const auto& [name, node] : nodes) load_count += node.load_count;
+  return load_count;
+}
+
+void TestCluster::CollectReports() {
+  snapshot_.reports = {};
+  for (auto& [name, node] : nodes) {
+    if (!node.live) continue;
+    snapshot_.reports.nodes[name] =
+        std::make_shared<internal::NodeReport>(ReconcileNode(name, node));
+  }
+  for (auto& [name, router] : routers) {
+    if (!router.stalled) UpdateRouterReport(GetTable(), router);
+    snapshot_.reports.routers[name] = std::make_shared<internal::RouterReport>(router.report);
+  }
+}
+
+internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNode& node) {
+  internal::NodeReport report;
+  report.set_zone(node.zone);
+  report.set_table_number(GetTable().number());
+  report.set_index_memory_limit_bytes(node.limit_bytes);
+  report.set_search_thread_count(1);
+  for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
+    internal::ManifestReport& manifest = *report.add_manifests();
+    manifest.set_manifest_digest(version->manifest().digest());
+    manifest.set_cpu_seconds_per_shard_query(cpu_seconds_per_shard_query[version->name()]);
+  }
+  const internal::NodeEntry* entry = cluster::FindNode(GetTable(), name);
+  if (entry == nullptr) return report;
+
+  std::set<std::string> warm_digests;
+  uint64_t size_bytes = 0;
+  for (const internal::Assignment& assignment : entry->assignments()) {
+    if (!node.warm_digests.contains(assignment.segment_digest())) continue;
+    warm_digests.insert(assignment.segment_digest());
+    size_bytes += segment_sizes_.at(assignment.segment_digest());
+  }
+  node.warm_digests = warm_digests;
+  for (const internal::Assignment& assignment : entry->assignments()) {
+    const std::string& digest = assignment.segment_digest();
+    internal::ReplicaReport& replica = *report.add_replicas();
+    replica.set_segment_digest(digest);
+    replica.set_state(internal::REPLICA_STATE_FETCHING);
+    if (warm_digests.contains(digest)) {
+      replica.set_state(internal::REPLICA_STATE_WARM);
+    } else if (corrupt_digests.contains(digest)) {
+      replica.set_state(internal::REPLICA_STATE_FAILED);
+      replica.set_error("checksum mismatch");
+    } else if (!node.stalled && !assignment.draining() &&
+               size_bytes + segment_sizes_.at(digest) <= node.limit_bytes) {
+      size_bytes += segment_sizes_.at(digest);
+      node.warm_digests.insert(digest);
+      ++node.load_count;
+    }
+  }
+  node.peak_bytes = std::max(node.peak_bytes, size_bytes);
+  return report;
+}
+
+bool TestCluster::CommitDecision(Decision decision) {
+  progress_ = decision.progress;
+  for (const std::string& name : decision.expired_routers) routers.erase(name);
+  if (!decision.table) return !decision.expired_routers.empty();
+  LOCKSTEP_CHECK(decision.table->number() > GetTable().number());
+  snapshot_.table = std::make_shared<internal::RoutingTable>(*std::move(decision.table));
+  ++write_count;
+  for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
+    for (const internal::SegmentEntry& segment : version->segments()) {
+      segment_sizes_[segment.digest()] = segment.size_bytes();
+    }
+  }
+  for (const auto& [name, node] : nodes) LOCKSTEP_CHECK(GetAssignedBytes(name) <= node.limit_bytes);
+  for (const std::vector<std::string>& holders : ListHolders(GetTable().active())) {
+    fewest_active_replicas = std::min<uint32_t>(fewest_active_replicas, holders.size());
+  }
+  return true;
+}
+
+}  // namespace lockstep::controller
