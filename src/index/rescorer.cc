@@ -1,6 +1,7 @@
 #include "index/rescorer.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "index/excluded_ids.h"
@@ -25,17 +26,48 @@ constexpr auto kRankOrder = [](const Hit& left, const Hit& right) {
   return RanksBefore(left, right);
 };
 
+// Up to this many hits, counting the higher scores of each is faster than a comparison sort, whose
+// branches are unpredictable.
+constexpr size_t kMaxCountedHitCount = 512;
+
+std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> hits) {
+  std::vector<Hit> sorted(hits.begin(), hits.end());
+  if (hits.size() <= kMaxCountedHitCount) {
+    constexpr size_t kBlockSize = 32;
+    alignas(64) std::array<float, kMaxCountedHitCount> scores = {};
+    std::ranges::transform(hits, scores.begin(), &Hit::score);
+    // By rank: the hits of equal score that are already in `sorted`.
+    std::array<uint16_t, kMaxCountedHitCount> tie_counts = {};
+    CallVectorized(instruction_set, [&] {
+      using Scores = float __attribute__((ext_vector_type(kBlockSize), aligned(64)));
+      using Ranks = int32_t __attribute__((ext_vector_type(kBlockSize)));
+      for (size_t first = 0; first < hits.size(); first += kBlockSize) {
+        const Scores block = *reinterpret_cast<const Scores*>(&scores[first]);
+        Ranks negative_ranks = 0;
+        for (size_t i = 0; i < hits.size(); ++i) negative_ranks += block < scores[i];
+        const auto ranks = __builtin_bit_cast(std::array<int32_t, kBlockSize>, -negative_ranks);
+        for (size_t i = 0; i < std::min(kBlockSize, hits.size() - first); ++i) {
+          sorted[ranks[i] + tie_counts[ranks[i]]++] = hits[first + i];
+        }
+      }
+    });
+  }
+  if (!std::ranges::is_sorted(sorted, kRankOrder)) std::ranges::sort(sorted, kRankOrder);
+  return sorted;
+}
+
 }  // namespace
 
 void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set) {
   query_ = &query;
+  instruction_set_ = instruction_set;
   compute_score_ = GetScoreFunction(metric, instruction_set);
   cutoff_ = {.id = std::numeric_limits<uint64_t>::max(), .score = query.minimum_score};
   hits_.clear();
   selected_count_ = 0;
 }
 
-void Rescorer::RescoreRows(std::span<const RowReference> rows) {
+void Rescorer::AddHits(std::span<const RowReference> rows) {
   const std::span<const float> vector = query_->vector;
   const size_t required_count = GetRequiredHitCount();
   for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) {
@@ -49,6 +81,11 @@ void Rescorer::RescoreRows(std::span<const RowReference> rows) {
     hits_.push_back(hit);
     if (hits_.size() >= 2 * required_count + kIdBatchSize) SelectBestHits();
   }
+}
+
+void Rescorer::RescoreRows(std::span<const RowReference> rows) {
+  AddHits(rows);
+  const size_t required_count = GetRequiredHitCount();
   // A selection takes linear time, so it waits for enough new hits to amortize that.
   if (hits_.size() >= required_count && hits_.size() - selected_count_ > required_count / 8) {
     SelectBestHits();
@@ -67,13 +104,17 @@ void Rescorer::SelectBestHits() {
 }
 
 SearchResult Rescorer::FinishQuery() {
-  if (hits_.size() > selected_count_) SelectBestHits();
-  // SelectBestHits left the one hit beyond the limit, if there is one, last.
-  const size_t hit_count = std::min<size_t>(hits_.size(), query_->limit);
-  SearchResult result = {.hits = {hits_.begin(), hits_.begin() + hit_count},
-                         .truncated = hits_.size() > hit_count};
-  std::sort(result.hits.begin(), result.hits.end(), kRankOrder);
+  if (hits_.size() > kMaxCountedHitCount) SelectBestHits();
+  EraseExcludedIds(*query_, hits_, selected_count_, [](const Hit& hit) { return hit.id; });
+  SearchResult result = {.hits = SortHits(instruction_set_, hits_),
+                         .truncated = hits_.size() > query_->limit};
+  if (result.truncated) result.hits.resize(query_->limit);
   return result;
+}
+
+SearchResult Rescorer::FinishQueryWithRows(std::span<const RowReference> rows) {
+  AddHits(rows);
+  return FinishQuery();
 }
 
 }  // namespace lockstep::index

@@ -41,11 +41,15 @@ class Rescorer {
 
   // Leaves `scanned_row_count` to the caller.
   SearchResult FinishQuery();
+  // RescoreRows and FinishQuery, without the selection between them.
+  SearchResult FinishQueryWithRows(std::span<const RowReference> rows);
 
  private:
+  void AddHits(std::span<const RowReference> rows);
   void SelectBestHits();
 
   const SearchQuery* query_ = nullptr;
+  InstructionSet instruction_set_ = InstructionSet::kPortable;
   ScoreFunction compute_score_ = nullptr;
   // A hit is kept unless it ranks after this one.
   Hit cutoff_;

@@ -30,7 +30,7 @@ enum class SectionKind : uint32_t {
   kExactCenter = 16,
   kExactTileBounds = 17,
   kExactCodes = 18,
-  kIvfQuantizerHash = 32,
+  kIvfQuantizer = 32,
   kIvfListOffsets = 33,
   kIvfRowCells = 34,
   kIvfCodes = 35,

@@ -19,7 +19,7 @@ namespace {
 constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, kMaxCalibratedK};
 constexpr uint32_t kReportedK = 300;
 constexpr std::array kSpreadFactors = {0.8F, 1.0F, 1.25F, 1.6F, 2.2F};
-constexpr size_t kSpreadQueryCount = 1000;
+constexpr size_t kSpreadQueryCount = 2000;
 constexpr float kMinLogTolerance = -72;
 constexpr float kMaxLogTolerance = -4;
 // The gates, as multiples of the mean miss that the target allows: 0.80 and 0.85 for 0.95.
@@ -94,11 +94,10 @@ class Calibrator {
     Calibration calibration;
     std::vector<Effort> levels;
     double scanned_row_count = 0;
-    bool meets_gates = false;
     for (const uint32_t k : kCalibratedKs) {
       Effort effort = {
           .k = k, .spread_factor = spread_factor, .rescore_factor = ChooseRescoreFactor(k)};
-      FitTolerance(tuning_, effort);
+      FitEffort(tuning_, effort);
       Measurement verified = Measure(held_out_, effort);
       while (!MeetsGates(verified, target_, false) && effort.log_tolerance > kMinLogTolerance) {
         effort.log_tolerance -= 0.5F + (kMaxLogTolerance - effort.log_tolerance) / 32;
@@ -123,14 +122,15 @@ class Calibrator {
       if (k != kReportedK) continue;
       calibration.recall = verified.Summarize(k);
       calibration.scanned_fraction = verified.mean_row_count / quantizer_.GetRowCount();
-      meets_gates = MeetsGates(verified, target_, false);
+      calibration.meets_gates = MeetsGates(verified, target_, false);
     }
     calibration.bytes = SerializeEfforts(levels);
     const uint32_t rank = quantizer_.GetProjection().rank;
     const uint32_t dimension = quantizer_.GetSchema().dimension;
-    calibration.beats_exact = meets_gates && scanned_row_count * GetCodeSizeBytes(rank) <=
-                                                 kMaxBytesPerExactByte * quantizer_.GetRowCount() *
-                                                     std::max(dimension, rank);
+    calibration.beats_exact =
+        calibration.meets_gates &&
+        scanned_row_count * GetCodeSizeBytes(rank) <=
+            kMaxBytesPerExactByte * quantizer_.GetRowCount() * std::max(dimension, rank);
     return calibration;
   }
 
@@ -195,27 +195,32 @@ class Calibrator {
            3.0 * shard_count_ * std::reduce(counts.begin(), counts.end()) / counts.size();
   }
 
-  // Sets the highest tolerance that meets the gates, and the parameters that follow from it.
-  Measurement FitTolerance(std::span<const size_t> queries, Effort& effort) const {
-    // The cost of a measurement grows with the effort, so the search starts from a low effort.
+  // Sets the highest tolerance that meets the gates, to within `precision`.
+  Measurement FitTolerance(std::span<const size_t> queries, float precision, Effort& effort) const {
     float low = kMinLogTolerance;
     float high = kMaxLogTolerance;
-    effort.candidate_cell_count = 64;
-    while (true) {
-      const bool is_last = high - low < 0.125F;
-      effort.log_tolerance = is_last ? low : std::max((low + high) / 2, high * 1.5F - 4);
-      Measurement measurement = Measure(queries, effort);
-      if (is_last) {
-        effort.log_filter_density =
-            std::max(measurement.log_densities[queries.size() / 10] - 1, -100.0F);
-        return measurement;
-      }
-      (MeetsGates(measurement, target_, true) ? low : high) = effort.log_tolerance;
-      if (high - low > 2) {
-        effort.candidate_cell_count =
-            32 + TUNE("CANDMUL", 2) * measurement.probe_counts[queries.size() * 9 / 10];
-      }
+    while (high - low > precision) {
+      // The cost of a measurement grows with the effort, so the search starts from a low effort.
+      effort.log_tolerance = std::max((low + high) / 2, high * 1.5F - 4);
+      (MeetsGates(Measure(queries, effort), target_, true) ? low : high) = effort.log_tolerance;
     }
+    effort.log_tolerance = low;
+    return Measure(queries, effort);
+  }
+
+  // Sets the tolerance and the parameters that follow from it.
+  Measurement FitEffort(std::span<const size_t> queries, Effort& effort) const {
+    // The number of candidate cells changes the model's predictions, so it is fixed first.
+    effort.candidate_cell_count = 256;
+    const auto few_queries = queries.first(std::min<size_t>(queries.size(), 300));
+    const std::vector<size_t> probe_counts = FitTolerance(few_queries, 2, effort).probe_counts;
+    effort.candidate_cell_count =
+        32 + TUNE("CANDMUL", 1.3) * probe_counts[probe_counts.size() * 9 / 10];
+    if (TUNE("CAND", 0)) effort.candidate_cell_count = TUNE("CAND", 0);
+    Measurement measurement = FitTolerance(queries, 0.1F, effort);
+    effort.log_filter_density =
+        std::max(measurement.log_densities[queries.size() / 10] - 1, -100.0F);
+    return measurement;
   }
 
   float ChooseRescoreFactor(uint32_t k) const {
@@ -244,7 +249,7 @@ class Calibrator {
     std::vector<std::pair<double, float>> costs;
     for (const float factor : kSpreadFactors) {
       effort.spread_factor = factor;
-      costs.emplace_back(ComputeCost(FitTolerance(queries, effort)), factor);
+      costs.emplace_back(ComputeCost(FitEffort(queries, effort)), factor);
       if (getenv("VERBOSE")) fmt::print("spread {} cost {:.0f}; ", factor, costs.back().first);
     }
     return std::ranges::min(costs).second;

@@ -32,6 +32,7 @@ struct Calibration {
   HeldOutRecall recall;
   // The mean fraction of the catalog that a query scans at `recall.k`.
   double scanned_fraction = 0;
+  bool meets_gates = false;
   // False if an exact index is the better choice: the gates need most of the catalog scanned, or
   // no effort meets them.
   bool beats_exact = false;

@@ -5,14 +5,12 @@
 #include <span>
 #include <vector>
 
-#include "common/page_buffer.h"
 #include "index/instruction_set.h"
 #include "index/ivf/projection.h"
+#include "index/ivf/table_memory.h"
 
 namespace lockstep::index {
 
-// Cells are multiplied in chunks, which stay in the first-level cache for a batch of vectors.
-inline constexpr size_t kChunkCellCount = 128;
 // 7 bits, so that a sum of two products fits the 16 bits that AVX2 provides.
 inline constexpr int kMaxCentroidCode = 63;
 
@@ -24,39 +22,25 @@ class Centroids {
   // `codes` has `rank` elements per scale, of magnitudes up to kMaxCentroidCode.
   Centroids(uint32_t rank, std::span<const int8_t> codes, std::span<const float> scales);
 
+  uint32_t GetRank() const { return rank_; }
   size_t GetCellCount() const { return cell_count_; }
-  size_t GetChunkCount() const { return (cell_count_ + kChunkCellCount - 1) / kChunkCellCount; }
-  std::span<const int8_t> GetCodes(size_t cell) const {
-    return {reinterpret_cast<const int8_t*>(GetRecord(cell)), rank_};
-  }
+  std::span<const int8_t> GetCodes(size_t cell) const { return {GetRecord(cell), rank_}; }
   float GetScale(size_t cell) const {
     return *reinterpret_cast<const float*>(GetRecord(cell) + rank_);
   }
 
-  // Writes the integer products of `codes` with the codes of one chunk's cells, and 0 for cells
-  // that do not exist. `code_sum` is the sum of `codes`.
-  void MultiplyChunk(InstructionSet instruction_set, size_t chunk, const int8_t* codes,
-                     int32_t code_sum, std::span<int32_t, kChunkCellCount> products) const;
-
-  // Writes the nearest cell of each of `points`, which have `rank` elements each. Uses oneTBB.
-  void FindNearestCells(std::span<const float> points, std::span<uint32_t> cells) const;
+  // Writes, for each of `cells`, the part of an estimate that all its rows share (see row_code.h).
+  void ComputeCellTerms(InstructionSet instruction_set, const ProjectedQuery& query,
+                        std::span<const uint32_t> cells, std::vector<float>& terms) const;
 
  private:
   // The codes and the scale of a cell fill whole cache lines.
   size_t GetRecordSize() const { return rank_ + 2 * sizeof(float); }
-  const std::byte* GetRecord(size_t cell) const {
-    return memory_.GetBytes().data() + records_offset_ + cell * GetRecordSize();
-  }
-  void FindNearestCellsOfBatch(std::span<const float> points, std::span<uint32_t> cells) const;
+  const int8_t* GetRecord(size_t cell) const { return records_.GetData() + cell * GetRecordSize(); }
 
   uint32_t rank_;
   size_t cell_count_;
-  // The codes twice: as [chunk][4 components][cell][component] for MultiplyChunk, then as records.
-  PageBuffer memory_;
-  size_t records_offset_;
-  // Padded to whole chunks.
-  std::vector<float> scales_;
-  std::vector<float> half_squared_norms_;
+  TableMemory<int8_t> records_;
 };
 
 }  // namespace lockstep::index

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 
 #include "index/ivf/tune.h"
 
@@ -172,7 +171,7 @@ void KernelQuery::Assign(Metric metric, const RoundedVector& vector) {
   std::fill_n(std::copy_n(vector.codes.begin() + half, half, high_codes.begin()), sizeof(uint32_t),
               0);
   code_size_bytes = GetCodeSizeBytes(vector.codes.size());
-  code_sum = std::accumulate(vector.codes.begin(), vector.codes.end(), 0);
+  code_sum = vector.SumCodes();
   step = vector.step;
   adds_row_term = metric == Metric::kL2;
 }

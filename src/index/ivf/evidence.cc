@@ -11,7 +11,6 @@
 
 #include "index/ivf/binary_format.h"
 #include "index/ivf/calibration.h"
-#include "index/ivf/cell_search.h"
 #include "index/ivf/ivf_index.h"
 #include "index/ivf/ivf_planner.h"
 #include "index/ivf/row_scanner.h"
@@ -172,17 +171,16 @@ class EvidenceCollector {
     RowScanner& scanner = scanners_.local();
     scanner.StartQuery(quantizer_, projected, {&segment_, 1}, hits.size(), nullptr);
     const size_t code_size = GetCodeSizeBytes(quantizer_.GetProjection().rank);
-    for (const Hit& hit : hits) {
-      const uint32_t cell = index_.GetRowCells()[hit.id];
-      const std::span<const int8_t> codes = quantizer_.GetCentroids().GetCodes(cell);
-      const int32_t product =
-          std::inner_product(codes.begin(), codes.end(), projected.vector.codes.begin(), 0);
-      scanner.ScanRow(&index_.GetCodes()[hit.id * code_size],
-                      ComputeCellTerm(quantizer_, projected, cell, product));
+    std::vector<uint32_t> cells(hits.size());
+    for (size_t i = 0; i < hits.size(); ++i) cells[i] = index_.GetRowCells()[hits[i].id];
+    std::vector<float> cell_terms;
+    quantizer_.GetCentroids().ComputeCellTerms(GetInstructionSet(), projected, cells, cell_terms);
+    for (size_t i = 0; i < hits.size(); ++i) {
+      scanner.ScanRow(&index_.GetCodes()[hits[i].id * code_size], cell_terms[i]);
     }
     const std::span<const EstimatedRow> candidates = scanner.SelectCandidates();
     for (size_t i = 0; i < hits.size(); ++i) {
-      uint32_t list = index_.GetRowCells()[hits[i].id] * quantizer_.GetBands().size();
+      uint32_t list = cells[i] * quantizer_.GetBands().size();
       while (index_.GetListOffsets()[list + 1] <= hits[i].id) ++list;
       evidence_[query].best_rows.push_back({hits[i].score, candidates[i].key, list});
     }

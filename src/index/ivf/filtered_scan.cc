@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <numeric>
 
 #include "index/ivf/hit_model.h"
 #include "index/ivf/ivf_index.h"
@@ -23,39 +25,45 @@ void FilteredScan::ScanRows(const SearchQuery& query, const Quantizer& quantizer
   query_ = &query;
   quantizer_ = &quantizer;
   scanner_ = &scanner;
+  plan_ = &plan;
   const double selectivity = EvaluateFilter();
-  if (remaining_row_count_ == 0) return;
-  all_cells_.query = &plan.query;
-  all_cells_.cell_count = quantizer.GetCells().size();
-  SearchCells(instruction_set_, quantizer, {&all_cells_, 1});
-  cell_terms_.resize(all_cells_.cell_count);
-  for (size_t cell = 0; cell < cell_terms_.size(); ++cell) {
-    cell_terms_[cell] = ComputeCellTerm(quantizer, plan.query, cell, all_cells_.products[cell]);
-  }
   if (plan.mode == ScanMode::kExhaustive ||
-      remaining_row_count_ <= kMaxUnplannedRowCount * query.segments.size()) {
+      remaining_row_count_ <= kMaxUnplannedRowCount * query.segments.size() ||
+      !ScanBestCells(selectivity)) {
     ScanRemainingRows();
-    return;
   }
-  Plan first_round = {.effort = plan.effort, .query = plan.query};
-  const size_t required_count = size_t{query.limit} + 1;
-  for (double hit_count = plan.effort.k / selectivity; 2 * hit_count < quantizer.GetRowCount();
+}
+
+bool FilteredScan::ScanBestCells(double selectivity) {
+  // The first round serves to find a threshold, so it scans only the densest lists.
+  Plan first_round = {.effort = plan_->effort, .query = plan_->query};
+  first_round.effort.log_tolerance = 0;
+  const size_t required_count = size_t{query_->limit} + 1;
+  for (double hit_count = plan_->effort.k / selectivity; 2 * hit_count < quantizer_->GetRowCount();
        hit_count *= kHitCountGrowthFactor) {
     first_round.effort.k = hit_count;
-    // Only the densest lists: this round serves to find a threshold.
-    first_round.effort.log_tolerance = 0;
-    ChooseProbes(instruction_set_, quantizer, {&first_round, 1});
-    if (!ScanProbes(first_round.probes)) break;
-    const std::span<const EstimatedRow> candidates = scanner.SelectCandidates();
+    first_round.effort.candidate_cell_count =
+        plan_->effort.candidate_cell_count * std::sqrt(hit_count / plan_->effort.k);
+    ChooseProbes(instruction_set_, *quantizer_, {&first_round, 1});
+    if (!ScanProbes(first_round.probes)) return false;
+    const std::span<const EstimatedRow> candidates = scanner_->SelectCandidates();
     if (candidates.size() < required_count) continue;
     std::vector<SortKey> keys(candidates.size());
     std::ranges::transform(candidates, keys.begin(), &EstimatedRow::key);
-    HitModel model(instruction_set_, quantizer, all_cells_, plan.effort.spread_factor);
-    model.SetThreshold(DecodeSortKey(FindThreshold(instruction_set_, keys, required_count, 0)));
-    if (!ScanProbes(model.GetProbes(plan.effort.log_filter_density))) break;
-    return;
+    const float threshold = DecodeSortKey(FindThreshold(instruction_set_, keys, required_count, 0));
+    return ScanProbes(FindProbesAbove(threshold, 3 * first_round.effort.candidate_cell_count));
   }
-  ScanRemainingRows();
+  return false;
+}
+
+std::vector<Probe> FilteredScan::FindProbesAbove(float threshold, size_t cell_count) const {
+  CellSearch search = {&plan_->query, cell_count};
+  quantizer_->GetCellRanker().SearchCells(instruction_set_, {&search, 1});
+  return SelectProbes(instruction_set_, *quantizer_, plan_->effort.spread_factor, search,
+                      [&](HitModel& model) {
+                        model.SetThreshold(threshold);
+                        return plan_->effort.log_filter_density;
+                      });
 }
 
 double FilteredScan::EvaluateFilter() {
@@ -75,23 +83,24 @@ double FilteredScan::EvaluateFilter() {
 bool FilteredScan::ScanProbes(std::span<const Probe> probes) {
   // Looking up a probe in a segment costs about as much as scanning one row.
   if (probes.size() * query_->segments.size() > remaining_row_count_) return false;
-  const size_t band_count = quantizer_->GetBands().size();
+  cells_.resize(probes.size());
+  std::ranges::transform(probes, cells_.begin(), &Probe::cell);
+  quantizer_->GetCentroids().ComputeCellTerms(instruction_set_, plan_->query, cells_, cell_terms_);
   const size_t code_size = GetCodeSizeBytes(quantizer_->GetProjection().rank);
   for (size_t segment = 0; segment < query_->segments.size(); ++segment) {
     const auto& index = query_->segments[segment]->GetIndex<IvfIndex>();
-    const std::span<const uint32_t> offsets = index.GetListOffsets();
+    const ListDirectory directory = index.GetDirectory();
     for (size_t i = 0; i < probes.size(); ++i) {
-      const Probe& later = probes[std::min(i + kPrefetchDistance, probes.size() - 1)];
-      __builtin_prefetch(&offsets[later.cell * band_count]);
-      const size_t end = offsets[probes[i].cell * band_count + probes[i].band_count];
-      for (size_t row = offsets[probes[i].cell * band_count]; row < end;) {
+      directory.PrefetchCell(probes[std::min(i + kPrefetchDistance, probes.size() - 1)].cell);
+      const RowRange range = directory.FindRows(probes[i].cell, probes[i].band_count);
+      for (size_t row = range.begin, end = row + range.row_count; row < end;) {
         const size_t count = std::min(end - row, kWordBitCount - row % kWordBitCount);
         uint64_t& word = remaining_rows_[segment][row / kWordBitCount];
         uint64_t bits = (word >> row % kWordBitCount) & (~uint64_t{0} >> (kWordBitCount - count));
         word ^= bits << row % kWordBitCount;
         for (; bits != 0; bits &= bits - 1, --remaining_row_count_) {
           scanner_->ScanRow(&index.GetCodes()[(row + std::countr_zero(bits)) * code_size],
-                            cell_terms_[probes[i].cell]);
+                            cell_terms_[i]);
         }
         row += count;
       }
@@ -101,6 +110,10 @@ bool FilteredScan::ScanProbes(std::span<const Probe> probes) {
 }
 
 void FilteredScan::ScanRemainingRows() {
+  if (remaining_row_count_ == 0) return;
+  cells_.resize(quantizer_->GetCells().size());
+  std::iota(cells_.begin(), cells_.end(), 0);
+  quantizer_->GetCentroids().ComputeCellTerms(instruction_set_, plan_->query, cells_, cell_terms_);
   const size_t code_size = GetCodeSizeBytes(quantizer_->GetProjection().rank);
   for (size_t segment = 0; segment < query_->segments.size(); ++segment) {
     const auto& index = query_->segments[segment]->GetIndex<IvfIndex>();

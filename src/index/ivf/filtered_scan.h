@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "index/instruction_set.h"
-#include "index/ivf/cell_search.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/row_scanner.h"
 #include "index/types.h"
@@ -26,6 +25,9 @@ class FilteredScan {
  private:
   // Returns the fraction of the rows that pass.
   double EvaluateFilter();
+  // Returns false if it found too few passing rows at less cost than a scan of all.
+  bool ScanBestCells(double selectivity);
+  std::vector<Probe> FindProbesAbove(float threshold, size_t cell_count) const;
   // Returns false if scanning the remaining rows would be cheaper.
   bool ScanProbes(std::span<const Probe> probes);
   void ScanRemainingRows();
@@ -34,7 +36,8 @@ class FilteredScan {
   const SearchQuery* query_ = nullptr;
   const Quantizer* quantizer_ = nullptr;
   RowScanner* scanner_ = nullptr;
-  CellSearch all_cells_;
+  const Plan* plan_ = nullptr;
+  std::vector<uint32_t> cells_;
   std::vector<float> cell_terms_;
   // By segment, a bitmap of the passing rows that have not been scanned.
   std::vector<std::vector<uint64_t>> remaining_rows_;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "index/ivf/row_code.h"
+#include "index/ivf/selection.h"
 #include "index/ivf/tune.h"
 
 namespace lockstep::index {
@@ -14,6 +15,9 @@ namespace {
 // What probing a cell costs per shard beyond the codes of its rows: list offsets and partly used
 // cache lines.
 #define kCellCostBytes static_cast<float>(TUNE("CELLCOST", 96))
+// If a plan probes more than this fraction of its candidate cells, other cells may be as good.
+#define kMaxProbedFraction TUNE("PROBEDFRAC", 0.75)
+constexpr size_t kCandidateGrowthFactor = 3;
 constexpr float kMaxDeviationCount = 5;
 constexpr float kMinLogDensity = -40;
 constexpr int kMaxThresholdStepCount = 24;
@@ -29,11 +33,9 @@ constexpr int kDensityStepCount = 8;
 
 // Returns the length of the part of the query that varies the scores in a cell, given the
 // cell's mean score before any norm factor.
-float ComputeReach(Metric metric, float mean_score, float query_norm) {
-  if (metric == Metric::kL2) return 2 * std::sqrt(std::max(-mean_score, 1e-12F));
-  return query_norm *
-         std::sqrt(
-             std::max(1 - static_cast<float>(TUNE("PERP", 1)) * mean_score * mean_score, 0.01F));
+[[gnu::always_inline]] inline float ComputeReach(bool is_l2, float mean_score, float query_norm) {
+  return std::sqrt(is_l2 ? 4 * std::max(-mean_score, 1e-12F)
+                         : query_norm * query_norm * std::max(1 - mean_score * mean_score, 0.01F));
 }
 
 }  // namespace
@@ -45,26 +47,42 @@ HitModel::HitModel(InstructionSet instruction_set, const Quantizer& quantizer,
       cells_(search.cells),
       cell_cost_(kCellCostBytes * quantizer.GetShardCount() /
                  GetCodeSizeBytes(quantizer.GetProjection().rank)),
-      groups_((cells_.size() + kLaneCount - 1) / kLaneCount),
-      min_threshold_(std::numeric_limits<float>::max()),
-      max_threshold_(std::numeric_limits<float>::lowest()) {
-  const Metric metric = quantizer.GetProjection().metric;
-  const float query_norm = ComputeNorm(search.query->vector);
-  for (size_t i = 0; i < cells_.size(); ++i) {
-    const CellStatistics& cell = quantizer.GetCells()[cells_[i]];
-    const float norm = metric == Metric::kL2 ? 1 : cell.item_term;
-    const float score = ComputeCellTerm(quantizer, *search.query, cells_[i], search.products[i]) +
-                        (metric == Metric::kL2 ? cell.item_term : 0);
-    const float deviation =
-        norm *
-        std::max(spread_factor * cell.spread * ComputeReach(metric, score, query_norm), 1e-6F);
-    CellGroup& group = groups_[i / kLaneCount];
-    group.means[i % kLaneCount] = norm * score;
-    group.inverse_deviations[i % kLaneCount] = 1 / deviation;
-    group.row_counts[i % kLaneCount] = cell.row_count;
-    min_threshold_ = std::min(min_threshold_, norm * score - deviation);
-    max_threshold_ = std::max(max_threshold_, norm * score + kMaxDeviationCount * deviation);
-  }
+      groups_((cells_.size() + kLaneCount - 1) / kLaneCount) {
+  const bool is_l2 = quantizer.GetProjection().metric == Metric::kL2;
+  for (const uint32_t cell : cells_) __builtin_prefetch(&quantizer.GetCells()[cell]);
+  std::vector<float> cell_terms;
+  quantizer.GetCentroids().ComputeCellTerms(instruction_set, *search.query, cells_, cell_terms);
+  // Lanes without a cell repeat the last one, with no rows.
+  const float query_norm = search.query->vector.ComputeNorm();
+  CallVectorized(instruction_set, [&] {
+    SortKey min_key = EncodeSortKey(std::numeric_limits<float>::max());
+    SortKey max_key = EncodeSortKey(std::numeric_limits<float>::lowest());
+    for (size_t first = 0; first < cells_.size(); first += kLaneCount) {
+      CellGroup& group = groups_[first / kLaneCount];
+      Lanes scores;
+      Lanes norms;
+      Lanes spreads;
+      for (size_t i = 0; i < kLaneCount; ++i) {
+        const size_t index = std::min(first + i, cells_.size() - 1);
+        const CellStatistics& cell = quantizer.GetCells()[cells_[index]];
+        scores[i] = cell_terms[index] + (is_l2 ? cell.item_term : 0);
+        norms[i] = is_l2 ? 1 : cell.item_term;
+        spreads[i] = cell.spread;
+        group.row_counts[i] = index == first + i ? cell.row_count : 0;
+      }
+      for (size_t i = 0; i < kLaneCount; ++i) {
+        const float reach = ComputeReach(is_l2, scores[i], query_norm);
+        const float deviation = norms[i] * std::max(spread_factor * spreads[i] * reach, 1e-6F);
+        const float mean = norms[i] * scores[i];
+        group.means[i] = mean;
+        group.inverse_deviations[i] = 1 / deviation;
+        min_key = std::min(min_key, EncodeSortKey(mean - deviation));
+        max_key = std::max(max_key, EncodeSortKey(mean + kMaxDeviationCount * deviation));
+      }
+    }
+    min_threshold_ = DecodeSortKey(min_key);
+    max_threshold_ = DecodeSortKey(max_key);
+  });
   const float high_ratio = bands_.front().typical_ratio;
   const float low_ratio = bands_.back().typical_ratio;
   min_threshold_ = std::min(min_threshold_ * high_ratio, min_threshold_ * low_ratio);
@@ -72,7 +90,7 @@ HitModel::HitModel(InstructionSet instruction_set, const Quantizer& quantizer,
 }
 
 void HitModel::SetThreshold(float threshold) {
-  const float cubic = TUNE("CUBIC", 0.1);
+  const float cubic = TUNE("CUBIC", 0.15);
   hit_count_ = CallVectorized(instruction_set_, [&] {
     Lanes hit_counts = {};
     for (size_t band = 0; band < bands_.size(); ++band) {
@@ -136,7 +154,7 @@ void HitModel::FitThreshold(float hit_count) {
 }
 
 float HitModel::ChooseLogDensity(float log_tolerance) const {
-  const float gamma = TUNE("GAMMA", 2);
+  const float gamma = TUNE("GAMMA", 0.5);
   return CallVectorized(instruction_set_, [&] {
     float low = std::max(log_tolerance, kMinLogDensity * 2);
     float high = 0;
@@ -177,6 +195,21 @@ std::vector<Probe> HitModel::GetProbes(float log_density) const {
     return count;
   }));
   return probes;
+}
+
+std::vector<Probe> SelectProbes(InstructionSet instruction_set, const Quantizer& quantizer,
+                                float spread_factor, CellSearch& search,
+                                absl::FunctionRef<float(HitModel&)> fit_model) {
+  while (true) {
+    HitModel model(instruction_set, quantizer, search, spread_factor);
+    std::vector<Probe> probes = model.GetProbes(fit_model(model));
+    if (search.cell_count >= quantizer.GetCells().size() ||
+        probes.size() <= kMaxProbedFraction * search.cells.size()) {
+      return probes;
+    }
+    search.cell_count *= kCandidateGrowthFactor;
+    quantizer.GetCellRanker().SearchCells(instruction_set, {&search, 1});
+  }
 }
 
 }  // namespace lockstep::index

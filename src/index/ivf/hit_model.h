@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "index/instruction_set.h"
-#include "index/ivf/cell_search.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/quantizer.h"
 
@@ -53,9 +53,15 @@ class HitModel {
   std::span<const uint32_t> cells_;
   float cell_cost_;
   std::vector<CellGroup> groups_;
-  float min_threshold_;
-  float max_threshold_;
+  float min_threshold_ = 0;
+  float max_threshold_ = 0;
   float hit_count_ = 0;
 };
+
+// Returns the probes among the cells of the completed `search`, which it repeats for more cells if
+// they are too few. `fit_model` sets a model's threshold and returns the log2 of the density.
+std::vector<Probe> SelectProbes(InstructionSet instruction_set, const Quantizer& quantizer,
+                                float spread_factor, CellSearch& search,
+                                absl::FunctionRef<float(HitModel&)> fit_model);
 
 }  // namespace lockstep::index

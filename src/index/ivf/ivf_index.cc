@@ -6,6 +6,7 @@
 #include <array>
 #include <numeric>
 
+#include "index/ivf/cell_assigner.h"
 #include "index/ivf/row_code.h"
 
 namespace lockstep::index {
@@ -29,8 +30,9 @@ void EncodeRow(const Quantizer& quantizer, uint32_t cell, std::span<float> point
 }
 
 // Writes the list and the code of each of `rows`.
-void EncodeRows(const SegmentInput& input, std::span<const uint32_t> rows,
-                std::span<uint32_t> lists, std::span<uint8_t> codes) {
+void EncodeRows(const SegmentInput& input, const CellAssigner& assigner,
+                std::span<const uint32_t> rows, std::span<uint32_t> lists,
+                std::span<uint8_t> codes) {
   const Quantizer& quantizer = *input.quantizer;
   const uint32_t rank = quantizer.GetProjection().rank;
   const size_t code_size = GetCodeSizeBytes(rank);
@@ -42,7 +44,7 @@ void EncodeRows(const SegmentInput& input, std::span<const uint32_t> rows,
     item_terms[i] =
         quantizer.GetProjection().ProjectItem(input.vectors.GetRow(rows[i]), get_point(i));
   }
-  quantizer.GetCentroids().FindNearestCells(points, {cells.data(), rows.size()});
+  assigner.FindNearestCells(points, {cells.data(), rows.size()});
   for (size_t i = 0; i < rows.size(); ++i) {
     lists[i] = cells[i] * quantizer.GetBands().size() + quantizer.FindBand(cells[i], item_terms[i]);
     EncodeRow(quantizer, cells[i], get_point(i), item_terms[i],
@@ -64,9 +66,11 @@ absl::StatusOr<EncodedIndex> EncodeIvfIndex(const SegmentInput& input,
   const size_t code_size = GetCodeSizeBytes(quantizer.GetProjection().rank);
   std::vector<uint32_t> lists(row_count);
   std::vector<uint8_t> codes_by_id(row_count * code_size);
+  const CellAssigner assigner(quantizer.GetCentroids());
   tbb::parallel_for(size_t{0}, row_count, kBatchRowCount, [&](size_t first) {
     const size_t count = std::min(kBatchRowCount, row_count - first);
-    EncodeRows(input, rows_by_id.subspan(first, count), std::span(lists).subspan(first, count),
+    EncodeRows(input, assigner, rows_by_id.subspan(first, count),
+               std::span(lists).subspan(first, count),
                std::span(codes_by_id).subspan(first * code_size, count * code_size));
   });
 
@@ -84,7 +88,7 @@ absl::StatusOr<EncodedIndex> EncodeIvfIndex(const SegmentInput& input,
     std::copy_n(&codes_by_id[i * code_size], code_size, &codes[row * code_size]);
   }
   index.sections.push_back(
-      MakeSection(SectionKind::kIvfQuantizerHash, std::array{quantizer.GetHash()}));
+      MakeSection(SectionKind::kIvfQuantizer, std::array{IvfIndex::GetReference(quantizer)}));
   index.sections.push_back(MakeSection(SectionKind::kIvfListOffsets, offsets));
   index.sections.push_back(MakeSection(SectionKind::kIvfCodes, codes));
   index.sections.push_back(MakeSection(SectionKind::kIvfRowCells, row_cells));
@@ -94,28 +98,40 @@ absl::StatusOr<EncodedIndex> EncodeIvfIndex(const SegmentInput& input,
 absl::StatusOr<std::unique_ptr<IvfIndex>> IvfIndex::Open(const SegmentFile& file) {
   const uint32_t row_count = file.GetProperties().row_count;
   auto index = std::make_unique<IvfIndex>();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::span<const uint64_t> hash,
-                            file.GetArray<uint64_t>(SectionKind::kIvfQuantizerHash, 1));
-  LOCKSTEP_ASSIGN_OR_RETURN(index->list_offsets_,
-                            file.GetArray<uint32_t>(SectionKind::kIvfListOffsets));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto references,
+                            file.GetArray<QuantizerReference>(SectionKind::kIvfQuantizer, 1));
+  const auto [hash, cell_count, band_count] = index->quantizer_ = references.front();
+  if (cell_count < 1 || cell_count > kMaxCellCount || band_count < 1 ||
+      band_count > kMaxBandCount) {
+    return MakeDataLoss("the quantizer section lists {} cells and {} bands", cell_count,
+                        band_count);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      index->list_offsets_,
+      file.GetArray<uint32_t>(SectionKind::kIvfListOffsets, cell_count * band_count + 1));
   LOCKSTEP_ASSIGN_OR_RETURN(index->row_cells_,
                             file.GetArray<uint16_t>(SectionKind::kIvfRowCells, row_count));
   LOCKSTEP_ASSIGN_OR_RETURN(index->codes_, file.GetArray<uint8_t>(SectionKind::kIvfCodes));
   const std::span<const uint32_t> offsets = index->list_offsets_;
-  if (offsets.empty() || offsets.front() != 0 || offsets.back() != row_count ||
-      !std::ranges::is_sorted(offsets)) {
+  if (offsets.front() != 0 || offsets.back() != row_count || !std::ranges::is_sorted(offsets)) {
     return MakeDataLoss("the {} list offsets do not ascend from 0 to the row count {}",
                         offsets.size(), row_count);
   }
-  index->quantizer_hash_ = hash.front();
-  if (row_count > 0) index->max_cell_ = std::ranges::max(index->row_cells_);
+  if (row_count > 0 && std::ranges::max(index->row_cells_) >= cell_count) {
+    return MakeDataLoss("a row is in cell {} of {} cells", std::ranges::max(index->row_cells_),
+                        cell_count);
+  }
+  index->directory_.emplace(hash, offsets, band_count);
   return index;
 }
 
+IvfIndex::QuantizerReference IvfIndex::GetReference(const Quantizer& quantizer) {
+  return {quantizer.GetHash(), static_cast<uint32_t>(quantizer.GetCells().size()),
+          static_cast<uint32_t>(quantizer.GetBands().size())};
+}
+
 bool IvfIndex::MatchesQuantizer(const Quantizer& quantizer) const {
-  return quantizer_hash_ == quantizer.GetHash() &&
-         list_offsets_.size() == quantizer.GetListCount() + 1 &&
-         max_cell_ < quantizer.GetCells().size() &&
+  return quantizer_ == GetReference(quantizer) &&
          codes_.size() == row_cells_.size() * GetCodeSizeBytes(quantizer.GetProjection().rank);
 }
 

@@ -4,9 +4,11 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "common/status.h"
+#include "index/ivf/list_directory.h"
 #include "index/ivf/quantizer.h"
 #include "index/segment_builder.h"
 #include "index/segment_file.h"
@@ -29,16 +31,30 @@ class IvfIndex final : public SegmentIndex {
   // List i, which is band i % band_count of cell i / band_count, has the rows from element i up to
   // element i + 1.
   std::span<const uint32_t> GetListOffsets() const { return list_offsets_; }
+  ListDirectory GetDirectory() const { return directory_->GetDirectory(); }
   std::span<const uint16_t> GetRowCells() const { return row_cells_; }
   // GetCodeSizeBytes(rank) per row.
   std::span<const uint8_t> GetCodes() const { return codes_; }
 
  private:
-  uint64_t quantizer_hash_ = 0;
-  uint32_t max_cell_ = 0;
+  // The content of a section.
+  struct QuantizerReference {
+    uint64_t hash;
+    uint32_t cell_count;
+    uint32_t band_count;
+
+    bool operator==(const QuantizerReference&) const = default;
+  };
+
+  friend absl::StatusOr<EncodedIndex> EncodeIvfIndex(const SegmentInput& input,
+                                                     std::span<const uint32_t> rows_by_id);
+  static QuantizerReference GetReference(const Quantizer& quantizer);
+
+  QuantizerReference quantizer_ = {};
   std::span<const uint32_t> list_offsets_;
   std::span<const uint16_t> row_cells_;
   std::span<const uint8_t> codes_;
+  std::optional<DirectoryColumn> directory_;
 };
 
 }  // namespace lockstep::index

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "index/ivf/cell_search.h"
 #include "index/ivf/hit_model.h"
 #include "index/ivf/tune.h"
 #include "index/tag_index.h"
@@ -11,9 +10,6 @@
 namespace lockstep::index {
 namespace {
 
-// If a plan probes more than this fraction of its candidate cells, other cells may be as good.
-#define kMaxProbedFraction TUNE("PROBEDFRAC", 0.6)
-constexpr size_t kCandidateGrowthFactor = 3;
 constexpr float kMaxEffortMultiplier = 1e5F;
 
 }  // namespace
@@ -25,24 +21,17 @@ std::vector<float> ChooseProbes(InstructionSet instruction_set, const Quantizer&
     if (plan.mode != ScanMode::kProbes) continue;
     searches.push_back({&plan.query, static_cast<size_t>(plan.effort.candidate_cell_count)});
   }
-  SearchCells(instruction_set, quantizer, searches);
+  quantizer.GetCellRanker().SearchCells(instruction_set, searches);
   std::vector<float> log_densities(plans.size());
   auto search = searches.begin();
   for (size_t i = 0; i < plans.size(); ++i) {
     Plan& plan = plans[i];
     if (plan.mode != ScanMode::kProbes) continue;
-    while (true) {
-      HitModel model(instruction_set, quantizer, *search, plan.effort.spread_factor);
-      model.FitThreshold(plan.effort.k);
-      log_densities[i] = model.ChooseLogDensity(plan.effort.log_tolerance);
-      plan.probes = model.GetProbes(log_densities[i]);
-      if (search->cell_count >= quantizer.GetCells().size() ||
-          plan.probes.size() <= kMaxProbedFraction * search->cells.size()) {
-        break;
-      }
-      search->cell_count *= kCandidateGrowthFactor;
-      SearchCells(instruction_set, quantizer, {search, 1});
-    }
+    plan.probes = SelectProbes(
+        instruction_set, quantizer, plan.effort.spread_factor, *search, [&](HitModel& model) {
+          model.FitThreshold(plan.effort.k);
+          return log_densities[i] = model.ChooseLogDensity(plan.effort.log_tolerance);
+        });
     ++search;
   }
   return log_densities;

@@ -49,8 +49,7 @@ absl::StatusOr<SearchResult> IvfSearcher::Search(const SearchQuery& query,
   const SearchQuery unfiltered = {
       .vector = query.vector, .limit = query.limit, .minimum_score = query.minimum_score};
   rescorer_.StartQuery(unfiltered, quantizer->GetProjection().metric, instruction_set_);
-  rescorer_.RescoreRows(rows_);
-  SearchResult result = rescorer_.FinishQuery();
+  SearchResult result = rescorer_.FinishQueryWithRows(rows_);
   result.scanned_row_count = scanned_row_count_;
   return result;
 }

@@ -10,6 +10,7 @@
 #include <numeric>
 #include <random>
 
+#include "index/ivf/cell_assigner.h"
 #include "index/ivf/tune.h"
 #include "index/score.h"
 
@@ -57,7 +58,7 @@ class KMeans {
   void MoveCentroids() {
     cells_.resize(points_.GetRowCount());
     squared_distances_.resize(cells_.size());
-    Centroids::Round(rank_, centers_).FindNearestCells(points_.values, cells_);
+    CellAssigner(Centroids::Round(rank_, centers_)).FindNearestCells(points_.values, cells_);
     members_.assign(GetCellCount(), {});
     for (uint32_t point = 0; point < cells_.size(); ++point)
       members_[cells_[point]].push_back(point);
@@ -88,7 +89,7 @@ class KMeans {
       const auto seed = members.begin() + members.size() * TUNE("SEEDQ", 0.1);
       std::ranges::nth_element(members, seed, std::greater(), get_distance);
       double sum = 0;
-      for (const uint32_t point : members) sum += std::pow(get_distance(point), TUNE("POWER", 2));
+      for (const uint32_t point : members) sum += std::pow(get_distance(point), TUNE("POWER", 4));
       if (get_distance(*seed) > 0) splits.emplace_back(sum, *seed);
     }
     centers_ = std::move(kept_centers);

@@ -39,6 +39,11 @@ struct Plan {
 // About 90 bytes at rank 56, and 2 per probe.
 std::string SerializePlan(const Plan& plan);
 
+// Returns whether `bytes` are of mode kProbes, whose search takes time in proportion to their size.
+inline bool HasProbes(std::string_view bytes) {
+  return !bytes.empty() && static_cast<ScanMode>(bytes.front()) == ScanMode::kProbes;
+}
+
 // Reuses the memory of `plan`. Any bytes that a search could not follow give INVALID_ARGUMENT.
 absl::Status ParsePlan(std::string_view bytes, const Quantizer& quantizer, Plan& plan);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 #include "index/ivf/row_code.h"
 #include "index/score.h"
@@ -44,6 +45,13 @@ void MultiplyMatrix(std::span<const float> vector, std::span<const float> matrix
 }
 
 }  // namespace
+
+int32_t RoundedVector::SumCodes() const { return std::accumulate(codes.begin(), codes.end(), 0); }
+
+float RoundedVector::ComputeNorm() const {
+  const int32_t squared_norm = std::inner_product(codes.begin(), codes.end(), codes.begin(), 0);
+  return step * std::sqrt(static_cast<float>(squared_norm));
+}
 
 void RoundVector(std::span<const float> values, int max_code, RoundedVector& output) {
   float maximum = 1e-20F;

@@ -16,6 +16,9 @@ namespace lockstep::index {
 
 // A vector of about `step` times `codes`.
 struct RoundedVector {
+  int32_t SumCodes() const;
+  float ComputeNorm() const;
+
   std::vector<int8_t> codes;
   float step = 0;
 };

@@ -124,8 +124,10 @@ Components FindComponents(const Matrix& items, const Matrix& queries, bool is_qu
     const Eigen::SelfAdjointEigenSolver<Matrix> solver(
         dimension * (weight * ComputeSecondMoment(queries) + (1 - weight) * item_moment) +
         TUNE("RIDGE", 0.1) * root);
-    root = solver.operatorSqrt();
-    inverse_root = solver.operatorInverseSqrt();
+    root = solver.eigenvectors() *
+           solver.eigenvalues().array().pow(0.5F * (float)TUNE("AWARE", 0)).matrix().asDiagonal() *
+           solver.eigenvectors().transpose();
+    inverse_root = root.inverse();
   }
   const Eigen::SelfAdjointEigenSolver<Matrix> solver(Multiply(root, Multiply(item_moment, root)));
   const Matrix basis = solver.eigenvectors().rowwise().reverse().transpose();
@@ -184,7 +186,7 @@ Projection TrainProjection(const Schema& schema, MatrixView rows, MatrixView que
   LimitNorms(items);
   LimitNorms(unit_queries);
 
-  const Components components = FindComponents(items, unit_queries, !is_l2 && TUNE("AWARE", 1));
+  const Components components = FindComponents(items, unit_queries, !is_l2 && TUNE("AWARE", 0));
   const Matrix mapped_items = Multiply(components.item_map, items);
   const Eigen::Index query_count = std::min(kMaxNeighbourQueryCount, unit_queries.cols());
   projection.rank = ChooseRank(MeasureImportance(

@@ -79,17 +79,9 @@ Quantizer::Quantizer(Projection projection, Centroids centroids, std::vector<Cel
       centroids_(std::move(centroids)),
       cells_(std::move(cells)),
       bands_(std::move(bands)),
-      shard_count_(shard_count) {
-  for (size_t cell = 0; cell < cells_.size(); ++cell) {
-    const float norm = projection_.metric == Metric::kL2 ? 1 : cells_[cell].item_term;
-    columns_.gains.push_back(centroids_.GetScale(cell) * norm);
-    columns_.item_terms.push_back(cells_[cell].item_term);
-    columns_.spreads.push_back(cells_[cell].spread * norm);
-    row_count_ += cells_[cell].row_count;
-  }
-  for (std::vector<float>* column : {&columns_.gains, &columns_.item_terms, &columns_.spreads}) {
-    column->resize(centroids_.GetChunkCount() * kChunkCellCount);
-  }
+      shard_count_(shard_count),
+      cell_ranker_(projection_.metric, centroids_, cells_) {
+  for (const CellStatistics& cell : cells_) row_count_ += cell.row_count;
   const std::string bytes = Serialize();
   hash_ = XXH3_64bits(bytes.data(), bytes.size());
 }

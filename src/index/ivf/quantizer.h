@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/ivf/cell_ranker.h"
 #include "index/ivf/centroids.h"
 #include "index/ivf/projection.h"
 #include "index/types.h"
@@ -17,16 +18,6 @@ namespace lockstep::index {
 inline constexpr size_t kMaxCellCount = 1 << 16;
 inline constexpr size_t kMaxBandCount = 8;
 
-// Estimated from the training rows.
-struct CellStatistics {
-  // In the whole catalog.
-  float row_count = 0;
-  // The standard deviation of one component of the rows' residuals.
-  float spread = 0;
-  // The typical item term (see Projection) of the rows.
-  float item_term = 0;
-};
-
 // For dot, the rows of a cell are divided by their norm relative to the cell's item term, because
 // long vectors are hits far more often. The other metrics have one band. A list is one band of one
 // cell.
@@ -34,14 +25,6 @@ struct NormBand {
   float min_ratio = 0;
   float typical_ratio = 1;
   float row_fraction = 1;
-};
-
-// The columns that rank all cells in one pass, padded to whole chunks.
-struct CellColumns {
-  // The factor of the integer product with the query.
-  std::vector<float> gains;
-  std::vector<float> item_terms;
-  std::vector<float> spreads;
 };
 
 // What all segments of an ivf version share: the projection, the cells and the norm bands.
@@ -62,7 +45,7 @@ class Quantizer {
   const Projection& GetProjection() const { return projection_; }
   const Centroids& GetCentroids() const { return centroids_; }
   std::span<const CellStatistics> GetCells() const { return cells_; }
-  const CellColumns& GetCellColumns() const { return columns_; }
+  const CellRanker& GetCellRanker() const { return cell_ranker_; }
   std::span<const NormBand> GetBands() const { return bands_; }
   size_t GetListCount() const { return cells_.size() * bands_.size(); }
   // Of the catalog that the quantizer was trained for.
@@ -77,7 +60,7 @@ class Quantizer {
   std::vector<CellStatistics> cells_;
   std::vector<NormBand> bands_;
   uint32_t shard_count_;
-  CellColumns columns_;
+  CellRanker cell_ranker_;
   double row_count_ = 0;
   uint64_t hash_ = 0;
 };

@@ -1,17 +1,16 @@
 #include "index/ivf/row_scanner.h"
 
 #include <algorithm>
-#include <numeric>
+#include <cstring>
 
 #include "index/excluded_ids.h"
-#include "index/ivf/cell_search.h"
 #include "index/ivf/ivf_index.h"
 
 namespace lockstep::index {
 namespace {
 
 // Rows are queued in runs of this length, so that most lists need no loop.
-constexpr uint32_t kRunLength = 16;
+constexpr uint32_t kRunLength = 8;
 
 size_t GetSlack(size_t candidate_count) { return candidate_count / 32; }
 
@@ -39,62 +38,56 @@ void RowScanner::StartQuery(const Quantizer& quantizer, const ProjectedQuery& qu
   candidates_.clear();
 }
 
-void RowScanner::ComputeProbeTerms(std::span<const Probe> probes) {
-  const Centroids& centroids = quantizer_->GetCentroids();
-  for (const Probe& probe : probes) __builtin_prefetch(centroids.GetCodes(probe.cell).data());
-  probe_terms_.resize(probes.size());
-  CallVectorized(instruction_set_, [&] {
-    const int8_t* const query_codes = query_->vector.codes.data();
-    for (size_t i = 0; i < probes.size(); ++i) {
-      const std::span<const int8_t> codes = centroids.GetCodes(probes[i].cell);
-      int32_t product = 0;
-#pragma clang loop vectorize_width(8) interleave_count(1)
-      for (size_t j = 0; j < codes.size(); ++j) product += codes[j] * query_codes[j];
-      probe_terms_[i] = ComputeCellTerm(*quantizer_, *query_, probes[i].cell, product);
-    }
-  });
+void RowScanner::ScanProbes(std::span<const Probe> probes) {
+  const auto get_index = [&](size_t segment) -> const IvfIndex& {
+    return segments_[std::min(segment, segments_.size() - 1)]->GetIndex<IvfIndex>();
+  };
+  probe_cells_.resize(probes.size());
+  for (size_t i = 0; i < probes.size(); ++i) {
+    probe_cells_[i] = probes[i].cell;
+    get_index(0).GetDirectory().PrefetchCell(probes[i].cell);
+  }
+  quantizer_->GetCentroids().ComputeCellTerms(instruction_set_, *query_, probe_cells_,
+                                              probe_terms_);
+  for (size_t segment = 0; segment < segments_.size(); ++segment) {
+    CallVectorized(instruction_set_,
+                   [&] { QueueLists(probes, get_index(segment), get_index(segment + 1)); });
+  }
 }
 
-void RowScanner::ScanProbes(std::span<const Probe> probes) {
-  const size_t band_count = quantizer_->GetBands().size();
-  const auto get_offsets = [&](size_t segment) {
-    return segments_[std::min(segment, segments_.size() - 1)]
-        ->GetIndex<IvfIndex>()
-        .GetListOffsets()
-        .data();
-  };
-  for (const Probe& probe : probes) __builtin_prefetch(get_offsets(0) + probe.cell * band_count);
-  ComputeProbeTerms(probes);
-  CallVectorized(instruction_set_, [&] {
-    const size_t code_size = kernel_query_.code_size_bytes;
-    const uint8_t** const codes = codes_.data();
-    float* const cell_terms = cell_terms_.data();
-    size_t count = queued_count_;
-    for (size_t segment = 0; segment < segments_.size(); ++segment) {
-      const uint8_t* const first_code = segments_[segment]->GetIndex<IvfIndex>().GetCodes().data();
-      const uint32_t* const offsets = get_offsets(segment);
-      const uint32_t* const next_offsets = get_offsets(segment + 1);
-      for (size_t i = 0; i < probes.size(); ++i) {
-        const size_t list = probes[i].cell * band_count;
-        __builtin_prefetch(next_offsets + list);
-        const float cell_term = probe_terms_[i];
-        size_t row = offsets[list];
-        const size_t end = offsets[list + probes[i].band_count];
-        do {
-          for (size_t j = 0; j < kRunLength; ++j)
-            codes[count + j] = first_code + (row + j) * code_size;
-          std::fill_n(cell_terms + count, kRunLength, cell_term);
-          count += std::min<size_t>(kRunLength, end - row);
-          row += kRunLength;
-          if (count >= kQueueSize) [[unlikely]] {
-            queued_count_ = std::exchange(count, 0);
-            EstimateQueuedRows();
-          }
-        } while (row < end);
+[[gnu::always_inline]] inline void RowScanner::QueueLists(std::span<const Probe> probes,
+                                                          const IvfIndex& index,
+                                                          const IvfIndex& next_index) {
+  using Addresses = uintptr_t __attribute__((ext_vector_type(kRunLength)));
+  // Copies, so that the stores to the queue do not force reloads.
+  const ListDirectory directory = index.GetDirectory();
+  const ListDirectory next_directory = next_index.GetDirectory();
+  const size_t code_size = kernel_query_.code_size_bytes;
+  const Addresses first_run = Addresses{0, 1, 2, 3, 4, 5, 6, 7} * code_size +
+                              reinterpret_cast<uintptr_t>(index.GetCodes().data());
+  const uint8_t** const codes = codes_.data();
+  float* const cell_terms = cell_terms_.data();
+  const float* const probe_terms = probe_terms_.data();
+  size_t count = queued_count_;
+  for (size_t i = 0; i < probes.size(); ++i) {
+    next_directory.PrefetchCell(probes[i].cell);
+    const float cell_term = probe_terms[i];
+    auto [row, remaining_count] = directory.FindRows(probes[i].cell, probes[i].band_count);
+    do {
+      const Addresses run = first_run + row * code_size;
+      std::memcpy(static_cast<void*>(codes + count), &run, sizeof(run));
+      std::fill_n(cell_terms + count, kRunLength, cell_term);
+      const uint32_t run_length = std::min(kRunLength, remaining_count);
+      count += run_length;
+      row += run_length;
+      remaining_count -= run_length;
+      if (count >= kQueueSize) [[unlikely]] {
+        queued_count_ = std::exchange(count, 0);
+        EstimateQueuedRows();
       }
-    }
-    queued_count_ = count;
-  });
+    } while (remaining_count > 0);
+  }
+  queued_count_ = count;
 }
 
 void RowScanner::EstimateQueuedRows() {
@@ -109,7 +102,8 @@ void RowScanner::EstimateQueuedRows() {
     threshold_ =
         FindThreshold(instruction_set_, keys, candidate_count_, GetSlack(candidate_count_));
   }
-  AddCandidates({indexes_.data(), SelectKeys(instruction_set_, keys, threshold_, indexes_.data())});
+  AddCandidates(
+      {indexes_.data(), SelectKeys(instruction_set_, keys, threshold_, 0, indexes_.data())});
   if (candidates_.size() >= 2 * candidate_count_) ShrinkCandidates();
 }
 

@@ -6,6 +6,7 @@
 
 #include "index/instruction_set.h"
 #include "index/ivf/estimate_kernel.h"
+#include "index/ivf/ivf_index.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/quantizer.h"
 #include "index/segment.h"
@@ -46,7 +47,7 @@ class RowScanner {
  private:
   static constexpr size_t kQueueSize = 8192;
 
-  void ComputeProbeTerms(std::span<const Probe> probes);
+  void QueueLists(std::span<const Probe> probes, const IvfIndex& index, const IvfIndex& next_index);
   void EstimateQueuedRows();
   void AddCandidates(std::span<const uint32_t> indexes);
   void ShrinkCandidates();
@@ -58,6 +59,7 @@ class RowScanner {
   size_t candidate_count_ = 0;
   const SearchQuery* exclusions_ = nullptr;
   KernelQuery kernel_query_;
+  std::vector<uint32_t> probe_cells_;
   std::vector<float> probe_terms_;
   // The queue of rows, and the scratch memory of their selection.
   size_t queued_count_ = 0;

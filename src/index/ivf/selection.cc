@@ -10,22 +10,18 @@ namespace {
 // Halving the range of the floats converges sooner, but only halving that of the keys must end.
 constexpr int kFloatBisectionCount = 12;
 
-size_t SelectFromIndex(std::span<const SortKey> keys, size_t first, SortKey threshold,
-                       uint32_t* indexes) {
+size_t SelectPortable(std::span<const SortKey> keys, SortKey threshold, uint32_t first_index,
+                      uint32_t* indexes) {
   size_t count = 0;
-  for (size_t i = first; i < keys.size(); ++i) {
-    indexes[count] = i;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    indexes[count] = first_index + i;
     count += keys[i] >= threshold ? 1 : 0;
   }
   return count;
 }
 
-size_t SelectPortable(std::span<const SortKey> keys, SortKey threshold, uint32_t* indexes) {
-  return SelectFromIndex(keys, 0, threshold, indexes);
-}
-
 LOCKSTEP_TARGET_AVX2 size_t SelectAvx2(std::span<const SortKey> keys, SortKey threshold,
-                                       uint32_t* indexes) {
+                                       uint32_t first_index, uint32_t* indexes) {
   size_t count = 0;
   size_t first = 0;
   for (; first + 64 <= keys.size(); first += 64) {
@@ -36,15 +32,18 @@ LOCKSTEP_TARGET_AVX2 size_t SelectAvx2(std::span<const SortKey> keys, SortKey th
       below |= static_cast<uint64_t>(_mm256_movemask_ps(_mm256_castsi256_ps(mask))) << i;
     }
     for (uint64_t bits = ~below; bits != 0; bits &= bits - 1) {
-      indexes[count++] = first + std::countr_zero(bits);
+      indexes[count++] = first_index + first + std::countr_zero(bits);
     }
   }
-  return count + SelectFromIndex(keys, first, threshold, indexes + count);
+  return count +
+         SelectPortable(keys.subspan(first), threshold, first_index + first, indexes + count);
 }
 
 LOCKSTEP_TARGET_AVX512 size_t SelectAvx512(std::span<const SortKey> keys, SortKey threshold,
-                                           uint32_t* indexes) {
-  __m512i lanes = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+                                           uint32_t first_index, uint32_t* indexes) {
+  __m512i lanes =
+      _mm512_add_epi32(_mm512_set1_epi32(first_index),
+                       _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
   size_t count = 0;
   size_t first = 0;
   for (; first + 16 <= keys.size(); first += 16) {
@@ -55,7 +54,8 @@ LOCKSTEP_TARGET_AVX512 size_t SelectAvx512(std::span<const SortKey> keys, SortKe
     count += std::popcount(mask);
     lanes = _mm512_add_epi32(lanes, _mm512_set1_epi32(16));
   }
-  return count + SelectFromIndex(keys, first, threshold, indexes + count);
+  return count +
+         SelectPortable(keys.subspan(first), threshold, first_index + first, indexes + count);
 }
 
 }  // namespace
@@ -92,9 +92,9 @@ SortKey FindThreshold(InstructionSet instruction_set, std::span<const SortKey> k
 }
 
 size_t SelectKeys(InstructionSet instruction_set, std::span<const SortKey> keys, SortKey threshold,
-                  uint32_t* indexes) {
-  return SelectKernel(instruction_set, SelectPortable, SelectAvx2, SelectAvx512)(keys, threshold,
-                                                                                 indexes);
+                  uint32_t first_index, uint32_t* indexes) {
+  return SelectKernel(instruction_set, SelectPortable, SelectAvx2, SelectAvx512)(
+      keys, threshold, first_index, indexes);
 }
 
 }  // namespace lockstep::index

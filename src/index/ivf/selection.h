@@ -32,9 +32,10 @@ SortKey FindThreshold(InstructionSet instruction_set, std::span<const SortKey> k
 
 inline constexpr size_t kSelectionPadding = 16;
 
-// Writes the ascending indexes of the keys that reach `threshold`, and returns their number.
+// Writes the ascending indexes of the keys that reach `threshold`, where the first key has
+// `first_index`, and returns their number.
 // `indexes` has room for `keys.size()` + kSelectionPadding elements.
 size_t SelectKeys(InstructionSet instruction_set, std::span<const SortKey> keys, SortKey threshold,
-                  uint32_t* indexes);
+                  uint32_t first_index, uint32_t* indexes);
 
 }  // namespace lockstep::index

@@ -30,7 +30,7 @@ constexpr double kPriorRowCount = 2;
 
 size_t GetCellCount(uint64_t total_row_count) {
   const double count =
-      std::min(TUNE("CELLS", 10) * std::sqrt(total_row_count), total_row_count / 64.0);
+      std::min(TUNE("CELLS", 12) * std::sqrt(total_row_count), total_row_count / 64.0);
   return std::clamp<size_t>(count, 1, kMaxCellCount);
 }
 

@@ -1,0 +1,84 @@
+// Where a segment's lists are, in a form that shares cache lines with other segments.
+//
+// Hash sharding leaves a row or two per probed cell and segment, so the lookups in each segment's
+// own offset table would read more cache lines than the codes do. The open segments of one
+// quantizer therefore share tables in which one cache line describes one cell in eight segments.
+// A table takes 64 bytes per cell, and is freed with the last of its segments.
+
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+namespace lockstep::index {
+
+struct RowRange {
+  uint32_t begin;
+  uint32_t row_count;
+};
+
+// A cheaply copied view of one segment's column of a shared table. Thread-safe.
+class ListDirectory {
+ public:
+  void PrefetchCell(size_t cell) const { __builtin_prefetch(&column_[cell * kColumnCount]); }
+
+  // Returns the rows of the first `band_count` lists of `cell`; `band_count` is at least 1.
+  RowRange FindRows(size_t cell, uint32_t band_count) const {
+    const Entry& entry = column_[cell * kColumnCount];
+    const uint32_t counts = entry.row_counts << (32 - kCountBitCount * band_count);
+    // Bit 0 of a count is set here if all its bits are.
+    const uint32_t saturated = counts & counts >> 1 & counts >> 2 & counts >> 3 & 0x11111111;
+    if (saturated == 0) [[likely]] {
+      const uint32_t pair_sums = (counts & 0x0F0F0F0F) + (counts >> 4 & 0x0F0F0F0F);
+      return {entry.begin, pair_sums * 0x01010101 >> 24};
+    }
+    return {entry.begin, list_offsets_[cell * band_count_ + band_count] - entry.begin};
+  }
+
+ private:
+  friend class DirectoryColumn;
+
+  struct Entry {
+    uint32_t begin;
+    // By band, from the low bits up. A list of kMaxCount rows or more needs `list_offsets_`.
+    uint32_t row_counts;
+  };
+
+  static constexpr size_t kColumnCount = 8;
+  static constexpr uint32_t kCountBitCount = 4;
+  static constexpr uint32_t kMaxCount = (1 << kCountBitCount) - 1;
+
+  const Entry* column_ = nullptr;
+  const uint32_t* list_offsets_ = nullptr;
+  uint32_t band_count_ = 0;
+};
+
+// Owns the column of a ListDirectory. Thread-safe.
+class DirectoryColumn {
+ public:
+  // `list_offsets` ascends, has `band_count` elements per cell and one more, and outlives the
+  // column.
+  DirectoryColumn(uint64_t quantizer_hash, std::span<const uint32_t> list_offsets,
+                  uint32_t band_count);
+  DirectoryColumn(const DirectoryColumn&) = delete;
+  DirectoryColumn& operator=(const DirectoryColumn&) = delete;
+  ~DirectoryColumn();
+
+  ListDirectory GetDirectory() const { return directory_; }
+
+ private:
+  struct Table;
+  using Entry = ListDirectory::Entry;
+
+  static constexpr size_t kColumnCount = ListDirectory::kColumnCount;
+
+  void AcquireColumn(uint64_t quantizer_hash, size_t cell_count);
+
+  std::shared_ptr<Table> table_;
+  size_t column_index_ = 0;
+  ListDirectory directory_;
+};
+
+}  // namespace lockstep::index
