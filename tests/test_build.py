@@ -297,6 +297,8 @@ def test_split_build_equals_a_single_build(store, tmp_path):
     first, second = (catalog.select_rows(np.flatnonzero((shards < 4) == low)) for low in (1, 0))
     sample = catalog.select_rows(np.arange(100))
     store.run_build("v1", sample, make_queries(50), step="prepare", shards=6, total_items=3000)
+    with pytest.raises(AssertionError, match="prepared for space"):
+        store.run_build("v1", replace(first, space="model-b"), step="shards", only_shards="0-3")
     store.run_build("v1", first, step="shards", only_shards="0-3")
     assert "shards 4,5 of" in run_build(store, "v1", 1, step="publish").stderr
 

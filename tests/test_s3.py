@@ -66,5 +66,5 @@ def test_gc_deletes_from_s3(s3_store, start_cluster):
     cluster = start_cluster(store=s3_store)
     cluster.run_command("rollout", "v1")
     arguments = ["gc", f"--store={s3_store.uri}", "--min-age=0s"]
-    assert 'deleted version "unused é"' in cluster.run_command(*arguments).stdout
-    assert "deleted 0 versions and 0 blobs" in cluster.run_command(*arguments).stdout
+    for message in ['deleted version "unused é"', "deleted 0 versions and 0 blobs"]:
+        assert message in cluster.run_command(*arguments, environment=s3_store.environment).stdout

@@ -17,7 +17,10 @@ absl::StatusOr<version::ClusterReferences> GetReferences(client::AdminClient& ad
   const absl::StatusOr<v1::ListReferencesResponse> response = admin.ListReferences();
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(response.status(), "cannot ask the cluster which versions are in use"));
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status,
+                            admin.GetStatus(/*omit_replicas=*/true));
   return version::ClusterReferences{
+      .cluster_id = status.cluster_id(),
       .versions = {response->versions().begin(), response->versions().end()},
       .blob_digests = {response->blob_digests().begin(), response->blob_digests().end()}};
 }
@@ -45,6 +48,8 @@ CommandRunner ConfigureGc(CLI::App& command) {
                   "Keep versions that were published more recently");
   command.add_option("--keep", flags->options.kept_versions, "Further versions to keep");
   command.add_flag("--dry-run", flags->options.dry_run, "Only print what would be deleted");
+  command.add_flag("--ignore-other-clusters", flags->options.ignore_other_clusters,
+                   "Also delete what only other clusters of this store need, including blocklists");
   return MakeAdminRunner(command,
                          [flags](client::AdminClient& admin) { return RunGc(admin, *flags); });
 }

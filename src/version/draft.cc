@@ -156,7 +156,7 @@ absl::StatusOr<bool> CalibrateDraft(store::Store& store, Draft& draft) {
   recall.set_mean(calibration.recall.mean);
   recall.set_first_percentile(calibration.recall.first_percentile);
   recall.set_worst_shard(calibration.recall.worst_shard);
-  spdlog::info("at mean recall {:.3f} (target {}), a query scans {:.2f}% of the items",
+  spdlog::info("at mean recall {:.3f} (target {}), a query scans {:.3g}% of the items",
                recall.mean(), recall.target(), 100 * calibration.scanned_fraction);
   return calibration.beats_exact;
 }

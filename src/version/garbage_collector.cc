@@ -53,6 +53,21 @@ absl::Status CheckReferences(store::Store& store, const ClusterReferences& refer
   return absl::OkStatus();
 }
 
+// The other cluster may be running, or be the predecessor whose blocklist is yet to be recovered.
+absl::Status CheckOnlyCluster(store::Store& store, const std::string& cluster_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects,
+                            store.ListObjects(std::string(store::kControlPrefix)));
+  const std::string own_prefix = fmt::format("{}{}/", store::kControlPrefix, cluster_id);
+  for (const store::ObjectInfo& object : objects) {
+    if (object.key.starts_with(own_prefix)) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "store {} holds the state of another cluster than {} ({}); pass --ignore-other-clusters if "
+        "the versions and the blocklist of that cluster may be deleted",
+        store.GetUri(), cluster_id, object.key));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::set<std::string>> ListKeptKeys(store::Store& store,
                                                    const ClusterReferences& references,
                                                    const CollectionOptions& options) {
@@ -170,6 +185,9 @@ absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
                                                 const CollectionOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterReferences references, get_references());
   LOCKSTEP_RETURN_IF_ERROR(CheckReferences(store, references));
+  if (!options.ignore_other_clusters) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckOnlyCluster(store, references.cluster_id));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto kept_keys, ListKeptKeys(store, references, options));
   CollectionPlan plan{.kept_digests = references.blob_digests};
   LOCKSTEP_RETURN_IF_ERROR(PlanVersions(store, kept_keys, options.min_age, plan));

@@ -16,6 +16,7 @@ namespace lockstep::version {
 
 // What a cluster uses or may return to.
 struct ClusterReferences {
+  std::string cluster_id;
   std::set<std::string> versions;
   std::set<std::string> blob_digests;
 };
@@ -27,6 +28,8 @@ struct CollectionOptions {
   Duration min_age = std::chrono::hours(24);
   std::vector<std::string> kept_versions;
   bool dry_run = false;
+  // Permits deleting the versions and the blocklists of other clusters that have used the store.
+  bool ignore_other_clusters = false;
   // Covers a rollout that has read its manifest but is not yet in the cluster's state.
   Duration recheck_delay = std::chrono::seconds(3);
 };
@@ -39,8 +42,9 @@ struct CollectionResult {
 };
 
 // `store` holds the collector's lock. Deletes nothing if `get_references` fails, if the cluster has
-// no version or refers to one that this store lacks, or if a kept manifest cannot be read. Fails
-// with ABORTED, and leaves every version in place, if a rollout starts to use a deletable one.
+// no version or refers to one that this store lacks, if another cluster has used the store, or if a
+// manifest cannot be read. Fails with ABORTED, and leaves every version in place, if a rollout
+// starts to use a deletable one.
 absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
                                                 const ReferenceSource& get_references,
                                                 const CollectionOptions& options);

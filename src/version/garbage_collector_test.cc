@@ -41,7 +41,7 @@ class GarbageCollectorTest : public ::testing::Test {
   }
 
   store::TestStore store_;
-  ClusterReferences references_{.versions = {"active"}};
+  ClusterReferences references_{.cluster_id = "own", .versions = {"active"}};
   CollectionOptions options_{.recheck_delay = 0s};
 };
 
@@ -62,7 +62,7 @@ TEST_F(GarbageCollectorTest, KeepsNamedAndYoungVersions) {
 TEST_F(GarbageCollectorTest, KeepsTheBlocklistYoungBlobsAndForeignObjects) {
   const auto blocklist = store::PutBlob(*store_, "blocklist").value();
   const auto orphan = store::PutBlob(*store_, "orphan").value();
-  ASSERT_OK(store_->PutObject("control/state", "", store::PutMode::kReplace));
+  ASSERT_OK(store_->PutObject("control/own/state", "", store::PutMode::kReplace));
   store_.AgeObjects("", 48h);
   const auto young = store::PutBlob(*store_, "the next blocklist").value();
   references_.blob_digests = {blocklist.digest()};
@@ -70,7 +70,7 @@ TEST_F(GarbageCollectorTest, KeepsTheBlocklistYoungBlobsAndForeignObjects) {
   ASSERT_OK(RunCollector());
   EXPECT_OK(store::ReadBlob(*store_, blocklist));
   EXPECT_OK(store::ReadBlob(*store_, young));
-  EXPECT_OK(store_->GetObjectInfo("control/state"));
+  EXPECT_OK(store_->GetObjectInfo("control/own/state"));
   EXPECT_THAT(store::ReadBlob(*store_, orphan), HasError(StatusCode::kDataLoss, "missing"));
 }
 
@@ -95,6 +95,13 @@ TEST_F(GarbageCollectorTest, RestoresVersionsIfARolloutStartsOrTheClusterDisappe
         RunCollector([&] { return ++call_count == 1 ? references_ : second_result; }).ok());
     EXPECT_OK(ReadWholeVersion("old"));
   }
+}
+
+TEST_F(GarbageCollectorTest, NeedsPermissionIfAnotherClusterHasUsedTheStore) {
+  ASSERT_OK(store_->PutObject("control/other/blocklist/1", "", store::PutMode::kReplace));
+  EXPECT_THAT(RunCollector(), HasError(StatusCode::kFailedPrecondition, "control/other/"));
+  options_.ignore_other_clusters = true;
+  EXPECT_THAT(RunCollector()->versions, ElementsAre("old"));
 }
 
 TEST_F(GarbageCollectorTest, DeletesNothingIfAManifestIsUnreadable) {

@@ -146,6 +146,11 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list) {
   LOCKSTEP_ASSIGN_OR_RETURN(LoadedPlan plan, LoadPlan(store, options.version.name));
   const internal::Manifest& manifest = plan.draft.manifest;
+  if (!options.version.space.empty() && options.version.space != manifest.space()) {
+    return absl::InvalidArgumentError(
+        fmt::format("the space is \"{}\", but the build was prepared for space \"{}\"",
+                    options.version.space, manifest.space()));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,

@@ -23,7 +23,7 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
                                std::optional<uint64_t> total_row_count);
 
 // Builds the shards of `shard_list` (see ParseShardList) from an input that has all of their rows;
-// other rows are ignored. Of `options.version`, only the name is used.
+// other rows are ignored. Of `options.version`, only the name and, if set, the space are used.
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list);
 
