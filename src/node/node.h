@@ -9,7 +9,7 @@
 #include "common/status.h"
 #include "net/server_options.h"
 #include "node/query_loop.h"
-#include "node/replica_host.h"
+#include "node/replica_stager.h"
 
 namespace lockstep::node {
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 
 #include "common/metrics.h"
 #include "common/process.h"
@@ -66,15 +67,21 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                    .catalog = catalog,
                    .get_table = [this] { return GetTable(); }},
       reconciler_(options.node_name, options.index_memory_limit_bytes),
-      cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {}
+      cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {
+  boost::asio::post(unmapper_, [] {
+    SetThreadName("unmap");
+    LowerThreadPriority();
+  });
+}
 
 ReplicaManager::~ReplicaManager() {
   catalog_.PublishCatalog(std::make_shared<Catalog>());
   std::unique_lock lock(mutex_);
-  shutting_down_ = true;
+  for (auto& [digest, thread] : staging_threads_) thread.request_stop();
+  changed_condition_.wait(lock, [this] { return staging_threads_.empty(); });
   warm_replicas_.clear();
-  for (auto& [digest, thread] : replica_threads_) thread.request_stop();
-  changed_condition_.wait(lock, [this] { return replica_threads_.empty(); });
+  lock.unlock();
+  unmapper_.join();
 }
 
 void ReplicaManager::SetTable(cluster::TablePointer table) {
@@ -109,11 +116,13 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
   ReconcileActions actions = reconciler_.Reconcile(*table_, now);
   for (const std::string& digest : actions.unloaded_digests) {
     warm_replicas_.erase(digest);
-    replica_threads_.at(digest).request_stop();
+    if (const auto found = staging_threads_.find(digest); found != staging_threads_.end()) {
+      found->second.request_stop();
+    }
   }
   for (const LoadAction& action : actions.loads) {
-    replica_threads_[action.segment.digest()] =
-        std::jthread(std::bind_front(&ReplicaManager::RunReplicaThread, this, action));
+    staging_threads_[action.segment.digest()] =
+        std::jthread(std::bind_front(&ReplicaManager::RunStagingThread, this, action));
   }
   const auto versions = versions_.RetainVersions(*table_, now);
   const auto catalog =
@@ -137,44 +146,51 @@ void ReplicaManager::ApplyChange(const std::function<void()>& change) {
   changed_condition_.notify_one();
 }
 
-void ReplicaManager::RunReplicaThread(const LoadAction& action, const std::stop_token& stop_token) {
-  SetThreadName("replica");
+void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_token& stop_token) {
+  SetThreadName("staging");
   LowerThreadPriority();
   const std::string& digest = action.segment.digest();
-  const ReplicaEvents events{
-      .on_loading =
-          [&](bool fetched) {
-            ApplyChange([&] {
-              reconciler_.SetState(digest, internal::REPLICA_STATE_LOADING);
-              fetched_segment_count_ += fetched;
-            });
-            GetCounter("lockstep_node_segment_reads_total", "Verified segments by their source.",
-                       {{"source", fetched ? "remote" : "disk_cache"}})
-                .Increment();
-          },
-      .on_warming =
-          [&] {
-            ApplyChange([&] { reconciler_.SetState(digest, internal::REPLICA_STATE_WARMING); });
-          },
-      .on_warm =
-          [&](std::shared_ptr<const Replica> replica) {
-            CountLoad("warm");
-            ApplyChange([&] {
-              reconciler_.SetState(digest, internal::REPLICA_STATE_WARM);
-              if (reconciler_.GetState(digest) == internal::REPLICA_STATE_WARM && !shutting_down_) {
-                warm_replicas_[digest] = std::move(replica);
-              }
-            });
-          }};
-  const absl::Status status = HostReplica(environment_, action, events, stop_token);
-  if (!status.ok() && !stop_token.stop_requested()) {
+  const auto on_loading = [&](bool fetched) {
+    GetCounter("lockstep_node_segment_reads_total", "Verified segments by their source.",
+               {{"source", fetched ? "remote" : "disk_cache"}})
+        .Increment();
+    ApplyChange([&] {
+      reconciler_.SetState(digest, internal::REPLICA_STATE_LOADING);
+      fetched_segment_count_ += fetched;
+    });
+  };
+  const auto on_warming = [&] {
+    ApplyChange([&] { reconciler_.SetState(digest, internal::REPLICA_STATE_WARMING); });
+  };
+  auto staged = StageReplica(environment_, action, {on_loading, on_warming}, stop_token);
+  const absl::Status status = AddContext(staged.status(), DescribeLoad(action));
+  if (status.ok()) {
+    CountLoad("warm");
+  } else if (!stop_token.stop_requested()) {
     CountLoad(absl::IsDataLoss(status) ? "failed" : "retried");
     spdlog::warn("cannot load {}", status);
   }
   ApplyChange([&] {
-    reconciler_.ReleaseReplica(digest, status, Clock::now());
-    ended_threads_.push_back(std::move(replica_threads_.extract(digest).mapped()));
+    ended_threads_.push_back(std::move(staging_threads_.extract(digest).mapped()));
+    if (!status.ok()) return reconciler_.ReleaseReplica(digest, status, Clock::now());
+    std::shared_ptr<const Replica> replica = ShareReplica(digest, *std::move(staged));
+    reconciler_.SetState(digest, internal::REPLICA_STATE_WARM);
+    if (reconciler_.GetState(digest) == internal::REPLICA_STATE_WARM) {
+      warm_replicas_[digest] = std::move(replica);
+    }
   });
+}
+
+std::shared_ptr<const Replica> ReplicaManager::ShareReplica(const std::string& digest,
+                                                            std::unique_ptr<OwnedReplica> owned) {
+  const Replica* replica = &owned->replica;
+  return {
+      replica, [this, digest, owned = std::move(owned)](const Replica*) mutable {
+        boost::asio::post(unmapper_, [this, digest, owned = std::move(owned)]() mutable {
+          owned.reset();
+          ApplyChange([&] { reconciler_.ReleaseReplica(digest, absl::OkStatus(), Clock::now()); });
+        });
+      }};
 }
 
 void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {

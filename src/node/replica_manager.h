@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -7,7 +8,7 @@
 #include <thread>
 
 #include "node/disk_retention.h"
-#include "node/replica_host.h"
+#include "node/replica_stager.h"
 
 namespace lockstep::node {
 
@@ -17,15 +18,15 @@ struct ReplicaManagerOptions {
   WarmUpOptions warm_up;
 };
 
-// Carries out the Reconciler's decisions. Each replica lives on a low-priority thread of its own,
-// one more thread loads manifests and trims the disk cache, and the caller's thread runs RunStep.
+// Carries out the Reconciler's decisions. Low-priority threads do the work: one per replica that is
+// being staged, one that unmaps replicas, and one that loads manifests and trims the disk cache.
 // Thread-safe, except that RunStep calls must not overlap.
 class ReplicaManager {
  public:
   // The referenced objects outlive the manager.
   ReplicaManager(const ReplicaManagerOptions& options, cluster::BlobCache& blob_cache,
                  StagingPacer& pacer, const FaultInjector& faults, CatalogHolder& catalog);
-  // Unloads everything, and so waits until no query holds a catalog.
+  // Unloads everything. No query may hold a catalog any more.
   ~ReplicaManager();
 
   void SetTable(cluster::TablePointer table);
@@ -44,7 +45,10 @@ class ReplicaManager {
  private:
   // Runs `change` under the mutex, and wakes RunStep.
   void ApplyChange(const std::function<void()>& change);
-  void RunReplicaThread(const LoadAction& action, const std::stop_token& stop_token);
+  void RunStagingThread(const LoadAction& action, const std::stop_token& stop_token);
+  // The last copy of the result passes the memory to `unmapper_`, so that no query pays to free it.
+  std::shared_ptr<const Replica> ShareReplica(const std::string& digest,
+                                              std::unique_ptr<OwnedReplica> owned);
   void RunCacheThread(const std::stop_token& stop_token);
   // Returns whether all manifests that the node needs are loaded.
   bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention);
@@ -58,15 +62,15 @@ class ReplicaManager {
   std::condition_variable_any table_condition_;
   bool changed_ = true;
   bool caught_up_ = false;
-  bool shutting_down_ = false;
   cluster::TablePointer table_ = std::make_shared<internal::RoutingTable>();
   std::shared_ptr<const cluster::Blocklist> blocklist_;
   Reconciler reconciler_;
   ReplicaMap warm_replicas_;
   uint64_t fetched_segment_count_ = 0;
-  std::map<std::string, std::jthread> replica_threads_;
-  // Threads that have released their replica, and are joined by the next step.
+  std::map<std::string, std::jthread> staging_threads_;
+  // Joined by the next step.
   std::vector<std::jthread> ended_threads_;
+  boost::asio::thread_pool unmapper_{1};
   std::jthread cache_thread_;
 };
 

@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "common/process.h"
 #include "index/score.h"
@@ -17,25 +16,23 @@ constexpr size_t kMaxCostSegmentCount = 12;
 // A sub-query asks for about this many hits per shard at the warm-up k.
 constexpr uint32_t kHitsPerShard = 12;
 // The reference scan reads this many bytes, in windows at random offsets.
-constexpr size_t kScanBytes = 256 << 10;
+constexpr size_t kScanBytes = 128 << 10;
 constexpr size_t kScanWindowBytes = 4 << 10;
 constexpr size_t kCacheLineBytes = 64;
 
-int64_t CountMajorFaults() {
+rusage GetThreadUsage() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_majflt;
+  return usage;
 }
 
 // A serial hash of `window`. It prefetches `next_window`, so that the cache level that holds the
 // bytes matters little, while a page that is not mapped costs its fault in full.
 uint64_t ScanWindow(std::span<const std::byte> window, const std::byte* next_window,
                     uint64_t hash) {
-  for (size_t offset = 0; offset + sizeof(uint16_t) <= window.size(); offset += sizeof(uint16_t)) {
+  for (size_t offset = 0; offset < window.size(); ++offset) {
     if (offset % kCacheLineBytes == 0) __builtin_prefetch(next_window + offset);
-    uint16_t value = 0;
-    std::memcpy(&value, window.data() + offset, sizeof(value));
-    hash = (hash ^ value) * 0x100000001b3;
+    hash = (hash ^ std::to_integer<uint64_t>(window[offset])) * 0x100000001b3;
   }
   return hash;
 }
@@ -119,11 +116,15 @@ absl::Status ReplicaProbe::CheckExpectedAnswers() {
 
 WarmRound ReplicaProbe::MeasureRound(const Catalog& catalog) {
   WarmRound round;
-  const int64_t major_fault_count = CountMajorFaults();
+  const rusage start_usage = GetThreadUsage();
   round.search_cost = MeasureSearchCost(version_, replica_);
-  round.scan_cost =
-      MeasureScanCost(replica_.bytes, faults_.ChargeReplica(replica_, 0, Clock::now()));
-  round.had_major_fault = CountMajorFaults() > major_fault_count;
+  const double slowdown = faults_.ChargeReplica(replica_, 0, Clock::now());
+  const rusage scan_start_usage = GetThreadUsage();
+  round.scan_cost = MeasureScanCost(replica_.bytes, slowdown);
+  const rusage end_usage = GetThreadUsage();
+  // A search also has minor faults from its own allocations, which say nothing about the replica.
+  round.had_page_fault = end_usage.ru_majflt > start_usage.ru_majflt ||
+                         end_usage.ru_minflt > scan_start_usage.ru_minflt;
   round.warm_scan_cost = MeasureScanCost(warm_bytes_, 1);
   const auto [serving_version, serving_replica] =
       FindComparableReplica(catalog, version_.schema, replica_.segment->GetRowCount());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "index/ivf/plan.h"
 #include "index/score.h"
 
 namespace lockstep::node {
@@ -128,7 +129,7 @@ bool IsShortSearch(const SearchTask& task) {
   const LoadedVersion& version = *task.version->loaded;
   if (task.query.limit() > kShortSearchLimit) return false;
   // The size of a plan follows the number of cells that it scans.
-  if (version.schema.type == index::IndexType::kIvf && !task.query.has_filter() &&
+  if (version.schema.type == index::IndexType::kIvf && index::HasProbes(task.query.plan()) &&
       task.query.plan().size() <= 2 * version.max_warm_up_plan_bytes) {
     return true;
   }

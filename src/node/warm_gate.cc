@@ -37,7 +37,7 @@ void WarmGate::AddRound(const WarmRound& round) {
 
 bool WarmGate::IsWarm() const {
   if (rounds_.size() < kWindowRoundCount || GetScanRatio() > kMaxCostRatio ||
-      std::ranges::any_of(GetLastWindow(rounds_), &WarmRound::had_major_fault)) {
+      std::ranges::any_of(GetLastWindow(rounds_), &WarmRound::had_page_fault)) {
     return false;
   }
   const std::optional<double> serving_ratio = GetServingRatio();

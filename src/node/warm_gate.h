@@ -15,8 +15,8 @@ struct WarmRound {
   // The reference scan, over the replica's memory and over memory that is known to be warm.
   double scan_cost = 0;
   double warm_scan_cost = 0;
-  // The replica's work waited for a page from disk, which CPU time does not show.
-  bool had_major_fault = false;
+  // A page of the replica was not mapped. CPU time does not show the wait for a page from disk.
+  bool had_page_fault = false;
 };
 
 // Decides from successive rounds whether a replica is warm. Two conditions must hold:

@@ -57,10 +57,10 @@ TEST(WarmGateTest, FallingCostKeepsTheGateClosed) {
             40);
 }
 
-TEST(WarmGateTest, MajorFaultsKeepTheGateClosed) {
+TEST(WarmGateTest, PageFaultsKeepTheGateClosed) {
   EXPECT_EQ(CountRoundsUntilWarm([](size_t i) {
               WarmRound round = MakeRound(1, 1);
-              round.had_major_fault = i < 20;
+              round.had_page_fault = i < 20;
               return round;
             }),
             24);

@@ -1,8 +1,6 @@
-#include "node/replica_host.h"
+#include "node/replica_stager.h"
 
 #include <spdlog/spdlog.h>
-
-#include <future>
 
 #include "common/metrics.h"
 #include "common/process.h"
@@ -44,7 +42,7 @@ class ReplicaStager {
 
   // Runs the canary and the warm gate, and measures the replica's cost.
   absl::Status AdmitReplica(const LoadedVersion& version, const Replica& replica,
-                            const ReplicaEvents& events) const {
+                            const StagingEvents& events) const {
     ReplicaProbe probe(version, replica, environment_.faults);
     LOCKSTEP_RETURN_IF_ERROR(probe.CheckExpectedAnswers());
     events.on_warming();
@@ -101,34 +99,28 @@ class ReplicaStager {
   const std::stop_token stop_token_;
 };
 
-absl::Status RunLifeCycle(const ReplicaEnvironment& environment, const LoadAction& action,
-                          const ReplicaEvents& events, const std::stop_token& stop_token) {
-  const ReplicaStager stager(environment, action, stop_token);
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      auto version, environment.versions.LoadVersion(action.manifest, *environment.get_table()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob blob, stager.FetchSegment(*version));
-  events.on_loading(blob.fetched);
-  const auto segment = index::Segment::Open(blob.buffer.GetBytes());
-  if (!segment.ok()) return absl::DataLossError(segment.status().message());
-  LOCKSTEP_RETURN_IF_ERROR(CheckSegmentMatches(**segment, *version, action.shard));
-  const Replica replica{
-      .bytes = blob.buffer.GetBytes(), .segment = segment->get(), .load_time = Clock::now()};
-  LOCKSTEP_RETURN_IF_ERROR(stager.AdmitReplica(*version, replica, events));
-  // A segment can outlive its manifest by many refreshes.
-  version.reset();
-
-  auto unpinned = std::make_shared<std::promise<void>>();
-  const std::future<void> unpinned_future = unpinned->get_future();
-  events.on_warm({&replica, [unpinned](const Replica*) { unpinned->set_value(); }});
-  unpinned_future.wait();
-  return absl::OkStatus();
-}
-
 }  // namespace
 
-absl::Status HostReplica(const ReplicaEnvironment& environment, const LoadAction& action,
-                         const ReplicaEvents& events, const std::stop_token& stop_token) {
-  return AddContext(RunLifeCycle(environment, action, events, stop_token), DescribeLoad(action));
+absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
+                                                           const LoadAction& action,
+                                                           const StagingEvents& events,
+                                                           const std::stop_token& stop_token) {
+  const ReplicaStager stager(environment, action, stop_token);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto version, environment.versions.LoadVersion(
+                                                    action.manifest, *environment.get_table()));
+  LOCKSTEP_ASSIGN_OR_RETURN(cluster::LoadedBlob blob, stager.FetchSegment(*version));
+  events.on_loading(blob.fetched);
+  auto owned = std::make_unique<OwnedReplica>();
+  owned->buffer = std::move(blob.buffer);
+  auto segment = index::Segment::Open(owned->buffer.GetBytes());
+  if (!segment.ok()) return absl::DataLossError(segment.status().message());
+  owned->segment = *std::move(segment);
+  LOCKSTEP_RETURN_IF_ERROR(CheckSegmentMatches(*owned->segment, *version, action.shard));
+  owned->replica.bytes = owned->buffer.GetBytes();
+  owned->replica.segment = owned->segment.get();
+  owned->replica.load_time = Clock::now();
+  LOCKSTEP_RETURN_IF_ERROR(stager.AdmitReplica(*version, owned->replica, events));
+  return owned;
 }
 
 }  // namespace lockstep::node

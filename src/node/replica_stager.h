@@ -1,4 +1,4 @@
-// The life of one replica: fetch, verify, load, canary, warm, serve, unload.
+// The steps before a replica serves: fetch, verify, load, canary and warm gate.
 
 #pragma once
 
@@ -36,18 +36,24 @@ struct ReplicaEnvironment {
   std::function<cluster::TablePointer()> get_table;
 };
 
-struct ReplicaEvents {
+struct StagingEvents {
   // The segment is in memory and matches its digest. `fetched` is false for a disk cache hit.
   std::function<void(bool fetched)> on_loading;
   std::function<void()> on_warming;
-  // The replica may be searched for as long as a copy of the pointer exists.
-  std::function<void(std::shared_ptr<const Replica>)> on_warm;
 };
 
-// Runs the replica's whole life on the calling thread, which therefore also unmaps it. After
-// on_warm it returns OK once every copy of the pointer is gone; before that, `stop_token` cancels
-// the load. The memory is free on return. DATA_LOSS means that the content is at fault.
-absl::Status HostReplica(const ReplicaEnvironment& environment, const LoadAction& action,
-                         const ReplicaEvents& events, const std::stop_token& stop_token);
+// A replica with the memory that it views.
+struct OwnedReplica {
+  PageBuffer buffer;
+  std::unique_ptr<const index::Segment> segment;
+  Replica replica;
+};
+
+// Blocks until the replica may serve, or until `stop_token` cancels the load. DATA_LOSS means that
+// the content is at fault.
+absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
+                                                           const LoadAction& action,
+                                                           const StagingEvents& events,
+                                                           const std::stop_token& stop_token);
 
 }  // namespace lockstep::node
