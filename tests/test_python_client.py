@@ -10,6 +10,8 @@ import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, search_by_brute_force
+from lockstep import _messages
+from lockstep.v1 import search_pb2
 
 QUERIES = make_queries(20)
 QUERY = QUERIES[0]
@@ -87,6 +89,14 @@ def check_answer(answer, version, query, **conditions):
     labels = (answer.epoch, answer.version, answer.version_epoch, answer.space)
     plain_answer = harness.Answer(answer.ids.tolist(), answer.scores.tolist(), *labels, [])
     harness.check_answer(plain_answer, version, query, K, **conditions)
+
+
+@pytest.mark.parametrize("bit_count", [0, 1, 7, 8, 56, 63, 64])
+def test_excluded_ids_are_encoded_as_protobuf_reads_them(bit_count):
+    ids = [2**bit - 1 for bit in range(bit_count + 1)] if bit_count else []
+    encoded_ids = _messages.encode_varints(np.array(ids, dtype=np.uint64))
+    payload = _messages.SearchRequest(exclude_ids=encoded_ids).SerializeToString()
+    assert search_pb2.SearchRequest.FromString(payload).exclude_ids == ids
 
 
 def test_searches(secure_cluster, connect):

@@ -15,12 +15,12 @@ VectorsBySpace = dict[str, NDArray[np.float32]]
 
 
 def _create_packed_classes() -> Mapping[str, Any]:
-    """Returns the messages of search.proto with bytes in place of packed fixed-width arrays.
+    """Returns the messages of search.proto with bytes in place of the long numeric arrays.
 
     Both have the same wire format, so arrays cross without a Python object per element.
     """
     field_type = descriptor_pb2.FieldDescriptorProto
-    fixed_width_types = (field_type.TYPE_FLOAT, field_type.TYPE_FIXED64)
+    array_types = (field_type.TYPE_FLOAT, field_type.TYPE_FIXED64, field_type.TYPE_UINT64)
     file = descriptor_pb2.FileDescriptorProto.FromString(search_pb2.DESCRIPTOR.serialized_pb)
     file.name = "lockstep/packed/search.proto"
     file.package = "lockstep.packed"
@@ -29,7 +29,7 @@ def _create_packed_classes() -> Mapping[str, Any]:
         for field in message.field:
             if field.type_name:
                 field.type_name = field.type_name.replace(".lockstep.v1.", ".lockstep.packed.")
-            if field.label == field_type.LABEL_REPEATED and field.type in fixed_width_types:
+            if field.label == field_type.LABEL_REPEATED and field.type in array_types:
                 field.label = field_type.LABEL_OPTIONAL
                 field.type = field_type.TYPE_BYTES
     return message_factory.GetMessages([file])
@@ -58,6 +58,17 @@ def convert_vectors(vectors: Vectors, space: str | None, axis_count: int) -> Vec
                 f"the array in space {name!r} has shape {array.shape}; expected {axis_count} axes"
             )
     return arrays
+
+
+def encode_varints(values: NDArray[np.uint64]) -> bytes:
+    """Returns a packed uint64 field. Every varint is padded to the width of the largest."""
+    shifts = range(0, int(values.max(initial=1)).bit_length(), 7)
+    groups = np.empty((len(values), len(shifts)), dtype=np.uint8)
+    for column, shift in enumerate(shifts):
+        groups[:, column] = values >> np.uint64(shift)
+    groups |= 0x80
+    groups[:, -1] &= 0x7F
+    return groups.tobytes()
 
 
 def add_vectors(request: Any, vectors: VectorsBySpace) -> None:

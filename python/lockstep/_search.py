@@ -80,7 +80,7 @@ class SearchSession(Connection):
             allow_partial=allow_partial,
         )
         if exclude_ids is not None:
-            request.exclude_ids.extend(convert_ids(exclude_ids, "exclude_ids").tolist())
+            request.exclude_ids = _messages.encode_varints(convert_ids(exclude_ids, "exclude_ids"))
         if filter is not None:
             request.filter.all_of.extend(filter.all_of)
             request.filter.any_of.extend(filter.any_of)

@@ -7,7 +7,7 @@
 #include "cli/command.h"
 #include "client/search_client.h"
 #include "index/types.h"
-#include "net/json.h"
+#include "net/search_json.h"
 #include "version/vector_file.h"
 
 namespace lockstep::cli {
@@ -48,7 +48,7 @@ v1::SearchRequest MakeRequest(const SearchFlags& flags) {
 }
 
 std::string FormatResponse(const v1::SearchResponse& response, uint64_t row, bool json) {
-  if (json) return FormatJson(response) + "\n";
+  if (json) return FormatSearchJson(response) + "\n";
   std::string text = fmt::format("query {}: version {}, space {}, epoch {}\n", row,
                                  response.version(), response.space(), response.epoch());
   auto output = std::back_inserter(text);

@@ -1,6 +1,7 @@
 #include "router/http_api.h"
 
 #include "net/json.h"
+#include "net/search_json.h"
 
 namespace lockstep::router {
 namespace {
@@ -8,15 +9,15 @@ namespace {
 void HandleSearch(const HttpApiBackend& backend, bool is_batch, const std::string& body,
                   HttpResponder respond) {
   SearchCall call{.is_batch = is_batch, .arrival_time = Clock::now()};
-  if (const absl::Status status =
-          is_batch ? ParseJson(body, call.batch) : ParseJson(body, *call.batch.add_requests());
+  if (const absl::Status status = is_batch ? ParseSearchJson(body, call.batch)
+                                           : ParseSearchJson(body, *call.batch.add_requests());
       !status.ok()) {
     return respond(MakeErrorResponse(status));
   }
   call.on_finish = [is_batch, respond = std::move(respond)](const absl::Status& status,
                                                             v1::BatchSearchResponse& batch) {
     if (!status.ok()) return respond(MakeErrorResponse(status));
-    respond({.body = is_batch ? FormatJson(batch) : FormatJson(batch.responses(0))});
+    respond({.body = is_batch ? FormatSearchJson(batch) : FormatSearchJson(batch.responses(0))});
   };
   backend.submit_call(std::move(call));
 }
