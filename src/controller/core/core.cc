@@ -53,8 +53,8 @@ Draft Core::BeginDraft(const Snapshot& snapshot) {
   return draft;
 }
 
-Decision Core::FinishDraft(const Snapshot& snapshot, Draft draft) const {
-  Decision decision{.progress = AdvanceRollout(draft)};
+Decision Core::FinishDraft(const Snapshot& snapshot, Draft draft) {
+  Decision decision{.progress = AdvanceRollout(draft, planner_)};
   const internal::RoutingTable& current = *snapshot.table;
   if (observations_.GetTableAge(current.controller().activation_table_number(), snapshot.now) >=
       options_.confirmation_timeout) {

@@ -26,7 +26,7 @@ struct Decision {
 using CommandFunction = std::function<absl::StatusOr<uint64_t>(Draft&)>;
 
 // The decisions of one leader during one term. It does no I/O and reads no clock, and the only
-// state that it keeps between calls is timers. Not thread-safe.
+// state that it keeps between calls is timers and a cache. Not thread-safe.
 class Core {
  public:
   explicit Core(CoreOptions options) : options_(options) {}
@@ -42,10 +42,11 @@ class Core {
   Draft BeginDraft(const Snapshot& snapshot);
 
  private:
-  Decision FinishDraft(const Snapshot& snapshot, Draft draft) const;
+  Decision FinishDraft(const Snapshot& snapshot, Draft draft);
 
   CoreOptions options_;
   Observations observations_;
+  CachingPlanner planner_;
 };
 
 absl::Status CheckCommandHeader(const internal::RoutingTable& table,

@@ -10,7 +10,6 @@
 #include "controller/core/capacity_gate.h"
 #include "controller/core/membership.h"
 #include "controller/core/versions.h"
-#include "controller/planner/planner.h"
 
 namespace lockstep::controller {
 namespace {
@@ -184,12 +183,12 @@ void FailRollout(Draft& draft, v1::Rollout& rollout, v1::RolloutPhase phase,
   draft.table.clear_next();
 }
 
-Progress AdvanceRollout(Draft& draft) {
+Progress AdvanceRollout(Draft& draft, CachingPlanner& planner) {
   Progress progress{.waiting_for = UpdateVersions(draft)};
 
   Placement placement = ReadPlacement(draft);
-  const PlanResult plan =
-      PlanNextWave(placement, {.frozen = IsFrozen(draft.table), .unloading = IsUnloading(draft)});
+  const PlanResult plan = planner.PlanNextWave(
+      placement, {.frozen = IsFrozen(draft.table), .unloading = IsUnloading(draft)});
   WritePlacement(placement, draft);
 
   v1::Rollout* rollout = FindOpenRollout(draft);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/core/draft.h"
+#include "controller/planner/planner.h"
 #include "lockstep/v1/admin.pb.h"
 
 namespace lockstep::controller {
@@ -27,7 +28,7 @@ void FailRollout(Draft& draft, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason);
 
 // Plans the replicas, and takes the rollout in progress as far as the reports allow.
-Progress AdvanceRollout(Draft& draft);
+Progress AdvanceRollout(Draft& draft, CachingPlanner& planner);
 
 // Returns the routers that hold a lease and may still start a query on an older epoch.
 std::vector<std::string> ListUnconfirmedRouters(const internal::RoutingTable& table,

@@ -26,6 +26,8 @@ struct PlacementPolicy {
   // kMirrored lowers the fan-out of hedges and failovers, but a dead node then raises the load of
   // its mirrors by half. Choose it if nodes have that headroom (journal/replica-layout.md).
   Layout layout = Layout::kSpread;
+
+  bool operator==(const PlacementPolicy&) const = default;
 };
 
 enum class NodeHealth : uint8_t {
@@ -42,6 +44,8 @@ struct PlacementNode {
   uint64_t limit_bytes = 0;
   NodeHealth health = NodeHealth::kLive;
   bool draining = false;
+
+  bool operator==(const PlacementNode&) const = default;
 };
 
 // A segment in none of the three versions is obsolete.
@@ -53,6 +57,8 @@ struct PlacementSegment {
   bool in_next = false;
   // Nodes that probably have the segment in their disk cache.
   std::vector<NodeIndex> cached_nodes;
+
+  bool operator==(const PlacementSegment&) const = default;
 };
 
 enum class ReplicaStatus : uint8_t { kLoading, kWarm, kFailed };
@@ -81,6 +87,8 @@ class Placement {
  public:
   Placement(PlacementPolicy policy, std::vector<PlacementNode> nodes,
             std::vector<PlacementSegment> segments);
+
+  bool operator==(const Placement&) const = default;
 
   const PlacementPolicy& GetPolicy() const { return policy_; }
   const std::vector<PlacementNode>& GetNodes() const { return nodes_; }

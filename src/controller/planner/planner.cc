@@ -214,6 +214,19 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
   return {.settled = !ReleaseUnreplacedReplicas(placement), .shortfall = shortfall};
 }
 
+PlanResult CachingPlanner::PlanNextWave(Placement& placement, const PlanConditions& conditions) {
+  if (!conditions.frozen && !conditions.unloading && placement == settled_placement_) {
+    return {.settled = true, .shortfall = shortfall_};
+  }
+  Placement before = placement;
+  const PlanResult result = controller::PlanNextWave(placement, conditions);
+  if (result.settled && placement == before) {
+    settled_placement_ = std::move(before);
+    shortfall_ = result.shortfall;
+  }
+  return result;
+}
+
 Shortfall MeasureShortfall(const Placement& placement, uint32_t replica_count) {
   Shortfall shortfall;
   for (const SegmentIndex segment : SelectGoalSegments(placement)) {

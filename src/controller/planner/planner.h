@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "controller/planner/placement.h"
 
@@ -31,6 +32,17 @@ struct PlanResult {
 // Advances `placement` by at most one wave. Repairs start at once; any other wave starts when the
 // one before it has finished.
 PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions);
+
+// PlanNextWave with a memory of its last fixed point. Every report triggers a decision, and the
+// search that proves a shortfall takes about 100 ms. Not thread-safe.
+class CachingPlanner {
+ public:
+  PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions);
+
+ private:
+  std::optional<Placement> settled_placement_;
+  Shortfall shortfall_;
+};
 
 // Returns what the goal version lacks to have `replica_count` held replicas of every segment.
 Shortfall MeasureShortfall(const Placement& placement, uint32_t replica_count);

@@ -154,6 +154,7 @@ void TestCluster::CollectReports() {
 internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNode& node) {
   internal::NodeReport report;
   report.set_zone(node.zone);
+  report.set_query_address(name);
   report.set_table_number(GetTable().number());
   report.set_index_memory_limit_bytes(node.limit_bytes);
   report.set_search_thread_count(1);

@@ -1,0 +1,2 @@
+add_executable(replica_layout replica_layout.cc)
+target_link_libraries(replica_layout PRIVATE lockstep_controller_testing lockstep_router)

@@ -1,0 +1,144 @@
+// Compares the spread and the mirrored layout on 12 nodes and 48 shards. The real planner places
+// the replicas and the router's real replica choice sends queries to a queueing model of the nodes.
+//
+//   cmake --build --preset release --target replica_layout && build/release/replica_layout
+
+#include <algorithm>
+#include <numeric>
+#include <queue>
+#include <random>
+
+#include "controller/testing/test_cluster.h"
+#include "router/core/replica_chooser.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+using controller::TestCluster;
+
+constexpr uint32_t kNodeCount = 12;
+constexpr uint32_t kShardCount = 48;
+// A node is one server. These are the times of a search of 45M items divided among 6 threads.
+constexpr Duration kShardTime = 2us;
+constexpr Duration kSubQueryTime = 3us;
+constexpr Duration kNetworkTime = 1ms;
+constexpr Duration kMaxMeanLatency = 3ms;
+constexpr int kQueryCount = 40'000;
+// Each node serves one sub-query of 12 shards for every third query.
+constexpr double kIdealQps = 3.0s / (12 * kShardTime + kSubQueryTime);
+
+struct Measurement {
+  double fan_out = 0;
+  double busiest_utilization = 0;
+  Duration mean_latency{};
+};
+
+Measurement SendQueries(const TestCluster& cluster, double qps) {
+  const router::RoutesPointer routes =
+      router::BuildRoutes(cluster.GetSnapshot().table, {}, nullptr, nullptr, TimePoint());
+  const TimePoint start_time = TimePoint() + 1min;
+  router::NodeMonitor monitor;
+  monitor.SetRoutes(routes, TimePoint());
+  for (router::NodeIndex node = 0; node < kNodeCount; ++node) {
+    monitor.RecordFrame(node, {}, TimePoint());
+    if (routes->nodes[node].suspect) monitor.RecordDisconnect(node, TimePoint());
+  }
+  router::ReplicaChooser chooser({}, monitor);
+  std::vector<uint32_t> shards(kShardCount);
+  std::iota(shards.begin(), shards.end(), 0);
+
+  using Reply = std::tuple<TimePoint, router::NodeIndex, Duration>;
+  std::priority_queue<Reply, std::vector<Reply>, std::greater<>> replies;
+  std::vector<TimePoint> idle_times(kNodeCount);
+  std::vector<Duration> busy_times(kNodeCount);
+  std::mt19937_64 random(1);
+  Measurement result;
+  TimePoint now = start_time;
+  for (int query = 0; query < kQueryCount; ++query) {
+    now += FromSeconds(std::exponential_distribution(qps)(random));
+    for (; !replies.empty() && std::get<0>(replies.top()) <= now; replies.pop()) {
+      const auto [time, node, latency] = replies.top();
+      monitor.RecordCompletion(node);
+      monitor.RecordLatency(node, latency, time);
+    }
+    Duration query_latency{};
+    for (const auto& group : chooser.ChooseReplicas(*routes->active, shards, {}, now).groups) {
+      const Duration work = kSubQueryTime + (group.shard_count * kShardTime);
+      busy_times[group.node] += work;
+      idle_times[group.node] = std::max(idle_times[group.node], now) + work;
+      const Duration latency = idle_times[group.node] + kNetworkTime - now;
+      monitor.RecordSend(group.node);
+      replies.emplace(now + latency, group.node, latency);
+      query_latency = std::max(query_latency, latency);
+      result.fan_out += 1.0 / kQueryCount;
+    }
+    result.mean_latency += query_latency / kQueryCount;
+  }
+  result.busiest_utilization =
+      ToSeconds(std::ranges::max(busy_times)) / ToSeconds(now - start_time);
+  return result;
+}
+
+void PrintState(std::string_view layout, std::string_view state, const TestCluster& cluster) {
+  double low = 0;
+  double high = 1.05;
+  while (high - low > 0.005) {
+    const double middle = (low + high) / 2;
+    (SendQueries(cluster, middle * kIdealQps).mean_latency < kMaxMeanLatency ? low : high) = middle;
+  }
+  const Measurement half = SendQueries(cluster, kIdealQps / 2);
+  fmt::print("| {} | {} | {:.1f} | {:.2f} | {:.2f} |\n", state, layout, half.fan_out,
+             half.busiest_utilization, low);
+}
+
+void CompareStates(std::string_view name, controller::Layout layout) {
+  TestCluster cluster(kNodeCount, {.placement = {.layout = layout}});
+  const auto print_with_dead_node = [&](std::string_view state) {
+    PrintState(name, state, cluster);
+    TestCluster damaged = cluster;
+    damaged.GetNode(5).live = false;
+    damaged.RunUntilStable();
+    PrintState(name, fmt::format("{}, one dead", state), damaged);
+    return damaged;
+  };
+  const auto make_version = [](const std::string& version, uint64_t seed) {
+    return controller::MakeCandidate(version, version,
+                                     controller::MakeEvenSizes(kShardCount, seed));
+  };
+  LOCKSTEP_CHECK(cluster.CompleteRollout(make_version("v1", 1)).ok());
+  cluster.RationMemory(1.4);
+  print_with_dead_node("steady");
+
+  v1::RolloutOptions hold;
+  hold.set_hold(true);
+  LOCKSTEP_CHECK(cluster.BeginRollout(make_version("v2", 2), hold).ok());
+  cluster.RunUntilStable();
+  TestCluster damaged = print_with_dead_node("staged");
+  damaged.AdvanceTime(1min);
+  PrintState(name, "staged, one dead, repaired", damaged);
+  damaged.GetNode(5).live = true;
+  damaged.GetNode(5).warm_digests.clear();
+  damaged.RunUntilStable();
+  PrintState(name, "staged, returned empty", damaged);
+  LOCKSTEP_CHECK(damaged.ApplyCommand(controller::ReleaseHold).ok());
+  damaged.RunUntilStable();
+  PrintState(name, "activated after the return", damaged);
+  damaged.AdvanceTime(1h);
+  PrintState(name, "complete after the return", damaged);
+
+  LOCKSTEP_CHECK(cluster.ApplyCommand(controller::ReleaseHold).ok());
+  cluster.RunUntilStable();
+  print_with_dead_node("activated");
+  cluster.AdvanceTime(1h);
+  print_with_dead_node("complete");
+}
+
+}  // namespace
+}  // namespace lockstep
+
+int main() {
+  fmt::print("| State | Layout | Nodes per query | Busiest node at half load | Capacity |\n");
+  lockstep::CompareStates("spread", lockstep::controller::Layout::kSpread);
+  lockstep::CompareStates("mirrored", lockstep::controller::Layout::kMirrored);
+}
