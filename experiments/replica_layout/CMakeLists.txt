@@ -1,2 +1,4 @@
 add_executable(replica_layout replica_layout.cc)
 target_link_libraries(replica_layout PRIVATE lockstep_controller_testing lockstep_router)
+add_executable(packing_limit packing_limit.cc)
+target_link_libraries(packing_limit PRIVATE lockstep_controller_testing)

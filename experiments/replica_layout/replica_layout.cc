@@ -80,25 +80,41 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   return result;
 }
 
-void PrintState(std::string_view layout, std::string_view state, const TestCluster& cluster) {
+// Returns the highest load within kMaxMeanLatency, as a fraction of kIdealQps.
+double MeasureCapacity(const TestCluster& cluster) {
   double low = 0;
   double high = 1.05;
   while (high - low > 0.005) {
     const double middle = (low + high) / 2;
     (SendQueries(cluster, middle * kIdealQps).mean_latency < kMaxMeanLatency ? low : high) = middle;
   }
+  return low;
+}
+
+// Returns `cluster` without the node whose loss costs the most capacity.
+TestCluster KillWorstNode(const TestCluster& cluster) {
+  std::map<double, TestCluster> outcomes;
+  for (uint32_t node = 0; node < kNodeCount; ++node) {
+    TestCluster damaged = cluster;
+    damaged.GetNode(node).live = false;
+    damaged.GetNode(node).warm_digests.clear();
+    damaged.RunUntilStable();
+    outcomes.emplace(MeasureCapacity(damaged), damaged);
+  }
+  return outcomes.begin()->second;
+}
+
+void PrintState(std::string_view layout, std::string_view state, const TestCluster& cluster) {
   const Measurement half = SendQueries(cluster, kIdealQps / 2);
   fmt::print("| {} | {} | {:.1f} | {:.2f} | {:.2f} |\n", state, layout, half.fan_out,
-             half.busiest_utilization, low);
+             half.busiest_utilization, MeasureCapacity(cluster));
 }
 
 void CompareStates(std::string_view name, controller::Layout layout) {
   TestCluster cluster(kNodeCount, {.placement = {.layout = layout}});
   const auto print_with_dead_node = [&](std::string_view state) {
     PrintState(name, state, cluster);
-    TestCluster damaged = cluster;
-    damaged.GetNode(5).live = false;
-    damaged.RunUntilStable();
+    TestCluster damaged = KillWorstNode(cluster);
     PrintState(name, fmt::format("{}, one dead", state), damaged);
     return damaged;
   };
@@ -117,8 +133,7 @@ void CompareStates(std::string_view name, controller::Layout layout) {
   TestCluster damaged = print_with_dead_node("staged");
   damaged.AdvanceTime(1min);
   PrintState(name, "staged, one dead, repaired", damaged);
-  damaged.GetNode(5).live = true;
-  damaged.GetNode(5).warm_digests.clear();
+  for (auto& [node_name, node] : damaged.nodes) node.live = true;
   damaged.RunUntilStable();
   PrintState(name, "staged, returned empty", damaged);
   LOCKSTEP_CHECK(damaged.ApplyCommand(controller::ReleaseHold).ok());

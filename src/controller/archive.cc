@@ -17,14 +17,13 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRetryDelay = 2s;
-constexpr const char* kControlPrefix = "control/";
 
 RecordLog OpenTableLog(store::Store& store, const std::string& cluster_id) {
-  return {store, fmt::format("{}{}/tables/", kControlPrefix, cluster_id)};
+  return {store, fmt::format("{}{}/tables/", store::kControlPrefix, cluster_id)};
 }
 
 RecordLog OpenBlocklistLog(store::Store& store, const std::string& cluster_id) {
-  return {store, fmt::format("{}{}/blocklist/", kControlPrefix, cluster_id)};
+  return {store, fmt::format("{}{}/blocklist/", store::kControlPrefix, cluster_id)};
 }
 
 std::vector<uint64_t> EditIds(std::vector<uint64_t> ids,
@@ -195,7 +194,7 @@ absl::Status Archive::RecoverBlocklist() {
 }
 
 absl::Status Archive::FindOtherBlocklist(const internal::RoutingTable& table) {
-  const auto objects = store_.ListObjects(kControlPrefix);
+  const auto objects = store_.ListObjects(std::string(store::kControlPrefix));
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
   for (const store::ObjectInfo& object : *objects) {
     const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();

@@ -8,12 +8,17 @@
 namespace lockstep::controller {
 namespace {
 
-absl::Status CompareSpaces(store::Store& store, const internal::VersionEntry& active,
+// Clients reuse their vectors for any version with the same label, so the candidate must agree with
+// the latest one that had its label.
+absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& table,
                            const internal::Manifest& candidate) {
-  if (active.space() != candidate.space()) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, active.manifest()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference, version::ParseManifest(bytes));
-  return version::CheckSameSpace(store, reference, candidate);
+  for (const auto* earlier : {&table.active(), &table.controller().rollback_target().version()}) {
+    if (earlier->space() != candidate.space()) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, earlier->manifest()));
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference, version::ParseManifest(bytes));
+    return version::CheckSameSpace(store, reference, candidate);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -23,7 +28,7 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
   const absl::StatusOr<version::StoredManifest> stored = version::ReadManifest(store, name);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
-  const absl::Status space_check = CompareSpaces(store, table.active(), manifest);
+  const absl::Status space_check = CompareSpaces(store, table, manifest);
   if (!absl::IsFailedPrecondition(space_check) && !absl::IsDataLoss(space_check)) {
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(space_check));
   }

@@ -7,7 +7,7 @@
 
 namespace lockstep::controller {
 
-// Reads the version `name` and compares it with the active version of `table`. Blocks. Fails with
+// Reads the version `name` and compares it with those that `table` knows. Blocks. Fails with
 // NOT_FOUND if it was never published, and with ABORTED while the store is unavailable.
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
                                           const std::string& name);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
+#include <cmath>
 #include <tuple>
 
 namespace lockstep::controller {
@@ -10,10 +11,22 @@ namespace {
 constexpr int64_t kSearchWorkLimit = 4'000'000;
 // Nodes whose loads differ by less than this share of the mean are balanced.
 constexpr double kBalanceTolerance = 0.1;
+constexpr double kSizeClassesPerDoubling = 4;
 
 // Rounding makes nodes with the same number of similar segments tie, so that the layout decides.
 uint64_t RoundToSegments(uint64_t load_bytes, uint64_t segment_bytes) {
   return (load_bytes + (segment_bytes / 2)) / std::max<uint64_t>(segment_bytes, 1);
+}
+
+// Returns the zones in which another replica of `segment` would exceed the cap.
+std::vector<uint32_t> ListFullZones(const Placement& placement, SegmentIndex segment) {
+  const uint32_t cap = placement.GetZoneCap(placement.CountHeld(segment) + 1);
+  std::vector<uint32_t> zones;
+  for (const Replica& replica : placement.GetReplicas(segment)) {
+    const uint32_t zone = placement.GetNodes()[replica.node].zone;
+    if (placement.CountHeldInZone(segment, zone) >= cap) zones.push_back(zone);
+  }
+  return zones;
 }
 
 }  // namespace
@@ -34,9 +47,13 @@ bool Solver::PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth m
 }
 
 bool Solver::SearchNode(SegmentIndex segment, const std::optional<Displaced>& displaced) {
-  const std::vector<NodeIndex> nodes = RankNodes(segment, displaced);
-  for (const NodeIndex node : nodes) {
-    if (AddWithEvictions(segment, node)) return true;
+  std::vector<NodeRank> ranks = RankNodes(segment, displaced);
+  std::vector<NodeIndex> nodes;
+  // The best node usually succeeds, so a heap saves sorting the others.
+  for (std::ranges::make_heap(ranks, std::greater()); !ranks.empty(); ranks.pop_back()) {
+    std::ranges::pop_heap(ranks, std::greater());
+    nodes.push_back(ranks.back().node);
+    if (AddWithEvictions(segment, nodes.back())) return true;
   }
   if (depth_ == SearchDepth::kEvict) return false;
   for (const NodeIndex node : nodes) {
@@ -80,25 +97,33 @@ bool Solver::AddWithDisplacements(SegmentIndex segment, NodeIndex node) {
 
 bool Solver::EvictUntilFits(NodeIndex node, SegmentIndex added_segment) {
   while (!target_.HasRoom(node, 0)) {
-    const uint64_t excess_bytes = target_.GetUsedBytes(node) - target_.GetNodes()[node].limit_bytes;
-    // The lowest claim first; then the smallest replica that suffices, or else the largest.
-    const auto get_rank = [&](SegmentIndex segment) {
-      const uint64_t size_bytes = target_.GetSize(segment);
-      const bool suffices = size_bytes >= excess_bytes;
-      return std::tuple(target_.GetSegments()[segment].in_active, target_.IsGoal(segment),
-                        -int64_t{target_.CountServing(segment)},
-                        seed_ == 0 ? 0 : GetTieBreaker(segment, node) % 2, !suffices,
-                        suffices ? size_bytes : ~size_bytes, segment);
-    };
-    std::optional<SegmentIndex> victim;
-    for (const SegmentIndex segment : target_.GetNodeSegments(node)) {
-      if (segment == added_segment || !target_.IsEvictable(segment, node, priority_)) continue;
-      if (!victim || get_rank(segment) < get_rank(*victim)) victim = segment;
-    }
-    if (!victim) return false;
-    RemoveReplica(*victim, node);
+    std::vector<SegmentIndex> victims = target_.GetNodeSegments(node);
+    std::erase_if(victims, [&](SegmentIndex segment) {
+      return segment == added_segment || !target_.IsEvictable(segment, node, priority_);
+    });
+    if (victims.empty()) return false;
+    RemoveReplica(ChooseVictim(node, victims), node);
   }
   return true;
+}
+
+// Prefers the lowest claim; then the smallest replica that frees enough, or else the largest; then
+// the one whose removal does the layout most good.
+SegmentIndex Solver::ChooseVictim(NodeIndex node, const std::vector<SegmentIndex>& victims) const {
+  const uint64_t excess_bytes = target_.GetUsedBytes(node) - target_.GetNodes()[node].limit_bytes;
+  std::vector<int32_t> shared_counts(target_.GetNodes().size());
+  AddSharedCounts(node, false, shared_counts);
+  return std::ranges::min(victims, {}, [&](SegmentIndex segment) {
+    const bool suffices = target_.GetSize(segment) >= excess_bytes;
+    const int64_t size_class =
+        std::llround(kSizeClassesPerDoubling * std::log2(target_.GetSize(segment) + 1.0));
+    int32_t layout_cost = 0;
+    for (const Replica& replica : target_.GetReplicas(segment))
+      layout_cost += shared_counts[replica.node];
+    return std::tuple(target_.GetSegments()[segment].in_active, target_.IsGoal(segment),
+                      -int64_t{target_.CountServing(segment)}, GetTieBreaker(segment, node) % 2,
+                      !suffices, suffices ? size_class : -size_class, -layout_cost, segment);
+  });
 }
 
 void Solver::RestoreEvictedReplicas() {
@@ -162,55 +187,51 @@ bool Solver::MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& node
 
 bool Solver::IsAllowed(SegmentIndex segment, NodeIndex node) const {
   return target_.IsEligible(node) && target_.FindReplica(segment, node) == nullptr &&
-         target_.CountHeldInZone(segment, target_.GetNodes()[node].zone) <
-             target_.GetZoneCap(target_.CountHeld(segment) + 1);
+         std::ranges::count(ListFullZones(target_, segment), target_.GetNodes()[node].zone) == 0;
 }
 
-std::vector<NodeIndex> Solver::RankNodes(SegmentIndex segment,
-                                         const std::optional<Displaced>& displaced) {
+std::vector<Solver::NodeRank> Solver::RankNodes(SegmentIndex segment,
+                                                const std::optional<Displaced>& displaced) const {
   const PlacementSegment& entry = target_.GetSegments()[segment];
-  const std::vector<int32_t> shared_counts = CountSharedSegments(segment);
-  const int32_t layout_sign = target_.GetLayout() == Layout::kSpread ? 1 : -1;
-  std::vector<std::tuple<bool, bool, uint64_t, uint64_t, int32_t, uint64_t, NodeIndex>> ranks;
-  for (NodeIndex node = 0; node < target_.GetNodes().size(); ++node) {
-    const Replica* resident = current_.FindReplica(segment, node);
-    if (displaced) {
-      if (node == displaced->replica.node) continue;
-      if (resident == nullptr && displaced->resident_only) continue;
-      // A replica that is still loading cannot stand in for a warm one.
-      if (resident != nullptr && resident->status != ReplicaStatus::kWarm &&
-          displaced->replica.status == ReplicaStatus::kWarm) {
-        continue;
-      }
-    }
-    if (!IsAllowed(segment, node)) continue;
-    const bool has_copy = resident != nullptr || std::ranges::count(entry.cached_nodes, node) > 0;
-    ranks.emplace_back(!target_.HasRoom(node, entry.size_bytes), !has_copy,
-                       RoundToSegments(target_.GetGoalBytes(node), entry.size_bytes),
-                       RoundToSegments(target_.GetUsedBytes(node), entry.size_bytes),
-                       layout_sign * shared_counts[node], GetTieBreaker(segment, node), node);
+  const std::vector<uint32_t> full_zones = ListFullZones(target_, segment);
+  std::vector<int32_t> shared_counts(target_.GetNodes().size());
+  for (const Replica& holder : target_.GetReplicas(segment)) {
+    AddSharedCounts(holder.node, target_.IsGoal(segment), shared_counts);
   }
-  // A node with room ends the search, so the order of the others does not matter then.
-  const auto best = std::ranges::min_element(ranks);
-  if (best != ranks.end() && !std::get<0>(*best)) return {std::get<6>(*best)};
-  std::ranges::sort(ranks);
-  std::vector<NodeIndex> nodes;
-  nodes.reserve(ranks.size());
-  for (const auto& rank : ranks) nodes.push_back(std::get<6>(rank));
-  return nodes;
+  std::vector<NodeRank> ranks;
+  for (NodeIndex node = 0; node < target_.GetNodes().size(); ++node) {
+    if (!target_.IsEligible(node) ||
+        std::ranges::count(full_zones, target_.GetNodes()[node].zone) > 0 ||
+        target_.FindReplica(segment, node) != nullptr) {
+      continue;
+    }
+    const Replica* resident = current_.FindReplica(segment, node);
+    if (displaced && !displaced->CanMoveTo(node, resident)) continue;
+    ranks.push_back(
+        {.needs_room = !target_.HasRoom(node, entry.size_bytes),
+         .needs_fetch = resident == nullptr && std::ranges::count(entry.cached_nodes, node) == 0,
+         .goal_segment_count = RoundToSegments(target_.GetGoalBytes(node), entry.size_bytes),
+         .used_segment_count = RoundToSegments(target_.GetUsedBytes(node), entry.size_bytes),
+         .layout_cost = shared_counts[node],
+         .tie_breaker = GetTieBreaker(segment, node),
+         .node = node});
+  }
+  return ranks;
 }
 
-// Counts, for each node, the segments of the same version that it shares with the nodes that hold
-// `segment`.
-std::vector<int32_t> Solver::CountSharedSegments(SegmentIndex segment) const {
-  std::vector<int32_t> counts(target_.GetNodes().size());
-  for (const Replica& holder : target_.GetReplicas(segment)) {
-    for (const SegmentIndex other : target_.GetNodeSegments(holder.node)) {
-      if (target_.IsGoal(other) != target_.IsGoal(segment)) continue;
-      for (const Replica& replica : target_.GetReplicas(other)) ++counts[replica.node];
-    }
+bool Solver::Displaced::CanMoveTo(NodeIndex node, const Replica* resident) const {
+  if (node == replica.node) return false;
+  if (resident == nullptr) return !resident_only;
+  // A replica that is still loading cannot stand in for a warm one.
+  return resident->status == ReplicaStatus::kWarm || replica.status != ReplicaStatus::kWarm;
+}
+
+void Solver::AddSharedCounts(NodeIndex node, bool of_goal, std::vector<int32_t>& counts) const {
+  const int32_t cost = target_.GetLayout() == Layout::kSpread ? 1 : -1;
+  for (const SegmentIndex segment : target_.GetNodeSegments(node)) {
+    if (target_.IsGoal(segment) != of_goal) continue;
+    for (const Replica& replica : target_.GetReplicas(segment)) counts[replica.node] += cost;
   }
-  return counts;
 }
 
 uint64_t Solver::GetTieBreaker(SegmentIndex segment, NodeIndex node) const {

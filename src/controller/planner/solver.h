@@ -47,6 +47,21 @@ class Solver {
     Replica replica;
     // The replica is resident, and the search may not copy it.
     bool resident_only;
+
+    // `resident` is the replica that `node` has in the current placement, or null.
+    bool CanMoveTo(NodeIndex node, const Replica* resident) const;
+  };
+  // How well a node suits a new replica; lower is better.
+  struct NodeRank {
+    bool needs_room;
+    bool needs_fetch;
+    uint64_t goal_segment_count;
+    uint64_t used_segment_count;
+    int32_t layout_cost;
+    uint64_t tie_breaker;
+    NodeIndex node;
+
+    auto operator<=>(const NodeRank&) const = default;
   };
 
   bool SearchNode(SegmentIndex segment, const std::optional<Displaced>& displaced);
@@ -57,8 +72,12 @@ class Solver {
                       uint64_t tolerance_bytes);
 
   bool IsAllowed(SegmentIndex segment, NodeIndex node) const;
-  std::vector<NodeIndex> RankNodes(SegmentIndex segment, const std::optional<Displaced>& displaced);
-  std::vector<int32_t> CountSharedSegments(SegmentIndex segment) const;
+  std::vector<NodeRank> RankNodes(SegmentIndex segment,
+                                  const std::optional<Displaced>& displaced) const;
+  SegmentIndex ChooseVictim(NodeIndex node, const std::vector<SegmentIndex>& victims) const;
+  // Adds, for each other node, the segments that it shares with `node`, inside or outside the goal
+  // version. The mirrored layout counts them negatively.
+  void AddSharedCounts(NodeIndex node, bool of_goal, std::vector<int32_t>& counts) const;
   uint64_t GetTieBreaker(SegmentIndex segment, NodeIndex node) const;
 
   void AddReplica(SegmentIndex segment, NodeIndex node);
