@@ -1,138 +1,126 @@
 #include "router/grpc_api.h"
 
-#include "common/process.h"
-#include "lockstep/v1/search.grpc.pb.h"
-#include "net/grpc.h"
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <list>
+#include <thread>
+
+#include "net/socket.h"
+#include "router/grpc_services.h"
+#include "router/rpc/connection.h"
 
 namespace lockstep::router {
 namespace {
 
-using Generated = v1::SearchService;
+namespace asio = boost::asio;
+using asio::ip::tcp;
 
-class Service final : public Generated::WithAsyncMethod_Search<
-                          Generated::WithAsyncMethod_BatchSearch<Generated::Service>> {
- public:
-  Service(const RoutesSource& routes_source, std::string token)
-      : routes_source_(routes_source), token_(std::move(token)) {}
+constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 
-  absl::Status CheckToken(const grpc::ServerContext& context) const {
-    return CheckCallToken(context, token_);
+// gRPC clients refuse a TLS server that does not select HTTP/2.
+int SelectHttp2(SSL*, const unsigned char** selected, unsigned char* selected_size,
+                const unsigned char* offered, unsigned int offered_size, void*) {
+  static constexpr std::array<unsigned char, 3> kProtocols = {2, 'h', '2'};
+  return SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
+                               kProtocols.data(), kProtocols.size(), offered,
+                               offered_size) == OPENSSL_NPN_NEGOTIATED
+             ? SSL_TLSEXT_ERR_OK
+             : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+// The client connections of one worker. Only `connection_count` is used by other threads.
+struct WorkerConnections {
+  WorkerConnections(Worker& owner, const RoutesSource& routes_source, const std::string& token)
+      : worker(owner), services(owner, routes_source, token) {}
+
+  void AddConnection(tcp::socket socket, std::shared_ptr<asio::ssl::context> tls_context) {
+    const auto position = connections.emplace(connections.end());
+    const auto connection = std::make_shared<rpc::Connection>(
+        std::move(socket), std::move(tls_context), [this, position] {
+          connections.erase(position);
+          --connection_count;
+        });
+    *position = connection;
+    connection->StartServing(services.GetMethods());
   }
 
-  grpc::Status GetEpoch(grpc::ServerContext* context, const v1::GetEpochRequest*,
-                        v1::EpochInfo* response) override {
-    if (const absl::Status status = CheckToken(*context); !status.ok()) return ToGrpcStatus(status);
-    const RoutesPointer routes = routes_source_.GetSnapshot().routes;
-    if (routes == nullptr) return {grpc::UNAVAILABLE, "the router has no routing table yet"};
-    *response = DescribeEpoch(*routes->table);
-    return grpc::Status::OK;
+  void DrainCalls() {
+    for (const auto& connection : connections) connection->DrainCalls();
+    services.StartDraining();
   }
 
-  grpc::Status WatchEpoch(grpc::ServerContext* context, const v1::WatchEpochRequest*,
-                          grpc::ServerWriter<v1::EpochInfo>* writer) override {
-    std::optional<std::string> sent;
-    do {
-      v1::EpochInfo info;
-      if (grpc::Status status = GetEpoch(context, nullptr, &info); !status.ok()) return status;
-      if (sent != info.SerializeAsString()) writer->Write(info);
-      sent = info.SerializeAsString();
-    } while (!context->IsCancelled() &&
-             SleepFor(std::chrono::milliseconds(20), GetShutdownToken()));
-    return {grpc::UNAVAILABLE, "the router is stopping"};
-  }
-
- private:
-  const RoutesSource& routes_source_;
-  const std::string token_;
+  Worker& worker;
+  GrpcServices services;
+  std::list<std::shared_ptr<rpc::Connection>> connections;
+  std::atomic<size_t> connection_count = 0;
 };
 
-// A completion queue's tag. It owns itself from its construction to its second event.
-class UnaryCall {
+// Accepts on the first worker's thread, and gives each connection to the worker that has the
+// fewest.
+class EventLoopApi final : public GrpcApi {
  public:
-  UnaryCall(Service& service, grpc::ServerCompletionQueue& queue, Worker& worker, bool is_batch)
-      : service_(service), queue_(queue), worker_(worker), call_{.is_batch = is_batch} {
-    if (is_batch) {
-      service.RequestBatchSearch(&context_, &call_.batch, &batch_writer_, &queue, &queue, this);
-    } else {
-      service.RequestSearch(&context_, call_.batch.add_requests(), &writer_, &queue, &queue, this);
-    }
-  }
+  EventLoopApi(tcp::acceptor acceptor, std::shared_ptr<asio::ssl::context> tls_context)
+      : acceptor_(std::move(acceptor)),
+        port_(acceptor_.local_endpoint().port()),
+        tls_context_(std::move(tls_context)),
+        retry_timer_(acceptor_.get_executor()) {}
 
-  void HandleEvent(bool succeeded) {
-    if (!succeeded || std::exchange(has_started_, true)) {
-      delete this;
-      return;
-    }
-    new UnaryCall(service_, queue_, worker_, call_.is_batch);
-    if (const absl::Status status = service_.CheckToken(context_); !status.ok()) {
-      return FinishCall(status, {});
-    }
-    call_.arrival_time = Clock::now();
-    if (context_.deadline() != std::chrono::system_clock::time_point::max()) {
-      call_.deadline =
-          call_.arrival_time + (context_.deadline() - std::chrono::system_clock::now());
-    }
-    call_.on_finish = [this](const absl::Status& status, const v1::BatchSearchResponse& batch) {
-      FinishCall(status, batch);
-    };
-    worker_.SubmitCall(std::move(call_));
-  }
-
- private:
-  void FinishCall(const absl::Status& status, const v1::BatchSearchResponse& batch) {
-    if (call_.is_batch) return batch_writer_.Finish(batch, ToGrpcStatus(status), this);
-    if (!status.ok()) return writer_.FinishWithError(ToGrpcStatus(status), this);
-    writer_.Finish(batch.responses(0), grpc::Status::OK, this);
-  }
-
-  Service& service_;
-  grpc::ServerCompletionQueue& queue_;
-  Worker& worker_;
-  SearchCall call_;
-  grpc::ServerContext context_;
-  grpc::ServerAsyncResponseWriter<v1::SearchResponse> writer_{&context_};
-  grpc::ServerAsyncResponseWriter<v1::BatchSearchResponse> batch_writer_{&context_};
-  bool has_started_ = false;
-};
-
-class CompletionQueueApi final : public GrpcApi {
- public:
-  CompletionQueueApi(const RoutesSource& routes_source, const Security& security)
-      : service_(routes_source, security.search_token) {}
-
-  ~CompletionQueueApi() override {
-    if (server_.server != nullptr) DrainCalls(Duration::zero());
-    for (const auto& queue : queues_) queue->Shutdown();
-  }
-
-  absl::Status StartServing(const Address& address, const Security& security,
-                            std::span<const std::unique_ptr<Worker>> workers) {
-    const auto configure = [&](grpc::ServerBuilder& builder) {
-      builder.RegisterService(&service_);
-      while (queues_.size() < workers.size()) queues_.push_back(builder.AddCompletionQueue());
-    };
-    LOCKSTEP_ASSIGN_OR_RETURN(server_,
-                              StartGrpcServer(address, security, Audience::kClients, configure));
-    for (size_t index = 0; index < workers.size(); ++index) {
-      threads_.emplace_back([this, &queue = *queues_[index], &worker = *workers[index]] {
-        SetThreadName("grpc");
-        for (int slot = 0; slot < 128; ++slot) new UnaryCall(service_, queue, worker, slot < 8);
-        void* tag = nullptr;
-        bool succeeded = false;
-        while (queue.Next(&tag, &succeeded)) static_cast<UnaryCall*>(tag)->HandleEvent(succeeded);
+  void StartServing(std::span<const std::unique_ptr<Worker>> workers,
+                    const RoutesSource& routes_source, const std::string& token) {
+    for (const std::unique_ptr<Worker>& worker : workers) {
+      WorkerConnections& group = groups_.emplace_back(*worker, routes_source, token);
+      asio::post(worker->GetContext(), [&group] {
+        group.worker.SetRoutesHandler([&group] { group.services.NotifyWatchers(); });
       });
     }
-    return absl::OkStatus();
+    asio::post(acceptor_.get_executor(), [this] { AcceptConnection(); });
   }
 
-  uint16_t GetPort() const override { return server_.port; }
-  void DrainCalls(Duration timeout) override { StopGrpcServer(*server_.server, timeout); }
+  uint16_t GetPort() const override { return port_; }
+
+  void DrainCalls(Duration timeout) override {
+    // Posting from the acceptor's thread orders each drain after the last connection's start.
+    asio::post(acceptor_.get_executor(), [this] {
+      acceptor_.close();
+      for (WorkerConnections& group : groups_) {
+        asio::post(group.worker.GetContext(), [&group] { group.DrainCalls(); });
+      }
+    });
+    const TimePoint deadline = Clock::now() + timeout;
+    do {
+      std::this_thread::sleep_for(kPollInterval);
+    } while (std::ranges::any_of(groups_, GetConnectionCount) && Clock::now() < deadline);
+  }
 
  private:
-  Service service_;
-  std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues_;
-  GrpcServer server_;
-  std::vector<std::jthread> threads_;
+  static size_t GetConnectionCount(const WorkerConnections& group) {
+    return group.connection_count;
+  }
+
+  void AcceptConnection() {
+    WorkerConnections& group = *std::ranges::min_element(groups_, {}, GetConnectionCount);
+    acceptor_.async_accept(group.worker.GetContext(), [this, &group](
+                                                          const boost::system::error_code& error,
+                                                          tcp::socket socket) {
+      if (!acceptor_.is_open()) return;
+      if (error) {
+        // Without a pause, a process that is out of descriptors would spin.
+        retry_timer_.expires_after(kPollInterval);
+        return retry_timer_.async_wait([this](const auto&) { AcceptConnection(); });
+      }
+      ++group.connection_count;
+      asio::post(group.worker.GetContext(), [this, &group, socket = std::move(socket)]() mutable {
+        group.AddConnection(std::move(socket), tls_context_);
+      });
+      AcceptConnection();
+    });
+  }
+
+  tcp::acceptor acceptor_;
+  const uint16_t port_;
+  const std::shared_ptr<asio::ssl::context> tls_context_;
+  asio::steady_timer retry_timer_;
+  std::list<WorkerConnections> groups_;
 };
 
 }  // namespace
@@ -140,8 +128,15 @@ class CompletionQueueApi final : public GrpcApi {
 absl::StatusOr<std::unique_ptr<GrpcApi>> GrpcApi::Start(
     const Address& address, const Security& security, const RoutesSource& routes_source,
     std::span<const std::unique_ptr<Worker>> workers) {
-  auto api = std::make_unique<CompletionQueueApi>(routes_source, security);
-  LOCKSTEP_RETURN_IF_ERROR(api->StartServing(address, security, workers));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::shared_ptr<asio::ssl::context> tls_context,
+                            MakeServerTlsContext(security, Audience::kClients));
+  if (tls_context != nullptr) {
+    SSL_CTX_set_alpn_select_cb(tls_context->native_handle(), SelectHttp2, nullptr);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(tcp::acceptor acceptor,
+                            OpenAcceptor(workers.front()->GetContext(), address));
+  auto api = std::make_unique<EventLoopApi>(std::move(acceptor), tls_context);
+  api->StartServing(workers, routes_source, security.search_token);
   return api;
 }
 

@@ -1,5 +1,7 @@
 #include "router/http_api.h"
 
+#include <nlohmann/json.hpp>
+
 #include "net/json.h"
 #include "net/search_json.h"
 
@@ -22,12 +24,20 @@ void HandleSearch(const HttpApiBackend& backend, bool is_batch, const std::strin
   backend.submit_call(std::move(call));
 }
 
+// Protobuf would omit an absent version; null keeps the set of keys constant.
+std::string FormatEpoch(const v1::EpochInfo& info) {
+  auto object = nlohmann::ordered_json::parse(FormatJson(info));
+  for (const char* name : {"active", "next", "previous"}) object.emplace(name, nullptr);
+  return object.dump();
+}
+
 }  // namespace
 
 std::vector<HttpRoute> MakeApiRoutes(const HttpApiBackend& backend, const std::string& token) {
   const auto get_epoch = [backend](const std::string&, const HttpResponder& respond) {
     const absl::StatusOr<v1::EpochInfo> info = backend.get_epoch();
-    respond(info.ok() ? HttpResponse{.body = FormatJson(*info)} : MakeErrorResponse(info.status()));
+    respond(info.ok() ? HttpResponse{.body = FormatEpoch(*info)}
+                      : MakeErrorResponse(info.status()));
   };
   return {{"POST", "/v1/search", token, std::bind_front(HandleSearch, backend, false)},
           {"POST", "/v1/batch_search", token, std::bind_front(HandleSearch, backend, true)},

@@ -88,6 +88,7 @@ void Worker::RefreshRoutes() {
   const RoutesPointer routes = routes_source_.GetSnapshot().routes;
   connections_.SetRoutes(routes);
   engine_.SetRoutes(routes, Clock::now());
+  if (routes_handler_) routes_handler_();
   ScheduleWork();
 }
 
@@ -102,6 +103,7 @@ void Worker::RunDueWork() {
   is_work_scheduled_ = false;
   const TimePoint now = Clock::now();
   engine_.RunDueWork(now);
+  engine_.RecordWorkDuration(Clock::now() - now);
   if (status_revision_ != engine_.GetStatusRevision()) {
     status_revision_ = engine_.GetStatusRevision();
     observer_.on_status(engine_.GetStatus());

@@ -32,6 +32,8 @@ class Worker {
 
   // For the worker's own thread only.
   void StartCall(SearchCall call);
+  // Replaces the function that is called after the worker has adopted new routes.
+  void SetRoutesHandler(std::function<void()> handler) { routes_handler_ = std::move(handler); }
 
   // Thread-safe.
   void SubmitCall(SearchCall call);
@@ -54,6 +56,7 @@ class Worker {
   boost::asio::steady_timer timer_{context_};
   NodeConnections connections_;
   Engine engine_;
+  std::function<void()> routes_handler_;
   uint64_t routes_revision_ = 0;
   uint64_t status_revision_ = 0;
   bool is_work_scheduled_ = false;

@@ -179,7 +179,8 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   PinnedCall& pinned = *outcome.call;
   ++pinned.finished_count;
   if (outcome.status.ok()) {
-    admission_.RecordCompletion(outcome.queue_delay, now);
+    // A query waits for one turn of the event loop as a request, and for one as a reply.
+    admission_.RecordCompletion(outcome.queue_delay + 2 * work_duration_, now);
     if (pinned.finished_count < pinned.call.batch.requests_size()) return StartQueries(pinned, now);
     return FinishCall(pinned, outcome.status, now);
   }

@@ -61,6 +61,8 @@ class Engine {
   void HandleDisconnect(NodeIndex node, TimePoint now);
   // Sends frames and finishes calls.
   void RunDueWork(TimePoint now);
+  // Reports how long RunDueWork took. When the router is the bottleneck, that is its queue delay.
+  void RecordWorkDuration(Duration duration) { work_duration_ = duration; }
   // TimePoint::max() if nothing is due.
   TimePoint GetWakeTime();
   // Finishes all calls with `status`.
@@ -94,6 +96,7 @@ class Engine {
   Outbox outbox_;
   QueryRunner runner_;
   AdmissionControl admission_;
+  Duration work_duration_{};
   RoutesPointer routes_;
   std::list<PinnedCall> running_calls_;
   std::list<PinnedCall> waiting_calls_;

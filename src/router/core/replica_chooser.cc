@@ -54,14 +54,19 @@ void ReplicaChooser::CoverWithFewestNodes(const VersionRoutes& version,
     if (++position == shards.size()) position = 0;
     if (is_uncovered_[shard] == 0) continue;
     const NodeIndex node = ChooseNode(version, shard, constraints, now);
+    if (node == kNoNode) continue;
     ReplicaChoice::Group& group = choice_.groups.emplace_back(node);
-    for (const uint32_t held :
-         node == kNoNode ? std::span(&shard, 1) : std::span(version.nodes[node].shards)) {
+    for (const uint32_t held : version.nodes[node].shards) {
       if (is_uncovered_[held] == 0 || IsExcluded(constraints, node, held)) continue;
       is_uncovered_[held] = 0;
       choice_.shards.push_back(held);
       ++group.shard_count;
     }
+  }
+  if (choice_.shards.size() == shards.size()) return;
+  choice_.groups.emplace_back(kNoNode, shards.size() - choice_.shards.size());
+  for (const uint32_t shard : shards) {
+    if (std::exchange(is_uncovered_[shard], 0) != 0) choice_.shards.push_back(shard);
   }
 }
 

@@ -32,7 +32,8 @@ struct ChoiceConstraints {
   bool allow_silent = true;
 };
 
-// A partition of the requested shards. A group with kNoNode has no usable replica.
+// A partition of the requested shards. The shards without a usable replica come last, in one group
+// with kNoNode.
 struct ReplicaChoice {
   struct Group {
     NodeIndex node = kNoNode;

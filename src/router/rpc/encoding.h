@@ -1,0 +1,41 @@
+// The encodings that gRPC adds to HTTP/2.
+
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "common/time.h"
+
+namespace lockstep::router::rpc {
+
+// A compression flag and a 32-bit big-endian length.
+inline constexpr size_t kMessagePrefixBytes = 5;
+inline constexpr size_t kMaxRequestBytes = 64 << 20;
+
+struct EncodedMessage {
+  bool is_compressed = false;
+  std::string_view payload;
+};
+
+// Removes the first message from `input`, or returns nothing if it is incomplete. Fails with
+// RESOURCE_EXHAUSTED as soon as the prefix announces more than kMaxRequestBytes.
+absl::StatusOr<std::optional<EncodedMessage>> TakeMessage(std::string_view& input);
+
+void AppendMessage(const google::protobuf::MessageLite& message, std::string& output);
+
+// Accepts the gzip and the deflate encoding, up to kMaxRequestBytes of output.
+absl::StatusOr<std::string> DecompressPayload(std::string_view payload);
+
+// Parses the grpc-timeout header. Returns nothing if it is malformed.
+std::optional<Duration> ParseTimeout(std::string_view text);
+
+// Returns the grpc-message header, short enough for the header limit of clients.
+std::string EncodeStatusMessage(std::string_view message);
+
+}  // namespace lockstep::router::rpc
