@@ -49,7 +49,8 @@ class Benchmark {
                                                     catalog.calibration.bytes))),
         nodes_(options.node_count) {
     for (size_t shard = 0; shard < catalog.segments.size(); ++shard) {
-      nodes_[shard % nodes_.size()].push_back(catalog.segments[shard].get());
+      nodes_[shard * nodes_.size() / catalog.segments.size()].push_back(
+          catalog.segments[shard].get());
     }
   }
 
@@ -138,7 +139,8 @@ class Benchmark {
       std::vector<index::Hit> hits;
       for (const auto& result : results)
         hits.insert(hits.end(), result.hits.begin(), result.hits.end());
-      std::ranges::sort(hits, index::RanksBefore);
+      std::ranges::sort(
+          hits, [](const auto& left, const auto& right) { return RanksBefore(left, right); });
       hits.resize(std::min<size_t>(hits.size(), request.k));
       return hits;
     };

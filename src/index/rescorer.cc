@@ -11,13 +11,14 @@ namespace {
 
 constexpr size_t kFloatsPerCacheLine = 16;
 constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kMaxEarlyRowCount = 1024;
 // The hardware prefetcher takes over for the rest of a longer vector.
 constexpr size_t kMaxPrefetchedFloatCount = 256;
 
 void PrefetchRow(const RowReference& row, size_t dimension) {
   const size_t count = std::min(dimension, kMaxPrefetchedFloatCount);
   for (size_t i = 0; i < count; i += kFloatsPerCacheLine) __builtin_prefetch(row.vector + i);
-  __builtin_prefetch(row.vector + count - 1);
+  if (dimension % kFloatsPerCacheLine != 0) __builtin_prefetch(row.vector + count - 1);
   __builtin_prefetch(row.id);
 }
 
@@ -70,6 +71,11 @@ void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSe
 void Rescorer::AddHits(std::span<const RowReference> rows) {
   const std::span<const float> vector = query_->vector;
   const size_t required_count = GetRequiredHitCount();
+  // Nearly every row needs page walks, and a tight loop overlaps the most of them.
+  for (const RowReference& row : rows.first(std::min(rows.size(), kMaxEarlyRowCount))) {
+    __builtin_prefetch(row.vector);
+    __builtin_prefetch(row.id);
+  }
   for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) {
     PrefetchRow(rows[i], vector.size());
   }
@@ -78,7 +84,7 @@ void Rescorer::AddHits(std::span<const RowReference> rows) {
       PrefetchRow(rows[i + kPrefetchDistance], vector.size());
     const Hit hit = {*rows[i].id, compute_score_(vector.data(), rows[i].vector, vector.size())};
     if (!CanChangeResult(hit)) continue;
-    hits_.push_back(hit);
+    hits_.emplace_back(hit.id, hit.score);
     if (hits_.size() >= 2 * required_count + kIdBatchSize) SelectBestHits();
   }
 }

@@ -28,7 +28,7 @@ constexpr double kShardMissFactor = 3;
 // The recall of a shard with fewer true hits is noise.
 constexpr size_t kMinShardHitCount = 200;
 // The part of the allowed miss that rescoring too few rows may cause, and the part left unused.
-#define kRescoreMissFraction TUNE("RESCOREMISS", 0.15)
+#define kRescoreMissFraction TUNE("RESCOREMISS", 0.06)
 constexpr double kUnusedMissFraction = 0.06;
 // An exact scan reads one byte per dimension, and shares the read with a batch of queries.
 constexpr double kMaxBytesPerExactByte = 0.2;

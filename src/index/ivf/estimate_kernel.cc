@@ -5,14 +5,12 @@
 #include <algorithm>
 #include <cstring>
 
-#include "index/ivf/tune.h"
-
 namespace lockstep::index {
 namespace {
 
 constexpr size_t kGroupRowCount = 16;
 constexpr size_t kCacheLineSize = 64;
-#define kPrefetchDistanceBytes static_cast<size_t>(TUNE("PFD", 4096))
+constexpr size_t kPrefetchDistanceBytes = 4096;
 
 struct GroupProducts {
   // Of the 4-bit values with the query's codes.

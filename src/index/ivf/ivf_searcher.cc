@@ -5,14 +5,13 @@
 
 #include "index/excluded_ids.h"
 #include "index/ivf/ivf_index.h"
-#include "index/ivf/tune.h"
 
 namespace lockstep::index {
 namespace {
 
-// A limit below k is a node's share of k plus a margin, and the margin does most of the work of
-// the extra candidates.
-#define kPartialRescoreWeight TUNE("PARTIAL", 0.35)
+// For a k this small, shares vary too much to predict.
+constexpr uint32_t kMinSharedK = 10;
+constexpr double kMinLimitUse = 0.75;
 // A plan keeps its recall if exclusions remove at most this fraction of the best rows.
 constexpr double kMaxExcludedFraction = 0.3;
 
@@ -28,11 +27,10 @@ absl::Status ValidateSegments(std::span<const Segment* const> segments,
   return absl::OkStatus();
 }
 
-// One more than the limit shows whether the result is truncated.
-size_t GetCandidateCount(uint32_t limit, const Effort& effort, double extra_weight) {
-  const size_t hit_count = std::max(limit, std::min<uint32_t>(effort.k, 10));
-  return hit_count + 1 +
-         static_cast<size_t>(hit_count * (effort.rescore_factor - 1) * extra_weight);
+// Returns the number of rows to rescore if `hit_count` of the query's k hits are expected here.
+size_t GetCandidateCount(uint32_t limit, double hit_count, const Effort& effort) {
+  // One more than the limit shows whether the result is truncated.
+  return std::max<size_t>(limit + size_t{1}, std::ceil(hit_count * effort.rescore_factor));
 }
 
 }  // namespace
@@ -55,8 +53,15 @@ absl::StatusOr<SearchResult> IvfSearcher::Search(const SearchQuery& query,
 }
 
 bool IvfSearcher::ScanProbes(const SearchQuery& query, const Quantizer& quantizer) {
-  const size_t required_count = GetCandidateCount(
-      query.limit, plan_.effort, query.limit < plan_.effort.k ? kPartialRescoreWeight : 1);
+  // A limit below k is the segments' share of k plus a margin. If they hold more of the hits than
+  // the limit, the router asks again with a higher one.
+  const double share = static_cast<double>(query.segments.size()) / quantizer.GetShardCount();
+  const uint32_t k = plan_.effort.k;
+  const double hit_count =
+      query.limit >= k || k <= kMinSharedK
+          ? std::max(query.limit, std::min(k, kMinSharedK))
+          : std::clamp(k * share, kMinLimitUse * query.limit, 1.0 * query.limit);
+  const size_t required_count = GetCandidateCount(query.limit, hit_count, plan_.effort);
   // Excluded ids are likely to be among the best rows, and blocked ids are spread evenly.
   const double blocked_count =
       required_count * (query.blocked_ids.size() / quantizer.GetRowCount());
@@ -76,7 +81,8 @@ void IvfSearcher::ScanFilteredRows(const SearchQuery& query, const Quantizer& qu
   const bool has_exclusions = !query.exclude_ids.empty() || !query.blocked_ids.empty();
   // Calibration measured the rescore factor on the best rows of the catalog. Other rows have closer
   // scores, and those far from the query have larger errors.
-  const size_t candidate_count = GetCandidateCount(query.limit, plan_.effort, 2) + query.limit / 4;
+  const size_t candidate_count =
+      GetCandidateCount(query.limit, 1.3 * query.limit + kMinSharedK, plan_.effort);
   scanner_.StartQuery(quantizer, plan_.query, query.segments, candidate_count,
                       has_exclusions ? &query : nullptr);
   filtered_scan_.ScanRows(query, quantizer, plan_, scanner_);

@@ -10,6 +10,16 @@
 
 namespace lockstep::index {
 
+ListDirectory::Entry ListDirectory::EncodeEntry(std::span<const uint32_t> offsets) {
+  if (offsets.front() > kMaxBegin) return ~Entry{0};
+  Entry entry = offsets.front();
+  for (uint32_t band_count = 1; band_count < offsets.size(); ++band_count) {
+    entry |= Entry{std::min(offsets[band_count] - offsets.front(), kMaxCount)}
+             << GetCountShift(band_count);
+  }
+  return entry;
+}
+
 struct DirectoryColumn::Table {
   Table(uint64_t hash, size_t cells)
       : quantizer_hash(hash), cell_count(cells), entries(cells * kColumnCount) {}
@@ -27,13 +37,8 @@ DirectoryColumn::DirectoryColumn(uint64_t quantizer_hash, std::span<const uint32
   AcquireColumn(quantizer_hash, cell_count);
   Entry* const column = table_->entries.GetData() + column_index_;
   for (size_t cell = 0; cell < cell_count; ++cell) {
-    const std::span<const uint32_t> offsets = list_offsets.subspan(cell * band_count);
-    Entry entry = {.begin = offsets[0], .row_counts = 0};
-    for (uint32_t band = 0; band < band_count; ++band) {
-      entry.row_counts |= std::min(offsets[band + 1] - offsets[band], ListDirectory::kMaxCount)
-                          << (ListDirectory::kCountBitCount * band);
-    }
-    column[cell * kColumnCount] = entry;
+    column[cell * kColumnCount] =
+        ListDirectory::EncodeEntry(list_offsets.subspan(cell * band_count, band_count + 1));
   }
   directory_.column_ = column;
   directory_.list_offsets_ = list_offsets.data();

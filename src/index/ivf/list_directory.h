@@ -26,29 +26,33 @@ class ListDirectory {
 
   // Returns the rows of the first `band_count` lists of `cell`; `band_count` is at least 1.
   RowRange FindRows(size_t cell, uint32_t band_count) const {
-    const Entry& entry = column_[cell * kColumnCount];
-    const uint32_t counts = entry.row_counts << (32 - kCountBitCount * band_count);
-    // Bit 0 of a count is set here if all its bits are.
-    const uint32_t saturated = counts & counts >> 1 & counts >> 2 & counts >> 3 & 0x11111111;
-    if (saturated == 0) [[likely]] {
-      const uint32_t pair_sums = (counts & 0x0F0F0F0F) + (counts >> 4 & 0x0F0F0F0F);
-      return {entry.begin, pair_sums * 0x01010101 >> 24};
+    const Entry entry = column_[cell * kColumnCount];
+    const uint32_t row_count = entry >> GetCountShift(band_count) & kMaxCount;
+    if (row_count != kMaxCount) [[likely]] {
+      return {static_cast<uint32_t>(entry & kMaxBegin), row_count};
     }
-    return {entry.begin, list_offsets_[cell * band_count_ + band_count] - entry.begin};
+    const uint32_t* const offsets = list_offsets_ + cell * band_count_;
+    return {offsets[0], offsets[band_count] - offsets[0]};
   }
 
  private:
   friend class DirectoryColumn;
 
-  struct Entry {
-    uint32_t begin;
-    // By band, from the low bits up. A list of kMaxCount rows or more needs `list_offsets_`.
-    uint32_t row_counts;
-  };
+  // The cell's first row, then the number of rows in its first 1, 2, ... 8 lists. Where a value
+  // does not fit, the count is kMaxCount and stands for a lookup in `list_offsets_`.
+  using Entry = uint64_t;
 
   static constexpr size_t kColumnCount = 8;
-  static constexpr uint32_t kCountBitCount = 4;
+  static constexpr uint32_t kBeginBitCount = 24;
+  static constexpr uint32_t kCountBitCount = 5;
+  static constexpr uint32_t kMaxBegin = (1 << kBeginBitCount) - 1;
   static constexpr uint32_t kMaxCount = (1 << kCountBitCount) - 1;
+
+  static uint32_t GetCountShift(uint32_t band_count) {
+    return kBeginBitCount + (band_count - 1) * kCountBitCount;
+  }
+  // `offsets` are those of one cell's lists, and their end.
+  static Entry EncodeEntry(std::span<const uint32_t> offsets);
 
   const Entry* column_ = nullptr;
   const uint32_t* list_offsets_ = nullptr;

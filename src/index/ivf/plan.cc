@@ -13,18 +13,20 @@ constexpr uint32_t kSkipDistance = (1 << 16) / kMaxBandCount - 1;
 constexpr float kMaxMagnitude = 1e20F;
 
 bool ReadProbes(std::string_view bytes, const Quantizer& quantizer, std::vector<Probe>& probes) {
-  probes.clear();
+  const size_t cell_count = quantizer.GetCells().size();
+  const size_t max_band_count = quantizer.GetBands().size();
+  probes.resize(bytes.size() / sizeof(uint16_t));
+  size_t count = 0;
   size_t next_cell = 0;
   for (uint16_t word = 0; ReadValue(bytes, word);) {
     const uint32_t distance = word / kMaxBandCount;
     const uint32_t band_count = word % kMaxBandCount + 1;
     next_cell += distance;
     if (distance == kSkipDistance) continue;
-    if (next_cell >= quantizer.GetCells().size() || band_count > quantizer.GetBands().size()) {
-      return false;
-    }
-    probes.push_back({static_cast<uint32_t>(next_cell++), band_count});
+    if (next_cell >= cell_count || band_count > max_band_count) return false;
+    probes[count++] = {static_cast<uint32_t>(next_cell++), band_count};
   }
+  probes.resize(count);
   return bytes.empty();
 }
 

@@ -63,8 +63,9 @@ void RowScanner::ScanProbes(std::span<const Probe> probes) {
   const ListDirectory directory = index.GetDirectory();
   const ListDirectory next_directory = next_index.GetDirectory();
   const size_t code_size = kernel_query_.code_size_bytes;
-  const Addresses first_run = Addresses{0, 1, 2, 3, 4, 5, 6, 7} * code_size +
-                              reinterpret_cast<uintptr_t>(index.GetCodes().data());
+  const uint8_t* const first_code = index.GetCodes().data();
+  const Addresses first_run =
+      Addresses{0, 1, 2, 3, 4, 5, 6, 7} * code_size + reinterpret_cast<uintptr_t>(first_code);
   const uint8_t** const codes = codes_.data();
   float* const cell_terms = cell_terms_.data();
   const float* const probe_terms = probe_terms_.data();
@@ -109,17 +110,20 @@ void RowScanner::EstimateQueuedRows() {
 
 void RowScanner::AddCandidates(std::span<const uint32_t> indexes) {
   const size_t old_count = candidates_.size();
+  candidates_.resize(old_count + indexes.size());
   // Rows are queued segment by segment, so the search for a row's segment rarely advances.
   size_t segment = segments_.size() - 1;
   std::span<const uint8_t> codes;
-  for (const uint32_t index : indexes) {
-    const uint8_t* const code = codes_[index];
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    const uint8_t* const code = codes_[indexes[i]];
     while (std::less()(code, codes.data()) || !std::less()(code, codes.data() + codes.size())) {
       segment = segment + 1 == segments_.size() ? 0 : segment + 1;
       codes = segments_[segment]->GetIndex<IvfIndex>().GetCodes();
     }
-    const auto row = static_cast<uint32_t>((code - codes.data()) / kernel_query_.code_size_bytes);
-    candidates_.push_back({segments_[segment], row, keys_[index]});
+    EstimatedRow& candidate = candidates_[old_count + i];
+    candidate.segment = segments_[segment];
+    candidate.row = (code - codes.data()) / kernel_query_.code_size_bytes;
+    candidate.key = keys_[indexes[i]];
   }
   if (exclusions_ == nullptr) return;
   EraseExcludedIds(*exclusions_, candidates_, old_count, [](const EstimatedRow& candidate) {

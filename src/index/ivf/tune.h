@@ -5,3 +5,4 @@
     static const double v = getenv(name) ? atof(getenv(name)) : (value); \
     return v;                                                            \
   }())
+inline int g_v[8];
