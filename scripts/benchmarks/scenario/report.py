@@ -85,8 +85,10 @@ def format_report(report: Report) -> str:
     busy_cores = ", ".join(f"{name} {cores:.1f}" for name, cores in report["busy_cores"].items())
     peak_bytes = max(sample["peak_index_bytes"] for sample in status)
     lines = [
-        f"{load['achieved_qps']:.0f} QPS on {report['provisioned_cores']} cores; busy: {busy_cores}",
-        f"p50 {load['p50_ms']:.1f} ms, p99 {load['p99_ms']:.1f} ms, p99.9 {load['p999_ms']:.1f} ms, "
+        f"{load['achieved_qps']:.0f} QPS on {report['provisioned_cores']} cores",
+        f"busy cores: {busy_cores}",
+        f"p50 {load['p50_ms']:.1f} ms, p99 {load['p99_ms']:.1f} ms, "
+        f"p99.9 {load['p999_ms']:.1f} ms, "
         f"worst window p99 {load['worst_window_p99_ms']:.1f} ms, late {load['late_fraction']:.3%}",
         f"{load['completed_count']} answers: {load['mixed_count']} mixed, "
         f"{load['incomplete_count']} incomplete, {load['wrong_count']} wrong; "

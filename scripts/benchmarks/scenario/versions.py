@@ -55,6 +55,7 @@ def train_versions(context: Context) -> None:
                 f"--space={version.space}",
                 f"--shards={catalog['shards']}",
                 f"--index={catalog['index']}",
+                f"--recall={catalog['recall']}",
                 f"--total-items={catalog['items']}",
                 f"--queries={directory / 'calibration_queries.npy'}",
             )

@@ -1,0 +1,153 @@
+"""The commands search, bench, bench-merge and demo, and the scenario runner."""
+
+import base64
+import json
+import signal
+import subprocess
+import sys
+import time
+
+import numpy as np
+import psutil
+import pytest
+from harness import (
+    REPOSITORY,
+    find_tool,
+    make_catalog,
+    make_queries,
+    run_lockstep,
+    start_lockstep,
+)
+from harness.binary import BINARY, make_environment
+
+CATALOG = make_catalog(tags=[["even"] if row % 2 == 0 else [] for row in range(3000)])
+QUERIES = make_queries(100)
+
+
+@pytest.fixture
+def cluster(store, start_cluster):
+    store.build_version("v1", CATALOG)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    return cluster
+
+
+@pytest.fixture
+def query_flags(tmp_path):
+    np.save(tmp_path / "queries.npy", QUERIES)
+    return ["--space", CATALOG.space, "--queries", tmp_path / "queries.npy"]
+
+
+def write_catalogs(directory, catalog):
+    np.save(directory / "vectors.npy", catalog.vectors)
+    np.save(directory / "shards.npy", catalog.shards)
+    entry = {"version": "v1", "space": catalog.space, "shards": catalog.shard_count}
+    entry |= {"vectors": "vectors.npy", "shard_assignment": "shards.npy"}
+    (directory / "catalogs.json").write_text(json.dumps({"versions": [entry]}))
+    return directory / "catalogs.json"
+
+
+def search_ids(cluster, *flags):
+    lines = cluster.run_command("search", "--json", *flags).stdout.splitlines()
+    return [list(map(int, json.loads(line)["ids"])) for line in lines]
+
+
+def test_search_prints_one_answer_per_row_in_order(cluster, query_flags):
+    ranking = np.argsort(-(QUERIES.astype(np.float64) @ CATALOG.vectors.T), axis=1)
+    assert search_ids(cluster, *query_flags, "--k=3") == ranking[:, :3].tolist()
+
+    even_ids = ranking[0][ranking[0] % 2 == 0].tolist()
+    flags = ["--k=3", "--limit=1", "--all-of=even", f"--exclude-ids={even_ids[0]}"]
+    assert search_ids(cluster, *query_flags, *flags) == [even_ids[1:4]]
+
+    neighbors = np.argsort(-(CATALOG.vectors @ CATALOG.vectors[7]))
+    assert search_ids(cluster, "--item-id=7", "--k=3") == [neighbors[neighbors != 7][:3].tolist()]
+
+    cluster.run_command("search", expected_status=2)
+    refusal = cluster.run_command("search", "--space=other", *query_flags[2:], expected_status=1)
+    assert CATALOG.space in refusal.stderr
+
+
+def test_bench_checks_answers_and_logs_requests(cluster, query_flags, tmp_path):
+    flags = [*query_flags, "--qps=100", "--duration=2s", "--window=1s", "--timeout=10s", "--json"]
+    flags += ["--catalogs", write_catalogs(tmp_path, CATALOG)]
+    log_path = tmp_path / "requests.jsonl"
+    report = json.loads(cluster.run_command("bench", *flags, "--request-log", log_path).stdout)
+    assert 140 < report["completed_count"] < 260
+    assert (report["error_count"], len(report["windows"]), report["recall"]["mean"]) == (0, 2, 1)
+
+    records = [json.loads(line) for line in log_path.read_text().splitlines()]
+    assert len(records) == report["completed_count"]
+    query = np.frombuffer(base64.b64decode(records[0]["vectors"][CATALOG.space]), "<f4")
+    ids = np.frombuffer(base64.b64decode(records[0]["ids"]), "<u8")
+    scores = np.frombuffer(base64.b64decode(records[0]["scores"]), "<f4")
+    np.testing.assert_allclose(CATALOG.vectors[ids] @ query, scores, atol=1e-4)
+
+    write_catalogs(tmp_path, CATALOG.perturb_shards([2]))
+    result = cluster.run_command("bench", *flags, "--batch-size=4", expected_status=1)
+    assert json.loads(result.stdout)["mixed_count"] > 0
+
+
+def test_two_load_generators_survive_router_failures_and_merge(cluster, query_flags, tmp_path):
+    start_time = time.time() + 4
+    flags = [*query_flags, "--qps=100", "--duration=5s", f"--start-time={start_time}"]
+    paths = [tmp_path / f"result-{seed}.json" for seed in range(2)]
+    generators = [
+        cluster.start_command("bench", *flags, f"--seed={seed}", f"--result-file={path}")
+        for seed, path in enumerate(paths)
+    ]
+    time.sleep(start_time + 1 - time.time())
+    cluster.routers[0].pause()
+    time.sleep(2)
+    cluster.routers[0].resume()
+    cluster.routers[1].kill()
+    for generator in generators:
+        _, errors = generator.communicate(timeout=60)
+        assert generator.returncode == 0, errors
+    report = json.loads(run_lockstep("bench-merge", "--json", *paths).stdout)
+    assert (report["offered_qps"], report["error_count"]) == (200, 0)
+    assert 850 < report["completed_count"] < 1150
+
+
+def test_interrupted_demo_cleans_up(tmp_path):
+    demo = start_lockstep("demo", environment={"TMPDIR": str(tmp_path)})
+    assert any("QPS" in line for line in demo.stdout)
+    children = psutil.Process(demo.pid).children()
+    demo.send_signal(signal.SIGINT)
+    demo.communicate(timeout=60)
+    assert children
+    assert not any(child.is_running() for child in children)
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.slow
+def test_demo_has_no_failed_or_wrong_answer(tmp_path):
+    output = run_lockstep("demo", environment={"TMPDIR": str(tmp_path)}, timeout_s=600).stdout
+    assert "v2: " in output
+    for counter in ("failed", "mixed", "incomplete", "wrong"):
+        assert f"\n{counter:12}0\n" in output
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.slow
+def test_peak_hour_scenario_on_one_machine(tmp_path):
+    scenarios = [
+        REPOSITORY / f"deploy/scenarios/{name}.toml" for name in ("peak-hour", "one-machine")
+    ]
+    command = [
+        sys.executable,
+        REPOSITORY / "scripts/benchmarks/run_scenario.py",
+        "local",
+        *scenarios,
+    ]
+    command += [f"--data-directory={tmp_path}/data", f"--output-directory={tmp_path}"]
+    command += [f"--lockstep={BINARY}", f"--minio={find_tool('minio')}"]
+    command += [f"--chart={tmp_path}/chart.png"]
+    subprocess.run(command, env=make_environment(), timeout=900)
+
+    report = json.loads((tmp_path / "report.json").read_text())
+    # Latency depends on the machine, and the initial version gets too few samples for a mean.
+    failures = {name for name, passed in report["criteria"].items() if not passed}
+    assert failures <= {"window_p99", "p999", "recall"}
+    assert report["load"]["recall"]["at_recall"]
+    assert (tmp_path / "chart.png").exists()
