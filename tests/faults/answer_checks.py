@@ -1,0 +1,221 @@
+"""P1 to P4 and the blocklist: each answer against a float64 search of the source vectors."""
+
+import bisect
+import math
+from collections import defaultdict
+
+import numpy as np
+from harness.reference import compute_scores
+
+from faults.record import Violation, get_action, list_targets
+
+BLOCKLIST_DELAY_S = 2.0
+# The default target of 0.95, less the sampling error of the builder's queries and of these.
+MIN_MEAN_RECALL = 0.94
+MIN_SHARD_RECALL = 0.85
+MIN_RECALL_SAMPLE_COUNT = 300
+# An ivf answer that misses every one of this many true hits of one shard has lost that shard.
+MIN_LOST_HIT_COUNT = 12
+# The reference keeps this many rows beyond k, to replace blocked ids.
+SPARE_ROW_COUNT = 64
+
+
+class Reference:
+    """The true ranking of one version."""
+
+    def __init__(self, catalog):
+        self.catalog = catalog
+        self._vectors = catalog.vectors.astype(np.float64)
+        self._rankings = {}
+
+    def find_rows(self, ids):
+        """Returns -1 for an unknown id."""
+        return np.array([self.catalog.rows_by_id.get(item_id, -1) for item_id in ids.tolist()], int)
+
+    def compute_scores(self, rows, query):
+        return compute_scores(self.catalog.metric, self._vectors[rows], query)
+
+    def rank_rows(self, query, k):
+        """Returns the best k + SPARE_ROW_COUNT rows, best first."""
+        key = (query.tobytes(), k)
+        if key not in self._rankings:
+            costs = -np.einsum("ij,j->i", self._vectors, query.astype(np.float64))
+            rows = np.argpartition(costs, k + SPARE_ROW_COUNT)[: k + SPARE_ROW_COUNT]
+            self._rankings[key] = rows[np.argsort(costs[rows])]
+        return self._rankings[key]
+
+
+class BlocklistHistory:
+    """A change may apply from the start of its command, and must BLOCKLIST_DELAY_S after the end."""
+
+    def __init__(self, record):
+        self._record = record
+        self._changes = [
+            command
+            for command in record.commands
+            if command["arguments"][:2] in (["blocklist", "add"], ["blocklist", "remove"])
+        ]
+        self._start_times = [change["start_time"] for change in self._changes]
+        # The blocklist before the first change, and after each.
+        self._states = [frozenset()]
+        for change in self._changes:
+            _, action, *ids = change["arguments"]
+            apply_change = frozenset.union if action == "add" else frozenset.difference
+            self._states.append(apply_change(self._states[-1], map(int, ids)))
+        self._settled_times = [self._compute_settled_time(change) for change in self._changes]
+
+    def get_blocked_ids(self, request):
+        """Returns the ids that the answer must omit, and those that it may omit."""
+        last = bisect.bisect(self._start_times, request.end_time)
+        first = next(
+            (index for index in range(last) if self._settled_times[index][0] > request.send_time),
+            last,
+        )
+        first_optional = next(
+            (index for index in range(last) if self._settled_times[index][1] > request.send_time),
+            last,
+        )
+        return (
+            frozenset.intersection(*self._states[first : last + 1]),
+            frozenset.union(*self._states[first_optional : last + 1]),
+        )
+
+    def get_state(self, time):
+        return self._states[bisect.bisect(self._start_times, time)]
+
+    def _compute_settled_time(self, change):
+        """Returns from when its added ids must be absent, and from when its removed ids present.
+
+        Routers and nodes both apply the blocklist. A router that is cut off together with nodes
+        cannot learn of an addition. Any server that is cut off goes on omitting a removed id.
+        """
+        if change["exit_status"] != 0:
+            return math.inf, math.inf
+        addition_time = removal_time = change["end_time"]
+        for fault in self._record.list_faults(change["start_time"], change["end_time"]):
+            has_routers, has_nodes = list_targets(fault, "router"), list_targets(fault, "node")
+            if has_routers or has_nodes:
+                removal_time = max(removal_time, fault["end_time"])
+            if has_routers and has_nodes and get_action(fault) != "kill":
+                addition_time = max(addition_time, fault["end_time"])
+        return addition_time + BLOCKLIST_DELAY_S, removal_time + BLOCKLIST_DELAY_S
+
+
+def check_labels(answer, catalogs):
+    if answer.version not in catalogs:
+        return answer.make_violation("P10", "a version that must never be active answered")
+    if answer.space != catalogs[answer.version].space or answer.space not in answer.vectors:
+        message = f"the answer has space {answer.space}, the request {list(answer.vectors)}"
+        return answer.make_violation("P2", message)
+    if answer.missing_shards:
+        return answer.make_violation("P3", f"shards {answer.missing_shards} are missing")
+    if not len(set(answer.ids.tolist())) == len(answer.ids) == len(answer.scores) == answer.k:
+        return answer.make_violation("P3", f"the answer does not hold k={answer.k} distinct ids")
+    if (np.lexsort((answer.ids, -answer.scores)) != np.arange(answer.k)).any():
+        return answer.make_violation("P4", "the order is not descending score, then ascending id")
+    return None
+
+
+def check_scores(answer, reference, rows):
+    if (rows < 0).any():
+        return answer.make_violation("P1", f"ids {answer.ids[rows < 0]} are not in the version")
+
+    def list_wrong_ids(query):
+        scores, tolerances = reference.compute_scores(rows, query)
+        return answer.ids[~(np.abs(scores - answer.scores) <= tolerances)]
+
+    wrong_ids = list_wrong_ids(answer.vectors[answer.space])
+    if len(wrong_ids) == 0:
+        return None
+    if any(len(list_wrong_ids(query)) == 0 for query in answer.vectors.values()):
+        return answer.make_violation("P2", "the scores are those of another space's query vector")
+    return answer.make_violation("P1", f"the scores of ids {wrong_ids} are not the version's")
+
+
+def check_exact_hits(answer, reference, rows, missed_rows):
+    scores, tolerances = reference.compute_scores(missed_rows, answer.vectors[answer.space])
+    better_rows = missed_rows[scores - tolerances > answer.scores[-1]]
+    if len(better_rows) == 0:
+        return None
+    shards = reference.catalog.shards
+    promise = "P4" if np.isin(shards[better_rows], shards[rows]).any() else "P3"
+    message = f"better ids {reference.catalog.ids[better_rows]} of shards {shards[better_rows]}"
+    return answer.make_violation(promise, f"{message} are missing")
+
+
+class RecallTally:
+    """The true and the missed hits of one ivf version, by shard."""
+
+    def __init__(self):
+        self.answer_count = self.true_counts = self.missed_counts = 0
+        self.time = 0
+
+    def add_answer(self, answer, catalog, true_rows, missed_rows):
+        true_counts, missed_counts = (
+            np.bincount(catalog.shards[rows], minlength=catalog.shard_count)
+            for rows in (true_rows, missed_rows)
+        )
+        self.answer_count += 1
+        self.true_counts += true_counts
+        self.missed_counts += missed_counts
+        self.time = answer.send_time
+        is_lost = (true_counts == missed_counts) & (true_counts >= MIN_LOST_HIT_COUNT)
+        if is_lost.any():
+            return answer.make_violation("P3", f"shards {np.flatnonzero(is_lost)} gave no hit")
+        return None
+
+    def check_recall(self, version):
+        if self.answer_count < MIN_RECALL_SAMPLE_COUNT:
+            return
+        mean_recall = 1 - self.missed_counts.sum() / self.true_counts.sum()
+        shard_recall = (1 - self.missed_counts / np.maximum(1, self.true_counts)).min()
+        if mean_recall < MIN_MEAN_RECALL or shard_recall < MIN_SHARD_RECALL:
+            message = f"mean recall {mean_recall:.3f}, and {shard_recall:.3f} in its worst shard"
+            yield Violation("P4", self.time, f"version {version} has {message}")
+
+
+class AnswerChecker:
+    def __init__(self, record, dataset):
+        self._is_exact = dataset.options.index == "exact"
+        self._catalogs = dataset.catalogs
+        self._references = {name: Reference(catalog) for name, catalog in self._catalogs.items()}
+        self._blocklist = BlocklistHistory(record)
+        self._first_answers = {}
+        self.tallies = defaultdict(RecallTally)
+
+    def check_answer(self, answer):
+        """Returns the answer's first violation, or None."""
+        if violation := check_labels(answer, self._catalogs):
+            return violation
+        reference, query = self._references[answer.version], answer.vectors[answer.space]
+        rows = reference.find_rows(answer.ids)
+        if violation := check_scores(answer, reference, rows):
+            return violation
+        blocked_ids, optional_ids = self._blocklist.get_blocked_ids(answer)
+        if leaked_ids := blocked_ids.intersection(answer.ids.tolist()):
+            return answer.make_violation("blocklist", f"ids {sorted(leaked_ids)} are blocked")
+
+        ranked_rows = reference.rank_rows(query, answer.k)
+        ranked_ids = reference.catalog.ids[ranked_rows].tolist()
+        true_rows = ranked_rows[[item_id not in optional_ids for item_id in ranked_ids]][: answer.k]
+        missed_rows = np.setdiff1d(true_rows, rows, assume_unique=True)
+        if not self._is_exact:
+            tally = self.tallies[answer.version]
+            return tally.add_answer(answer, reference.catalog, true_rows, missed_rows)
+        return check_exact_hits(answer, reference, rows, missed_rows) or self._compare_bits(
+            answer, query, frozenset(optional_ids.difference(answer.ids.tolist()))
+        )
+
+    def _compare_bits(self, answer, query, omitted_ids):
+        content = (answer.ids.tobytes(), answer.scores.tobytes())
+        key = (answer.version, query.tobytes(), answer.k, omitted_ids)
+        if self._first_answers.setdefault(key, content) != content:
+            return answer.make_violation("P4", "the same query had another answer before")
+        return None
+
+
+def check_answers(record, dataset):
+    checker = AnswerChecker(record, dataset)
+    yield from filter(None, map(checker.check_answer, record.list_answers()))
+    for version, tally in checker.tallies.items():
+        yield from tally.check_recall(version)

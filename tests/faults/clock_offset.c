@@ -1,0 +1,55 @@
+// An LD_PRELOAD library that adds an offset to one process's wall clock. The offset is the int64
+// number of seconds in the file CLOCK_OFFSET_FILE, and may change at any time.
+//
+// libfaketime 0.9.10 does not convert the absolute timeouts of futex calls, so Abseil's timed waits
+// would last as long as the offset.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <stdarg.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+
+enum { kSyscallArgumentCount = 6 };
+
+static const volatile int64_t* offset_seconds;
+static int (*real_clock_gettime)(clockid_t, struct timespec*);
+static long (*real_syscall)(long, ...);
+
+__attribute__((constructor)) static void MapOffsetFile(void) {
+  const int descriptor = open(getenv("CLOCK_OFFSET_FILE"), O_RDONLY);
+  offset_seconds = mmap(NULL, sizeof(int64_t), PROT_READ, MAP_SHARED, descriptor, 0);
+}
+
+// Other libraries' constructors may read the clock first.
+static int64_t GetOffsetSeconds(void) { return offset_seconds == NULL ? 0 : *offset_seconds; }
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  if (real_clock_gettime == NULL) real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
+  const int result = real_clock_gettime(clock, time);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += GetOffsetSeconds();
+  return result;
+}
+
+long syscall(long number, ...) {
+  if (real_syscall == NULL) real_syscall = dlsym(RTLD_NEXT, "syscall");
+  long arguments[kSyscallArgumentCount];
+  va_list list;
+  va_start(list, number);
+  for (int index = 0; index < kSyscallArgumentCount; ++index) arguments[index] = va_arg(list, long);
+  va_end(list);
+
+  struct timespec deadline;
+  if (number == SYS_futex && (arguments[1] & FUTEX_CLOCK_REALTIME) != 0 && arguments[3] != 0) {
+    deadline = *(const struct timespec*)arguments[3];
+    deadline.tv_sec -= GetOffsetSeconds();
+    arguments[3] = (long)&deadline;
+  }
+  return real_syscall(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4],
+                      arguments[5]);
+}

@@ -1,0 +1,127 @@
+"""The versions and queries of a run, all determined by a DatasetOptions."""
+
+import json
+import shutil
+from dataclasses import dataclass, replace
+
+import numpy as np
+from harness import Catalog, Store
+
+from faults.workload import CORRUPT_VERSION, MISLABELLED_VERSION, SPACES, STALE_VERSION
+
+QUERY_COUNT = 1000
+CALIBRATION_QUERY_COUNT = 2000
+ITEMS_PER_CLUSTER = 200
+REFRESHED_SHARDS = [0, 1, 2]
+BLOCKLIST_CANDIDATE_COUNT = 24
+
+
+@dataclass(frozen=True)
+class DatasetOptions:
+    seed: int
+    item_count: int = 12_000
+    # The same in both spaces, so that only the scores reveal a search in the wrong one.
+    dimension: int = 32
+    shard_count: int = 12
+    index: str = "exact"
+
+
+class Dataset:
+    """Each space s has the version s1 and its refresh s2. Both spaces hold the same ids."""
+
+    def __init__(self, options):
+        self.options = options
+        self._random = np.random.default_rng(options.seed)
+        self._centres = self._draw_gaussian(options.item_count // ITEMS_PER_CLUSTER)
+        items = self._draw_points(options.item_count)
+        queries = self._draw_points(QUERY_COUNT + CALIBRATION_QUERY_COUNT)
+        # Most ids do not fit in a double, and half do not fit in an int64.
+        ids = np.arange(1, len(items) + 1, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+        self.catalogs, self.queries, self._calibration_queries = {}, {}, {}
+        for space in SPACES:
+            rotation = np.linalg.qr(self._draw_gaussian(options.dimension))[0]
+            vectors = rotate_rows(items + 0.1 * self._draw_gaussian(len(items)), rotation)
+            self.queries[space], self._calibration_queries[space] = np.split(
+                rotate_rows(queries, rotation), [QUERY_COUNT]
+            )
+            shards = self._assign_shards(vectors)
+            base = Catalog(vectors, ids, space, shard_count=options.shard_count, shards=shards)
+            self.catalogs |= {f"{space}1": base, f"{space}2": self._refresh_catalog(base)}
+        best_rows = np.einsum("ij,kj->ik", queries[:BLOCKLIST_CANDIDATE_COUNT], items).argmax(
+            axis=1
+        )
+        # Ids that many answers hold unless they are blocked.
+        self.blocklist_candidates = sorted(set(ids[best_rows].tolist()))
+
+    def write_files(self, directory):
+        """Writes queries-SPACE.npy and store/, and returns the size of the largest segment."""
+        store = Store(directory / "store")
+        for space in SPACES:
+            np.save(directory / f"queries-{space}.npy", self.queries[space])
+            base = self._build_version(store, f"{space}1", self.catalogs[f"{space}1"])
+            store.build_refresh(f"{space}2", base, self.catalogs[f"{space}2"], REFRESHED_SHARDS)
+        self._build_bad_versions(store, Store(directory / "other-store"))
+        manifests = [read_manifest(store, name) for name in self.catalogs]
+        assert {manifest["index_type"] for manifest in manifests} == {self.options.index}
+        return max(
+            int(segment["blob"]["size_bytes"])
+            for manifest in manifests
+            for segment in manifest["segments"]
+        )
+
+    def _build_version(self, store, name, catalog):
+        queries = self._calibration_queries[catalog.space]
+        return store.build_version(name, catalog, queries, index=self.options.index)
+
+    def _build_bad_versions(self, store, other_store):
+        first, second = (self.catalogs[f"{space}1"] for space in SPACES)
+        changed = first.perturb_shards(range(first.shard_count), scale=0.01)
+        base = self._build_version(store, "never-active", changed)
+        store.build_refresh(STALE_VERSION, base, first, REFRESHED_SHARDS)
+
+        self._build_version(
+            store, CORRUPT_VERSION, replace(changed, vectors=changed.vectors * 1.01)
+        )
+        digest = read_manifest(store, CORRUPT_VERSION)["segments"][-1]["blob"]["digest"]
+        content = bytearray((store.path / "blobs" / digest).read_bytes())
+        content[len(content) // 2] ^= 1
+        (store.path / "blobs" / digest).write_bytes(content)
+
+        # In another store the builder has no version to compare them with.
+        for space, source in zip(SPACES, [second, first], strict=True):
+            shutil.rmtree(other_store.path, ignore_errors=True)
+            catalog = replace(source, space=space)
+            queries = self._calibration_queries[source.space]
+            name = f"{MISLABELLED_VERSION}-{space}"
+            other_store.build_version(name, catalog, queries, index=self.options.index)
+            shutil.copytree(other_store.path, store.path, dirs_exist_ok=True)
+        shutil.rmtree(other_store.path)
+
+    def _draw_gaussian(self, row_count):
+        return self._random.standard_normal((row_count, self.options.dimension), dtype=np.float32)
+
+    def _draw_points(self, row_count):
+        centres = self._centres[self._random.integers(len(self._centres), size=row_count)]
+        return centres + 0.5 * self._draw_gaussian(row_count)
+
+    def _assign_shards(self, vectors):
+        """Shards have equal sizes. For exact they are skewed, so that routers have to ask again."""
+        keys = vectors[:, 0] if self.options.index == "exact" else self._random.random(len(vectors))
+        return np.argsort(np.argsort(keys)) * self.options.shard_count // len(vectors)
+
+    def _refresh_catalog(self, base):
+        """Changes the vectors of REFRESHED_SHARDS, moves items among them, and replaces some ids."""
+        rows = np.flatnonzero(np.isin(base.shards, REFRESHED_SHARDS))
+        shards, ids = base.shards.copy(), base.ids.copy()
+        shards[rows] = self._random.permutation(shards[rows])
+        ids[rows[::10]] += np.uint64(1)
+        return replace(base.perturb_shards(REFRESHED_SHARDS), shards=shards, ids=ids)
+
+
+def rotate_rows(rows, rotation):
+    # Unlike BLAS, einsum gives the same bits on every machine and thread count.
+    return np.einsum("ij,jk->ik", rows, rotation).astype(np.float32)
+
+
+def read_manifest(store, name):
+    return json.loads((store.path / "versions" / f"{name}.json").read_text())

@@ -1,0 +1,249 @@
+"""P5 to P10: the order of commands, answers and statuses. Each check yields Violations."""
+
+import bisect
+import itertools
+import math
+from collections import Counter, defaultdict
+
+from faults.answer_checks import BlocklistHistory
+from faults.record import Violation, get_action, list_targets
+
+# A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
+MAX_OVERHEAD_BYTES = 160 << 20
+# After these a router still has to answer every query by itself.
+ACTIONS_THAT_SPARE_ROUTERS = {"step_clock", "cut_from_etcd"}
+ACTIONS_THAT_SPARE_NODES = {"step_clock", "straggle", "slow", "cut_from_routers"}
+
+
+def find_regressions(observations):
+    """observations are (start_time, end_time, epoch, item), ordered by start_time.
+
+    Yields each item whose epoch is below that of one that had ended before it started.
+    """
+    ended = sorted(observations, key=lambda observation: observation[1])
+    end_times = [observation[1] for observation in ended]
+    highest_epochs = [0, *itertools.accumulate((observation[2] for observation in ended), max)]
+    for start_time, _, epoch, item in observations:
+        highest_epoch = highest_epochs[bisect.bisect_left(end_times, start_time)]
+        if epoch < highest_epoch:
+            yield item, highest_epoch
+
+
+def check_epoch_order(record):
+    """P5: min_epoch holds, and the epochs of one router, or of the status, never decrease."""
+    by_router = defaultdict(list)
+    for answer in record.list_answers():
+        by_router[answer.router].append((answer.send_time, answer.end_time, answer.epoch, answer))
+        if answer.epoch < answer.min_epoch:
+            yield answer.make_violation("P5", f"min_epoch was {answer.min_epoch}")
+    for observations in by_router.values():
+        for answer, epoch in find_regressions(observations):
+            yield answer.make_violation("P5", f"the router had already answered at epoch {epoch}")
+    samples = [
+        (status["start_time"], status["end_time"], status["epoch"], status)
+        for status in record.statuses
+    ]
+    for status, epoch in find_regressions(samples):
+        message = f"the status from {status['leader']} has epoch {status['epoch']} after {epoch}"
+        yield Violation("P5", status["start_time"], message)
+
+
+def check_epoch_versions(record):
+    """P5 and P2: each command creates one epoch, which names its version wherever it appears."""
+    activations = record.list_activations()
+    # The last command may have taken effect although it failed.
+    activations += [
+        command
+        for command in record.commands[-1:]
+        if "activated_version" in command and command["exit_status"] != 0
+    ]
+
+    def is_activated(version, epoch, time):
+        if not 1 <= epoch <= len(activations):
+            return False
+        command = activations[epoch - 1]
+        return command["activated_version"] == version and command["start_time"] <= time
+
+    for answer in record.list_answers():
+        if not is_activated(answer.version, answer.version_epoch, answer.end_time):
+            message = f"no command had activated the version as epoch {answer.version_epoch}"
+            yield answer.make_violation("P5", message)
+        elif not 0 <= answer.epoch - answer.version_epoch <= (len(answer.vectors) == 1):
+            message = f"version_epoch {answer.version_epoch} is not the version to choose"
+            yield answer.make_violation("P2", message)
+    for status in record.statuses:
+        active = status["active"]
+        if active and not is_activated(active["version"], status["epoch"], status["end_time"]):
+            message = f"no command had activated {active['version']} as epoch {status['epoch']}"
+            yield Violation("P5", status["start_time"], message)
+
+
+def check_activation_barrier(record):
+    """P5: once a command has reported active, a router with a lease uses no older epoch."""
+    for router in {request.router for request in record.requests}:
+        barrier_times = [
+            find_barrier_time(record, command, router) for command in record.list_activations()
+        ]
+        for answer in record.list_answers():
+            later_times = barrier_times[answer.epoch :]
+            if answer.router == router and min(later_times, default=math.inf) < answer.send_time:
+                yield answer.make_violation("P5", "a later epoch had been reported active")
+
+
+def find_barrier_time(record, command, router):
+    """A router that a fault may have cost its lease is bound from when a status lists it."""
+    faults = record.list_faults(command["start_time"], command["end_time"])
+    if not any(router in fault["targets"] or list_targets(fault, "etcd") for fault in faults):
+        return command["end_time"]
+    return min(
+        (
+            status["end_time"]
+            for status in record.statuses
+            if status["start_time"] > command["end_time"]
+            and any(entry["name"] == router for entry in status["routers"])
+        ),
+        default=math.inf,
+    )
+
+
+def list_replicas(status, state=None):
+    return {
+        (node["name"], replica["version"], replica["shard"])
+        for node in status["nodes"]
+        for replica in node["replicas"]
+        if state in (None, replica["state"])
+    }
+
+
+def check_warm_first(record):
+    """P6: a replica that is assigned while nodes load cold ones does not serve until that ends."""
+    for fault in record.faults:
+        if get_action(fault) != "cold":
+            continue
+        statuses = [
+            status
+            for status in record.statuses
+            if fault["injection_time"] < status["start_time"]
+            and status["end_time"] < fault["healing_time"]
+        ]
+        if not statuses:
+            continue
+        # By node and shard, because a refresh lists its base's warm replicas as its own.
+        known_replicas = {(node, shard) for node, _, shard in list_replicas(statuses[0])}
+        for status in statuses:
+            for node, version, shard in list_replicas(status, "serving"):
+                if node in fault["targets"] and (node, shard) not in known_replicas:
+                    message = f"{node} serves the cold shard {shard} of version {version}"
+                    yield Violation("P6", status["start_time"], message)
+
+
+def check_memory_limit(record):
+    """P7: index bytes stay within the limit, and the resident set within a constant of it."""
+    for status in record.statuses:
+        for node in status["nodes"]:
+            limit_bytes = node["index_memory_limit_bytes"]
+            for name, allowance in [
+                ("index_bytes", 0),
+                ("peak_index_bytes", 0),
+                ("resident_set_bytes", MAX_OVERHEAD_BYTES),
+            ]:
+                if node[name] > limit_bytes + allowance:
+                    message = f"{node['name']} has {name}={node[name]}, limit {limit_bytes}"
+                    yield Violation("P7", status["start_time"], message)
+
+
+def check_replica_floor(record):
+    """P7: each shard in use has min_replicas serving replicas, less one while nodes have failed."""
+    for status in record.statuses:
+        floor = status["min_replicas"]
+        for fault in record.list_faults(status["start_time"], status["end_time"]):
+            if list_targets(fault, "node") and get_action(fault) not in ACTIONS_THAT_SPARE_NODES:
+                floor = 0 if is_outage(fault) else min(floor, status["min_replicas"] - 1)
+        counts = Counter((version, shard) for _, version, shard in list_replicas(status, "serving"))
+        for version in filter(None, [status["active"], status["previous"]]):
+            count, shard = min(
+                (counts[version["version"], shard], shard)
+                for shard in range(version["shard_count"])
+            )
+            if count < floor:
+                message = f"shard {shard} of {version['version']} has {count} serving replicas"
+                yield Violation("P7", status["start_time"], message)
+
+
+def is_outage(fault):
+    """Returns whether the fault is beyond P8."""
+    return fault["fault"].endswith(" everything") and get_action(fault) == "kill"
+
+
+def list_resident_intervals(record, space):
+    """Returns when the commands guarantee that a version in space is active or retained."""
+    intervals, active_space = [], None
+    for command in record.commands:
+        is_open = bool(intervals) and intervals[-1][1] == math.inf
+        if "activated_version" in command and command["exit_status"] == 0:
+            active_space = command["activated_version"][0]
+            if active_space == space and not is_open:
+                intervals.append([command["end_time"], math.inf])
+        elif command["arguments"] == ["retire"] and is_open and active_space != space:
+            intervals[-1][1] = command["start_time"]
+    return intervals
+
+
+def check_availability(record):
+    """P8: a query fails only in an outage, for an absent space, or with its one router."""
+    spaces = {space for request in record.requests for space in request.vectors}
+    intervals = {space: list_resident_intervals(record, space) for space in spaces}
+    for request in record.requests:
+        if request.code == "OK":
+            continue
+        faults = record.list_faults(request.send_time, request.end_time)
+        is_resident = len(request.vectors) > 1 or any(
+            start_time < request.send_time and request.end_time < end_time
+            for space in request.vectors
+            for start_time, end_time in intervals[space]
+        )
+        has_lost_router = any(
+            request.client in fault["targets"]
+            and get_action(fault) not in ACTIONS_THAT_SPARE_ROUTERS
+            for fault in faults
+        )
+        if is_resident and not has_lost_router and not any(map(is_outage, faults)):
+            yield request.make_violation("P8", f"{request.code}: {request.message}")
+
+
+def check_durability(record):
+    """P9: acknowledged commands stay in effect, and the cluster finishes every change."""
+    for message in record.errors:
+        yield Violation("P9", record.commands[-1]["start_time"], message)
+    end_times = [command["end_time"] for command in record.list_activations()]
+    for status in record.statuses:
+        if status["epoch"] < (epoch := bisect.bisect(end_times, status["start_time"])):
+            message = f"the status has epoch {status['epoch']} after {epoch} was acknowledged"
+            yield Violation("P9", status["start_time"], message)
+    blocklist = BlocklistHistory(record)
+    for command in record.commands:
+        if command["arguments"] == ["blocklist", "list"] and command["exit_status"] == 0:
+            listed_ids = set(map(int, command["stdout"].split()))
+            if differing_ids := listed_ids ^ blocklist.get_state(command["start_time"]):
+                message = f"the blocklist differs from the acknowledged one in {differing_ids}"
+                yield Violation("P9", command["start_time"], message)
+
+
+def check_containment(record):
+    """P10: the rollout of a bad version fails. check_labels sees to it that none answers."""
+    for command in record.commands:
+        if command["must_fail"] and command["exit_status"] == 0:
+            yield Violation("P10", command["start_time"], f"{command['arguments']} succeeded")
+
+
+HISTORY_CHECKS = [
+    check_epoch_order,
+    check_epoch_versions,
+    check_activation_barrier,
+    check_warm_first,
+    check_memory_limit,
+    check_replica_floor,
+    check_availability,
+    check_durability,
+    check_containment,
+]

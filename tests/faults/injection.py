@@ -1,0 +1,169 @@
+"""Faults. A fault is "ACTION TARGET": a key of ACTIONS and a key of TARGETS.
+
+An action is a generator that injects the fault, yields, and heals it.
+"""
+
+import contextlib
+import shutil
+import signal
+from functools import partial
+
+from harness import wait_until
+
+from faults.deployment import DISK_SIZE
+
+CLOCK_STEP_S = 2 * 86400
+
+
+def select_zone(deployment, random, status):
+    zone = random.choice(deployment.nodes).zone
+    return [server for server in deployment.servers if server.zone == zone]
+
+
+TARGETS = {
+    "node": lambda deployment, random, status: [random.choice(deployment.nodes)],
+    "nodes": lambda deployment, random, status: deployment.nodes,
+    "zone": select_zone,
+    "router": lambda deployment, random, status: [random.choice(deployment.routers)],
+    "routers": lambda deployment, random, status: deployment.routers,
+    "leader": lambda deployment, random, status: [
+        server for server in deployment.controllers if server.name == status["leader"]
+    ],
+    "etcd_leader": lambda deployment, random, status: [wait_until(deployment.find_etcd_leader)],
+    "etcd_majority": lambda deployment, random, status: random.sample(deployment.etcd_members, 2),
+    "control_plane": lambda deployment, random, status: (
+        deployment.etcd_members + deployment.controllers
+    ),
+    "store": lambda deployment, random, status: deployment.stores,
+    "everything": lambda deployment, random, status: deployment.servers,
+}
+
+
+def kill_servers(deployment, servers, random, change_disk=lambda server, random: None):
+    for server in servers:
+        server.send_signal(signal.SIGKILL)
+    for server in servers:
+        server.stop()
+    yield
+    for server in servers:
+        change_disk(server, random)
+        server.start()
+
+
+def pause_servers(deployment, servers, random):
+    for server in servers:
+        server.send_signal(signal.SIGSTOP)
+    yield
+    for server in servers:
+        server.send_signal(signal.SIGCONT)
+
+
+def restart_in_turn(deployment, servers, random):
+    """Follows the procedure for an upgrade in docs/deployment.md."""
+    for server in random.sample(servers, len(servers)):
+        server.stop(signal.SIGTERM)
+        server.start()
+        wait_until(partial(deployment.check_readiness, [server]), server.name, timeout_s=120)
+    yield
+
+
+def set_node_faults(deployment, servers, random, **settings):
+    for node in servers:
+        deployment.set_node_faults(node, **settings)
+    yield
+    for node in servers:
+        deployment.set_node_faults(node)
+
+
+def partition_network(deployment, servers, random, peer_roles=None, inbound=True, outbound=True):
+    """Drops packets between servers and those of peer_roles, by default every other host."""
+    hosts = [server.host for server in servers]
+    peers = deployment.network.hosts
+    if peer_roles is not None:
+        peers = [server.host for server in deployment.servers if server.role in peer_roles]
+    peers = [peer for peer in peers if peer not in hosts]
+    deployment.network.drop_packets(*[(peers, hosts)] * inbound, *[(hosts, peers)] * outbound)
+    yield
+    deployment.network.drop_packets()
+
+
+def step_clocks(deployment, servers, random):
+    """Steps each wall clock forwards or backwards, and later corrects it."""
+    for server in servers:
+        server.set_clock_offset(random.choice([-1, 1]) * random.randint(1, CLOCK_STEP_S))
+    yield
+    for server in servers:
+        server.set_clock_offset(0)
+
+
+def get_disk(server):
+    return server.host.resolve_path(server.data_directory)
+
+
+def erase_disk(server, random=None):
+    server.host.run_command("find", server.data_directory, "-mindepth", "1", "-delete")
+
+
+def corrupt_disk(server, random):
+    """Truncates each file, or inverts one of its bytes."""
+    for path in sorted(get_disk(server).rglob("*")):
+        if path.is_file() and (content := bytearray(path.read_bytes())):
+            offset = random.randrange(len(content))
+            content[offset] ^= 0xFF
+            path.write_bytes(content[:offset] if random.random() < 0.3 else content)
+
+
+def get_backup_directory(server):
+    return server.data_directory.with_suffix(".backup")
+
+
+def back_up_disk(server):
+    """Saves what restore_old_disk brings back."""
+    server.send_signal(signal.SIGSTOP)
+    shutil.copytree(get_disk(server), get_backup_directory(server))
+    server.send_signal(signal.SIGCONT)
+
+
+def restore_old_disk(server, random):
+    erase_disk(server)
+    shutil.copytree(get_backup_directory(server), get_disk(server), dirs_exist_ok=True)
+
+
+def fill_disks(deployment, servers, random):
+    """Restarts each server on an empty disk to which nothing can be written."""
+    for server in servers:
+        server.stop()
+        erase_disk(server)
+        server.host.run_command("mount", "-oremount,size=4k", server.data_directory)
+        (get_disk(server) / "filler").write_bytes(bytes(4096))
+        server.start()
+    yield
+    for server in servers:
+        server.host.run_command("mount", f"-oremount,size={DISK_SIZE}", server.data_directory)
+
+
+SERVER_ROLES = ["etcd", "controller", "router", "node", "store"]
+ACTIONS = {
+    name: contextlib.contextmanager(action)
+    for name, action in {
+        "kill": kill_servers,
+        "pause": pause_servers,
+        "restart_in_turn": restart_in_turn,
+        "slow": partial(set_node_faults, slowdown=5, delay_probability=1, delay_ms=4000),
+        "straggle": partial(set_node_faults, delay_probability=0.02, delay_ms=100),
+        "cold": partial(set_node_faults, cold_slowdown=10),
+        "isolate": partition_network,
+        "drop_inbound": partial(partition_network, outbound=False),
+        "drop_outbound": partial(partition_network, inbound=False),
+        # Clients still reach both sides.
+        "split": partial(partition_network, peer_roles=SERVER_ROLES),
+        "cut_from_etcd": partial(partition_network, peer_roles=["etcd"]),
+        "cut_from_routers": partial(partition_network, peer_roles=["router"]),
+        "cut_from_nodes": partial(partition_network, peer_roles=["node"]),
+        "step_clock": step_clocks,
+        "empty_disk": partial(kill_servers, change_disk=erase_disk),
+        "corrupt_disk": partial(kill_servers, change_disk=corrupt_disk),
+        "old_disk": partial(kill_servers, change_disk=restore_old_disk),
+        "full_disk": fill_disks,
+    }.items()
+}

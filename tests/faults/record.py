@@ -1,0 +1,129 @@
+"""The record of a run, as recorder.py wrote it."""
+
+import base64
+import json
+from dataclasses import dataclass, field
+
+import numpy as np
+
+
+@dataclass(frozen=True)
+class Violation:
+    # A promise of docs/guarantees.md, such as "P1".
+    promise: str
+    # Unix time.
+    time: float
+    message: str
+
+
+@dataclass
+class Request:
+    """A query and its reply. router is the one that gave the reply."""
+
+    client: str
+    router: str
+    send_time: float
+    end_time: float
+    vectors: dict
+    k: int
+    min_epoch: int = 0
+    code: str = "OK"
+    message: str = ""
+    epoch: int = 0
+    version: str = ""
+    version_epoch: int = 0
+    space: str = ""
+    missing_shards: list = field(default_factory=list)
+    ids: np.ndarray = None
+    scores: np.ndarray = None
+
+    def make_violation(self, promise, message):
+        origin = f"client {self.client}, {self.router}"
+        if self.code == "OK":
+            origin += f", version {self.version}, epoch {self.epoch}"
+        return Violation(promise, self.send_time, f"{message} ({origin})")
+
+
+@dataclass
+class Record:
+    """Every list is ordered by start or send time.
+
+    A fault's end_time is when the cluster had recovered from it.
+    """
+
+    requests: list
+    statuses: list
+    commands: list
+    faults: list = field(default_factory=list)
+    errors: list = field(default_factory=list)
+
+    def list_answers(self):
+        return [request for request in self.requests if request.code == "OK"]
+
+    def list_activations(self):
+        """Returns the acknowledged activations. The one at index i must have created epoch i + 1."""
+        return [
+            command
+            for command in self.commands
+            if "activated_version" in command and command["exit_status"] == 0
+        ]
+
+    def list_faults(self, start_time, end_time):
+        """Returns the faults that overlap the interval."""
+        return [
+            fault
+            for fault in self.faults
+            if fault["start_time"] <= end_time and start_time <= fault["end_time"]
+        ]
+
+
+def get_action(fault):
+    return fault["fault"].split()[0]
+
+
+def list_targets(fault, role):
+    return [name for name in fault["targets"] if name.startswith(f"{role}-")]
+
+
+def read_lines(path):
+    with path.open() as file:
+        yield from map(json.loads, file)
+
+
+def decode_array(text, dtype):
+    return np.frombuffer(base64.b64decode(text), dtype)
+
+
+def parse_request(client, router_names, line):
+    fields = {name: value for name, value in line.items() if name in Request.__annotations__}
+    fields |= {
+        "client": client,
+        "router": router_names[line["router"]],
+        "vectors": {space: decode_array(text, "<f4") for space, text in line["vectors"].items()},
+        "ids": decode_array(line.get("ids", ""), "<u8"),
+        "scores": decode_array(line.get("scores", ""), "<f4"),
+    }
+    return Request(**fields)
+
+
+def read_record(directory):
+    events = {kind: [] for kind in ["command", "fault", "error", "client", "routers"]}
+    for event in read_lines(directory / "events.jsonl"):
+        events[event["kind"]].append(event)
+    router_names = {address: name for name, address in events["routers"][0]["addresses"].items()}
+    requests = [
+        parse_request(client["name"], router_names, line)
+        for client in events["client"]
+        for line in read_lines(directory / f"requests-{client['name']}.jsonl")
+    ]
+
+    def sort_events(entries):
+        return sorted(entries, key=lambda entry: entry["start_time"])
+
+    return Record(
+        requests=sorted(requests, key=lambda request: request.send_time),
+        statuses=sort_events(read_lines(directory / "statuses.jsonl")),
+        commands=sort_events(events["command"]),
+        faults=sort_events(events["fault"]),
+        errors=[event["message"] for event in events["error"]],
+    )

@@ -1,0 +1,169 @@
+"""Runs one scenario and writes its record."""
+
+import json
+import math
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from random import Random
+
+from harness import wait_until
+from harness.binary import BINARY
+
+from faults.dataset import Dataset, DatasetOptions
+from faults.deployment import ZONE_COUNT, Deployment
+from faults.injection import ACTIONS, TARGETS, back_up_disk
+from faults.recorder import Recorder
+from faults.workload import CommandError, Operator
+
+RECOVERY_TIMEOUT_S = 120
+# Shorter than the default, so that a fault of LONG_DURATION_S outlasts it.
+IDLE_PERIOD = "3s"
+
+
+def run_scenario(scenario, seed, directory, every_phase=False):
+    """Writes the record and the servers' logs to directory, which must be empty."""
+    options = DatasetOptions(seed=seed, **scenario.dataset)
+    dataset = Dataset(options)
+    (directory / "dataset.json").write_text(json.dumps(asdict(options)))
+    segment_size_bytes = dataset.write_files(directory)
+    replicas_per_node = math.ceil(ZONE_COUNT * options.shard_count / scenario.node_count)
+    try:
+        with Deployment(directory, scenario.node_count, scenario.store == "s3") as deployment:
+            deployment.start(
+                directory / "store",
+                list_server_flags(scenario, replicas_per_node * segment_size_bytes),
+                adjustable_clocks=any("step_clock" in fault for fault in scenario.faults),
+            )
+            ScenarioRun(scenario, seed, directory, deployment, dataset).run_episodes(every_phase)
+    finally:
+        shutil.rmtree(directory / "data")
+        shutil.rmtree(directory / "store")
+
+
+def list_server_flags(scenario, steady_bytes):
+    return {
+        "controller": {
+            "repair_grace_period": scenario.repair_grace_period,
+            "idle_period": IDLE_PERIOD,
+        },
+        "router": {"threads": 2},
+        "node": {
+            "threads": 1,
+            "index_memory_limit": int(scenario.memory_factor * steady_bytes),
+            # Makes staging last long enough for a fault to hit it.
+            "staging_rate": 4 * steady_bytes,
+            "enable_fault_injection": True,
+        },
+    }
+
+
+class ScenarioRun:
+    def __init__(self, scenario, seed, directory, deployment, dataset):
+        self._scenario = scenario
+        self._seed = seed
+        self._directory = directory
+        self._deployment = deployment
+        self._random = Random(f"{scenario.name} {seed}")
+        self._recorder = Recorder(
+            directory,
+            [*deployment.client_host.command_prefix, "setpriv", "--pdeathsig=KILL", str(BINARY)],
+            [controller.grpc_address for controller in deployment.controllers],
+            {router.name: router.grpc_address for router in deployment.routers},
+        )
+        self._operator = Operator(self._recorder, dataset.blocklist_candidates, Random(seed))
+
+    def run_episodes(self, every_phase):
+        scenario = self._scenario
+        episodes = scenario.draw_episodes(self._random, every_phase)
+        self._wait_for_status(self._has_every_member, "every node and router")
+        self._operator.activate_first_version()
+        self._wait_for_status(self._is_steady, "the steady state")
+        for server in [*self._deployment.nodes, *self._deployment.routers]:
+            back_up_disk(server)
+        self._recorder.start_clients(
+            self._directory, scenario.qps_per_client, scenario.k, self._seed
+        )
+        try:
+            for index, episode in enumerate(episodes):
+                self._run_episode(episode, Random(f"{scenario.name} {self._seed} {index}"))
+        except (CommandError, TimeoutError) as error:
+            self._recorder.record_event("error", message=f"{episode}: {error}")
+        finally:
+            self._recorder.stop_clients()
+        for server in self._deployment.servers:
+            if (exit_status := server.get_exit_status()) is not None:
+                message = f"{server.name} exited with status {exit_status}"
+                self._recorder.record_event("error", message=message)
+
+    def _run_episode(self, episode, random):
+        steps = self._operator.apply_change(episode.change)
+        while next(steps) != episode.phase:
+            pass
+        action, target = episode.fault.split()
+        status = self._wait_for_status(bool, "a leader")
+        servers = TARGETS[target](self._deployment, random, status)
+
+        def finish_change():
+            time.sleep(max(0, episode.command_delay_s))
+            list(steps)
+
+        with ThreadPoolExecutor() as executor:
+            change = executor.submit(finish_change)
+            time.sleep(max(0, -episode.command_delay_s))
+            self._inject_fault(episode, action, servers, random)
+            change.result()
+        self._wait_for_status(self._is_steady, "the steady state")
+
+    def _inject_fault(self, episode, action, servers, random):
+        times = {"start_time": time.time()}
+        try:
+            with ACTIONS[action](self._deployment, servers, random):
+                times["injection_time"] = time.time()
+                time.sleep(episode.duration_s)
+                times["healing_time"] = time.time()
+            self._wait_for_status(self._has_recovered, "the recovery")
+        finally:
+            self._recorder.record_event(
+                "fault",
+                **asdict(episode),
+                targets=[server.name for server in servers],
+                **times,
+                end_time=time.time(),
+            )
+
+    def _wait_for_status(self, condition, description):
+        def check_status():
+            status = self._recorder.sample_status()
+            return status and condition(status) and status
+
+        return wait_until(check_status, description, RECOVERY_TIMEOUT_S, interval_s=0.1)
+
+    def _has_every_member(self, status):
+        live_node_count = sum(node["live"] for node in status["nodes"])
+        return (live_node_count, len(status["routers"])) == (
+            len(self._deployment.nodes),
+            len(self._deployment.routers),
+        )
+
+    def _has_recovered(self, status):
+        """A status can reflect the leases of killed processes, so this asks the servers too."""
+        if not self._deployment.check_readiness(self._deployment.servers):
+            return False
+        status = self._recorder.sample_status()
+        return (
+            status
+            and self._has_every_member(status)
+            and all(router["epoch_confirmed"] for router in status["routers"])
+            and not status["warnings"]
+        )
+
+    def _is_steady(self, status):
+        return (
+            self._has_every_member(status)
+            and not (status["previous"] or status["next"])
+            and status["active"]["min_serving_replica_count"] == status["replicas"]
+            and sum(node["index_bytes"] for node in status["nodes"])
+            == status["replicas"] * status["active"]["index_bytes"]
+        )

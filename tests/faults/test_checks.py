@@ -1,0 +1,221 @@
+"""Shows that each check can fail: a correct record passes, and each defect breaks its promise."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from harness import search_by_brute_force
+
+from faults.dataset import REFRESHED_SHARDS, Dataset, DatasetOptions
+from faults.record import Record, Request
+from faults.report import find_violations
+
+K = 20
+DATASET = Dataset(DatasetOptions(seed=1, item_count=1200, shard_count=4))
+LIMIT_BYTES = 1000
+# Epoch 1 is a1 from time 1, and epoch 2 is b1 from time 11. a1 is retired at time 20.
+EPOCHS = {"a1": 1, "b1": 2}
+
+
+def make_command(start_time, *arguments, **fields):
+    times = {"start_time": start_time, "end_time": start_time + 1}
+    defaults = {"exit_status": 0, "must_fail": False, "stdout": ""}
+    return {"arguments": list(arguments), **times, **defaults, **fields}
+
+
+def make_fault(fault, targets, start_time=3, end_time=9):
+    times = {"injection_time": start_time, "healing_time": end_time}
+    return dict(fault=fault, targets=targets, start_time=start_time, end_time=end_time, **times)
+
+
+def make_status(time, version="a1", serving_count=2, routers=("router-0",), **node_fields):
+    node = {
+        "index_bytes": LIMIT_BYTES,
+        "peak_index_bytes": LIMIT_BYTES,
+        "resident_set_bytes": 1 << 20,
+        "index_memory_limit_bytes": LIMIT_BYTES,
+        "replicas": [{"version": version, "shard": 0, "state": "serving"}],
+    }
+    return {
+        "start_time": time,
+        "end_time": time + 0.01,
+        "leader": "controller-0",
+        "epoch": EPOCHS[version],
+        "active": {"version": version, "shard_count": 1},
+        "previous": None,
+        "min_replicas": 2,
+        "routers": [{"name": name} for name in routers],
+        "nodes": [node | node_fields | {"name": f"node-{index}"} for index in range(serving_count)],
+    }
+
+
+def make_request(time, spaces="ab", query_index=0, **fields):
+    vectors = {space: DATASET.queries[space][query_index] for space in spaces}
+    request = Request("both", "router-0", time, time + 0.01, vectors, K)
+    return replace(request, **fields)
+
+
+def make_answer(time, version="a1", source=None, query_space=None, conditions=None, **fields):
+    """The hits are those of the version source for the vector of query_space."""
+    request = make_request(time, **fields)
+    query = DATASET.queries[query_space or version[0]][fields.get("query_index", 0)]
+    catalog = DATASET.catalogs[source or version]
+    ids, scores = search_by_brute_force(catalog, query, K, **(conditions or {}))
+    return replace(
+        request,
+        epoch=fields.get("epoch", EPOCHS[version]),
+        version=version,
+        version_epoch=EPOCHS[version],
+        space=version[0],
+        ids=np.array(ids, np.uint64),
+        scores=scores.astype(np.float32),
+    )
+
+
+def list_broken_promises(requests=(), statuses=(), commands=(), dataset=DATASET, **fields):
+    commands = [
+        make_command(0, "rollout", "a1", activated_version="a1"),
+        make_command(10, "activate", activated_version="b1"),
+        make_command(20, "retire"),
+        *commands,
+    ]
+    commands.sort(key=lambda command: command["start_time"])
+    record = Record(list(requests), list(statuses), commands, **fields)
+    return {violation.promise for violation in find_violations(record, dataset)}
+
+
+def change_hits(answer, positions):
+    return replace(answer, ids=answer.ids[positions], scores=answer.scores[positions])
+
+
+def omit_ids(time, ids):
+    return make_answer(time, conditions={"exclude_ids": ids})
+
+
+ANSWER = make_answer(2)
+BEST_ID = int(ANSWER.ids[0])
+SHARDS = DATASET.catalogs["a1"].shards[np.isin(DATASET.catalogs["a1"].ids, ANSWER.ids)]
+# An id whose shard has other hits too.
+INNER_ID = int(
+    DATASET.catalogs["a1"].ids[np.isin(DATASET.catalogs["a1"].ids, ANSWER.ids)][
+        np.bincount(SHARDS).argmax() == SHARDS
+    ][0]
+)
+BLOCK = make_command(2, "blocklist", "add", str(BEST_ID))
+UNBLOCK = make_command(4, "blocklist", "remove", str(BEST_ID))
+UNAVAILABLE = make_request(5, code="UNAVAILABLE")
+PAUSED_ROUTER = make_fault("pause router", ["router-0"], 9, 19)
+
+CORRECT_RECORDS = {
+    "cutover": dict(
+        requests=[ANSWER, make_answer(10.5), make_answer(10.6, "b1"), make_answer(12, "b1")],
+        statuses=[make_status(2), make_status(12, "b1")],
+    ),
+    "fallback": dict(requests=[make_answer(12, spaces="a", epoch=2)]),
+    "absent space": dict(
+        requests=[
+            make_request(5, "b", code="UNAVAILABLE"),
+            make_request(21, "a", code="FAILED_PRECONDITION"),
+        ]
+    ),
+    "router without a lease": dict(requests=[make_answer(12)], faults=[PAUSED_ROUTER]),
+    "client of a lost router": dict(
+        requests=[replace(UNAVAILABLE, client="router-0")],
+        faults=[make_fault("kill router", ["router-0"])],
+    ),
+    "outage": dict(requests=[UNAVAILABLE], faults=[make_fault("kill everything", [])]),
+    "floor with a dead node": dict(
+        statuses=[make_status(5, serving_count=1)], faults=[make_fault("kill node", ["node-1"])]
+    ),
+    "blocklist": dict(
+        requests=[make_answer(4), omit_ids(4.5, [BEST_ID]), omit_ids(6, [BEST_ID])],
+        commands=[BLOCK, make_command(7, "blocklist", "list", stdout=f"{BEST_ID}\n")],
+    ),
+}
+
+DEFECTIVE_RECORDS = {
+    "P1 hits of another space's version": dict(requests=[make_answer(2, source="b1")]),
+    "P1 hits of the refresh": dict(requests=[make_answer(2, source="a2")]),
+    "P1 inexact scores": dict(requests=[replace(ANSWER, scores=ANSWER.scores * 1.0001)]),
+    "P2 vector of the other space": dict(requests=[make_answer(2, query_space="b")]),
+    "P2 space not in the request": dict(requests=[make_answer(2, spaces="b")]),
+    "P2 needless fallback": dict(requests=[make_answer(12, epoch=2)]),
+    "P3 listed shard": dict(requests=[replace(ANSWER, missing_shards=[1])]),
+    "P3 silent shard": dict(requests=[make_answer(2, conditions={"missing_shards": SHARDS[:1]})]),
+    "P3 short answer": dict(requests=[change_hits(ANSWER, np.arange(K - 1))]),
+    "P3 repeated hit": dict(requests=[change_hits(ANSWER, [0, *range(K - 1)])]),
+    "P4 missed hit": dict(requests=[omit_ids(2, [INNER_ID])]),
+    "P4 order": dict(requests=[change_hits(ANSWER, [1, 0, *range(2, K)])]),
+    "P4 replicas differ": dict(
+        requests=[ANSWER, replace(ANSWER, scores=np.nextafter(ANSWER.scores, np.float32(0)))]
+    ),
+    "P5 min_epoch": dict(requests=[make_answer(2, min_epoch=2)]),
+    "P5 epoch decreases": dict(requests=[make_answer(10.2, "b1"), make_answer(10.4)]),
+    "P5 status epoch decreases": dict(statuses=[make_status(10.2, "b1"), make_status(10.4)]),
+    "P5 answer before activation": dict(requests=[make_answer(5, "b1")]),
+    "P5 status before activation": dict(statuses=[make_status(5, "b1")]),
+    "P5 repeated epoch": dict(
+        requests=[replace(make_answer(10.5, "b1"), epoch=1, version_epoch=1)]
+    ),
+    "P5 old epoch after active": dict(requests=[make_answer(12)]),
+    "P5 old epoch with a new lease": dict(
+        requests=[make_answer(14)], statuses=[make_status(13, "b1")], faults=[PAUSED_ROUTER]
+    ),
+    "P6 cold replica": dict(
+        statuses=[make_status(4), make_status(5, serving_count=3)],
+        faults=[make_fault("cold nodes", ["node-2"])],
+    ),
+    "P7 index bytes": dict(statuses=[make_status(2, index_bytes=LIMIT_BYTES + 1)]),
+    "P7 peak": dict(statuses=[make_status(2, peak_index_bytes=LIMIT_BYTES + 1)]),
+    "P7 resident set": dict(statuses=[make_status(2, resident_set_bytes=1 << 30)]),
+    "P7 floor": dict(statuses=[make_status(2, serving_count=1)]),
+    "P7 floor with a dead node": dict(
+        statuses=[make_status(5, serving_count=0)], faults=[make_fault("kill node", ["node-1"])]
+    ),
+    "P8 no fault": dict(requests=[UNAVAILABLE]),
+    "P8 lost router": dict(
+        requests=[UNAVAILABLE], faults=[make_fault("kill router", ["router-0"])]
+    ),
+    "P8 retired while in use": dict(requests=[make_request(15, "a", code="FAILED_PRECONDITION")]),
+    "P9 lost activation": dict(statuses=[make_status(12)]),
+    "P9 lost blocklist": dict(commands=[BLOCK, make_command(7, "blocklist", "list")]),
+    "P9 stuck rollout": dict(errors=["timeout"]),
+    "P10 accepted": dict(commands=[make_command(5, "rollout", "corrupt", must_fail=True)]),
+    "blocklist leak": dict(requests=[make_answer(6)], commands=[BLOCK]),
+}
+
+
+@pytest.mark.parametrize("name", CORRECT_RECORDS)
+def test_correct_record_passes(name):
+    assert list_broken_promises(**CORRECT_RECORDS[name]) == set()
+
+
+@pytest.mark.parametrize("name", DEFECTIVE_RECORDS)
+def test_defect_breaks_its_promise(name):
+    assert list_broken_promises(**DEFECTIVE_RECORDS[name]) == {name.split()[0]}
+
+
+def test_answer_of_a_bad_version_breaks_p10():
+    assert "P10" in list_broken_promises([replace(ANSWER, version="corrupt")])
+
+
+def test_id_must_return_after_its_removal_from_the_blocklist():
+    assert list_broken_promises([omit_ids(6, [BEST_ID])], commands=[BLOCK, UNBLOCK]) == set()
+    assert list_broken_promises([omit_ids(8, [BEST_ID])], commands=[BLOCK, UNBLOCK]) != set()
+
+
+@pytest.mark.parametrize(
+    ("lost_fraction", "lossy_shards", "expected_promises"),
+    [(0.02, range(4), set()), (0.1, range(4), {"P4"}), (0.2, REFRESHED_SHARDS[:1], {"P4"})],
+)
+def test_recall_of_ivf(lost_fraction, lossy_shards, expected_promises):
+    catalog = DATASET.catalogs["a1"]
+    dataset = Dataset(DATASET.options)
+    dataset.options = replace(DATASET.options, index="ivf")
+    random = np.random.default_rng(0)
+    answers = []
+    for index in range(400):
+        is_lost = np.isin(catalog.shards, lossy_shards) & (random.random(1200) < lost_fraction)
+        conditions = {"exclude_ids": catalog.ids[is_lost]}
+        answers.append(make_answer(2, query_index=index, conditions=conditions))
+    assert list_broken_promises(answers, dataset=dataset) == expected_promises

@@ -1,0 +1,25 @@
+"""The short form of the fault suite. LOCKSTEP_FAULT_SEED selects other phases, targets and times."""
+
+import os
+
+import pytest
+
+from faults.report import check_directory, format_violations, summarize_record
+from faults.runner import run_scenario
+from faults.scenario import read_scenarios
+
+SEED = int(os.environ.get("LOCKSTEP_FAULT_SEED", 1))
+SCENARIOS = {name: entry for name, entry in read_scenarios().items() if not entry.long_form_only}
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_promises_hold(name, tmp_path):
+    print(f"seed {SEED}; the record and the logs are in {tmp_path}")
+    run_scenario(SCENARIOS[name], SEED, tmp_path)
+    record, violations = check_directory(tmp_path)
+    print(summarize_record(record))
+    assert not violations, format_violations(record, violations)
+    assert len(record.faults) == len(SCENARIOS[name].faults)
+    assert {answer.client for answer in record.list_answers()} >= {"both", "router-0", "router-1"}

@@ -1,0 +1,137 @@
+"""The admin commands that run while faults do.
+
+A change is a generator that yields the name of each phase before it begins, so that the caller can
+time a fault. It starts and ends with one resident version.
+"""
+
+import time
+
+SPACES = ["a", "b"]
+CORRUPT_VERSION = "corrupt"
+MISLABELLED_VERSION = "mislabelled"
+STALE_VERSION = "stale-refresh"
+
+ROLLOUT_PHASES = ["staging", "staged", "activating", "retained", "retiring"]
+PHASES_BY_CHANGE = {
+    "none": ["steady"],
+    "new_space": ROLLOUT_PHASES,
+    "refresh": ROLLOUT_PHASES,
+    "rollback": ["activating", "retained", "retiring"],
+    "rollback_from_disk": ["staging"],
+    "abort": ["staged", "retiring"],
+    "bad_versions": ["staging"],
+}
+BUSY_EXIT_STATUS = 75
+MAX_BUSY_COUNT = 100
+RETENTION_S = 0.5
+
+
+class CommandError(Exception):
+    pass
+
+
+class Operator:
+    """Tags each command's event with what the checks expect of it."""
+
+    def __init__(self, recorder, blocklist_candidates, random):
+        self._recorder = recorder
+        self._candidates = blocklist_candidates
+        self._random = random
+        self._blocked_ids = set()
+        self._active_version = None
+        self._rollback_target = None
+
+    def activate_first_version(self):
+        version = f"{SPACES[0]}1"
+        self._activate(version, "rollout", version, "--wait-for=complete")
+
+    def apply_change(self, change):
+        yield from getattr(self, f"_apply_{change}")()
+        self._run_command("blocklist", "list")
+
+    def _apply_none(self):
+        yield "steady"
+        self._toggle_blocked_ids()
+
+    def _apply_new_space(self):
+        yield from self._roll_out(self._get_other_space_version())
+        yield from self._retire()
+
+    def _apply_refresh(self):
+        if self._active_version.endswith("2"):
+            self._run_steps(self._apply_new_space())
+        yield from self._roll_out(f"{self._active_version[0]}2")
+        yield from self._retire()
+
+    def _apply_rollback(self):
+        self._run_steps(self._roll_out(self._get_other_space_version()))
+        yield "activating"
+        self._activate(self._rollback_target, "rollback")
+        yield from self._retire()
+
+    def _apply_rollback_from_disk(self):
+        if self._rollback_target is None:
+            self._run_steps(self._apply_new_space())
+        yield "staging"
+        self._activate(self._rollback_target, "rollback")
+        self._run_steps(self._retire())
+
+    def _apply_abort(self):
+        self._run_command("rollout", self._get_other_space_version(), "--hold")
+        yield "staged"
+        self._toggle_blocked_ids()
+        yield "retiring"
+        self._run_command("abort")
+
+    def _apply_bad_versions(self):
+        yield "staging"
+        mislabelled_version = f"{MISLABELLED_VERSION}-{self._active_version[0]}"
+        for version in [CORRUPT_VERSION, mislabelled_version, STALE_VERSION, CORRUPT_VERSION]:
+            self._run_command("rollout", version, must_fail=True)
+
+    def _roll_out(self, version):
+        # Only the queries of its own clients keep the previous space resident.
+        retention = "1h" if version[0] == self._active_version[0] else "0s"
+        yield "staging"
+        self._run_command("rollout", version, "--hold", f"--retain={retention}")
+        yield "staged"
+        self._toggle_blocked_ids()
+        yield "activating"
+        self._activate(version, "activate")
+
+    def _retire(self):
+        yield "retained"
+        self._toggle_blocked_ids()
+        time.sleep(RETENTION_S)
+        yield "retiring"
+        self._run_command("retire")
+
+    def _get_other_space_version(self):
+        return f"{SPACES[1 - SPACES.index(self._active_version[0])]}1"
+
+    def _activate(self, version, *arguments):
+        self._run_command(*arguments, activated_version=version)
+        self._rollback_target, self._active_version = self._active_version, version
+
+    def _toggle_blocked_ids(self):
+        ids = set(self._random.sample(self._candidates, 3))
+        action = "remove" if ids & self._blocked_ids else "add"
+        self._run_command("blocklist", action, *map(str, ids))
+        self._blocked_ids = self._blocked_ids | ids if action == "add" else self._blocked_ids - ids
+
+    @staticmethod
+    def _run_steps(steps):
+        for _ in steps:
+            pass
+
+    def _run_command(self, *arguments, must_fail=False, **expectations):
+        for _ in range(MAX_BUSY_COUNT):
+            event = self._recorder.run_command(*arguments, must_fail=must_fail, **expectations)
+            if event["exit_status"] != BUSY_EXIT_STATUS:
+                break
+            time.sleep(0.2)
+        if event["exit_status"] != int(must_fail):
+            raise CommandError(
+                f"`{' '.join(arguments)}` exited with status {event['exit_status']}: "
+                f"{event['stderr'][-500:]}"
+            )
