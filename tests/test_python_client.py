@@ -174,7 +174,7 @@ def test_concurrent_calls_share_a_client(secure_cluster, credentials):
         check_answer(answer, secure_cluster.store.versions["v1"], query)
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("fault", ["kill", "pause", "terminate"])
 def test_searches_survive_a_router_failure(store, start_cluster, connect, fault):
     version = store.build_version("v1", make_catalog())
     cluster = start_cluster()

@@ -1,6 +1,7 @@
 """The search clients. Their methods are documented in _search.py."""
 
 import asyncio
+import functools
 import itertools
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -18,6 +19,11 @@ from lockstep.types import EpochInfo
 _RECONNECT_DELAY_S = 0.1
 
 
+def _open_epoch_stream(session: _search.SearchSession, address: str) -> Any:
+    watch_epoch = session._get_channel(address).unary_stream(_search.SERVICE + "WatchEpoch")
+    return watch_epoch(b"", metadata=session._metadata)
+
+
 class _EpochWatch:
     """Joins the WatchEpoch streams of successive routers into one sequence of changes."""
 
@@ -29,9 +35,7 @@ class _EpochWatch:
 
     def open_next_stream(self) -> Any:
         self._address = next(self._addresses)
-        channel = self._session._get_channel(self._address)
-        watch_epoch = channel.unary_stream(_search.SERVICE + "WatchEpoch")
-        return watch_epoch(b"", metadata=self._session._metadata)
+        return _open_epoch_stream(self._session, self._address)
 
     def parse_change(self, payload: bytes) -> EpochInfo | None:
         """Returns None for a repetition, and for the state of a router that is behind."""
@@ -71,6 +75,18 @@ class Client(_search.SearchSession, BlockingConnection):
             finally:
                 stream.cancel()
             time.sleep(_RECONNECT_DELAY_S)
+
+    @functools.cached_property
+    def _idle_streams(self) -> dict[str, Any]:
+        return {}
+
+    def _get_method(self, address: str, method: str) -> Any:
+        # grpcio starts a polling thread for a non-blocking call unless another call is open on the
+        # channel. An idle stream keeps that thread alive (journal/python-client.md).
+        stream = self._idle_streams.get(address)
+        if stream is None or stream.done():
+            self._idle_streams[address] = _open_epoch_stream(self, address)
+        return super()._get_method(address, method)
 
 
 class AsyncClient(_search.SearchSession, AsyncConnection):
