@@ -1,0 +1,40 @@
+# Garbage collection beside builds, rollouts and blocklist updates
+
+## Problem
+
+Blobs are shared by content. A collector can list a blob as unreferenced, a build can then write the
+same digest or reuse it from its base, and the collector can then delete it. Neither a directory nor
+every S3 server offers a delete that is conditional on the modification time.
+
+## Options
+
+| Option | Flaw |
+|---|---|
+| Keep blobs younger than a grace period, and have builds rewrite theirs | A window remains between the check and the delete, and a refresh reuses old blobs without writing them |
+| Builds register the digests that they use | The same window, for each digest |
+| Move blobs to a trash prefix and delete them later | S3 has no rename, so it copies gigabytes, and readers need a second lookup |
+| A shared lock for builds, an exclusive one for the collector | The collector is busy while any build runs, and for 5 minutes after one is killed |
+
+The lock was chosen: it is the only option with a short correctness argument, and a collection that
+waits costs only storage. Each side writes its lock object and then lists the others, which needs no
+conditional write. Expiry compares two timestamps of the store. A holder stops writing once it has
+not renewed for half of the timeout, by its own monotonic clock. No timing was measured; the tests
+in `store_lock_test.cc` and `garbage_collector_test.cc` force each interleaving.
+
+## What the lock does not cover
+
+- **A rollout of an old version during a collection.** The collector deletes names first, waits 3 s,
+  and asks the cluster again. If the answer names a deleted version, or does not come, it restores
+  the names. A controller that is paused for longer between reading a manifest and recording the
+  rollout, or a collector killed in those 3 s, can still lose a version that was due for deletion.
+- **The blocklist.** The controller must not wait for a collection, so it takes no lock. Blobs of no
+  version stay for an hour, and each blob's time is read again just before its deletion.
+- **A split build** holds no lock between its steps, so its records in `builds/` are roots.
+
+## Wrong first version
+
+The first collector trusted the running cluster's references alone. After a total loss of etcd, a
+new cluster on the same store knows nothing of its predecessor's blocklist, which is still waiting
+to be recovered from `control/`, and the collector would have deleted it as an orphan. It now refuses
+a store with another cluster's state. For the same reason it refuses a cluster that has no version,
+and one whose manifests are not in this store.
