@@ -10,6 +10,10 @@
 #include "cli/command.h"
 #include "cli/flag_sources.h"
 
+// jemalloc reads this symbol. Without a background thread it never returns the memory of threads
+// that have ended.
+const char* malloc_conf = "background_thread:true,max_background_threads:1";
+
 namespace lockstep::cli {
 namespace {
 

@@ -37,7 +37,9 @@ absl::Status ReadCachedFile(const File& file, BlobReceiver& receiver) {
 }  // namespace
 
 BlobCache::BlobCache(fs::path directory, store::Store& store, Security security)
-    : directory_(std::move(directory)), store_(store), security_(std::move(security)) {}
+    : directory_(std::move(directory)), store_(store), security_(std::move(security)) {
+  RemoveTemporaryFiles(directory_);
+}
 
 absl::StatusOr<LoadedBlob> BlobCache::LoadBlob(const BlobRequest& request) {
   const std::string& digest = request.blob.digest();

@@ -168,6 +168,7 @@ class EtcdMember final : public Member {
 
 absl::StatusOr<std::unique_ptr<Member>> Member::Start(MemberOptions options) {
   LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(options.server.data_directory));
+  RemoveTemporaryFiles(options.server.data_directory);
   return std::make_unique<EtcdMember>(std::move(options));
 }
 

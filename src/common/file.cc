@@ -8,8 +8,12 @@
 #include <array>
 #include <cstdio>
 
+#include "absl/random/random.h"
+
 namespace lockstep {
 namespace {
+
+constexpr std::string_view kTemporarySuffix = ".tmp";
 
 absl::Status MakeFileError(std::string_view operation, const std::filesystem::path& path) {
   return MakeErrnoStatus(fmt::format("cannot {} {}", operation, path.string()));
@@ -85,12 +89,18 @@ absl::Status File::SyncToDisk() const {
 
 absl::StatusOr<AtomicFile> AtomicFile::Create(const std::filesystem::path& path) {
   LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(GetParent(path)));
-  LOCKSTEP_ASSIGN_OR_RETURN(File file, File::Open(GetParent(path), O_TMPFILE | O_WRONLY));
+  const std::filesystem::path temporary_path =
+      GetParent(path) / fmt::format(".{:016x}{}", absl::BitGen()(), kTemporarySuffix);
+  LOCKSTEP_ASSIGN_OR_RETURN(File file, File::Open(temporary_path, O_CREAT | O_EXCL | O_WRONLY));
   return AtomicFile(std::move(file), path);
 }
 
 AtomicFile::AtomicFile(File file, std::filesystem::path path)
     : file_(std::move(file)), path_(std::move(path)) {}
+
+AtomicFile::~AtomicFile() {
+  if (file_.GetDescriptor() >= 0) unlink(file_.GetPath().c_str());
+}
 
 absl::Status AtomicFile::AppendBytes(std::string_view bytes) {
   LOCKSTEP_RETURN_IF_ERROR(file_.WriteAt(size_bytes_, bytes));
@@ -104,25 +114,28 @@ absl::Status AtomicFile::AppendBytes(std::string_view bytes) {
 }
 
 absl::Status AtomicFile::CommitReplacing() {
-  const std::filesystem::path link_path = fmt::format("{}.{}.tmp", path_.string(), gettid());
-  unlink(link_path.c_str());
-  LOCKSTEP_RETURN_IF_ERROR(LinkAs(link_path));
-  if (std::rename(link_path.c_str(), path_.c_str()) != 0) return MakeFileError("replace", path_);
+  LOCKSTEP_RETURN_IF_ERROR(file_.SyncToDisk());
+  if (rename(file_.GetPath().c_str(), path_.c_str()) != 0) return MakeFileError("replace", path_);
   return SyncParent(path_);
 }
 
 absl::Status AtomicFile::CommitIfAbsent() {
-  LOCKSTEP_RETURN_IF_ERROR(LinkAs(path_));
+  LOCKSTEP_RETURN_IF_ERROR(file_.SyncToDisk());
+  if (link(file_.GetPath().c_str(), path_.c_str()) != 0) return MakeFileError("create", path_);
+  unlink(file_.GetPath().c_str());
   return SyncParent(path_);
 }
 
-absl::Status AtomicFile::LinkAs(const std::filesystem::path& link_path) {
-  LOCKSTEP_RETURN_IF_ERROR(file_.SyncToDisk());
-  const std::string source = fmt::format("/proc/self/fd/{}", file_.GetDescriptor());
-  if (linkat(AT_FDCWD, source.c_str(), AT_FDCWD, link_path.c_str(), AT_SYMLINK_FOLLOW) != 0) {
-    return MakeFileError("create", link_path);
+bool IsTemporaryFile(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  return name.starts_with('.') && name.ends_with(kTemporarySuffix);
+}
+
+void RemoveTemporaryFiles(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (IsTemporaryFile(entry.path())) std::filesystem::remove(entry.path(), error);
   }
-  return absl::OkStatus();
 }
 
 absl::Status CreateDirectories(const std::filesystem::path& path) {

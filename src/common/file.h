@@ -37,12 +37,16 @@ class File {
   std::filesystem::path path_;
 };
 
-// A file that has no name until it is committed whole, so that a crash leaves nothing behind.
-// Not thread-safe.
+// A file that appears at its path only when it is committed whole. Until then it has a temporary
+// name in the same directory, which destruction removes. Not thread-safe.
 class AtomicFile {
  public:
   // Creates the parent directories of `path`.
   static absl::StatusOr<AtomicFile> Create(const std::filesystem::path& path);
+
+  AtomicFile(AtomicFile&&) = default;
+  AtomicFile& operator=(AtomicFile&&) = default;
+  ~AtomicFile();
 
   absl::Status AppendBytes(std::string_view bytes);
   uint64_t GetSize() const { return size_bytes_; }
@@ -52,12 +56,16 @@ class AtomicFile {
 
  private:
   AtomicFile(File file, std::filesystem::path path);
-  absl::Status LinkAs(const std::filesystem::path& link_path);
 
   File file_;
   std::filesystem::path path_;
   uint64_t size_bytes_ = 0;
 };
+
+// Returns whether `path` is the temporary name of an AtomicFile.
+bool IsTemporaryFile(const std::filesystem::path& path);
+// Deletes the temporary files that crashes left in `directory`, where nothing may be writing.
+void RemoveTemporaryFiles(const std::filesystem::path& directory);
 
 // Creates `path` and its parents durably.
 absl::Status CreateDirectories(const std::filesystem::path& path);

@@ -23,9 +23,16 @@ TEST_F(FileTest, ReplacesContent) {
 }
 
 TEST_F(FileTest, UncommittedFileLeavesNothing) {
-  absl::StatusOr<AtomicFile> file = AtomicFile::Create(path_);
-  ASSERT_OK(file->AppendBytes("partial"));
+  ASSERT_OK(AtomicFile::Create(path_)->AppendBytes("partial"));
   EXPECT_TRUE(std::filesystem::is_empty(path_.parent_path()));
+}
+
+TEST_F(FileTest, RemovesOnlyTemporaryFiles) {
+  ASSERT_OK(WriteFileAtomically(path_, "committed"));
+  const absl::StatusOr<AtomicFile> abandoned_file = AtomicFile::Create(path_);
+  RemoveTemporaryFiles(path_.parent_path());
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(path_.parent_path())), 1);
+  EXPECT_EQ(*ReadFile(path_), "committed");
 }
 
 TEST_F(FileTest, CommitIfAbsentKeepsExistingContent) {

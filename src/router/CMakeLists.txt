@@ -1,2 +1,1 @@
-pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 lockstep_add_module(router DEPENDENCIES lockstep_cluster lockstep_transport PkgConfig::nghttp2)
