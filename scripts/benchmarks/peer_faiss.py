@@ -1,5 +1,6 @@
 """Faiss in process: batched, on one thread, with its settings tuned on the measured queries."""
 
+import json
 import os
 import time
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from peer_dataset import SHARD_COUNT, SHARD_K, Array, Dataset, K, Measurement, s
 UNSHARDED_LAYOUTS = ["IVF16384,PQ128x4fs,Refine(SQfp16)", "IVF8192,PQ64x4fs,Refine(SQfp16)"]
 SHARDED_LAYOUT = "IVF1024,PQ64x4fs,Refine(SQ8)"
 REFINE_FACTORS = [1.3, 2, 3, 4]
+MAX_NPROBE = 512
 CORE_COUNT = len(os.sched_getaffinity(0))
 
 Search = Callable[[Array], Array]
@@ -54,32 +56,45 @@ def search_indexes(indexes: list[Any], nprobe: int, refine_factor: float, querie
     return select_top(np.hstack(all_scores), np.hstack(all_ids))[1]
 
 
-def tune_indexes(dataset: Dataset, layouts: dict[str, list[Any]]) -> Callable[[], Measurement]:
+def find_lowest_nprobe(dataset: Dataset, indexes: list[Any], refine_factor: float) -> int | None:
+    """Returns, to within 3%, the lowest nprobe that is at recall."""
+    faiss.omp_set_num_threads(CORE_COUNT)
+    low, high = 8, MAX_NPROBE
+    while high - low > max(1, low // 32):
+        nprobe = round((low * high) ** 0.5)
+        ids = search_indexes(indexes, nprobe, refine_factor, dataset.recall_queries)
+        if Measurement(0, *dataset.measure_recall(ids), "").is_at_recall():
+            high = nprobe
+        else:
+            low = nprobe
+    return high if high < MAX_NPROBE else None
+
+
+def tune_indexes(
+    dataset: Dataset, layouts: dict[str, list[Any]], settings_path: Path
+) -> Callable[[], Measurement]:
     """Returns a measurement of the cheapest layout, nprobe and k_factor that is at recall."""
     stream = dataset.draw_query_stream(4000)
 
-    def measure_again(search: Search, tuned: Measurement) -> Measurement:
-        cost = measure_cpu_microseconds(search, stream)
-        return Measurement(cost, tuned.mean_recall, tuned.first_percentile_recall, tuned.settings)
+    def make_search(layout: str, nprobe: int, refine_factor: float) -> Search:
+        return partial(search_indexes, layouts[layout], nprobe, refine_factor)
 
-    candidates = []
-    for layout, indexes in layouts.items():
-        for factor in REFINE_FACTORS:
-            faiss.omp_set_num_threads(CORE_COUNT)
-            passing = None
-            low, high = 8, 512
-            while high - low > max(1, low // 32):
-                nprobe = int((low * high) ** 0.5 + 0.5)
-                search = partial(search_indexes, indexes, nprobe, factor)
-                recall = dataset.measure_recall(search(dataset.recall_queries))
-                result = Measurement(0, *recall, f"{layout}, nprobe {nprobe}, k_factor {factor}")
-                if result.is_at_recall():
-                    high, passing = nprobe, partial(measure_again, search, result)
-                else:
-                    low = nprobe
-            if passing:
-                candidates.append(passing)
-    return min(candidates, key=lambda measure: measure().cpu_microseconds_per_query)
+    if not settings_path.exists():
+        candidates = [
+            (layout, nprobe, refine_factor)
+            for layout, indexes in layouts.items()
+            for refine_factor in REFINE_FACTORS
+            if (nprobe := find_lowest_nprobe(dataset, indexes, refine_factor))
+        ]
+        best = min(
+            candidates, key=lambda tuned: measure_cpu_microseconds(make_search(*tuned), stream)
+        )
+        settings_path.write_text(json.dumps(best))
+    settings = json.loads(settings_path.read_text())
+    search = make_search(*settings)
+    recall = dataset.measure_recall(search(dataset.recall_queries))
+    description = "{}, nprobe {}, k_factor {}".format(*settings)
+    return lambda: Measurement(measure_cpu_microseconds(search, stream), *recall, description)
 
 
 def prepare_unsharded(dataset: Dataset, directory: Path) -> Callable[[], Measurement]:
@@ -87,7 +102,7 @@ def prepare_unsharded(dataset: Dataset, directory: Path) -> Callable[[], Measure
         layout: [load_or_build_index(directory / f"{layout}.faiss", layout, dataset.vectors)]
         for layout in UNSHARDED_LAYOUTS
     }
-    return tune_indexes(dataset, layouts)
+    return tune_indexes(dataset, layouts, directory / "unsharded.json")
 
 
 def prepare_sharded(dataset: Dataset, directory: Path) -> Callable[[], Measurement]:
@@ -97,7 +112,7 @@ def prepare_sharded(dataset: Dataset, directory: Path) -> Callable[[], Measureme
         )
         for shard in range(SHARD_COUNT)
     ]
-    return tune_indexes(dataset, {SHARDED_LAYOUT: indexes})
+    return tune_indexes(dataset, {SHARDED_LAYOUT: indexes}, directory / "sharded.json")
 
 
 def prepare_flat(dataset: Dataset) -> Callable[[], Measurement]:
