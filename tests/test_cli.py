@@ -163,23 +163,39 @@ def test_commands_of_a_version_life_cycle(store, start_cluster):
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_waiting_rollout_survives_a_controller_change(store, start_cluster, fault):
     store.build_version("v1", make_catalog())
+    store.build_version("v2", make_catalog(seed=1, space="model-b"))
     cluster = start_cluster(controllers=2)
-    with cluster.start_command("rollout", "v1", "--hold", "--wait-for=active") as rollout:
-        cluster.wait_for_phase("staged")
+    cluster.run_command("rollout", "v1")
+    with cluster.start_command("rollout", "v2", "--retain=1h", "--wait-for=complete") as rollout:
+        assert any("v2: active" in line for line in rollout.stderr)
         getattr(cluster.get_leader(), fault)()
-        cluster.run_command("activate")
+        cluster.run_command("retire")
         output, progress = rollout.communicate(timeout=60)
-    assert (rollout.returncode, output[:4]) == (0, "v1: "), progress
+    assert rollout.returncode == 0, progress
+    assert output.startswith("v2: complete")
 
 
 def test_waiting_rollout_exits_with_1_when_it_is_aborted(store, start_cluster):
     store.build_version("v1", make_catalog())
-    cluster = start_cluster()
-    with cluster.start_command("rollout", "v1", "--hold", "--wait-for=active") as rollout:
-        assert any("v1: staged" in line for line in rollout.stderr)
+    cluster = start_cluster(enable_fault_injection=True)
+    for node in cluster.nodes:
+        node.inject_faults(cold_slowdown=1000, cold_duration_ms=3_600_000)
+    with cluster.start_command("rollout", "v1") as rollout:
+        assert any("v1: staging" in line for line in rollout.stderr)
         cluster.run_command("abort")
         assert "was aborted" in rollout.stderr.read()
     assert rollout.returncode == 1
+
+
+def test_retire_returns_while_a_node_is_down(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    store.build_version("v2", make_catalog(seed=1, space="model-b"))
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "v2")
+    cluster.nodes[0].kill()
+    cluster.run_command("retire")
+    assert cluster.get_status()["previous"] is None
 
 
 def test_drain_undrain_and_remove_a_node(store, start_cluster):

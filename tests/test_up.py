@@ -161,8 +161,23 @@ def test_refuses_to_resume_an_inconsistent_etcd(start_cluster):
     cluster = start_cluster(etcd_members=3)
     cluster.stop()
     assert "--etcd-members 1 differs" in run_refused_up(cluster, "--etcd-members=1")
-    shutil.rmtree(cluster.etcd_members[1].data_directory)
-    assert "etcd-1 has lost its data" in run_refused_up(cluster)
+    for member in cluster.etcd_members[1:]:
+        shutil.rmtree(member.data_directory)
+    assert "only 1 of 3 etcd members" in run_refused_up(cluster)
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_resume_replaces_an_etcd_member_that_lost_its_data(start_cluster, credentials, uses_tls):
+    cluster = start_cluster(etcd_members=3, credentials=credentials if uses_tls else None)
+    cluster.run_command("blocklist", "add", 1)
+    cluster.stop()
+    shutil.rmtree(cluster.etcd_members[0].data_directory)
+    cluster.start()
+    assert "etcd-0 has lost its data" in (cluster.directory / "up.log").read_text()
+    cluster.etcd_members[0].restart()
+    cluster.etcd_members[1].kill()
+    cluster.run_command("blocklist", "add", 2)
+    assert cluster.run_command("blocklist", "list").stdout == "1\n2\n"
 
 
 def test_reports_the_log_of_a_child_that_fails_to_start(tmp_path):

@@ -27,6 +27,8 @@ COMMAND_TIMEOUT_S = 60.0
 RETRY_INTERVAL_S = 0.05
 ROLLOUT_ELECTION_TIMEOUT_S = 600.0
 PROGRESS_INTERVAL_MS = 1000
+# Restoring the replica count can take minutes, or wait for a node that is down.
+RETIRE_WAIT_MS = 10_000
 SUMMARY_REQUEST = admin_pb2.GetStatusRequest(omit_replicas=True)
 
 Phase = Literal["staged", "active", "complete"]
@@ -158,15 +160,15 @@ def roll_out(
     session: AdminSession,
     version: str,
     *,
-    wait_for: Phase | None = None,
+    wait_for: Phase = "active",
     hold: bool = False,
     force: bool = False,
     retain_s: float | None = None,
     max_retain_s: float | None = None,
     on_progress: ProgressCallback | None = None,
 ) -> Operation[Rollout]:
-    """Acts like `lockstep rollout`. wait_for defaults to active, and with hold to staged."""
-    phase: Phase = wait_for or ("staged" if hold else "active")
+    """Acts like `lockstep rollout`. With hold it returns at staged."""
+    phase: Phase = "staged" if hold else wait_for
     _check_phase(phase)
     options = admin_pb2.RolloutOptions(
         hold=hold,
@@ -226,9 +228,12 @@ def roll_back(session: AdminSession) -> Operation[Rollout]:
 
 
 def retire_previous_version(session: AdminSession) -> Operation[None]:
-    """Frees the previous version now, and waits for complete."""
+    """Frees the previous version now, and waits up to 10 s for complete."""
     if rollout_id := (yield from session._send_rollout_command("Retire")):
-        yield from wait_for_rollout(session, rollout_id, "complete")
+        request = admin_pb2.WaitForRolloutRequest(
+            rollout_id=rollout_id, phase=PHASES["complete"], timeout_ms=RETIRE_WAIT_MS
+        )
+        yield from session._call_leader("WaitForRollout", request, admin_pb2.WaitForRolloutResponse)
 
 
 def block_ids(session: AdminSession, ids: Ids) -> Operation[int]:

@@ -12,7 +12,11 @@ namespace {
 
 using client::AdminClient;
 
-// Shows a rollout's progress on standard error: in place on a terminal, else a line per change.
+// Restoring the replica count can take minutes, or wait for a node that is down.
+constexpr Duration kRetireWaitTimeout = std::chrono::seconds(10);
+constexpr Duration kProgressLineInterval = std::chrono::seconds(5);
+
+// Shows a rollout's progress on standard error: in place on a terminal, else as occasional lines.
 class ProgressDisplay {
  public:
   ~ProgressDisplay() {
@@ -21,12 +25,14 @@ class ProgressDisplay {
 
   void ShowRollout(const v1::Rollout& rollout) {
     std::string line = FormatRollout(rollout);
-    if (line == shown_line_) return;
-    shown_line_ = std::move(line);
     if (is_terminal_) {
-      fmt::print(stderr, "{}{}{}{}", kEraseLine, kDisableWrapping, shown_line_, kEnableWrapping);
-    } else {
-      fmt::print(stderr, "{}\n", shown_line_);
+      fmt::print(stderr, "{}{}{}{}", kEraseLine, kDisableWrapping, line, kEnableWrapping);
+    } else if (rollout.phase() != shown_phase_ ||
+               (line != shown_line_ && Clock::now() >= shown_time_ + kProgressLineInterval)) {
+      fmt::print(stderr, "{}\n", line);
+      shown_phase_ = rollout.phase();
+      shown_line_ = std::move(line);
+      shown_time_ = Clock::now();
     }
   }
 
@@ -36,20 +42,24 @@ class ProgressDisplay {
   static constexpr const char* kEnableWrapping = "\x1b[?7h";
 
   const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+  v1::RolloutPhase shown_phase_ = v1::ROLLOUT_PHASE_UNSPECIFIED;
   std::string shown_line_;
+  TimePoint shown_time_;
 };
 
 absl::StatusOr<v1::Rollout> WaitWithProgress(AdminClient& admin, uint64_t rollout_id,
-                                             v1::RolloutPhase phase) {
+                                             v1::RolloutPhase phase, TimePoint deadline) {
   ProgressDisplay display;
-  return admin.WaitForRollout(rollout_id, phase,
-                              [&](const v1::Rollout& rollout) { display.ShowRollout(rollout); });
+  return admin.WaitForRollout(
+      rollout_id, phase, [&](const v1::Rollout& rollout) { display.ShowRollout(rollout); },
+      deadline);
 }
 
 absl::Status FollowRollout(AdminClient& admin, const absl::StatusOr<uint64_t>& rollout_id,
-                           v1::RolloutPhase phase) {
+                           v1::RolloutPhase phase, TimePoint deadline = TimePoint::max()) {
   LOCKSTEP_RETURN_IF_ERROR(rollout_id.status());
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout rollout, WaitWithProgress(admin, *rollout_id, phase));
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout rollout,
+                            WaitWithProgress(admin, *rollout_id, phase, deadline));
   fmt::print("{}\n", FormatRollout(rollout));
   return absl::OkStatus();
 }
@@ -63,7 +73,6 @@ struct RolloutFlags {
   bool json = false;
   Duration retain = std::chrono::minutes(2);
   Duration max_retain{};
-  const CLI::Option* wait_for_flag = nullptr;
   const CLI::Option* max_retain_flag = nullptr;
 };
 
@@ -80,7 +89,7 @@ v1::RolloutOptions MakeRolloutOptions(const RolloutFlags& flags) {
 }
 
 v1::RolloutPhase GetAwaitedPhase(const RolloutFlags& flags) {
-  if (flags.wait_for == "staged" || (flags.hold && flags.wait_for_flag->empty())) {
+  if (flags.wait_for == "staged" || flags.hold) {
     return v1::ROLLOUT_PHASE_STAGED;
   }
   return flags.wait_for == "active" ? v1::ROLLOUT_PHASE_ACTIVE : v1::ROLLOUT_PHASE_COMPLETE;
@@ -99,12 +108,11 @@ absl::Status RunRollout(AdminClient& admin, const RolloutFlags& flags) {
 CommandRunner ConfigureRollout(CLI::App& command) {
   auto flags = std::make_shared<RolloutFlags>();
   command.add_option("VERSION", flags->version, "A version in the cluster's store")->required();
-  flags->wait_for_flag =
-      command
-          .add_option("--wait-for", flags->wait_for,
-                      "The phase at which the command returns; the rollout goes on without it")
-          ->check(CLI::IsMember({"staged", "active", "complete"}))
-          ->capture_default_str();
+  command
+      .add_option("--wait-for", flags->wait_for,
+                  "The phase at which the command returns; the rollout goes on without it")
+      ->check(CLI::IsMember({"staged", "active", "complete"}))
+      ->capture_default_str();
   command.add_flag("--hold", flags->hold, "Stop and return at staged; `activate` continues");
   command.add_flag("--dry-run", flags->dry_run,
                    "Print the waves and each node's peak memory, and change nothing");
@@ -147,7 +155,8 @@ CommandRunner ConfigureRetire(CLI::App& command) {
       fmt::print("no previous version is resident\n");
       return absl::OkStatus();
     }
-    return FollowRollout(admin, rollout_id, v1::ROLLOUT_PHASE_COMPLETE);
+    return FollowRollout(admin, rollout_id, v1::ROLLOUT_PHASE_COMPLETE,
+                         Clock::now() + kRetireWaitTimeout);
   });
 }
 

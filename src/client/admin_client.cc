@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include <optional>
+#include <thread>
 
 #include "absl/random/random.h"
 #include "absl/strings/ascii.h"
@@ -44,46 +44,68 @@ AdminClient::AdminClient(AdminClientOptions options) : options_(std::move(option
 }
 
 template <typename Request, typename Response>
-absl::StatusOr<Response> AdminClient::CallOnce(Method<Request, Response> method,
-                                               const Request& request, Duration timeout) {
+absl::StatusOr<Response> AdminClient::CallOnce(size_t controller_index,
+                                               Method<Request, Response> method,
+                                               const Request& request, Duration timeout,
+                                               const std::stop_token& stop_token) const {
   grpc::ClientContext context;
   PrepareCall(context, timeout, options_.security.admin_token);
-  const std::stop_callback cancel_on_stop(options_.stop_token, [&] { context.TryCancel(); });
+  const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
   Response response;
   LOCKSTEP_RETURN_IF_ERROR(
-      FromGrpcStatus((*stubs_[leader_index_].*method)(&context, request, &response)));
+      FromGrpcStatus((*stubs_[controller_index].*method)(&context, request, &response)));
   return response;
+}
+
+// Asks all controllers at once, so that a paused one delays nothing.
+absl::Status AdminClient::FindLeader() {
+  v1::GetStatusRequest probe;
+  probe.set_omit_replicas(true);
+  std::vector<absl::Status> statuses(stubs_.size());
+  {
+    std::stop_source found;
+    std::vector<std::jthread> threads;
+    threads.reserve(stubs_.size());
+    for (size_t index = 0; index < stubs_.size(); ++index) {
+      threads.emplace_back([&, index] {
+        statuses[index] =
+            CallOnce(index, &Stub::GetStatus, probe, kReadTimeout, found.get_token()).status();
+        if (statuses[index].ok()) found.request_stop();
+      });
+    }
+  }
+  if (const auto leader = std::ranges::find(statuses, absl::OkStatus()); leader != statuses.end()) {
+    leader_index_ = leader - statuses.begin();
+    return absl::OkStatus();
+  }
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    statuses[index] = AddContext(statuses[index], options_.controller_addresses[index]);
+    if (!IsRetryable(statuses[index])) return statuses[index];
+  }
+  return absl::UnavailableError(fmt::format("{}", fmt::join(statuses, "; ")));
 }
 
 template <typename Request, typename Response>
 absl::StatusOr<Response> AdminClient::CallLeader(Method<Request, Response> method,
                                                  const Request& request, Duration timeout,
                                                  Duration election_timeout) {
-  v1::GetStatusRequest probe;
-  probe.set_omit_replicas(true);
-  std::vector<std::string> errors(stubs_.size());
-  std::optional<TimePoint> deadline;
-  for (size_t attempt_count = 1;; ++attempt_count) {
+  TimePoint deadline = TimePoint::max();
+  while (true) {
     // A long timeout is spent only on a controller that has just answered.
-    absl::Status status = timeout > kReadTimeout
-                              ? CallOnce(&Stub::GetStatus, probe, kReadTimeout).status()
-                              : absl::OkStatus();
+    absl::Status status =
+        leader_index_ && timeout <= kReadTimeout ? absl::OkStatus() : FindLeader();
     if (status.ok()) {
-      absl::StatusOr<Response> response = CallOnce(method, request, timeout);
+      auto response = CallOnce(*leader_index_, method, request, timeout, options_.stop_token);
       if (response.ok()) return response;
       status = response.status();
     }
     if (!IsRetryable(status)) return status;
-    errors[leader_index_] =
-        fmt::format("{}: {}", options_.controller_addresses[leader_index_], status);
-    leader_index_ = (leader_index_ + 1) % stubs_.size();
-    if (!deadline) deadline = Clock::now() + election_timeout;
-    if (attempt_count % stubs_.size() != 0) continue;
+    leader_index_.reset();
+    deadline = std::min(deadline, Clock::now() + election_timeout);
     if (!SleepFor(kRetryInterval, options_.stop_token)) return absl::CancelledError("interrupted");
-    if (Clock::now() >= *deadline) {
+    if (Clock::now() >= deadline) {
       return absl::UnavailableError(fmt::format("no elected controller answered within {} ({})",
-                                                FormatDuration(election_timeout),
-                                                fmt::join(errors, "; ")));
+                                                FormatDuration(election_timeout), status));
     }
   }
 }
@@ -147,7 +169,8 @@ absl::StatusOr<uint64_t> AdminClient::RetirePreviousVersion() {
 }
 
 absl::StatusOr<v1::Rollout> AdminClient::WaitForRollout(uint64_t rollout_id, v1::RolloutPhase phase,
-                                                        const ProgressCallback& on_progress) {
+                                                        const ProgressCallback& on_progress,
+                                                        TimePoint deadline) {
   v1::WaitForRolloutRequest request;
   request.set_rollout_id(rollout_id);
   request.set_phase(phase);
@@ -164,6 +187,7 @@ absl::StatusOr<v1::Rollout> AdminClient::WaitForRollout(uint64_t rollout_id, v1:
           fmt::format("the rollout of version '{}' was {}: {}", rollout.version(),
                       GetPhaseName(rollout.phase()), rollout.reason()));
     }
+    if (Clock::now() >= deadline) return rollout;
     if (on_progress) on_progress(rollout);
   }
 }

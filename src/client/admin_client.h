@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -43,10 +44,12 @@ class AdminClient {
   absl::StatusOr<uint64_t> StartRollback();
   absl::StatusOr<uint64_t> RetirePreviousVersion();
 
-  // Returns the rollout once it has reached `phase`. Fails with FAILED_PRECONDITION and the reason
-  // if it is rejected or aborted. Waits for up to 10 minutes without an elected controller.
+  // Returns the rollout once it has reached `phase`, or as it is at `deadline`. Fails with
+  // FAILED_PRECONDITION and the reason if it is rejected or aborted. Waits for up to 10 minutes
+  // without an elected controller.
   absl::StatusOr<v1::Rollout> WaitForRollout(uint64_t rollout_id, v1::RolloutPhase phase,
-                                             const ProgressCallback& on_progress = nullptr);
+                                             const ProgressCallback& on_progress = nullptr,
+                                             TimePoint deadline = TimePoint::max());
 
   absl::Status DrainNode(const std::string& node);
   absl::Status UndrainNode(const std::string& node);
@@ -64,8 +67,10 @@ class AdminClient {
   using Method = grpc::Status (Stub::*)(grpc::ClientContext*, const Request&, Response*);
 
   template <typename Request, typename Response>
-  absl::StatusOr<Response> CallOnce(Method<Request, Response> method, const Request& request,
-                                    Duration timeout);
+  absl::StatusOr<Response> CallOnce(size_t controller_index, Method<Request, Response> method,
+                                    const Request& request, Duration timeout,
+                                    const std::stop_token& stop_token) const;
+  absl::Status FindLeader();
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallLeader(Method<Request, Response> method, const Request& request,
                                       Duration timeout, Duration election_timeout);
@@ -80,7 +85,7 @@ class AdminClient {
 
   AdminClientOptions options_;
   std::vector<std::unique_ptr<Stub>> stubs_;
-  size_t leader_index_ = 0;
+  std::optional<size_t> leader_index_;
 };
 
 // Returns the lowercase name of an enum value without its type's prefix, such as "staging".

@@ -7,6 +7,7 @@
 
 #include "common/process.h"
 #include "launcher/cluster_layout.h"
+#include "launcher/etcd_membership.h"
 #include "launcher/saved_cluster.h"
 #include "store/store.h"
 
@@ -48,11 +49,6 @@ absl::StatusOr<File> LockOrRefuse(const fs::path& directory) {
   return lock;
 }
 
-bool HasEtcdData(const ProcessSpec& spec) {
-  std::error_code error;
-  return spec.role == Role::kEtcd && fs::exists(spec.data_directory / "member" / "wal", error);
-}
-
 // etcd's log fixes the number of members and their peer URLs.
 absl::Status CheckEtcdCanResume(const ClusterDirectory& cluster, const SavedCluster& saved) {
   const ClusterOptions& options = cluster.options;
@@ -68,11 +64,11 @@ absl::Status CheckEtcdCanResume(const ClusterDirectory& cluster, const SavedClus
     return absl::FailedPreconditionError(fmt::format("the cluster's etcd was created {} TLS; {}",
                                                      saved.uses_tls ? "with" : "without", remedy));
   }
-  for (const ProcessSpec& spec : cluster.specs) {
-    if (spec.role == Role::kEtcd && !HasEtcdData(spec)) {
-      return absl::FailedPreconditionError(fmt::format(
-          "{} has lost its data and must not vote from an empty log; {}", spec.name, remedy));
-    }
+  const uint32_t intact_count = std::ranges::count_if(cluster.specs, HasEtcdData);
+  if (2 * intact_count <= options.etcd_member_count) {
+    return absl::FailedPreconditionError(
+        fmt::format("only {} of {} etcd members have their data, which is no quorum; {}",
+                    intact_count, options.etcd_member_count, remedy));
   }
   return absl::OkStatus();
 }
@@ -89,7 +85,9 @@ absl::Status AssignPorts(const PortMap& saved_ports, ClusterDirectory& cluster) 
     const std::string conflict =
         fmt::format("the ports of {} ({} to {}) are in use", spec.name, saved_port->second,
                     saved_port->second + PortReservation::kPortsPerBlock - 1);
-    if (HasEtcdData(spec)) return absl::FailedPreconditionError(conflict);
+    if (spec.role == Role::kEtcd && std::ranges::any_of(cluster.specs, HasEtcdData)) {
+      return absl::FailedPreconditionError(conflict);
+    }
     // A process that was restarted by hand outlives the launcher and keeps its data directory.
     LOCKSTEP_RETURN_IF_ERROR(LockOrRefuse(spec.data_directory).status());
     spdlog::warn("{}; it gets new ones", conflict);

@@ -41,24 +41,20 @@ void AppendArguments(Arguments& arguments, const Arguments& appended) {
 
 Arguments MakeEtcdArgv(const ClusterOptions& options, const SecretPaths& secrets,
                        const std::vector<ProcessSpec>& specs, const ProcessSpec& spec) {
-  const bool uses_tls = !secrets.certificate.empty();
-  const auto get_url = [&](const ProcessSpec& member, uint16_t port_offset) {
-    return fmt::format("{}://{}", uses_tls ? "https" : "http", GetAddress(member, port_offset));
-  };
   Arguments members;
   for (const ProcessSpec& member : specs) {
     if (member.role != Role::kEtcd) continue;
-    members.push_back(fmt::format("{}={}", member.name, get_url(member, kInternalPortOffset)));
+    members.push_back(fmt::format("{}={}", member.name, GetEtcdPeerUrl(member, secrets)));
   }
   Arguments argv = {
       options.etcd_binary.string(),
       FormatFlag("name", spec.name),
       FormatFlag("data-dir", spec.data_directory.string()),
-      FormatFlag("listen-client-urls", get_url(spec, kGrpcPortOffset)),
-      FormatFlag("advertise-client-urls", get_url(spec, kGrpcPortOffset)),
-      FormatFlag("listen-metrics-urls", "http://" + GetAddress(spec, kHttpPortOffset)),
-      FormatFlag("listen-peer-urls", get_url(spec, kInternalPortOffset)),
-      FormatFlag("initial-advertise-peer-urls", get_url(spec, kInternalPortOffset)),
+      FormatFlag("listen-client-urls", FormatUrl(spec.grpc_address, secrets)),
+      FormatFlag("advertise-client-urls", FormatUrl(spec.grpc_address, secrets)),
+      FormatFlag("listen-metrics-urls", "http://" + spec.http_address),
+      FormatFlag("listen-peer-urls", GetEtcdPeerUrl(spec, secrets)),
+      FormatFlag("initial-advertise-peer-urls", GetEtcdPeerUrl(spec, secrets)),
       FormatFlag("initial-cluster", absl::StrJoin(members, ",")),
       FormatFlag("initial-cluster-token", options.directory.string()),
       // Only the newest value of a key is read, and every entry holds a whole table or report.
@@ -69,7 +65,7 @@ Arguments MakeEtcdArgv(const ClusterOptions& options, const SecretPaths& secrets
       "--pre-vote",
       "--logger=zap",
   };
-  if (uses_tls) {
+  if (!secrets.certificate.empty()) {
     for (const std::string prefix : {"", "peer-"}) {
       AppendArguments(
           argv, {FormatFlag(prefix + "cert-file", secrets.certificate.string()),
@@ -143,6 +139,14 @@ Arguments MakeServerArgv(const ClusterOptions& options, const SecretPaths& secre
 }
 
 }  // namespace
+
+std::string FormatUrl(const std::string& address, const SecretPaths& secrets) {
+  return (secrets.certificate.empty() ? "http://" : "https://") + address;
+}
+
+std::string GetEtcdPeerUrl(const ProcessSpec& member, const SecretPaths& secrets) {
+  return FormatUrl(GetAddress(member, kInternalPortOffset), secrets);
+}
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options) {
   if (options.store_uri.empty()) return absl::InvalidArgumentError("--store is required");

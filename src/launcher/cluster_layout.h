@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "common/status.h"
@@ -17,6 +18,10 @@ struct MachineResources {
   uint32_t core_count = 1;
   uint64_t memory_bytes = 0;
 };
+
+// Returns "http://<address>", or "https://<address>" if the cluster uses TLS.
+std::string FormatUrl(const std::string& address, const SecretPaths& secrets);
+std::string GetEtcdPeerUrl(const ProcessSpec& member, const SecretPaths& secrets);
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options);
 
