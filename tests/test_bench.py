@@ -131,15 +131,9 @@ def test_demo_has_no_failed_or_wrong_answer(tmp_path):
 
 @pytest.mark.slow
 def test_peak_hour_scenario_on_one_machine(tmp_path):
-    scenarios = [
-        REPOSITORY / f"deploy/scenarios/{name}.toml" for name in ("peak-hour", "one-machine")
-    ]
-    command = [
-        sys.executable,
-        REPOSITORY / "scripts/benchmarks/run_scenario.py",
-        "local",
-        *scenarios,
-    ]
+    command = [sys.executable, REPOSITORY / "scripts/benchmarks/run_scenario.py", "local"]
+    command += [REPOSITORY / "deploy/scenarios/peak-hour.toml"]
+    command += [REPOSITORY / "deploy/scenarios/one-machine.toml"]
     command += [f"--data-directory={tmp_path}/data", f"--output-directory={tmp_path}"]
     command += [f"--lockstep={BINARY}", f"--minio={find_tool('minio')}"]
     command += [f"--chart={tmp_path}/chart.png"]

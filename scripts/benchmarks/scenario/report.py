@@ -69,11 +69,11 @@ def judge_criteria(settings: Settings, report: Report) -> dict[str, bool]:
 
 def create_report(settings: Settings, lockstep_binary: Path, directory: Path) -> Report:
     records = [json.loads(path.read_text()) for path in directory.rglob("host-*-timeline.json")]
-    events = [event for record in records for event in record["events"].items()]
+    events = sorted((time, name) for record in records for name, time in record["events"].items())
     report = {
         "provisioned_cores": count_provisioned_cores(settings),
         "busy_cores": measure_busy_cores(records),
-        "events": dict(sorted(events, key=lambda event: event[1])),
+        "events": {name: time for time, name in events},
         "status": [sample for record in records for sample in record["status"]],
         "load": merge_load_results(settings, lockstep_binary, directory),
     }

@@ -129,7 +129,7 @@ class Timeline:
 
     def sample_cpu_time(self) -> None:
         for second in self.iterate_seconds():
-            sample = {"time": second, **read_host_cpu_seconds()}
+            sample = read_host_cpu_seconds() | {"time": float(second)}
             for role in PROVISIONED_ROLES:
                 with contextlib.suppress(OSError):
                     if pid := servers.find_pid(self.context, role):
