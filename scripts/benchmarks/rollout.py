@@ -45,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--steady-seconds", type=int, default=20)
     parser.add_argument("--cold-seconds", type=int, default=0, help="new replicas are 5x slower")
     parser.add_argument("--node-flag", action="append", default=[])
+    parser.add_argument("--router-flag", action="append", default=[])
     parser.add_argument("--stop-after", choices=["build", "capacity", "steady"])
     return parser.parse_args()
 
@@ -113,13 +114,17 @@ def list_query_flags(store: Path) -> list[str]:
 
 
 def measure_capacity(cluster: LocalCluster, store: Path) -> float:
-    """Returns, within 5%, the highest rate with no error and a p99 within the target."""
+    """Returns, within 5%, the highest rate that holds the target after its first second."""
 
     def is_sustained(qps: float) -> bool:
-        report = cluster.run_bench(*list_query_flags(store), "--qps", qps, "--duration=3s")
-        return bool(report["error_count"] == 0 and report["p99_ms"] <= LATENCY_TARGET_MS)
+        flags = [*list_query_flags(store), f"--qps={qps}", "--duration=3s", "--window=1s"]
+        windows = cluster.run_bench(*flags)["windows"][1:3]
+        return all(
+            window["error_count"] == 0 and window["p99_ms"] <= LATENCY_TARGET_MS
+            for window in windows
+        )
 
-    qps = 100.0
+    qps = 500.0
     while is_sustained(qps * 4):
         qps *= 4
     for factor in (2, 2**0.5, 2**0.25, 2**0.125, 2**0.0625):
@@ -210,6 +215,7 @@ def measure_under_load(
     command += [f"--cluster={cluster.cluster_file}", *list_query_flags(store)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
         try:
+            time.sleep(WINDOW_SECONDS)
             start_cpu_seconds = cluster.get_cpu_seconds("node")
             time.sleep(arguments.steady_seconds + 1)
             cpu_seconds = cluster.get_cpu_seconds("node") - start_cpu_seconds
@@ -222,7 +228,8 @@ def measure_under_load(
             bench.send_signal(signal.SIGINT)
             report = json.loads(bench.communicate()[0])
     steady_count = arguments.steady_seconds // WINDOW_SECONDS
-    windows = report["windows"]
+    # The first window opens connections and grows buffers, and the last is incomplete.
+    windows = report["windows"][1:-1]
     steady_p99_ms = statistics.median(window["p99_ms"] for window in windows[:steady_count])
     worst_p99_ms = max(window["p99_ms"] for window in windows[steady_count:] or windows)
     return figures | {
@@ -245,7 +252,10 @@ def main() -> None:
     up_flags = [
         *(f"--nodes={arguments.nodes}", "--enable-fault-injection"),
         f"--index-memory-limit={int(steady_bytes * arguments.limit_factor)}",
-        *("--controller-flag=--idle-period=1s", "--router-flag=--threads=3"),
+        *(
+            "--controller-flag=--idle-period=1s",
+            *(f"--router-flag={flag}" for flag in arguments.router_flag),
+        ),
         *(f"--node-flag={flag}" for flag in node_flags),
     ]
     with (

@@ -17,7 +17,7 @@ constexpr Duration kTableTimeout = 1s;
 // A peer that sends nothing for this long is abandoned for the next source.
 constexpr Duration kChunkTimeout = 2s;
 
-absl::Status SendBlob(const File& file, uint64_t offset,
+absl::Status SendBlob(const File& file, uint64_t offset, const PeerService::ChunkCallback& on_chunk,
                       grpc::ServerWriter<internal::BlobChunk>& writer) {
   auto& sent_bytes = GetCounter("lockstep_peer_sent_bytes_total", "Blob bytes sent to peers.");
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes, file.GetSize());
@@ -28,14 +28,16 @@ absl::Status SendBlob(const File& file, uint64_t offset,
         file.ReadAt(offset, std::as_writable_bytes(std::span(*chunk.mutable_data()))));
     if (!writer.Write(chunk)) return absl::CancelledError("the peer closed the stream");
     sent_bytes.Increment(static_cast<double>(chunk.data().size()));
+    if (on_chunk) on_chunk(chunk.data().size());
   }
   return absl::OkStatus();
 }
 
 }  // namespace
 
-PeerService::PeerService(std::function<TablePointer()> get_table, const BlobCache& cache)
-    : get_table_(std::move(get_table)), cache_(cache) {}
+PeerService::PeerService(std::function<TablePointer()> get_table, const BlobCache& cache,
+                         ChunkCallback on_chunk)
+    : get_table_(std::move(get_table)), cache_(cache), on_chunk_(std::move(on_chunk)) {}
 
 grpc::Status PeerService::GetTable(grpc::ServerContext*, const internal::GetTableRequest*,
                                    internal::RoutingTable* response) {
@@ -51,7 +53,7 @@ grpc::Status PeerService::ReadBlob(grpc::ServerContext*, const internal::ReadBlo
   absl::Status status;
   std::thread([&] {
     LowerThreadPriority();
-    status = SendBlob(*file, request->offset(), *writer);
+    status = SendBlob(*file, request->offset(), on_chunk_, *writer);
   }).join();
   return ToGrpcStatus(status);
 }

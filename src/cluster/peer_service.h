@@ -14,7 +14,11 @@ namespace lockstep::cluster {
 // Register it with a server for Audience::kCluster. Thread-safe.
 class PeerService final : public internal::PeerService::Service {
  public:
-  PeerService(std::function<TablePointer()> get_table, const BlobCache& cache);
+  // Called after each chunk that is sent. It may sleep to limit the rate.
+  using ChunkCallback = std::function<void(size_t chunk_bytes)>;
+
+  PeerService(std::function<TablePointer()> get_table, const BlobCache& cache,
+              ChunkCallback on_chunk = nullptr);
 
   grpc::Status GetTable(grpc::ServerContext* context, const internal::GetTableRequest* request,
                         internal::RoutingTable* response) override;
@@ -24,6 +28,7 @@ class PeerService final : public internal::PeerService::Service {
  private:
   std::function<TablePointer()> get_table_;
   const BlobCache& cache_;
+  ChunkCallback on_chunk_;
 };
 
 // Blocks for at most 1 s.

@@ -38,7 +38,8 @@ class Node {
                  blob_cache_, pacer_, faults_, catalog_),
         blocklist_follower_(blob_cache_, options.server.name,
                             std::bind_front(&ReplicaManager::SetBlocklist, &manager_)),
-        peer_service_([this] { return manager_.GetTable(); }, blob_cache_) {}
+        peer_service_([this] { return manager_.GetTable(); }, blob_cache_,
+                      std::bind_front(&Node::PaceUpload, this)) {}
 
   ~Node() {
     if (grpc_server_.server) StopGrpcServer(*grpc_server_.server, kPeerCallGracePeriod);
@@ -97,6 +98,12 @@ class Node {
   void AdoptTable(const cluster::TablePointer& table) {
     blocklist_follower_.FollowTable(table);
     manager_.SetTable(table);
+  }
+
+  // An empty peer is idle and so fetches at its highest rate, from this node under load. The peer's
+  // purpose is unknown, so it gets the rate of a repair.
+  void PaceUpload(size_t chunk_bytes) {
+    std::this_thread::sleep_for(pacer_.ChargeBytes(chunk_bytes, /*repair=*/true, Clock::now()));
   }
 
   internal::NodeReport MakeIdentity() const {

@@ -14,6 +14,8 @@ namespace {
 
 namespace asio = boost::asio;
 
+// The time slice is checked between batches.
+constexpr size_t kMaxInlineBatchSize = 4;
 constexpr size_t kMaxFreeTaskCount = 256;
 // Larger messages are not kept for reuse, so that one of them does not hold its memory for ever.
 constexpr size_t kMaxReusedFrameBytes = 256 << 10;
@@ -164,7 +166,7 @@ void QueryLoop::RunPendingTasks() {
   std::span<TaskPointer> remaining(short_tasks_.data(), inline_count);
   while (!remaining.empty() && now < slice_end) {
     size_t batch_size = 1;
-    while (batch_size < std::min(remaining.size(), SearchPool::kMaxIvfBatchSize) &&
+    while (batch_size < std::min(remaining.size(), kMaxInlineBatchSize) &&
            remaining[batch_size]->version == remaining.front()->version) {
       ++batch_size;
     }

@@ -20,7 +20,7 @@ namespace lockstep::node {
 class SearchPool {
  public:
   static constexpr size_t kMaxExactBatchSize = 128;
-  static constexpr size_t kMaxIvfBatchSize = 4;
+  static constexpr size_t kMaxIvfBatchSize = 16;
 
   // Receives finished tasks, on a pool thread.
   using Callback = std::function<void(std::vector<TaskPointer>)>;
