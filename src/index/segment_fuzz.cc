@@ -7,10 +7,16 @@
 
 #include "index/searcher.h"
 #include "index/segment.h"
-#include "index/testing/test_segment.h"
+#include "index/testing/test_ivf_version.h"
 
 namespace lockstep::index {
 namespace {
+
+const TestIvfVersion& GetIvfVersion() {
+  static const TestIvfVersion version = BuildTestIvfVersion(
+      Metric::kDot, MakeGaussianItems(130, 3, 1), MakeGaussianItems(3, 3, 2), 1);
+  return version;
+}
 
 std::vector<TestSegment> BuildOriginals() {
   std::vector<TestItem> items = MakeGaussianItems(130, 3, 1);
@@ -20,6 +26,8 @@ std::vector<TestSegment> BuildOriginals() {
     originals.push_back(BuildTestSegment({.metric = metric, .dimension = 3}, items));
   }
   originals.push_back(BuildTestSegment({.dimension = 3}, {}));
+  const TestIvfVersion& ivf = GetIvfVersion();
+  originals.push_back(BuildTestSegment(ivf.schema, items, 0, ivf.quantizer.get()));
   return originals;
 }
 
@@ -30,13 +38,20 @@ void UseSegment(const Segment* segment) {
   const TagFilter wide_filter = {.any_of = {"rare", "frequent"}};
   const TagFilter narrow_filter = {.all_of = {"rare"}};
   const std::span segments(&segment, 1);
-  const std::vector<SearchQuery> queries = {
+  std::vector<SearchQuery> queries = {
       {.segments = segments, .vector = vector, .limit = 3},
       {.segments = segments, .vector = vector, .limit = 200, .filter = &wide_filter},
       {.segments = segments, .vector = vector, .limit = 3, .filter = &narrow_filter},
       {.segments = segments, .vector = zero, .limit = 3}};
-  for (const auto& result : Searcher().Search(queries, nullptr)) {
-    LOCKSTEP_CHECK(result.ok() && std::ranges::is_sorted(result->hits, RanksBefore));
+  const TestIvfVersion& ivf = GetIvfVersion();
+  const bool is_ivf = segment->GetSchema().type == IndexType::kIvf;
+  if (is_ivf && segment->GetSchema() != ivf.schema) return;
+  const PlanRequest request = {vector, 3};
+  const std::string plan = is_ivf ? ivf.planner->PlanQueries({&request, 1}).front().bytes : "";
+  for (SearchQuery& query : queries) query.plan = plan;
+  for (const auto& result : Searcher().Search(queries, is_ivf ? ivf.quantizer.get() : nullptr)) {
+    // A changed segment may refer to another quantizer.
+    LOCKSTEP_CHECK(result.ok() ? std::ranges::is_sorted(result->hits, RanksBefore) : is_ivf);
   }
 }
 

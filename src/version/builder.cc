@@ -21,11 +21,11 @@ absl::StatusOr<Draft> BuildAllShards(store::Store& store, const VersionOptions& 
 }
 
 absl::Status VerifyRefreshRecall(store::Store& store, Draft& draft) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool beats_exact, CalibrateDraft(store, draft));
-  if (beats_exact) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateDraft(store, draft));
+  if (calibration.meets_gates) return absl::OkStatus();
   return absl::FailedPreconditionError(
-      fmt::format("with the quantizer of base \"{}\", the refresh cannot reach recall {} at less "
-                  "cost than an exact index; build a full version",
+      fmt::format("with the quantizer of base \"{}\", the refresh cannot reach recall {}; "
+                  "build a full version",
                   draft.manifest.base_name(), draft.manifest.recall().target()));
 }
 
@@ -42,8 +42,8 @@ absl::StatusOr<StoredManifest> BuildVersion(store::Store& store, const BuildOpti
   LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
   if (draft.quantizer != nullptr) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool beats_exact, CalibrateDraft(store, draft));
-    if (!beats_exact) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateDraft(store, draft));
+    if (!calibration.beats_exact) {
       spdlog::warn("ivf cannot beat exact on this catalog at recall {}; building an exact index",
                    version.target_recall);
       version.index_type = index::IndexType::kExact;

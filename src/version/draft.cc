@@ -139,7 +139,7 @@ absl::Status PutSharedBlobs(store::Store& store, Draft& draft) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> CalibrateDraft(store::Store& store, Draft& draft) {
+absl::StatusOr<index::Calibration> CalibrateDraft(store::Store& store, Draft& draft) {
   std::vector<std::string> evidence(draft.manifest.segments_size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(evidence.size(), [&](size_t shard) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(evidence[shard],
@@ -148,7 +148,7 @@ absl::StatusOr<bool> CalibrateDraft(store::Store& store, Draft& draft) {
   }));
   internal::MeasuredRecall& recall = *draft.manifest.mutable_recall();
   LOCKSTEP_ASSIGN_OR_RETURN(
-      const index::Calibration calibration,
+      index::Calibration calibration,
       index::Calibrate(*draft.quantizer, draft.GetQueries(), evidence, recall.target()));
   draft.manifest.set_calibration(calibration.bytes);
   recall.set_k(calibration.recall.k);
@@ -158,7 +158,7 @@ absl::StatusOr<bool> CalibrateDraft(store::Store& store, Draft& draft) {
   recall.set_worst_shard(calibration.recall.worst_shard);
   spdlog::info("at mean recall {:.3f} (target {}), a query scans {:.3g}% of the items",
                recall.mean(), recall.target(), 100 * calibration.scanned_fraction);
-  return calibration.beats_exact;
+  return calibration;
 }
 
 absl::StatusOr<StoredManifest> PublishDraft(store::Store& store, Draft& draft) {

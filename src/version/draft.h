@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/status.h"
+#include "index/ivf/calibration.h"
 #include "index/ivf/quantizer.h"
 #include "version/build_input.h"
 #include "version/manifest.h"
@@ -49,8 +50,7 @@ absl::StatusOr<Draft> LoadDraft(store::Store& store, const internal::Manifest& m
 absl::Status PutSharedBlobs(store::Store& store, Draft& draft);
 
 // Sets the calibration and the measured recall of an ivf draft that has all of its segments.
-// Returns whether it beats an exact index.
-absl::StatusOr<bool> CalibrateDraft(store::Store& store, Draft& draft);
+absl::StatusOr<index::Calibration> CalibrateDraft(store::Store& store, Draft& draft);
 
 // Publishes the version after checking that the store has every blob of it.
 absl::StatusOr<StoredManifest> PublishDraft(store::Store& store, Draft& draft);

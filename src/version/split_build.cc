@@ -182,8 +182,9 @@ absl::StatusOr<StoredManifest> PublishSplitBuild(store::Store& store, const std:
   LOCKSTEP_RETURN_IF_ERROR(AddParts(store, name, *plan));
   LOCKSTEP_RETURN_IF_ERROR(CheckUniqueIds(store, plan->draft.manifest));
   if (plan->draft.quantizer != nullptr) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool beats_exact, CalibrateDraft(store, plan->draft));
-    if (!beats_exact) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
+                              CalibrateDraft(store, plan->draft));
+    if (!calibration.beats_exact) {
       return absl::FailedPreconditionError(fmt::format(
           "ivf cannot beat exact on this catalog at recall {}; repeat the build with --index exact",
           plan->draft.manifest.recall().target()));

@@ -13,6 +13,7 @@ namespace lockstep::index {
 namespace {
 
 constexpr size_t kWordBitCount = 64;
+constexpr size_t kBlockWordCount = 1024;
 constexpr size_t kPrefetchDistance = 16;
 constexpr double kHitCountGrowthFactor = 8;
 // With at most this many passing rows per segment, choosing cells costs more than it saves.
@@ -118,9 +119,16 @@ void FilteredScan::ScanRemainingRows() {
   for (size_t segment = 0; segment < query_->segments.size(); ++segment) {
     const auto& index = query_->segments[segment]->GetIndex<IvfIndex>();
     const std::vector<uint64_t>& words = remaining_rows_[segment];
-    for (size_t i = 0; i < words.size(); ++i) {
-      for (uint64_t bits = words[i]; bits != 0; bits &= bits - 1) {
-        const size_t row = i * kWordBitCount + std::countr_zero(bits);
+    for (size_t first = 0; first < words.size(); first += kBlockWordCount) {
+      // Listing the rows of a block first lets the reads of their cells overlap.
+      rows_.clear();
+      for (size_t i = first; i < std::min(first + kBlockWordCount, words.size()); ++i) {
+        for (uint64_t bits = words[i]; bits != 0; bits &= bits - 1) {
+          rows_.push_back(i * kWordBitCount + std::countr_zero(bits));
+          __builtin_prefetch(&index.GetRowCells()[rows_.back()]);
+        }
+      }
+      for (const uint32_t row : rows_) {
         scanner_->ScanRow(&index.GetCodes()[row * code_size],
                           cell_terms_[index.GetRowCells()[row]]);
       }

@@ -38,6 +38,7 @@ class FilteredScan {
   RowScanner* scanner_ = nullptr;
   const Plan* plan_ = nullptr;
   std::vector<uint32_t> cells_;
+  std::vector<uint32_t> rows_;
   std::vector<float> cell_terms_;
   // By segment, a bitmap of the passing rows that have not been scanned.
   std::vector<std::vector<uint64_t>> remaining_rows_;

@@ -20,6 +20,8 @@ namespace {
 constexpr size_t kCandidateGrowthFactor = 3;
 constexpr float kMaxDeviationCount = 5;
 constexpr float kMinLogDensity = -40;
+// Whatever the tolerance, a plan may go down to this density to find half of the hits.
+constexpr float kMaxLowestLogDensity = -12;
 constexpr int kMaxThresholdStepCount = 24;
 constexpr int kDensityStepCount = 8;
 
@@ -72,7 +74,10 @@ HitModel::HitModel(InstructionSet instruction_set, const Quantizer& quantizer,
       }
       for (size_t i = 0; i < kLaneCount; ++i) {
         const float reach = ComputeReach(is_l2, scores[i], query_norm);
-        const float deviation = norms[i] * std::max(spread_factor * spreads[i] * reach, 1e-6F);
+        // Equal rows get a deviation that float32 can resolve.
+        const float min_deviation = 1e-5F * std::abs(scores[i]) + 1e-9F;
+        const float deviation =
+            norms[i] * std::max(spread_factor * spreads[i] * reach, min_deviation);
         const float mean = norms[i] * scores[i];
         group.means[i] = mean;
         group.inverse_deviations[i] = 1 / deviation;
@@ -130,6 +135,7 @@ void HitModel::FitThreshold(float hit_count) {
     if (std::abs(log_excess) < 0.1F) return;
     (log_excess > 0 ? low : high) = {threshold, log_excess};
   }
+  SetThreshold(low.threshold);
 }
 
 [[gnu::always_inline]] inline HitModel::Lanes HitModel::CountProbedHits(const CellGroup& group,
@@ -156,7 +162,7 @@ void HitModel::FitThreshold(float hit_count) {
 float HitModel::ChooseLogDensity(float log_tolerance) const {
   const float gamma = TUNE("GAMMA", 0.5);
   return CallVectorized(instruction_set_, [&] {
-    float low = std::max(log_tolerance, kMinLogDensity * 2);
+    float low = std::clamp(log_tolerance, 2 * kMinLogDensity, kMaxLowestLogDensity);
     float high = 0;
     for (int step = 0; step < kDensityStepCount; ++step) {
       const float middle = (low + high) / 2;

@@ -12,6 +12,18 @@ namespace {
 
 constexpr float kMaxEffortMultiplier = 1e5F;
 
+// For a query that scores all rows alike, such as the zero vector.
+std::vector<Probe> ProbeFirstCells(const Quantizer& quantizer, std::span<const uint32_t> cells,
+                                   uint32_t k) {
+  std::vector<Probe> probes;
+  double row_count = 0;
+  for (size_t i = 0; i < cells.size() && row_count < 4.0 * k; ++i) {
+    probes.push_back({cells[i], static_cast<uint32_t>(quantizer.GetBands().size())});
+    row_count += quantizer.GetCells()[cells[i]].row_count;
+  }
+  return probes;
+}
+
 }  // namespace
 
 std::vector<float> ChooseProbes(InstructionSet instruction_set, const Quantizer& quantizer,
@@ -32,6 +44,7 @@ std::vector<float> ChooseProbes(InstructionSet instruction_set, const Quantizer&
           model.FitThreshold(plan.effort.k);
           return log_densities[i] = model.ChooseLogDensity(plan.effort.log_tolerance);
         });
+    if (plan.probes.empty()) plan.probes = ProbeFirstCells(quantizer, search->cells, plan.effort.k);
     ++search;
   }
   return log_densities;

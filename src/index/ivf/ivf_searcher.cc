@@ -80,9 +80,11 @@ bool IvfSearcher::ScanProbes(const SearchQuery& query, const Quantizer& quantize
 void IvfSearcher::ScanFilteredRows(const SearchQuery& query, const Quantizer& quantizer) {
   const bool has_exclusions = !query.exclude_ids.empty() || !query.blocked_ids.empty();
   // Calibration measured the rescore factor on the best rows of the catalog. Other rows have closer
-  // scores, and those far from the query have larger errors.
-  const size_t candidate_count =
-      GetCandidateCount(query.limit, 1.3 * query.limit + kMinSharedK, plan_.effort);
+  // scores, most of all those that follow the excluded best rows.
+  const double hit_count =
+      (query.exclude_ids.empty() && HasConditions(query.filter) ? 1.5 : 4) * query.limit +
+      kMinSharedK;
+  const size_t candidate_count = GetCandidateCount(query.limit, hit_count, plan_.effort);
   scanner_.StartQuery(quantizer, plan_.query, query.segments, candidate_count,
                       has_exclusions ? &query : nullptr);
   filtered_scan_.ScanRows(query, quantizer, plan_, scanner_);

@@ -1,0 +1,272 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <random>
+
+#include "common/testing/assertions.h"
+#include "index/ivf/ivf_planner.h"
+#include "index/score.h"
+#include "index/searcher.h"
+#include "index/testing/test_ivf_version.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kDimension = 32;
+constexpr size_t kItemCount = 20'000;
+
+struct TestCatalog {
+  std::vector<TestItem> items;
+  TestIvfVersion version;
+};
+
+TestCatalog BuildCatalog(Metric metric, std::vector<TestItem> items, uint32_t shard_count,
+                         std::span<const TestItem> queries) {
+  TestIvfVersion version = BuildTestIvfVersion(metric, items, queries, shard_count);
+  return {std::move(items), std::move(version)};
+}
+
+// "random-N" and "correlated-N" each mark one item in N.
+const TestCatalog& GetTaggedCatalog(Metric metric) {
+  static std::map<Metric, TestCatalog> catalogs;
+  if (catalogs.contains(metric)) return catalogs.at(metric);
+  std::vector<TestItem> items = MakeClusteredItems(kItemCount, kDimension, 1);
+  std::ranges::sort(items, {}, [](const TestItem& item) { return item.vector[0]; });
+  for (size_t i = 0; i < items.size(); ++i) {
+    for (const size_t period : {2, 5, 1000}) {
+      if (items[i].id % period == 0) items[i].tags.push_back(fmt::format("random-{}", period));
+      if (i < items.size() / period) items[i].tags.push_back(fmt::format("correlated-{}", period));
+    }
+  }
+  std::ranges::sort(items, {}, &TestItem::id);
+  return catalogs[metric] =
+             BuildCatalog(metric, std::move(items), 4, MakeClusteredItems(600, kDimension, 2));
+}
+
+// Completes `query`, and checks that all instruction sets give one ordered result with true scores.
+SearchResult SearchCatalog(const TestCatalog& catalog, SearchQuery query,
+                           float effort_multiplier = 1) {
+  const PlanRequest request = {query.vector, query.limit, query.filter, effort_multiplier};
+  const std::string plan = catalog.version.planner->PlanQueries({&request, 1}).front().bytes;
+  query.segments = catalog.version.segments;
+  query.plan = plan;
+  std::vector<SearchResult> results;
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    results.push_back(Searcher(instruction_set)
+                          .Search({&query, 1}, catalog.version.quantizer.get())
+                          .front()
+                          .value());
+    EXPECT_EQ(results.back().hits, results.front().hits) << GetInstructionSetName(instruction_set);
+  }
+  const std::vector<Hit>& hits = results.front().hits;
+  EXPECT_EQ(std::ranges::adjacent_find(hits, std::not_fn(RanksBefore)), hits.end());
+  for (const Hit& hit : hits) {
+    const auto item = std::ranges::lower_bound(catalog.items, hit.id, {}, &TestItem::id);
+    EXPECT_EQ(hit.score, ComputeScore(catalog.version.schema.metric, query.vector, item->vector));
+  }
+  return results.front();
+}
+
+// Also checks that no hit is better than the true ones, which an omitted item's would be.
+double MeasureRecall(const TestCatalog& catalog, const SearchQuery& query) {
+  const std::vector<Hit> expected =
+      SearchByBruteForce(catalog.version.schema.metric, catalog.items, query).hits;
+  const std::vector<Hit> hits = SearchCatalog(catalog, query).hits;
+  std::vector<Hit> unexpected;
+  std::ranges::set_difference(hits, expected, std::back_inserter(unexpected), RanksBefore);
+  if (!unexpected.empty()) EXPECT_LE(unexpected.front().score, expected.back().score);
+  return static_cast<double>(hits.size() - unexpected.size()) / expected.size();
+}
+
+double MeasureMeanRecall(const TestCatalog& catalog, SearchQuery query, size_t query_count) {
+  double sum = 0;
+  for (const TestItem& item :
+       MakeClusteredItems(query_count, catalog.version.schema.dimension, 3)) {
+    query.vector = item.vector;
+    sum += MeasureRecall(catalog, query);
+  }
+  return sum / query_count;
+}
+
+class IvfSearchTest : public ::testing::TestWithParam<Metric> {
+ protected:
+  const TestCatalog& GetCatalog() { return GetTaggedCatalog(GetParam()); }
+
+  std::vector<float> vector_ = MakeClusteredItems(1, kDimension, 4).front().vector;
+};
+
+TEST_P(IvfSearchTest, MeetsTheTargetRecallOnUnseenQueriesForEveryK) {
+  EXPECT_TRUE(GetCatalog().version.calibration.beats_exact);
+  for (const uint32_t k : {1, 10, 50, 300, 1000}) {
+    EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = k}, 60), 0.94) << "k " << k;
+  }
+  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 3000}, 5), 0.94);
+  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = kMaxK}, 2), 0.99);
+}
+
+TEST_P(IvfSearchTest, ScansFewRowsAndMoreWithMoreEffort) {
+  const SearchQuery query = {.vector = vector_, .limit = 30};
+  const SearchResult result = SearchCatalog(GetCatalog(), query);
+  EXPECT_TRUE(result.truncated);
+  EXPECT_LT(result.scanned_row_count, kItemCount / 10);
+  EXPECT_GT(SearchCatalog(GetCatalog(), query, 16).scanned_row_count, result.scanned_row_count);
+  EXPECT_EQ(SearchCatalog(GetCatalog(), query, 1e5).scanned_row_count, kItemCount);
+}
+
+TEST_P(IvfSearchTest, HoldsRecallWithRandomAndCorrelatedFilters) {
+  for (const std::string tag :
+       {"random-2", "random-5", "random-1000", "correlated-2", "correlated-5", "correlated-1000"}) {
+    const TagFilter filter = {.all_of = {tag}};
+    EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 30, .filter = &filter}, 20), 0.95) << tag;
+  }
+  const TagFilter unknown = {.all_of = {"unknown"}};
+  EXPECT_THAT(SearchCatalog(GetCatalog(), {.vector = vector_, .limit = 5, .filter = &unknown}).hits,
+              ::testing::IsEmpty());
+}
+
+TEST_P(IvfSearchTest, HoldsRecallWhenTheBestItemsAreExcludedOrBlocked) {
+  for (const uint32_t omitted_count : {3U, 500U, 9000U}) {
+    std::vector<uint64_t> ids;
+    for (const Hit& hit : SearchByBruteForce(GetParam(), GetCatalog().items,
+                                             {.vector = vector_, .limit = omitted_count})
+                              .hits) {
+      ids.push_back(hit.id);
+    }
+    std::ranges::sort(ids);
+    EXPECT_GE(MeasureRecall(GetCatalog(), {.vector = vector_, .limit = 100, .exclude_ids = ids}),
+              0.8)
+        << omitted_count;
+    EXPECT_GE(MeasureRecall(GetCatalog(), {.vector = vector_, .limit = 100, .blocked_ids = ids}),
+              0.8)
+        << omitted_count;
+  }
+}
+
+TEST_P(IvfSearchTest, OmitsHitsBelowTheMinimumScore) {
+  std::vector<Hit> hits = SearchCatalog(GetCatalog(), {.vector = vector_, .limit = 50}).hits;
+  hits.resize(20);
+  const SearchResult result = SearchCatalog(
+      GetCatalog(), {.vector = vector_, .limit = 50, .minimum_score = hits.back().score});
+  EXPECT_EQ(result.hits, hits);
+  EXPECT_FALSE(result.truncated);
+}
+
+TEST_P(IvfSearchTest, PlansDependOnNeitherTheBatchNorTheInstructionSet) {
+  const Quantizer& quantizer = *GetCatalog().version.quantizer;
+  std::vector<Plan> plans;
+  for (const TestItem& query : MakeClusteredItems(20, kDimension, 5)) {
+    plans.push_back({.effort = {.k = 100, .log_tolerance = -12, .candidate_cell_count = 20},
+                     .query = quantizer.GetProjection().ProjectQuery(query.vector)});
+  }
+  ChooseProbes(InstructionSet::kPortable, quantizer, plans);
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    for (const Plan& expected : plans) {
+      Plan plan = expected;
+      ChooseProbes(instruction_set, quantizer, {&plan, 1});
+      EXPECT_EQ(plan.probes, expected.probes);
+    }
+  }
+}
+
+TEST_P(IvfSearchTest, AnswersQueriesOfExtremeMagnitude) {
+  for (const float factor : {0.0F, 1e-30F, 1e15F}) {
+    std::vector<float> vector = vector_;
+    for (float& value : vector) value *= factor;
+    EXPECT_EQ(SearchCatalog(GetCatalog(), {.vector = vector, .limit = 20}).hits.size(), 20)
+        << factor;
+  }
+}
+
+TEST_P(IvfSearchTest, RefusesOrFollowsEveryDamagedPlan) {
+  const TestIvfVersion& version = GetCatalog().version;
+  const PlanRequest request = {vector_, 100};
+  const std::string original = version.planner->PlanQueries({&request, 1}).front().bytes;
+  Searcher searcher;
+  const auto search_plan = [&](std::string_view plan) {
+    const SearchQuery query = {
+        .segments = version.segments, .vector = vector_, .plan = plan, .limit = 10};
+    return searcher.Search({&query, 1}, version.quantizer.get()).front().status();
+  };
+  EXPECT_THAT(search_plan(""), HasError(absl::StatusCode::kInvalidArgument, "plan of 0 bytes"));
+  for (size_t offset = 0; offset < original.size(); ++offset) {
+    for (const char byte : {'\x01', '\x7F', '\xFF'}) {
+      std::string plan = original;
+      plan[offset] = byte;
+      const absl::Status status = search_plan(plan);
+      EXPECT_TRUE(status.ok() || absl::IsInvalidArgument(status)) << status;
+    }
+  }
+}
+
+TEST_P(IvfSearchTest, BuildsCatalogsOfAnySize) {
+  for (const uint32_t item_count : {0, 1, 7, 300}) {
+    const TestCatalog catalog =
+        BuildCatalog(GetParam(), MakeClusteredItems(item_count, kDimension, 1), 3,
+                     MakeClusteredItems(30, kDimension, 2));
+    const SearchQuery query = {.vector = vector_, .limit = 300};
+    EXPECT_EQ(SearchCatalog(catalog, query).hits,
+              SearchByBruteForce(GetParam(), catalog.items, query).hits);
+  }
+}
+
+TEST_P(IvfSearchTest, HoldsRecallInEveryDimension) {
+  for (const uint32_t dimension : {2, 7, 100, 1030}) {
+    const TestCatalog catalog = BuildCatalog(GetParam(), MakeClusteredItems(2000, dimension, 1), 2,
+                                             MakeClusteredItems(150, dimension, 2));
+    EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 30}, 20), 0.92) << "dimension " << dimension;
+  }
+}
+
+TEST_P(IvfSearchTest, HoldsRecallWithOutliersAndAnOffset) {
+  const auto make_items = [](size_t count, uint64_t seed) {
+    std::vector<TestItem> items = MakeClusteredItems(count, kDimension, seed);
+    for (TestItem& item : items) {
+      const float factor = item.id % 500 == 7 ? 1e9F : (item.id % 500 == 8 ? 0 : 1e5F);
+      for (float& value : item.vector) value = (value + 10) * factor;
+    }
+    return items;
+  };
+  const TestCatalog catalog = BuildCatalog(GetParam(), make_items(8000, 1), 2, make_items(300, 2));
+  double sum = 0;
+  for (const TestItem& query : make_items(7, 3))
+    sum += MeasureRecall(catalog, {.vector = query.vector, .limit = 100});
+  EXPECT_GE(sum / 7, 0.9);
+}
+
+TEST_P(IvfSearchTest, ReturnsKHitsAmongEqualItems) {
+  std::vector<TestItem> items(20'000, {.vector = vector_});
+  for (size_t i = 0; i < items.size(); ++i) items[i].id = i;
+  const TestCatalog catalog =
+      BuildCatalog(GetParam(), std::move(items), 2, MakeClusteredItems(9, kDimension, 2));
+  EXPECT_EQ(MeasureRecall(catalog, {.vector = vector_, .limit = 50}), 1);
+}
+
+TEST_P(IvfSearchTest, HoldsRecallWithShardsSkewedByCategory) {
+  std::vector<TestItem> items = MakeClusteredItems(kItemCount, kDimension, 1);
+  std::ranges::sort(items, {}, [](const TestItem& item) { return item.vector[0]; });
+  for (size_t i = 0; i < items.size(); ++i) items[i].id = i;
+  const TestCatalog catalog =
+      BuildCatalog(GetParam(), std::move(items), 12, MakeClusteredItems(300, kDimension, 2));
+  EXPECT_GE(catalog.version.calibration.recall.worst_shard, 0.85);
+  EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 300}, 40), 0.94);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllMetrics, IvfSearchTest,
+                         ::testing::Values(Metric::kDot, Metric::kCosine, Metric::kL2),
+                         [](const auto& info) { return std::string(GetMetricName(info.param)); });
+
+TEST(IvfSearcherTest, RefusesAnotherQuantizer) {
+  const TestIvfVersion& version = GetTaggedCatalog(Metric::kDot).version;
+  const std::vector<float> vector(kDimension);
+  const SearchQuery query = {.segments = version.segments, .vector = vector, .limit = 1};
+  for (const Quantizer* quantizer : {GetTaggedCatalog(Metric::kL2).version.quantizer.get(),
+                                     static_cast<const Quantizer*>(nullptr)}) {
+    EXPECT_THAT(Searcher().Search({&query, 1}, quantizer).front(),
+                HasError(absl::StatusCode::kInvalidArgument, "quantizer"));
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::index

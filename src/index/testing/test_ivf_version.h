@@ -1,0 +1,39 @@
+// Small in-memory ivf versions.
+
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "index/ivf/calibration.h"
+#include "index/query_planner.h"
+#include "index/testing/test_segment.h"
+
+namespace lockstep::index {
+
+// Returns items near 100 centres in a subspace of at most 16 dimensions, with varying norms. The
+// centres depend only on the dimension, and the ids count from 0.
+std::vector<TestItem> MakeClusteredItems(size_t item_count, uint32_t dimension, uint64_t seed);
+
+// Returns the vectors of `items`, row-major.
+std::vector<float> JoinVectors(std::span<const TestItem> items);
+
+struct TestIvfVersion {
+  Schema schema;
+  std::shared_ptr<const Quantizer> quantizer;
+  std::vector<TestSegment> shards;
+  std::vector<const Segment*> segments;
+  std::vector<std::string> evidence;
+  Calibration calibration;
+  std::unique_ptr<QueryPlanner> planner;
+};
+
+// Shards are consecutive ranges of `items`. Stops the process if the input is invalid.
+TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> items,
+                                   std::span<const TestItem> queries, uint32_t shard_count,
+                                   double target_recall = 0.95);
+
+}  // namespace lockstep::index
