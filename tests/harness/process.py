@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -66,6 +67,11 @@ class Process:
         """Sends SIGTERM and waits for the exit."""
         self.send_signal(signal.SIGTERM)
         self._wait_for_exit()
+
+    def erase_data(self):
+        """Kills the process and deletes its data directory, as if it had lost its disk."""
+        self.kill()
+        shutil.rmtree(self.data_directory, ignore_errors=True)
 
     def restart(self, *extra_arguments, wait_until_ready=True):
         """Kills the process if it runs, and runs argv from / without an environment."""
