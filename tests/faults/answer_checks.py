@@ -46,7 +46,7 @@ class Reference:
 
 
 class BlocklistHistory:
-    """A change may apply from the start of its command, and must BLOCKLIST_DELAY_S after the end."""
+    """A change may apply once its command starts, and must BLOCKLIST_DELAY_S after it ends."""
 
     def __init__(self, record):
         self._record = record

@@ -110,7 +110,7 @@ class Dataset:
         return np.argsort(np.argsort(keys)) * self.options.shard_count // len(vectors)
 
     def _refresh_catalog(self, base):
-        """Changes the vectors of REFRESHED_SHARDS, moves items among them, and replaces some ids."""
+        """Changes the vectors of REFRESHED_SHARDS, moves items among them, and replaces ids."""
         rows = np.flatnonzero(np.isin(base.shards, REFRESHED_SHARDS))
         shards, ids = base.shards.copy(), base.ids.copy()
         shards[rows] = self._random.permutation(shards[rows])

@@ -12,7 +12,7 @@ from faults.record import Violation, get_action, list_targets
 MAX_OVERHEAD_BYTES = 160 << 20
 # After these a router still has to answer every query by itself.
 ACTIONS_THAT_SPARE_ROUTERS = {"step_clock", "cut_from_etcd"}
-ACTIONS_THAT_SPARE_NODES = {"step_clock", "straggle", "slow", "cut_from_routers"}
+ACTIONS_THAT_SPARE_NODES = {"step_clock", "straggle", "delay", "slow", "cut_from_routers"}
 
 
 def find_regressions(observations):

@@ -6,6 +6,7 @@ An action is a generator that injects the fault, yields, and heals it.
 import contextlib
 import shutil
 import signal
+import time
 from functools import partial
 
 from harness import wait_until
@@ -13,6 +14,10 @@ from harness import wait_until
 from faults.deployment import DISK_SIZE
 
 CLOCK_STEP_S = 2 * 86400
+# No status shows a router's connections to nodes. It must have restored them after this time.
+RECONNECTION_TIMEOUT_S = 3
+CRASH_COUNT = 20
+MAX_CRASH_INTERVAL_S = 0.4
 
 
 def select_zone(deployment, random, status):
@@ -29,6 +34,7 @@ TARGETS = {
     "leader": lambda deployment, random, status: [
         server for server in deployment.controllers if server.name == status["leader"]
     ],
+    "controllers": lambda deployment, random, status: deployment.controllers,
     "etcd_leader": lambda deployment, random, status: [wait_until(deployment.find_etcd_leader)],
     "etcd_majority": lambda deployment, random, status: random.sample(deployment.etcd_members, 2),
     "control_plane": lambda deployment, random, status: (
@@ -58,10 +64,19 @@ def pause_servers(deployment, servers, random):
         server.send_signal(signal.SIGCONT)
 
 
-def restart_in_turn(deployment, servers, random):
+def crash_repeatedly(deployment, servers, random):
+    for _ in range(CRASH_COUNT):
+        server = random.choice(servers)
+        server.stop()
+        server.start()
+        time.sleep(random.uniform(0, MAX_CRASH_INTERVAL_S))
+    yield
+
+
+def restart_in_turn(deployment, servers, random, signal_number=signal.SIGTERM):
     """Follows the procedure for an upgrade in docs/deployment.md."""
     for server in random.sample(servers, len(servers)):
-        server.stop(signal.SIGTERM)
+        server.stop(signal_number)
         server.start()
         wait_until(partial(deployment.check_readiness, [server]), server.name, timeout_s=120)
     yield
@@ -75,16 +90,22 @@ def set_node_faults(deployment, servers, random, **settings):
         deployment.set_node_faults(node)
 
 
-def partition_network(deployment, servers, random, peer_roles=None, inbound=True, outbound=True):
+def partition_network(
+    deployment, servers, random, peer_roles=None, inbound=True, outbound=True, loss_percent=100
+):
     """Drops packets between servers and those of peer_roles, by default every other host."""
     hosts = [server.host for server in servers]
     peers = deployment.network.hosts
     if peer_roles is not None:
         peers = [server.host for server in deployment.servers if server.role in peer_roles]
     peers = [peer for peer in peers if peer not in hosts]
-    deployment.network.drop_packets(*[(peers, hosts)] * inbound, *[(hosts, peers)] * outbound)
+    deployment.network.drop_packets(
+        *[(peers, hosts)] * inbound, *[(hosts, peers)] * outbound, loss_percent=loss_percent
+    )
     yield
     deployment.network.drop_packets()
+    if any(server.role in ("router", "node") for server in servers):
+        time.sleep(RECONNECTION_TIMEOUT_S)
 
 
 def step_clocks(deployment, servers, random):
@@ -149,9 +170,13 @@ ACTIONS = {
         "kill": kill_servers,
         "pause": pause_servers,
         "restart_in_turn": restart_in_turn,
+        "kill_in_turn": partial(restart_in_turn, signal_number=signal.SIGKILL),
+        "crash_loop": crash_repeatedly,
+        "delay": partial(set_node_faults, delay_probability=1, delay_ms=300),
         "slow": partial(set_node_faults, slowdown=5, delay_probability=1, delay_ms=4000),
         "straggle": partial(set_node_faults, delay_probability=0.02, delay_ms=100),
         "cold": partial(set_node_faults, cold_slowdown=10),
+        "lose_packets": partial(partition_network, loss_percent=30),
         "isolate": partition_network,
         "drop_inbound": partial(partition_network, outbound=False),
         "drop_outbound": partial(partition_network, inbound=False),

@@ -67,14 +67,15 @@ class Network:
         )
         return host
 
-    def drop_packets(self, *directions):
+    def drop_packets(self, *directions, loss_percent=100):
         """Atomically replaces the partition. A direction is (source hosts, destination hosts)."""
 
         def format_set(hosts):
             return "{" + ",".join(host.address for host in hosts) + "}"
 
         rules = "".join(
-            f"ip saddr {format_set(sources)} ip daddr {format_set(destinations)} drop\n"
+            f"ip saddr {format_set(sources)} ip daddr {format_set(destinations)} "
+            f"numgen random mod 101 <= {loss_percent} drop\n"
             for sources, destinations in directions
         )
         chain = f"chain forward {{\ntype filter hook forward priority 0\n{rules}}}"

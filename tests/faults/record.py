@@ -61,7 +61,7 @@ class Record:
         return [request for request in self.requests if request.code == "OK"]
 
     def list_activations(self):
-        """Returns the acknowledged activations. The one at index i must have created epoch i + 1."""
+        """Returns the acknowledged activations. The one at index i must create epoch i + 1."""
         return [
             command
             for command in self.commands

@@ -80,8 +80,9 @@ class ScenarioRun:
         self._wait_for_status(self._has_every_member, "every node and router")
         self._operator.activate_first_version()
         self._wait_for_status(self._is_steady, "the steady state")
-        for server in [*self._deployment.nodes, *self._deployment.routers]:
-            back_up_disk(server)
+        if any("old_disk" in fault for fault in scenario.faults):
+            for server in self._deployment.servers:
+                back_up_disk(server)
         self._recorder.start_clients(
             self._directory, scenario.qps_per_client, scenario.k, self._seed
         )

@@ -1,4 +1,4 @@
-"""The short form of the fault suite. LOCKSTEP_FAULT_SEED selects other phases, targets and times."""
+"""The short form of the fault suite. LOCKSTEP_FAULT_SEED selects other phases and targets."""
 
 import os
 
