@@ -57,6 +57,30 @@ class DirectoryStore final : public Store {
   }
 
   absl::StatusOr<std::vector<ObjectInfo>> ListObjects(const std::string& prefix) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(std::vector<ObjectInfo> files, ListFiles(prefix));
+    std::erase_if(files, [](const ObjectInfo& file) { return IsTemporaryFile(file.key); });
+    return files;
+  }
+
+  absl::Status DeleteObject(const std::string& key) override {
+    const std::filesystem::path path = root_ / key;
+    if (unlink(path.c_str()) == 0) return absl::OkStatus();
+    return errno == ENOENT ? CheckMounted() : MakeErrnoStatus("cannot delete " + path.string());
+  }
+
+  absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point time) override {
+    // Only blobs are large, and the other files of the directory may not be the store's.
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto files, ListFiles(std::string(kBlobPrefix)));
+    for (const ObjectInfo& file : files) {
+      if (IsTemporaryFile(file.key) && file.modification_time < time) {
+        LOCKSTEP_RETURN_IF_ERROR(DeleteObject(file.key));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::StatusOr<std::vector<ObjectInfo>> ListFiles(const std::string& prefix) {
     std::vector<ObjectInfo> objects;
     const std::filesystem::path directory = root_ / prefix;
     std::error_code error;
@@ -77,13 +101,6 @@ class DirectoryStore final : public Store {
     return objects;
   }
 
-  absl::Status DeleteObject(const std::string& key) override {
-    const std::filesystem::path path = root_ / key;
-    if (unlink(path.c_str()) == 0) return absl::OkStatus();
-    return errno == ENOENT ? CheckMounted() : MakeErrnoStatus("cannot delete " + path.string());
-  }
-
- private:
   absl::Status CheckMounted() const {
     std::error_code error;
     if (std::filesystem::is_directory(root_ / "blobs", error)) return absl::OkStatus();

@@ -151,6 +151,11 @@ class S3Store final : public Store {
     return absl::IsNotFound(status) ? absl::OkStatus() : status;
   }
 
+  // The bucket's lifecycle rule aborts unfinished multipart uploads.
+  absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point /*time*/) override {
+    return absl::OkStatus();
+  }
+
  private:
   absl::StatusOr<S3Response> SendWithRetries(const S3Request& request) {
     RetrySchedule schedule(retry_period_);

@@ -70,6 +70,10 @@ class Store {
 
   // Succeeds if the key is absent.
   virtual absl::Status DeleteObject(const std::string& key) = 0;
+
+  // Frees the space of writes that a killed process left unfinished before `time`. Listings never
+  // show those.
+  virtual absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point time) = 0;
 };
 
 // `uri` is a directory or s3://bucket/prefix. Does no I/O, so it succeeds during a store outage.

@@ -80,6 +80,10 @@ class LockHolder final : public LockedStore {
     return store_.DeleteObject(key);
   }
 
+  absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point time) override {
+    return store_.DeleteAbandonedWrites(time);
+  }
+
  private:
   absl::Status RenewLock() {
     const TimePoint start_time = Clock::now();

@@ -196,6 +196,7 @@ absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
   LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, plan));
   if (!options.dry_run) {
     LOCKSTEP_RETURN_IF_ERROR(ExecutePlan(store, get_references, options.recheck_delay, plan));
+    LOCKSTEP_RETURN_IF_ERROR(store.DeleteAbandonedWrites(store.GetLockTime() - kMinOrphanAge));
   }
   return std::move(plan.result);
 }

@@ -1,5 +1,6 @@
 #include "version/garbage_collector.h"
 
+#include "common/file.h"
 #include "common/testing/assertions.h"
 #include "store/testing/test_store.h"
 #include "version/dataset_writer.h"
@@ -95,6 +96,18 @@ TEST_F(GarbageCollectorTest, RestoresVersionsIfARolloutStartsOrTheClusterDisappe
         RunCollector([&] { return ++call_count == 1 ? references_ : second_result; }).ok());
     EXPECT_OK(ReadWholeVersion("old"));
   }
+}
+
+TEST_F(GarbageCollectorTest, DeletesOnlyOldUnfinishedWrites) {
+  const std::filesystem::path old_path = store_.GetPath("blobs/.0123456789abcdef.tmp");
+  ASSERT_OK(WriteFileAtomically(old_path, "bytes"));
+  std::filesystem::last_write_time(old_path, std::filesystem::last_write_time(old_path) - 2h);
+  auto running_write = AtomicFile::Create(store_.GetPath("blobs/blocklist")).value();
+  // A lock that is being written is not yet a lock.
+  const auto running_lock_write = AtomicFile::Create(store_.GetPath("locks/build-0"));
+  ASSERT_OK(RunCollector());
+  EXPECT_FALSE(std::filesystem::exists(old_path));
+  EXPECT_OK(running_write.CommitReplacing());
 }
 
 TEST_F(GarbageCollectorTest, NeedsPermissionIfAnotherClusterHasUsedTheStore) {
