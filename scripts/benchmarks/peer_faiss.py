@@ -86,10 +86,8 @@ def tune_indexes(
             for refine_factor in REFINE_FACTORS
             if (nprobe := find_lowest_nprobe(dataset, indexes, refine_factor))
         ]
-        best = min(
-            candidates, key=lambda tuned: measure_cpu_microseconds(make_search(*tuned), stream)
-        )
-        settings_path.write_text(json.dumps(best))
+        costs = [measure_cpu_microseconds(make_search(*tuned), stream) for tuned in candidates]
+        settings_path.write_text(json.dumps(candidates[np.argmin(costs)]))
     settings = json.loads(settings_path.read_text())
     search = make_search(*settings)
     recall = dataset.measure_recall(search(dataset.recall_queries))

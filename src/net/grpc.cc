@@ -11,10 +11,14 @@ namespace {
 constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 10'000;
 
-// While no call is in progress, only gRPC's backup poller completes a reconnection, by default
-// every 5 s. gRPC reads this variable, its only setting for that, when it initializes.
-[[maybe_unused]] const int kBackupPollSetting =
-    setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "100", 0);
+// gRPC takes these settings from the environment only, and reads them when it initializes.
+[[maybe_unused]] const bool kIsEnvironmentSet = [] {
+  // While no call is in progress, only the backup poller completes a reconnection (default: 5 s).
+  setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "100", /*overwrite=*/0);
+  // The default resolver queries DNS even for a name in /etc/hosts, and waits 10 s for an answer.
+  setenv("GRPC_DNS_RESOLVER", "native", /*overwrite=*/0);
+  return true;
+}();
 
 std::shared_ptr<grpc::ServerCredentials> MakeServerCredentials(const Security& security,
                                                                Audience audience) {
