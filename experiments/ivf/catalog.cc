@@ -150,8 +150,11 @@ absl::StatusOr<Catalog> BuildCatalog(const CatalogOptions& options) {
         options.has_tags ? MakeTags(shard_rows[shard], vectors) : index::RowTags();
     catalog.segment_bytes[shard] = Unwrap(index::BuildSegment(
         {catalog.schema, shard, shard_rows[shard], vectors, &tags, catalog.quantizer.get()}));
-    catalog.segments[shard] = Unwrap(index::Segment::Open(catalog.segment_bytes[shard].GetBytes()));
   });
+  // In order, so that the shards of one node share list directories as they do in its own process.
+  for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
+    catalog.segments[shard] = Unwrap(index::Segment::Open(catalog.segment_bytes[shard].GetBytes()));
+  }
   timer.PrintStep("input and segments");
   std::vector<std::string> evidence(options.shard_count);
   tbb::parallel_for(0U, options.shard_count, [&](uint32_t shard) {

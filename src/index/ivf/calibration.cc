@@ -11,36 +11,39 @@
 #include "index/ivf/ivf_planner.h"
 #include "index/ivf/row_code.h"
 #include "index/ivf/training.h"
-#include "index/ivf/tune.h"
 
 namespace lockstep::index {
 namespace {
 
 constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, kMaxCalibratedK};
 constexpr uint32_t kReportedK = 300;
-constexpr std::array kSpreadFactors = {0.8F, 1.0F, 1.25F, 1.6F, 2.2F};
+constexpr std::array kSpreadFactors = {0.65F, 0.8F, 1.0F, 1.25F, 1.6F, 2.2F};
 constexpr size_t kSpreadQueryCount = 2000;
 constexpr float kMinLogTolerance = -72;
 constexpr float kMaxLogTolerance = -4;
+// Even if the best rows of the catalog lie in a few dense lists, those of a filter may not.
+constexpr float kMaxLogFilterDensity = -10;
 // The gates, as multiples of the mean miss that the target allows: 0.80 and 0.85 for 0.95.
 constexpr double kPercentileMissFactor = 4;
 constexpr double kShardMissFactor = 3;
+constexpr double kPercentileMarginFactor = 0.5;
 // The recall of a shard with fewer true hits is noise.
 constexpr size_t kMinShardHitCount = 200;
 // The part of the allowed miss that rescoring too few rows may cause, and the part left unused.
-#define kRescoreMissFraction TUNE("RESCOREMISS", 0.06)
+constexpr double kRescoreMissFraction = 0.06;
 constexpr double kUnusedMissFraction = 0.06;
 // An exact scan reads one byte per dimension, and shares the read with a batch of queries.
 constexpr double kMaxBytesPerExactByte = 0.2;
 
 // The result of one effort on some queries.
 struct Measurement {
-  HeldOutRecall Summarize(uint32_t k) const {
+  HeldOutRecall Summarize() const {
     return {k, static_cast<uint32_t>(recalls.size()), GetMean(), recalls[recalls.size() / 100],
             worst_shard};
   }
   double GetMean() const { return std::reduce(recalls.begin(), recalls.end()) / recalls.size(); }
 
+  uint32_t k = 0;
   // By query, each sorted.
   std::vector<double> recalls;
   std::vector<size_t> probe_counts;
@@ -55,16 +58,21 @@ bool MeetsGates(const Measurement& measurement, double target_recall, bool has_m
   const double miss = 1 - target_recall;
   const double mean = measurement.GetMean();
   double mean_margin = 0;
+  double percentile_margin = 0;
   double failure_count = recalls.size() / 100.0;
   if (has_margin) {
     double squared_error = 0;
     for (const double recall : recalls) squared_error += (recall - mean) * (recall - mean);
     mean_margin = kUnusedMissFraction * miss + 2.5 * std::sqrt(squared_error) / recalls.size();
+    // A few popular queries can be 1% of the traffic. For a small k the margin would cost a whole
+    // hit.
+    percentile_margin = std::max(kPercentileMarginFactor * miss - 1.0 / measurement.k, 0.0);
     failure_count = std::max(failure_count - 2 * std::sqrt(failure_count), 0.0);
   }
   constexpr double kRoundingError = 1e-9;
   return mean - mean_margin + kRoundingError >= target_recall &&
-         recalls[failure_count] + kRoundingError >= 1 - kPercentileMissFactor * miss &&
+         recalls[failure_count] - percentile_margin + kRoundingError >=
+             1 - kPercentileMissFactor * miss &&
          measurement.worst_shard + kRoundingError >=
              1 - (kShardMissFactor - (has_margin ? 0.5 : 0)) * miss;
 }
@@ -104,23 +112,13 @@ class Calibrator {
         verified = Measure(held_out_, effort);
       }
       levels.push_back(effort);
-      if (getenv("VERBOSE"))
-        fmt::print(
-            "k {} tol {:.2f} spread {} cand {} filt {:.1f} rescore {:.2f} | mean {:.4f} p1 {:.3f} "
-            "rows {:.0f} probes {:.1f} cost {:.0f}\n",
-            k, effort.log_tolerance, spread_factor, effort.candidate_cell_count,
-            effort.log_filter_density, effort.rescore_factor, verified.GetMean(),
-            verified.Summarize(k).first_percentile, verified.mean_row_count,
-            std::reduce(verified.probe_counts.begin(), verified.probe_counts.end()) * 1.0 /
-                held_out_.size(),
-            ComputeCost(Measure(tuning_, effort)));
       // No index can skip much of a catalog that is not many times larger than k.
       if (k == kCalibratedKs.front() ||
           (k <= kReportedK && 100.0 * k <= quantizer_.GetRowCount())) {
         scanned_row_count = verified.mean_row_count;
       }
       if (k != kReportedK) continue;
-      calibration.recall = verified.Summarize(k);
+      calibration.recall = verified.Summarize();
       calibration.scanned_fraction = verified.mean_row_count / quantizer_.GetRowCount();
       calibration.meets_gates = MeetsGates(verified, target_, false);
     }
@@ -145,7 +143,7 @@ class Calibrator {
     std::vector<Plan> plans;
     for (const size_t query : queries)
       plans.push_back({.effort = effort, .query = queries_[query]});
-    Measurement result = {.log_densities = std::vector<float>(plans.size())};
+    Measurement result = {.k = effort.k, .log_densities = std::vector<float>(plans.size())};
     std::vector<std::vector<bool>> is_found(plans.size());
     tbb::parallel_for(size_t{0}, plans.size(), kBatchSize, [&](size_t first) {
       const size_t end = std::min(first + kBatchSize, plans.size());
@@ -214,12 +212,10 @@ class Calibrator {
     effort.candidate_cell_count = 256;
     const auto few_queries = queries.first(std::min<size_t>(queries.size(), 300));
     const std::vector<size_t> probe_counts = FitTolerance(few_queries, 2, effort).probe_counts;
-    effort.candidate_cell_count =
-        32 + TUNE("CANDMUL", 1.3) * probe_counts[probe_counts.size() * 9 / 10];
-    if (TUNE("CAND", 0)) effort.candidate_cell_count = TUNE("CAND", 0);
+    effort.candidate_cell_count = 32 + 1.3 * probe_counts[probe_counts.size() * 9 / 10];
     Measurement measurement = FitTolerance(queries, 0.1F, effort);
     effort.log_filter_density =
-        std::max(measurement.log_densities[queries.size() / 10] - 1, -100.0F);
+        std::min(measurement.log_densities[queries.size() / 2], kMaxLogFilterDensity);
     return measurement;
   }
 
@@ -250,7 +246,6 @@ class Calibrator {
     for (const float factor : kSpreadFactors) {
       effort.spread_factor = factor;
       costs.emplace_back(ComputeCost(FitEffort(queries, effort)), factor);
-      if (getenv("VERBOSE")) fmt::print("spread {} cost {:.0f}; ", factor, costs.back().first);
     }
     return std::ranges::min(costs).second;
   }

@@ -8,13 +8,12 @@
 #include "index/ivf/chunk_kernel.h"
 #include "index/ivf/row_code.h"
 #include "index/ivf/selection.h"
-#include "index/ivf/tune.h"
 
 namespace lockstep::index {
 namespace {
 
 // Cells are ranked by the score that lies this many standard deviations above their mean.
-#define kOptimism static_cast<float>(TUNE("OPTIMISM", 2.5))
+constexpr float kOptimism = 2.5F;
 // The threshold comes from a sample of the cells that holds about this many results.
 constexpr size_t kSampledResultCount = 24;
 // Keys are selected for this many chunks at once.

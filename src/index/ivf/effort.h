@@ -22,6 +22,9 @@ inline float ApproximateExp2(float exponent) {
   return std::bit_cast<float>(static_cast<int32_t>((exponent + 127) * 0x1p23F));
 }
 
+// A limit below k is a node's share of k plus a margin. At least this part of it is taken as hits.
+inline constexpr double kMinLimitUse = 0.75;
+
 // For one k. HitModel explains the terms.
 struct Effort {
   bool IsValid() const;

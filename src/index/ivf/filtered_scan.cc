@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kWordBitCount = 64;
 constexpr size_t kBlockWordCount = 1024;
 constexpr size_t kPrefetchDistance = 16;
+constexpr float kFirstRoundLogFactor = 3;
 constexpr double kHitCountGrowthFactor = 8;
 // With at most this many passing rows per segment, choosing cells costs more than it saves.
 constexpr size_t kMaxUnplannedRowCount = 512;
@@ -38,8 +39,11 @@ void FilteredScan::ScanRows(const SearchQuery& query, const Quantizer& quantizer
 bool FilteredScan::ScanBestCells(double selectivity) {
   // The first round serves to find a threshold, so it scans only the densest lists.
   Plan first_round = {.effort = plan_->effort, .query = plan_->query};
-  first_round.effort.log_tolerance = 0;
-  const size_t required_count = size_t{query_->limit} + 1;
+  first_round.effort.log_tolerance =
+      std::min(plan_->effort.log_tolerance + kFirstRoundLogFactor, 0.0F);
+  // A limit below k includes a margin of rows that are unlikely to be hits.
+  const size_t required_count =
+      (query_->limit < plan_->effort.k ? kMinLimitUse : 1) * query_->limit + 1;
   for (double hit_count = plan_->effort.k / selectivity; 2 * hit_count < quantizer_->GetRowCount();
        hit_count *= kHitCountGrowthFactor) {
     first_round.effort.k = hit_count;
@@ -48,11 +52,11 @@ bool FilteredScan::ScanBestCells(double selectivity) {
     ChooseProbes(instruction_set_, *quantizer_, {&first_round, 1});
     if (!ScanProbes(first_round.probes)) return false;
     const std::span<const EstimatedRow> candidates = scanner_->SelectCandidates();
-    if (candidates.size() < required_count) continue;
+    if (candidates.size() <= query_->limit) continue;
     std::vector<SortKey> keys(candidates.size());
     std::ranges::transform(candidates, keys.begin(), &EstimatedRow::key);
     const float threshold = DecodeSortKey(FindThreshold(instruction_set_, keys, required_count, 0));
-    return ScanProbes(FindProbesAbove(threshold, 3 * first_round.effort.candidate_cell_count));
+    return ScanProbes(FindProbesAbove(threshold, 2 * first_round.effort.candidate_cell_count));
   }
   return false;
 }

@@ -7,16 +7,15 @@
 
 #include "index/ivf/row_code.h"
 #include "index/ivf/selection.h"
-#include "index/ivf/tune.h"
 
 namespace lockstep::index {
 namespace {
 
 // What probing a cell costs per shard beyond the codes of its rows: list offsets and partly used
 // cache lines.
-#define kCellCostBytes static_cast<float>(TUNE("CELLCOST", 96))
+constexpr float kCellCostBytes = 96;
 // If a plan probes more than this fraction of its candidate cells, other cells may be as good.
-#define kMaxProbedFraction TUNE("PROBEDFRAC", 0.75)
+constexpr double kMaxProbedFraction = 0.75;
 constexpr size_t kCandidateGrowthFactor = 3;
 constexpr float kMaxDeviationCount = 5;
 constexpr float kMinLogDensity = -40;
@@ -25,9 +24,9 @@ constexpr float kMaxLowestLogDensity = -12;
 constexpr int kMaxThresholdStepCount = 24;
 constexpr int kDensityStepCount = 8;
 
-// Approximates the standard normal distribution function, with a heavier tail.
-[[gnu::always_inline]] inline float ComputeDensity(float deviation_count, float cubic) {
-  const float exponent = deviation_count * (-2.3F - cubic * deviation_count * deviation_count);
+// Approximates the standard normal distribution function by a logistic function.
+[[gnu::always_inline]] inline float ComputeDensity(float deviation_count) {
+  const float exponent = deviation_count * (-2.3F - 0.15F * deviation_count * deviation_count);
   // NaN gives the lowest density.
   const float bounded = exponent < -kMinLogDensity ? exponent : -kMinLogDensity;
   return 1 / (1 + ApproximateExp2(bounded > kMinLogDensity ? bounded : kMinLogDensity));
@@ -95,7 +94,6 @@ HitModel::HitModel(InstructionSet instruction_set, const Quantizer& quantizer,
 }
 
 void HitModel::SetThreshold(float threshold) {
-  const float cubic = TUNE("CUBIC", 0.15);
   hit_count_ = CallVectorized(instruction_set_, [&] {
     Lanes hit_counts = {};
     for (size_t band = 0; band < bands_.size(); ++band) {
@@ -104,8 +102,8 @@ void HitModel::SetThreshold(float threshold) {
       for (CellGroup& group : groups_) {
         Lanes densities;
         for (size_t i = 0; i < kLaneCount; ++i) {
-          densities[i] = ComputeDensity(
-              (group.means[i] - band_threshold) * group.inverse_deviations[i], cubic);
+          densities[i] =
+              ComputeDensity((group.means[i] - band_threshold) * group.inverse_deviations[i]);
           hit_counts[i] += densities[i] * group.row_counts[i] * row_fraction;
         }
         group.densities[band] = densities;
@@ -160,7 +158,6 @@ void HitModel::FitThreshold(float hit_count) {
 }
 
 float HitModel::ChooseLogDensity(float log_tolerance) const {
-  const float gamma = TUNE("GAMMA", 0.5);
   return CallVectorized(instruction_set_, [&] {
     float low = std::clamp(log_tolerance, 2 * kMinLogDensity, kMaxLowestLogDensity);
     float high = 0;
@@ -173,7 +170,7 @@ float HitModel::ChooseLogDensity(float log_tolerance) const {
       }
       const float miss = 1 - std::accumulate(sums.begin(), sums.end(), 0.0F) / hit_count_;
       const float log_miss = ApproximateLog2(std::max(miss, 1e-4F));
-      (miss < 0.5F && middle + gamma * log_miss <= log_tolerance ? low : high) = middle;
+      (miss < 0.5F && middle + log_miss / 2 <= log_tolerance ? low : high) = middle;
     }
     return low;
   });

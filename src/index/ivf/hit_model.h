@@ -26,7 +26,7 @@ class HitModel {
   // Sets the threshold that about `hit_count` rows reach, or a low one if there are too few rows.
   void FitThreshold(float hit_count);
 
-  // Returns the log2 of the highest density d with  d * miss^2 <= tolerance,  where miss is the
+  // Returns the log2 of the highest density d with  d * sqrt(miss) <= tolerance,  where miss is the
   // fraction of the hits that GetProbes(d) omits. A fixed density would give the best mean recall
   // for its cost, and a fixed miss the best first percentile.
   float ChooseLogDensity(float log_tolerance) const;

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "index/ivf/hit_model.h"
-#include "index/ivf/tune.h"
 #include "index/tag_index.h"
 
 namespace lockstep::index {

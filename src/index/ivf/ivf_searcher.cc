@@ -11,7 +11,6 @@ namespace {
 
 // For a k this small, shares vary too much to predict.
 constexpr uint32_t kMinSharedK = 10;
-constexpr double kMinLimitUse = 0.75;
 // A plan keeps its recall if exclusions remove at most this fraction of the best rows.
 constexpr double kMaxExcludedFraction = 0.3;
 

@@ -11,17 +11,20 @@
 #include <random>
 
 #include "index/ivf/cell_assigner.h"
-#include "index/ivf/tune.h"
 #include "index/score.h"
 
 namespace lockstep::index {
 namespace {
 
-#define kInitialCellFraction TUNE("INIT", 0.25)
-#define kGrowthRoundCount TUNE("GROW", 8)
-#define kFinalRoundCount TUNE("FINAL", 2)
+constexpr double kInitialCellFraction = 0.25;
+constexpr int kGrowthRoundCount = 6;
+// Rounds that only replace dissolved cells, and then rounds that only move centroids.
+constexpr int kReplacementRoundCount = 2;
+constexpr int kFinalRoundCount = 2;
+// A distant point seeds a new cell, but not the most distant one, which may be an outlier.
+constexpr double kSeedQuantile = 0.1;
 // A cell with fewer points than this fraction of the mean is dissolved during the growth.
-#define kMinSizeFraction TUNE("MINSIZE", 0.1)
+constexpr double kMinSizeFraction = 0.1;
 
 class KMeans {
  public:
@@ -32,10 +35,9 @@ class KMeans {
     for (size_t i = 0; i < std::ceil(cell_count * kInitialCellFraction); ++i) {
       AddCell(random_() % point_count);
     }
-    for (int round = 1; round <= kGrowthRoundCount; ++round) {
+    for (int round = 1; round <= kGrowthRoundCount + kReplacementRoundCount; ++round) {
       MoveCentroids();
-      // The last rounds only replace dissolved cells.
-      const double progress = std::min(1.0, round / (kGrowthRoundCount - TUNE("HOLD", 2)));
+      const double progress = std::min(1.0, static_cast<double>(round) / kGrowthRoundCount);
       ResizeCells(std::ceil(cell_count * std::pow(kInitialCellFraction, 1 - progress)),
                   kMinSizeFraction * point_count / cell_count);
     }
@@ -85,11 +87,11 @@ class KMeans {
       if (members.size() <= min_size) continue;
       kept_centers.insert(kept_centers.end(), GetCenter(cell).begin(), GetCenter(cell).end());
       const auto get_distance = [this](uint32_t point) { return squared_distances_[point]; };
-      // A distant point seeds the new cell, but not the most distant one, which may be an outlier.
-      const auto seed = members.begin() + members.size() * TUNE("SEEDQ", 0.1);
+      const auto seed = members.begin() + members.size() * kSeedQuantile;
       std::ranges::nth_element(members, seed, std::greater(), get_distance);
+      // A high power prefers a cell that merges clusters to one that is only large.
       double sum = 0;
-      for (const uint32_t point : members) sum += std::pow(get_distance(point), TUNE("POWER", 4));
+      for (const uint32_t point : members) sum += std::pow(get_distance(point), 4);
       if (get_distance(*seed) > 0) splits.emplace_back(sum, *seed);
     }
     centers_ = std::move(kept_centers);

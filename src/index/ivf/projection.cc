@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "index/instruction_set.h"
 #include "index/ivf/row_code.h"
 #include "index/score.h"
 
@@ -96,7 +97,7 @@ float Projection::ProjectItem(std::span<const float> item, std::span<float> outp
   std::array<float, kMaxDimension> buffer;
   const std::span<float> normalized(buffer.data(), item.size());
   const float item_term = NormalizeItem(item, normalized);
-  MultiplyMatrix(normalized, item_matrix, output);
+  MultiplyMatrix(normalized, matrix, output);
   return item_term;
 }
 
@@ -112,8 +113,9 @@ ProjectedQuery Projection::ProjectQuery(std::span<const float> query) const {
   }
   std::array<float, kMaxRank> projected_buffer;
   const std::span<float> projected(projected_buffer.data(), rank);
-  MultiplyMatrix(normalized, query_matrix, projected);
+  MultiplyMatrix(normalized, matrix, projected);
   RoundVector(projected, kMaxQueryCode, result.vector);
+  if (metric == Metric::kL2) result.vector.step *= 2;
   return result;
 }
 

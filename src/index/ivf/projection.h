@@ -1,5 +1,5 @@
-// The linear maps from items and queries to the `rank` components in which ivf works. With u the
-// normalized and centered item, y its projection and p the query's projection, a score is,
+// The linear map from items and queries to the `rank` components in which ivf works. With u the
+// normalized and centered item, y its projection and p the query's (doubled for l2), a score is,
 // up to a positive factor that depends only on the query,
 //   dot, cosine:  (offset + p.y) * norm        l2:  offset + p.y - |u|^2.
 
@@ -9,7 +9,6 @@
 #include <span>
 #include <vector>
 
-#include "index/instruction_set.h"
 #include "index/types.h"
 
 namespace lockstep::index {
@@ -48,9 +47,8 @@ struct Projection {
   float input_scale = 1;
   // Of the unit vectors for dot and cosine, and of the items for l2. Its size is the dimension.
   std::vector<float> mean;
-  // `rank` values per dimension.
-  std::vector<float> item_matrix;
-  std::vector<float> query_matrix;
+  // `rank` values per dimension. It preserves distances within the subspace that it keeps.
+  std::vector<float> matrix;
 };
 
 // Writes `vector` divided by its norm, or zeros, to `output`. Returns the norm.

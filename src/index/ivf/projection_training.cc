@@ -9,7 +9,6 @@
 #include <random>
 
 #include "index/ivf/row_code.h"
-#include "index/ivf/tune.h"
 
 namespace lockstep::index {
 namespace {
@@ -24,7 +23,7 @@ constexpr Eigen::Index kMaxNeighbourQueryCount = 128;
 constexpr Eigen::Index kNeighbourCount = 16;
 // The part of the variance of the scores of near neighbours that the projection may discard. The
 // 4-bit codes add an error of about 0.01.
-#define kMaxDiscardedVariance TUNE("DISCARD", 0.02)
+constexpr double kMaxDiscardedVariance = 0.02;
 
 Matrix Multiply(const Matrix& left, const Matrix& right) {
   constexpr Eigen::Index kBlockWidth = 64;
@@ -96,42 +95,24 @@ void LimitNorms(Matrix& vectors) {
   for (auto vector : vectors.colwise()) vector *= kMaxLength / std::max(kMaxLength, vector.norm());
 }
 
-// Components in descending order of importance: a score is about the product of
-// `query_map` * query and `item_map` * item.
-struct Components {
-  Matrix item_map;
-  Matrix query_map;
-};
-
-// The principal components of the items. With `is_query_aware`, of the items as the queries see
-// them: after a multiplication by the square root of the queries' second moment.
-Components FindComponents(const Matrix& items, const Matrix& queries, bool is_query_aware) {
-  const Eigen::Index dimension = items.rows();
-  if (dimension > kMaxRank) {
+// Returns the principal components of `items` as rows, the most important first. With `queries`,
+// importance is the variance of the score along a component, and otherwise that of the items.
+Matrix FindComponents(const Matrix& items, const Matrix& queries) {
+  if (items.rows() > kMaxRank) {
     // One step of subspace iteration avoids an eigendecomposition in the full dimension.
-    const Matrix mixture = Multiply(items.transpose(), MakeRandomMatrix(dimension, kMaxRank));
+    const Matrix mixture = Multiply(items.transpose(), MakeRandomMatrix(items.rows(), kMaxRank));
     const Matrix basis = Orthonormalize(Multiply(items, mixture)).transpose();
-    const Components reduced =
-        FindComponents(Multiply(basis, items), Multiply(basis, queries), is_query_aware);
-    return {Multiply(reduced.item_map, basis), Multiply(reduced.query_map, basis)};
+    return Multiply(FindComponents(Multiply(basis, items), Multiply(basis, queries)), basis);
   }
-  const Matrix item_moment = ComputeSecondMoment(items);
-  Matrix root = Matrix::Identity(dimension, dimension);
-  Matrix inverse_root = root;
-  if (is_query_aware) {
-    // A few queries cannot determine the moment, so it is blended with the items' and with I.
-    const float weight = queries.cols() / (queries.cols() + 2.0F * dimension);
-    const Eigen::SelfAdjointEigenSolver<Matrix> solver(
-        dimension * (weight * ComputeSecondMoment(queries) + (1 - weight) * item_moment) +
-        TUNE("RIDGE", 0.1) * root);
-    root = solver.eigenvectors() *
-           solver.eigenvalues().array().pow(0.5F * (float)TUNE("AWARE", 0)).matrix().asDiagonal() *
-           solver.eigenvectors().transpose();
-    inverse_root = root.inverse();
-  }
-  const Eigen::SelfAdjointEigenSolver<Matrix> solver(Multiply(root, Multiply(item_moment, root)));
-  const Matrix basis = solver.eigenvectors().rowwise().reverse().transpose();
-  return {Multiply(basis, root), Multiply(basis, inverse_root)};
+  const Eigen::SelfAdjointEigenSolver<Matrix> solver(ComputeSecondMoment(items));
+  const Matrix components = solver.eigenvectors().transpose();
+  Vector variances = solver.eigenvalues();
+  if (queries.cols() > 0)
+    variances.array() *= Multiply(components, queries).rowwise().squaredNorm().array();
+  std::vector<Eigen::Index> order(components.rows());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), [&](Eigen::Index i) { return variances[i]; });
+  return components(order, Eigen::all);
 }
 
 // Returns each component's part in the variance of the scores of the queries' nearest items.
@@ -186,22 +167,17 @@ Projection TrainProjection(const Schema& schema, MatrixView rows, MatrixView que
   LimitNorms(items);
   LimitNorms(unit_queries);
 
-  const Components components = FindComponents(items, unit_queries, !is_l2 && TUNE("AWARE", 0));
-  const Matrix mapped_items = Multiply(components.item_map, items);
+  const Matrix components =
+      FindComponents(items, unit_queries.leftCols(is_l2 ? 0 : unit_queries.cols()));
   const Eigen::Index query_count = std::min(kMaxNeighbourQueryCount, unit_queries.cols());
   projection.rank = ChooseRank(MeasureImportance(
-      mapped_items, components.query_map * unit_queries.leftCols(query_count), schema.metric));
+      Multiply(components, items), components * unit_queries.leftCols(query_count), schema.metric));
 
   // A random rotation gives all components one variance, which suits codes with one scale.
-  const Eigen::Index kept_count = std::min<Eigen::Index>(projection.rank, mapped_items.rows());
-  const Matrix rotation = Orthonormalize(MakeRandomMatrix(projection.rank, kept_count));
-  const float mean_square = mapped_items.squaredNorm() / std::max<float>(items.cols(), 1);
-  const float scale = is_l2 ? 1 : 1 / std::max(std::sqrt(mean_square), 1e-4F);
-  const Matrix item_matrix = Multiply(rotation, components.item_map.topRows(kept_count)) * scale;
-  const Matrix query_matrix =
-      Multiply(rotation, components.query_map.topRows(kept_count)) * (is_l2 ? 2 : 1 / scale);
-  projection.item_matrix.assign(item_matrix.data(), item_matrix.data() + item_matrix.size());
-  projection.query_matrix.assign(query_matrix.data(), query_matrix.data() + query_matrix.size());
+  const Eigen::Index kept_count = std::min<Eigen::Index>(projection.rank, components.rows());
+  const Matrix matrix = Multiply(Orthonormalize(MakeRandomMatrix(projection.rank, kept_count)),
+                                 components.topRows(kept_count));
+  projection.matrix.assign(matrix.data(), matrix.data() + matrix.size());
   return projection;
 }
 

@@ -14,7 +14,7 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 
-// Followed by the mean, the two matrices, the centroids' codes and scales, the cells and the bands.
+// Followed by the mean, the matrix, the centroids' codes and scales, the cells and the bands.
 struct Header {
   uint32_t format_version;
   uint32_t metric;
@@ -61,8 +61,8 @@ absl::StatusOr<std::shared_ptr<const Quantizer>> Quantizer::Parse(std::string_vi
   std::vector<CellStatistics> cells;
   std::vector<NormBand> bands;
   if (!ReadArray(bytes, header.dimension, projection.mean) ||
-      !ReadArray(bytes, header.dimension * header.rank, projection.item_matrix) ||
-      !ReadArray(bytes, header.dimension * header.rank, projection.query_matrix) ||
+      !ReadArray(bytes, header.dimension * header.rank, projection.matrix) ||
+
       !ReadArray(bytes, header.cell_count * header.rank, codes) ||
       !ReadArray(bytes, header.cell_count, scales) || !ReadArray(bytes, header.cell_count, cells) ||
       !ReadArray(bytes, header.band_count, bands) || !bytes.empty()) {
@@ -97,8 +97,7 @@ std::string Quantizer::Serialize() const {
                            .shard_count = shard_count_,
                            .input_scale = projection_.input_scale});
   AppendArray(body, projection_.mean);
-  AppendArray(body, projection_.item_matrix);
-  AppendArray(body, projection_.query_matrix);
+  AppendArray(body, projection_.matrix);
   for (size_t cell = 0; cell < cells_.size(); ++cell) AppendArray(body, centroids_.GetCodes(cell));
   for (size_t cell = 0; cell < cells_.size(); ++cell) AppendValue(body, centroids_.GetScale(cell));
   AppendArray(body, cells_);

@@ -9,13 +9,14 @@
 
 #include "index/ivf/kmeans.h"
 #include "index/ivf/projection_training.h"
-#include "index/ivf/tune.h"
 #include "index/score.h"
 
 namespace lockstep::index {
 namespace {
 
-#define kTrainingRowsPerCell TUNE("TRAINROWS", 40)
+// The cell count is this many times the square root of the row count.
+constexpr double kCellsPerRootRow = 12;
+constexpr size_t kTrainingRowsPerCell = 40;
 constexpr size_t kMaxTrainingSizeBytes = size_t{1} << 30;
 constexpr size_t kMinRowsPerCell = 16;
 // The planner reads all centroids for every batch of queries.
@@ -30,7 +31,7 @@ constexpr double kPriorRowCount = 2;
 
 size_t GetCellCount(uint64_t total_row_count) {
   const double count =
-      std::min(TUNE("CELLS", 12) * std::sqrt(total_row_count), total_row_count / 64.0);
+      std::min(kCellsPerRootRow * std::sqrt(total_row_count), total_row_count / 64.0);
   return std::clamp<size_t>(count, 1, kMaxCellCount);
 }
 
@@ -106,8 +107,7 @@ std::vector<NormBand> MeasureBands(const Clustering& clustering,
                      .row_fraction = static_cast<float>(end - begin)});
     begin = end;
   }
-  if (!TUNE("BANDS", 1) ||
-      bands.front().typical_ratio < kMinBandedNormRatio * bands.back().typical_ratio) {
+  if (bands.front().typical_ratio < kMinBandedNormRatio * bands.back().typical_ratio) {
     return {NormBand()};
   }
   return bands;
