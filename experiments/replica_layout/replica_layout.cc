@@ -48,7 +48,7 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   std::vector<uint32_t> shards(kShardCount);
   std::iota(shards.begin(), shards.end(), 0);
 
-  using Reply = std::tuple<TimePoint, router::NodeIndex, Duration>;
+  using Reply = std::tuple<TimePoint, router::NodeIndex, Duration, uint32_t>;
   std::priority_queue<Reply, std::vector<Reply>, std::greater<>> replies;
   std::vector<TimePoint> idle_times(kNodeCount);
   std::vector<Duration> busy_times(kNodeCount);
@@ -58,8 +58,8 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   for (int query = 0; query < kQueryCount; ++query) {
     now += FromSeconds(std::exponential_distribution(qps)(random));
     for (; !replies.empty() && std::get<0>(replies.top()) <= now; replies.pop()) {
-      const auto [time, node, latency] = replies.top();
-      monitor.RecordCompletion(node);
+      const auto [time, node, latency, shard_count] = replies.top();
+      monitor.RecordCompletion(node, shard_count);
       monitor.RecordLatency(node, latency, time);
     }
     Duration query_latency{};
@@ -68,8 +68,8 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
       busy_times[group.node] += work;
       idle_times[group.node] = std::max(idle_times[group.node], now) + work;
       const Duration latency = idle_times[group.node] + kNetworkTime - now;
-      monitor.RecordSend(group.node);
-      replies.emplace(now + latency, group.node, latency);
+      monitor.RecordSend(group.node, group.shard_count);
+      replies.emplace(now + latency, group.node, latency, group.shard_count);
       query_latency = std::max(query_latency, latency);
       result.fan_out += 1.0 / kQueryCount;
     }

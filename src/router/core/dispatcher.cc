@@ -7,8 +7,9 @@
 namespace lockstep::router {
 namespace {
 
-// The copies of one shard's search that may be in flight on responsive nodes.
-constexpr int kMaxCopyCount = 3;
+// The copies of one shard's search that may be in flight on responsive nodes: three replicas, and
+// one of them again.
+constexpr int kMaxCopyCount = 4;
 
 size_t EstimateSubQueryBytes(const Query& query) {
   constexpr size_t kFixedBytes = 128;
@@ -29,6 +30,12 @@ Dispatcher::Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbo
       chooser_(options, monitor),
       hedge_policy_(options.hedge_budget) {}
 
+// When all queues grow, the mean follows sooner than the percentile does. Without that bound, most
+// sub-queries would be hedged, and the hedges would lengthen the queues further.
+Duration Dispatcher::GetHedgeDelay() const {
+  return std::max(hedge_policy_.GetDelay(), FromSeconds(2 * monitor_.GetMeanLatency()));
+}
+
 bool Dispatcher::DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   pending_nodes_.clear();
   query.attempts.CollectPendingNodes(leaf, pending_nodes_);
@@ -40,10 +47,14 @@ bool Dispatcher::DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
 void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, bool is_overloaded, TimePoint now) {
   Attempt& attempt = query.attempts[leaf];
   const Duration age = now - attempt.send_time;
-  const Duration delay = hedge_policy_.GetDelay();
+  const Duration delay = GetHedgeDelay();
   const bool is_tie = options_.hedging == HedgingMode::kTied && !attempt.is_hedge;
+  if (age < delay && !is_tie && !IsSilent(attempt.node, now)) {
+    attempt.check_time = attempt.send_time + delay;
+    return;
+  }
   attempt.check_time = now + std::max(delay, age / 4);
-  if (age >= delay / 2 && now - monitor_.GetState(attempt.node).last_frame_time >= delay / 2) {
+  if (!is_tie && now - monitor_.GetState(attempt.node).last_frame_time >= delay / 2) {
     monitor_.PingNode(attempt.node, now);
   }
   if (options_.hedging == HedgingMode::kOff) return;
@@ -55,7 +66,7 @@ void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, bool is_overloaded, 
   if (copy_count >= kMaxCopyCount) return;
   // Leaving a silent node is a failover, and an exhausted budget must not prevent it.
   const bool is_charged = !is_tie && !IsSilent(attempt.node, now);
-  if (is_charged && !hedge_policy_.PermitsHedge(age, is_overloaded)) {
+  if (is_charged && !hedge_policy_.PermitsHedge(age >= 2 * delay, is_overloaded)) {
     ++statistics_.denied_hedge_count;
     return;
   }
@@ -67,14 +78,13 @@ size_t Dispatcher::SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now) 
   const ChoiceConstraints constraints = {
       .excluded_replicas = query.excluded_replicas,
       .tried_nodes = pending_nodes_,
-      .silence_threshold = hedge_policy_.GetDelay(),
+      .silence_threshold = GetHedgeDelay(),
       .allow_silent = pending_nodes_.empty() && now < query.partial_time};
   const ReplicaChoice& choice = chooser_.ChooseReplicas(
       *query.task.version, query.attempts.GetShards(leaf), constraints, now);
   if (std::ranges::all_of(choice.groups, [](const auto& group) { return group.node == kNoNode; })) {
     Attempt& attempt = query.attempts[leaf];
-    attempt.check_time =
-        now + std::max(hedge_policy_.GetDelay(), (now - query.task.start_time) / 4);
+    attempt.check_time = now + std::max(GetHedgeDelay(), (now - query.task.start_time) / 4);
     return 0;
   }
 
@@ -95,9 +105,9 @@ void Dispatcher::SendAttempt(Query& query, AttemptIndex index, TimePoint now) {
   attempt.request_id = ++last_request_id_;
   attempt.send_time = now;
   const bool needs_tie = options_.hedging == HedgingMode::kTied && !attempt.is_hedge;
-  attempt.check_time = needs_tie ? now : now + hedge_policy_.GetDelay();
+  attempt.check_time = needs_tie ? now : now + GetHedgeDelay();
   in_flight_.emplace(attempt.request_id, AttemptReference{&query, index});
-  monitor_.RecordSend(attempt.node);
+  monitor_.RecordSend(attempt.node, attempt.shards.count);
   WriteSubQuery(query, index, options_.truncation_margin, now,
                 outbox_.AddSubQuery(attempt.node, EstimateSubQueryBytes(query)));
 
@@ -117,13 +127,13 @@ std::optional<AttemptReference> Dispatcher::TakeAttempt(NodeIndex node, uint64_t
   if (attempt.node != node) return std::nullopt;
   in_flight_.erase(found);
   attempt.state = Attempt::State::kIdle;
-  monitor_.RecordCompletion(node);
+  monitor_.RecordCompletion(node, attempt.shards.count);
   return reference;
 }
 
 std::vector<uint64_t> Dispatcher::ListRequests(NodeIndex node) const {
   std::vector<uint64_t> request_ids;
-  if (monitor_.GetState(node).outstanding_count == 0) return request_ids;
+  if (monitor_.GetState(node).outstanding_work == 0) return request_ids;
   for (const auto& [request_id, reference] : in_flight_) {
     if (reference.query->attempts[reference.index].node == node) request_ids.push_back(request_id);
   }
@@ -137,12 +147,12 @@ void Dispatcher::CancelAttempt(Attempt& attempt, TimePoint now) {
   ++statistics_.cancellation_count;
   // The age of a late attempt is a lower bound of its latency. Without it, a node that always
   // loses to its hedges would never appear slow.
-  if (now - attempt.send_time >= hedge_policy_.GetDelay()) RecordLatency(attempt, now);
+  if (now - attempt.send_time >= GetHedgeDelay()) RecordLatency(attempt, now);
 }
 
 void Dispatcher::RecordLatency(const Attempt& attempt, TimePoint now) {
   monitor_.RecordLatency(attempt.node, now - attempt.send_time, now);
-  hedge_policy_.RecordLatency(now - attempt.send_time);
+  hedge_policy_.RecordLatency(now - attempt.send_time, now);
 }
 
 }  // namespace lockstep::router

@@ -41,9 +41,9 @@ class Dispatcher {
   void RecordLatency(const Attempt& attempt, TimePoint now);
 
   bool IsSilent(NodeIndex node, TimePoint now) const {
-    return monitor_.IsSilent(node, hedge_policy_.GetDelay(), now);
+    return monitor_.IsSilent(node, GetHedgeDelay(), now);
   }
-  Duration GetHedgeDelay() const { return hedge_policy_.GetDelay(); }
+  Duration GetHedgeDelay() const;
 
  private:
   // Returns the number of shards sent.

@@ -2,14 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace lockstep::router {
 namespace {
 
 constexpr float kBucketsPerDoubling = 8;
 constexpr uint64_t kUpdateSampleCount = 32;
-// Applied at each update, so that the histogram remembers about 2,000 samples.
-constexpr float kDecay = 1 - 1.0F / 64;
+// Each update scales the older samples by a factor in this range, which follows a half-life of one
+// second. The histogram therefore remembers from 64 to 2,000 samples.
+constexpr double kMinDecay = 0.5;
+constexpr double kMaxDecay = 1 - 1.0 / 64;
 // Scheduling noise alone produces delays of this size, on any replica.
 constexpr Duration kMinDelay = std::chrono::milliseconds(2);
 // Limits the delay while a failure makes more than 5% of the sub-queries late.
@@ -17,7 +20,7 @@ constexpr int kMaxMedianRatio = 5;
 
 }  // namespace
 
-void HedgePolicy::RecordLatency(Duration latency) {
+void HedgePolicy::RecordLatency(Duration latency, TimePoint now) {
   const float microseconds =
       std::max(1.0F, std::chrono::duration<float, std::micro>(latency).count());
   const auto bucket = static_cast<size_t>(std::log2(microseconds) * kBucketsPerDoubling);
@@ -27,9 +30,12 @@ void HedgePolicy::RecordLatency(Duration latency) {
 
   delay_ = std::max(kMinDelay,
                     std::min(FindQuantile(0.95) * 5 / 4, FindQuantile(0.5) * kMaxMedianRatio));
+  const double elapsed_seconds = ToSeconds(now - std::exchange(update_time_, now));
+  const auto decay =
+      static_cast<float>(std::clamp(std::exp2(-elapsed_seconds), kMinDecay, kMaxDecay));
   // The threshold keeps the weights from becoming denormal.
-  for (float& weight : bucket_weights_) weight = weight > 1e-3F ? weight * kDecay : 0;
-  total_weight_ *= kDecay;
+  for (float& weight : bucket_weights_) weight = weight > 1e-3F ? weight * decay : 0;
+  total_weight_ *= decay;
 }
 
 Duration HedgePolicy::FindQuantile(double fraction) const {
@@ -44,9 +50,9 @@ void HedgePolicy::RecordFirstAttempt(size_t shard_count) {
   tokens_ = std::min(kMaxTokens, tokens_ + budget_ * static_cast<double>(shard_count));
 }
 
-bool HedgePolicy::PermitsHedge(Duration age, bool is_overloaded) const {
+bool HedgePolicy::PermitsHedge(bool is_very_late, bool is_overloaded) const {
   if (tokens_ <= 0) return false;
-  return (!is_overloaded && tokens_ >= kMaxTokens / 8) || age >= 2 * delay_;
+  return (!is_overloaded && tokens_ >= kMaxTokens / 8) || is_very_late;
 }
 
 }  // namespace lockstep::router

@@ -18,12 +18,12 @@ class HedgePolicy {
   // A little above the 95th percentile of the recent latencies.
   Duration GetDelay() const { return delay_; }
 
-  void RecordLatency(Duration latency);
+  void RecordLatency(Duration latency, TimePoint now);
   void RecordFirstAttempt(size_t shard_count);
 
-  // Returns whether a sub-query of this `age` may be hedged. Under overload, or when little budget
-  // is left, only those qualify that are far later than the delay.
-  bool PermitsHedge(Duration age, bool is_overloaded) const;
+  // Returns whether a late sub-query may be hedged. Under overload, or when little budget is left,
+  // only a very late one may.
+  bool PermitsHedge(bool is_very_late, bool is_overloaded) const;
   void RecordHedge(size_t shard_count) { tokens_ -= static_cast<double>(shard_count); }
 
  private:
@@ -38,6 +38,7 @@ class HedgePolicy {
   std::array<float, kBucketCount> bucket_weights_{};
   float total_weight_ = 0;
   uint64_t sample_count_ = 0;
+  TimePoint update_time_;
   Duration delay_ = std::chrono::milliseconds(20);
 };
 

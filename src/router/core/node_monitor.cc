@@ -33,7 +33,7 @@ std::vector<NodeIndex> NodeMonitor::SetRoutes(RoutesPointer routes, TimePoint no
                                    !routes_->nodes[node].suspect;
     if (has_moved) {
       moved_nodes.push_back(node);
-      state = {.outstanding_count = state.outstanding_count};
+      state = {.outstanding_work = state.outstanding_work};
     }
     if (!IsListed(node)) {
       SetReachability(node, Reachability::kDown, now);
@@ -76,6 +76,14 @@ void NodeMonitor::SetReachability(NodeIndex node, Reachability reachability, Tim
   if (reachability != Reachability::kUp) state.table_number = 0;
   state.reachability = reachability;
   ++revision_;
+}
+
+void NodeMonitor::RecordSend(NodeIndex node, uint32_t shard_count) {
+  nodes_[node].outstanding_work += EstimateWork(shard_count);
+}
+
+void NodeMonitor::RecordCompletion(NodeIndex node, uint32_t shard_count) {
+  nodes_[node].outstanding_work -= EstimateWork(shard_count);
 }
 
 void NodeMonitor::RecordLatency(NodeIndex node, Duration latency, TimePoint now) {

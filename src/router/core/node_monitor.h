@@ -9,6 +9,10 @@
 
 namespace lockstep::router {
 
+// Returns the cost of a sub-query, in units of the search of one shard. The constant stands for
+// the frame, the setup of the search, the margin of the hit list and the risk of a straggler.
+constexpr uint32_t EstimateWork(uint32_t shard_count) { return shard_count + 8; }
+
 enum class Reachability : uint8_t {
   // A connection is being opened. The node is used only for shards that have no other replica.
   kUnknown,
@@ -20,7 +24,8 @@ enum class Reachability : uint8_t {
 struct NodeState {
   Reachability reachability = Reachability::kUnknown;
   bool stopping = false;
-  uint32_t outstanding_count = 0;
+  // The sum of EstimateWork over the sub-queries in flight.
+  uint32_t outstanding_work = 0;
   // A moving average over sub-queries; 0 before the first.
   float latency_seconds = 0;
   TimePoint latency_time;
@@ -42,8 +47,8 @@ class NodeMonitor {
 
   void RecordFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now);
   void RecordDisconnect(NodeIndex node, TimePoint now);
-  void RecordSend(NodeIndex node) { ++nodes_[node].outstanding_count; }
-  void RecordCompletion(NodeIndex node) { --nodes_[node].outstanding_count; }
+  void RecordSend(NodeIndex node, uint32_t shard_count);
+  void RecordCompletion(NodeIndex node, uint32_t shard_count);
   void RecordLatency(NodeIndex node, Duration latency, TimePoint now);
   // Reduces the node's share of new sub-queries, which then recovers over kSlowStartDuration.
   void StartProbation(NodeIndex node, TimePoint now);
@@ -51,6 +56,9 @@ class NodeMonitor {
   // Without new samples the estimate returns to the mean of all nodes, so that a node that was
   // slow is tried again.
   float EstimateLatency(NodeIndex node, TimePoint now) const;
+
+  // In seconds, over the last few dozen sub-queries of all nodes.
+  float GetMeanLatency() const { return mean_latency_seconds_; }
 
   // Schedules a ping unless one is outstanding.
   void PingNode(NodeIndex node, TimePoint now);

@@ -5,19 +5,30 @@
 namespace lockstep::router {
 namespace {
 
-// Costs within this ratio count as equal when nodes cover different numbers of shards. Without the
-// tolerance, noise would split queries over more nodes.
-constexpr float kCostTolerance = 1.5F;
-// Keeps one outstanding sub-query from doubling the cost of a nearly idle node.
-constexpr float kOutstandingOffset = 4;
-// Spreads the load over nodes whose costs are nearly equal.
-constexpr float kCostJitter = 0.25F;
-// The additional cost at the beginning of a slow start.
-constexpr float kSlowStartPenalty = 3;
+// Keeps one outstanding sub-query from doubling the price of a nearly idle node.
+constexpr uint32_t kWorkOffset = 64;
+// Spreads the load over nodes whose prices are nearly equal.
+constexpr float kPriceJitter = 0.25F;
+// The additional price at the beginning of a slow start, as a multiple.
+constexpr float kSlowStartPenalty = 5;
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
 bool IsExcluded(const ChoiceConstraints& constraints, NodeIndex node, uint32_t shard) {
   return std::ranges::find(constraints.excluded_replicas, ExcludedReplica{node, shard}) !=
          constraints.excluded_replicas.end();
+}
+
+// Each step outweighs any difference in load.
+float GetHealthFactor(const NodeMonitor& monitor, NodeIndex node,
+                      const ChoiceConstraints& constraints, TimePoint now) {
+  const NodeState& state = monitor.GetState(node);
+  if (state.reachability == Reachability::kDown) return kInfinity;
+  if (monitor.IsSilent(node, constraints.silence_threshold, now)) {
+    return constraints.allow_silent ? 1e24F : kInfinity;
+  }
+  if (state.reachability == Reachability::kUnknown) return 1e18F;
+  if (std::ranges::count(constraints.tried_nodes, node) > 0) return 1e12F;
+  return state.stopping ? 1e6F : 1;
 }
 
 }  // namespace
@@ -32,53 +43,89 @@ const ReplicaChoice& ReplicaChooser::ChooseReplicas(const VersionRoutes& version
                                                     std::span<const uint32_t> shards,
                                                     const ChoiceConstraints& constraints,
                                                     TimePoint now) {
-  choice_.groups.clear();
-  choice_.shards.clear();
+  const Request request = {version, shards, constraints, now};
+  ++request_number_;
+  prices_.resize(version.nodes.size());
   is_uncovered_.resize(version.replicas.size());
-  if (fan_out_ == FanOut::kFewestNodes) {
-    CoverWithFewestNodes(version, shards, constraints, now);
-  } else {
-    CoverWithWidestSpread(version, shards, constraints, now);
+  if (fan_out_ == FanOut::kWidestSpread) {
+    SpreadShards(request);
+    return choice_;
+  }
+  // The first node of a greedy cover largely decides the others, which may be busy or down. The
+  // better of two covers avoids most such cases. With one shard per node, both would be equal.
+  const float cost = BuildCover(request, choice_);
+  if (choice_.groups.size() < shards.size() && BuildCover(request, alternative_) < cost) {
+    std::swap(choice_, alternative_);
   }
   return choice_;
 }
 
-void ReplicaChooser::CoverWithFewestNodes(const VersionRoutes& version,
-                                          std::span<const uint32_t> shards,
-                                          const ChoiceConstraints& constraints, TimePoint now) {
-  for (const uint32_t shard : shards) is_uncovered_[shard] = 1;
-  // The first node takes all its shards, so each shard must be first equally often.
+void ReplicaChooser::ResetCover(const Request& request, ReplicaChoice& choice) {
+  choice.groups.clear();
+  choice.shards.clear();
+  for (const uint32_t shard : request.shards) is_uncovered_[shard] = 1;
+}
+
+float ReplicaChooser::BuildCover(const Request& request, ReplicaChoice& choice) {
+  const std::span<const uint32_t> shards = request.shards;
+  ResetCover(request, choice);
+  chosen_nodes_.clear();
+  size_t held_count = 0;
   size_t position = random_() % std::max<size_t>(1, shards.size());
   for (size_t step = 0; step < shards.size(); ++step) {
     const uint32_t shard = shards[position];
     if (++position == shards.size()) position = 0;
-    if (is_uncovered_[shard] == 0) continue;
-    const NodeIndex node = ChooseNode(version, shard, constraints, now);
+    const NodeIndex node = is_uncovered_[shard] != 0 ? ChooseNode(request, shard) : kNoNode;
     if (node == kNoNode) continue;
-    ReplicaChoice::Group& group = choice_.groups.emplace_back(node);
-    for (const uint32_t held : version.nodes[node].shards) {
-      if (is_uncovered_[held] == 0 || IsExcluded(constraints, node, held)) continue;
-      is_uncovered_[held] = 0;
-      choice_.shards.push_back(held);
-      ++group.shard_count;
-    }
+    chosen_nodes_.push_back(node);
+    held_count += request.version.nodes[node].shards.size();
+    TakeShards(request, node, choice);
   }
-  if (choice_.shards.size() == shards.size()) return;
-  choice_.groups.emplace_back(kNoNode, shards.size() - choice_.shards.size());
-  for (const uint32_t shard : shards) {
-    if (std::exchange(is_uncovered_[shard], 0) != 0) choice_.shards.push_back(shard);
+  // A shard that several chosen nodes hold goes to the cheapest. This costs no further sub-query,
+  // and relieves a node that every query needs because it has a shard's only replica.
+  if (held_count > choice.shards.size()) {
+    std::ranges::sort(chosen_nodes_, {}, [&](NodeIndex node) { return prices_[node].price; });
+    ResetCover(request, choice);
+    for (const NodeIndex node : chosen_nodes_) TakeShards(request, node, choice);
   }
+  return FinishCover(request, choice);
 }
 
-void ReplicaChooser::CoverWithWidestSpread(const VersionRoutes& version,
-                                           std::span<const uint32_t> shards,
-                                           const ChoiceConstraints& constraints, TimePoint now) {
+float ReplicaChooser::FinishCover(const Request& request, ReplicaChoice& choice) {
+  float cost = 0;
+  for (const ReplicaChoice::Group& group : choice.groups) {
+    cost += prices_[group.node].price * static_cast<float>(EstimateWork(group.shard_count));
+  }
+  if (choice.shards.size() < request.shards.size()) {
+    choice.groups.emplace_back(kNoNode, request.shards.size() - choice.shards.size());
+    for (const uint32_t shard : request.shards) {
+      if (std::exchange(is_uncovered_[shard], 0) != 0) choice.shards.push_back(shard);
+    }
+  }
+  return cost;
+}
+
+void ReplicaChooser::TakeShards(const Request& request, NodeIndex node, ReplicaChoice& choice) {
+  const size_t first = choice.shards.size();
+  for (const uint32_t shard : request.version.nodes[node].shards) {
+    if (is_uncovered_[shard] == 0 || IsExcluded(request.constraints, node, shard)) continue;
+    is_uncovered_[shard] = 0;
+    choice.shards.push_back(shard);
+  }
+  if (choice.shards.size() > first) choice.groups.emplace_back(node, choice.shards.size() - first);
+}
+
+void ReplicaChooser::SpreadShards(const Request& request) {
   std::vector<std::pair<NodeIndex, uint32_t>> replicas;
-  replicas.reserve(shards.size());
-  for (const uint32_t shard : shards) {
-    replicas.emplace_back(ChooseNode(version, shard, constraints, now), shard);
+  replicas.reserve(request.shards.size());
+  for (const uint32_t shard : request.shards) {
+    // New prices for each shard, so that their random part spreads the shards.
+    ++request_number_;
+    replicas.emplace_back(ChooseNode(request, shard), shard);
   }
   std::ranges::sort(replicas);
+  choice_.groups.clear();
+  choice_.shards.clear();
   for (const auto& [node, shard] : replicas) {
     if (choice_.groups.empty() || choice_.groups.back().node != node) {
       choice_.groups.emplace_back(node);
@@ -88,64 +135,46 @@ void ReplicaChooser::CoverWithWidestSpread(const VersionRoutes& version,
   }
 }
 
-NodeIndex ReplicaChooser::ChooseNode(const VersionRoutes& version, uint32_t shard,
-                                     const ChoiceConstraints& constraints, TimePoint now) {
-  candidates_.clear();
-  Tier best_tier = constraints.allow_silent ? Tier::kSilent : Tier::kConnecting;
-  for (const NodeIndex node : version.replicas[shard]) {
-    const Tier tier = ClassifyNode(node, constraints, now);
-    if (tier > best_tier || IsExcluded(constraints, node, shard)) continue;
-    if (tier < best_tier) candidates_.clear();
-    best_tier = tier;
-    candidates_.push_back({node, ComputeCost(version.nodes[node], node, now)});
-  }
-  if (candidates_.empty()) return kNoNode;
-
-  const float tolerated_cost =
-      std::ranges::min(candidates_, {}, &Candidate::cost).cost * kCostTolerance;
-  const auto rank_candidate = [&](const Candidate& candidate) {
+NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard) {
+  NodeIndex best_node = kNoNode;
+  float best_cost = kInfinity;
+  for (const NodeIndex node : request.version.replicas[shard]) {
+    if (IsExcluded(request.constraints, node, shard)) continue;
     uint32_t covered_count = 0;
-    for (const uint32_t held : version.nodes[candidate.node].shards) {
+    for (const uint32_t held : request.version.nodes[node].shards) {
       covered_count += is_uncovered_[held];
     }
-    return std::pair(std::max(candidate.cost, tolerated_cost) / std::max(1U, covered_count),
-                     candidate.cost);
-  };
-  NodeIndex best_node = kNoNode;
-  std::pair<float, float> best_rank;
-  for (const Candidate& candidate : candidates_) {
-    const std::pair<float, float> rank = rank_candidate(candidate);
-    if (best_node == kNoNode || rank < best_rank) {
-      best_node = candidate.node;
-      best_rank = rank;
+    const float cost = GetPrice(request, node) * static_cast<float>(EstimateWork(covered_count)) /
+                       static_cast<float>(std::max(1U, covered_count));
+    if (cost < best_cost) {
+      best_node = node;
+      best_cost = cost;
     }
   }
   return best_node;
 }
 
-ReplicaChooser::Tier ReplicaChooser::ClassifyNode(NodeIndex node,
-                                                  const ChoiceConstraints& constraints,
-                                                  TimePoint now) const {
-  const NodeState& state = monitor_.GetState(node);
-  if (state.reachability == Reachability::kDown) return Tier::kUnusable;
-  if (monitor_.IsSilent(node, constraints.silence_threshold, now)) return Tier::kSilent;
-  if (state.reachability == Reachability::kUnknown) return Tier::kConnecting;
-  if (std::ranges::find(constraints.tried_nodes, node) != constraints.tried_nodes.end()) {
-    return Tier::kTried;
+float ReplicaChooser::GetPrice(const Request& request, NodeIndex node) {
+  CachedPrice& cached = prices_[node];
+  if (cached.request_number != request_number_) {
+    cached = {request_number_,
+              ComputeLoadPrice(request, node) *
+                  GetHealthFactor(monitor_, node, request.constraints, request.now)};
   }
-  return state.stopping ? Tier::kStopping : Tier::kHealthy;
+  return cached.price;
 }
 
-float ReplicaChooser::ComputeCost(const NodeShards& held, NodeIndex node, TimePoint now) {
-  float cost = 1 + kCostJitter * 0x1p-31F * static_cast<float>(random_());
-  if (policy_ == ReplicaPolicy::kRandom) return cost;
+float ReplicaChooser::ComputeLoadPrice(const Request& request, NodeIndex node) {
+  float price = 1 + kPriceJitter * 0x1p-31F * static_cast<float>(random_());
+  if (policy_ == ReplicaPolicy::kRandom) return price;
   const NodeState& state = monitor_.GetState(node);
-  cost *= static_cast<float>(state.outstanding_count) + kOutstandingOffset;
-  if (const TimePoint end = std::max(state.slow_start_end, held.slow_start_end); end > now) {
-    cost *= 1 + kSlowStartPenalty * ToSeconds(end - now) / ToSeconds(kSlowStartDuration);
+  price *= static_cast<float>(state.outstanding_work + kWorkOffset);
+  const TimePoint end = std::max(state.slow_start_end, request.version.nodes[node].slow_start_end);
+  if (end > request.now) {
+    price *= 1 + kSlowStartPenalty * ToSeconds(end - request.now) / ToSeconds(kSlowStartDuration);
   }
-  if (policy_ == ReplicaPolicy::kLeastOutstanding) return cost;
-  return cost * monitor_.EstimateLatency(node, now);
+  if (policy_ == ReplicaPolicy::kLeastOutstanding) return price;
+  return price * monitor_.EstimateLatency(node, request.now);
 }
 
 }  // namespace lockstep::router

@@ -45,10 +45,10 @@ struct ReplicaChoice {
   std::vector<uint32_t> shards;
 };
 
-// Chooses one replica per shard by a greedy set cover. Among the replicas of an uncovered shard,
-// the node that covers the most shards wins, unless it is markedly slower or busier than another.
-// The time is linear in the number of replicas of the requested shards, whatever the size of the
-// cluster. Not thread-safe.
+// Chooses one replica per shard, as a weighted set cover. Each node has a price that rises with its
+// latency and its outstanding work, and a sub-query costs that price for each shard plus a fixed
+// overhead. The time is linear in the number of replicas of the requested shards, whatever the size
+// of the cluster. Not thread-safe.
 class ReplicaChooser {
  public:
   // `monitor` must outlive the chooser.
@@ -60,31 +60,44 @@ class ReplicaChooser {
                                       const ChoiceConstraints& constraints, TimePoint now);
 
  private:
-  // In order of preference.
-  enum class Tier : uint8_t { kHealthy, kStopping, kTried, kConnecting, kSilent, kUnusable };
-
-  struct Candidate {
-    NodeIndex node = 0;
-    float cost = 0;
+  struct Request {
+    const VersionRoutes& version;
+    std::span<const uint32_t> shards;
+    const ChoiceConstraints& constraints;
+    TimePoint now;
   };
 
-  Tier ClassifyNode(NodeIndex node, const ChoiceConstraints& constraints, TimePoint now) const;
-  float ComputeCost(const NodeShards& held, NodeIndex node, TimePoint now);
-  NodeIndex ChooseNode(const VersionRoutes& version, uint32_t shard,
-                       const ChoiceConstraints& constraints, TimePoint now);
-  void CoverWithFewestNodes(const VersionRoutes& version, std::span<const uint32_t> shards,
-                            const ChoiceConstraints& constraints, TimePoint now);
-  void CoverWithWidestSpread(const VersionRoutes& version, std::span<const uint32_t> shards,
-                             const ChoiceConstraints& constraints, TimePoint now);
+  struct CachedPrice {
+    uint64_t request_number = 0;
+    float price = 0;
+  };
+
+  // Infinite for a node that must not be used.
+  float GetPrice(const Request& request, NodeIndex node);
+  float ComputeLoadPrice(const Request& request, NodeIndex node);
+  // Returns the replica of `shard` with the lowest cost per uncovered shard, or kNoNode.
+  NodeIndex ChooseNode(const Request& request, uint32_t shard);
+  // Adds a group for the node's uncovered shards, if it has any.
+  void TakeShards(const Request& request, NodeIndex node, ReplicaChoice& choice);
+  void ResetCover(const Request& request, ReplicaChoice& choice);
+  // Returns the cost of the cover.
+  float BuildCover(const Request& request, ReplicaChoice& choice);
+  // Adds the group of the shards that are still uncovered, and returns the cost of the others.
+  float FinishCover(const Request& request, ReplicaChoice& choice);
+  void SpreadShards(const Request& request);
 
   const ReplicaPolicy policy_;
   const FanOut fan_out_;
   const NodeMonitor& monitor_;
   std::minstd_rand random_;
-  // Indexed by shard; all zero between calls.
+  uint64_t request_number_ = 0;
+  // Indexed by NodeIndex.
+  std::vector<CachedPrice> prices_;
+  // Indexed by shard; all zero between covers.
   std::vector<uint8_t> is_uncovered_;
-  std::vector<Candidate> candidates_;
+  std::vector<NodeIndex> chosen_nodes_;
   ReplicaChoice choice_;
+  ReplicaChoice alternative_;
 };
 
 }  // namespace lockstep::router

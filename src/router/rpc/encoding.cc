@@ -1,7 +1,6 @@
 #include "router/rpc/encoding.h"
 
-#include <google/protobuf/io/gzip_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <zlib.h>
 
 #include <boost/endian/conversion.hpp>
 #include <charconv>
@@ -37,16 +36,22 @@ void AppendMessage(const google::protobuf::MessageLite& message, std::string& ou
 }
 
 absl::StatusOr<std::string> DecompressPayload(std::string_view payload) {
-  google::protobuf::io::ArrayInputStream compressed(payload.data(),
-                                                    static_cast<int>(payload.size()));
-  google::protobuf::io::GzipInputStream stream(&compressed);
+  constexpr int kDetectFormat = 32;
+  constexpr size_t kChunkBytes = 16 << 10;
+  z_stream stream = {.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(payload.data())),
+                     .avail_in = static_cast<uInt>(payload.size())};
+  int result = inflateInit2(&stream, MAX_WBITS + kDetectFormat);
   std::string output;
-  const void* chunk = nullptr;
-  for (int size = 0; stream.Next(&chunk, &size);) {
-    output.append(static_cast<const char*>(chunk), size);
-    if (output.size() > kMaxRequestBytes) return MakeOversizeError();
+  while (result == Z_OK && stream.total_out <= kMaxRequestBytes) {
+    output.resize(stream.total_out + kChunkBytes);
+    stream.next_out = reinterpret_cast<Bytef*>(output.data() + stream.total_out);
+    stream.avail_out = kChunkBytes;
+    result = inflate(&stream, Z_NO_FLUSH);
   }
-  if (stream.ZlibErrorCode() != Z_STREAM_END) {
+  output.resize(stream.total_out);
+  inflateEnd(&stream);
+  if (output.size() > kMaxRequestBytes) return MakeOversizeError();
+  if (result != Z_STREAM_END) {
     return absl::InvalidArgumentError("the compressed request is neither valid gzip nor deflate");
   }
   return output;

@@ -1,0 +1,2 @@
+add_executable(replica_choice replica_choice.cc)
+target_link_libraries(replica_choice PRIVATE lockstep_router_testing)

@@ -1,0 +1,191 @@
+// Replica choice, hedging and admission control under load. All times are virtual.
+
+#include <algorithm>
+
+#include "common/testing/assertions.h"
+#include "router/testing/fake_cluster.h"
+
+namespace lockstep::router {
+namespace {
+
+using namespace std::chrono_literals;
+using Results = std::vector<const CallResult*>;
+
+constexpr FakeCluster::Layout kTwelveNodes = {.shard_count = 48, .rows_per_shard = 1};
+// A query takes 4 of the 12 nodes for 1 ms each, which gives a capacity of 3,000 QPS.
+constexpr Duration kShardTime = Duration(1ms) / (12 + FakeCluster::kOverheadShardCount);
+constexpr double kCapacityQps = 3000;
+
+double GetLateFraction(const Results& results, Duration threshold = 30ms) {
+  const auto is_late = [&](const CallResult* result) {
+    return !result->status.ok() || result->latency > threshold;
+  };
+  return static_cast<double>(std::ranges::count_if(results, is_late)) / results.size();
+}
+
+size_t CountFailures(const Results& results) {
+  return std::ranges::count_if(results, [](const auto* result) { return !result->status.ok(); });
+}
+
+double GetExtraWork(const Statistics& statistics) {
+  return static_cast<double>(statistics.hedged_shard_count) /
+         static_cast<double>(statistics.shard_count - statistics.hedged_shard_count);
+}
+
+class DispatcherTest : public ::testing::Test {
+ protected:
+  FakeCluster& StartCluster(const EngineOptions& options = {},
+                            const FakeCluster::Layout& layout = kTwelveNodes) {
+    cluster_.emplace(layout, options);
+    for (FakeNode& node : cluster_->nodes) node.shard_time = kShardTime;
+    return *cluster_;
+  }
+
+  Results RunLoad(double qps, Duration duration) {
+    for (FakeNode& node : cluster_->nodes) node.received_queries.clear();
+    cluster_->engine.TakeStatistics();
+    return cluster_->RunLoad(MakeRequest(1), qps, duration);
+  }
+
+  // Returns the node's sub-queries in the last load, relative to the mean of all nodes.
+  double GetShare(NodeIndex node) const {
+    size_t total = 0;
+    for (const FakeNode& other : cluster_->nodes) total += other.received_queries.size();
+    return static_cast<double>(cluster_->nodes[node].received_queries.size()) *
+           cluster_->nodes.size() / total;
+  }
+
+  std::optional<FakeCluster> cluster_;
+};
+
+TEST_F(DispatcherTest, TouchesFewNodesAndLoadsThemEvenly) {
+  FakeCluster& cluster = StartCluster();
+  const Results results = RunLoad(0.6 * kCapacityQps, 2s);
+  EXPECT_LT(cluster.engine.TakeStatistics().sub_query_count, 4.4 * results.size());
+  for (NodeIndex node = 0; node < 12; ++node) EXPECT_NEAR(GetShare(node), 1, 0.15);
+}
+
+TEST_F(DispatcherTest, WidestSpreadTouchesNearlyEveryNode) {
+  FakeCluster& cluster = StartCluster({.fan_out = FanOut::kWidestSpread});
+  const Results results = RunLoad(100, 1s);
+  EXPECT_GT(cluster.engine.TakeStatistics().sub_query_count, 9 * results.size());
+}
+
+TEST_F(DispatcherTest, HedgingHidesStragglersAmong144Nodes) {
+  for (const HedgingMode mode : {HedgingMode::kOff, HedgingMode::kAdaptive}) {
+    FakeCluster& cluster = StartCluster({.hedging = mode}, {48, 3, 48, 1});
+    for (FakeNode& node : cluster.nodes) node.straggler_probability = 0.01;
+    RunLoad(500, 100ms);
+    const double late_fraction = GetLateFraction(RunLoad(500, 2s));
+    EXPECT_NEAR(late_fraction, mode == HedgingMode::kOff ? 0.38 : 0,
+                mode == HedgingMode::kOff ? 0.05 : 0.001);
+    EXPECT_LT(GetExtraWork(cluster.engine.TakeStatistics()), 0.1);
+  }
+}
+
+TEST_F(DispatcherTest, AsksTheOnlyReplicaAgainAndCancelsTheLoser) {
+  FakeCluster& cluster = StartCluster({}, {1, 1, 1, 1});
+  cluster.nodes[0].straggler_probability = 1;
+  cluster.ScheduleEvent(5ms, [&] { cluster.nodes[0].straggler_probability = 0; });
+  EXPECT_LT(cluster.WaitForCall(cluster.StartCall({MakeRequest(1)})).latency, 30ms);
+  cluster.AdvanceTime(5ms);
+  EXPECT_THAT(cluster.nodes[0].cancelled_request_ids,
+              ::testing::ElementsAre(cluster.nodes[0].received_queries[0].request_id()));
+}
+
+TEST_F(DispatcherTest, BudgetBoundsTheExtraWork) {
+  FakeCluster& cluster = StartCluster();
+  for (FakeNode& node : cluster.nodes) node.straggler_probability = 0.3;
+  EXPECT_EQ(CountFailures(RunLoad(1000, 2s)), 0);
+  const Statistics statistics = cluster.engine.TakeStatistics();
+  EXPECT_LT(GetExtraWork(statistics), 0.1);
+  EXPECT_GT(statistics.denied_hedge_count, 0);
+}
+
+TEST_F(DispatcherTest, TiedRequestsDoubleTheWork) {
+  FakeCluster& cluster = StartCluster({.hedging = HedgingMode::kTied});
+  RunLoad(100, 1s);
+  EXPECT_NEAR(GetExtraWork(cluster.engine.TakeStatistics()), 1, 0.1);
+}
+
+TEST_F(DispatcherTest, OneFailedNodeDelaysFewQueries) {
+  const std::vector<std::function<void(FakeCluster&)>> faults = {
+      [](FakeCluster& cluster) { cluster.KillNode(0); },
+      [](FakeCluster& cluster) { cluster.nodes[0].state = FakeNode::State::kPaused; },
+      [](FakeCluster& cluster) { cluster.nodes[0].shard_time = 5 * kShardTime; }};
+  for (const auto& inject_fault : faults) {
+    FakeCluster& cluster = StartCluster();
+    RunLoad(0.6 * kCapacityQps, 500ms);
+    cluster.ScheduleEvent(100ms, [&] { inject_fault(cluster); });
+    const Results results = RunLoad(0.6 * kCapacityQps, 2s);
+    EXPECT_EQ(CountFailures(results), 0);
+    EXPECT_LT(GetLateFraction(results), 0.01);
+    EXPECT_LT(GetShare(0), 0.4);
+  }
+}
+
+TEST_F(DispatcherTest, EmptyBudgetDoesNotPreventLeavingAPausedNode) {
+  FakeCluster& cluster = StartCluster({.hedge_budget = 0});
+  for (FakeNode& node : cluster.nodes) node.straggler_probability = 0.1;
+  RunLoad(1000, 1s);
+  ASSERT_GT(cluster.engine.TakeStatistics().denied_hedge_count, 0);
+  for (FakeNode& node : cluster.nodes) node.straggler_probability = 0;
+  RunLoad(1000, 1s);
+  cluster.nodes[0].state = FakeNode::State::kPaused;
+  EXPECT_EQ(GetLateFraction(RunLoad(1000, 1s), 50ms), 0);
+}
+
+TEST_F(DispatcherTest, RecoveredNodeStartsSlowlyAndRegainsItsShare) {
+  FakeCluster& cluster = StartCluster();
+  cluster.KillNode(0);
+  RunLoad(0.5 * kCapacityQps, 200ms);
+  cluster.nodes[0].state = FakeNode::State::kRunning;
+  RunLoad(0.5 * kCapacityQps, 500ms);
+  EXPECT_LT(GetShare(0), 0.5);
+  RunLoad(0.5 * kCapacityQps, kSlowStartDuration);
+  RunLoad(0.5 * kCapacityQps, 1s);
+  EXPECT_NEAR(GetShare(0), 1, 0.2);
+}
+
+TEST_F(DispatcherTest, NewlyRoutableReplicasStartSlowly) {
+  FakeCluster& cluster = StartCluster();
+  for (const bool is_routable : {false, true}) {
+    for (auto& assignment : *cluster.table.mutable_nodes(0)->mutable_assignments()) {
+      assignment.set_routable(is_routable);
+    }
+    cluster.PublishTable();
+  }
+  RunLoad(0.5 * kCapacityQps, 500ms);
+  EXPECT_LT(GetShare(0), 0.5);
+}
+
+TEST_F(DispatcherTest, StoppingNodeGetsNoNewSubQueries) {
+  StartCluster().nodes[0].stopping = true;
+  RunLoad(1000, 100ms);
+  RunLoad(1000, 100ms);
+  EXPECT_EQ(GetShare(0), 0);
+}
+
+TEST_F(DispatcherTest, ShedsOverloadAndRecovers) {
+  FakeCluster& cluster = StartCluster();
+  RunLoad(0.5 * kCapacityQps, 1s);
+  const Results results = RunLoad(2 * kCapacityQps, 4s);
+  const Statistics statistics = cluster.engine.TakeStatistics();
+  EXPECT_GT(statistics.GetQueryCount(absl::StatusCode::kOk), 0.9 * kCapacityQps * 4.25);
+  EXPECT_EQ(statistics.GetQueryCount(absl::StatusCode::kResourceExhausted), CountFailures(results));
+  EXPECT_EQ(GetLateFraction(RunLoad(0.5 * kCapacityQps, 1s)), 0);
+}
+
+TEST_F(DispatcherTest, DoesNotShedExpensiveQueriesOrABurst) {
+  FakeCluster& cluster = StartCluster();
+  Results burst(600);
+  for (const CallResult*& result : burst) result = &cluster.StartCall({MakeRequest(1)});
+  for (const CallResult* result : burst) EXPECT_OK(cluster.WaitForCall(*result).status);
+  EXPECT_OK(cluster.WaitForCall(cluster.StartCall(std::vector(5000, MakeRequest(1)))).status);
+
+  for (FakeNode& node : cluster.nodes) node.shard_time = 150 * kShardTime;
+  EXPECT_EQ(CountFailures(RunLoad(4, 60s)), 0);
+}
+
+}  // namespace
+}  // namespace lockstep::router

@@ -1,0 +1,225 @@
+#include "router/testing/fake_cluster.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace lockstep::router {
+
+FakeCluster::FakeCluster(const Layout& layout, const EngineOptions& options)
+    : engine(options, *this),
+      nodes(layout.zone_count * layout.nodes_per_zone),
+      random(options.seed),
+      layout_(layout) {
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    internal::NodeEntry& entry = *table.add_nodes();
+    entry.set_name(fmt::format("node-{}", node));
+    entry.set_query_address(entry.name());
+  }
+  ActivateVersion(AddVersion("v1", "a"));
+  AdvanceTime(kRoundTrip);
+}
+
+internal::VersionEntry FakeCluster::AddVersion(const std::string& name, const std::string& space) {
+  internal::VersionEntry version;
+  version.set_name(name);
+  version.set_space(space);
+  version.set_dimension(1);
+  version.mutable_manifest()->set_digest(name);
+  items[name].resize(layout_.shard_count);
+  for (uint32_t shard = 0; shard < layout_.shard_count; ++shard) {
+    version.add_segments()->set_digest(fmt::format("{}/{}", name, shard));
+    for (uint32_t row = 0; row < layout_.rows_per_shard; ++row) {
+      // Few distinct scores, so that ties cross shards.
+      items[name][shard].push_back({random(), static_cast<float>(random() % 100)});
+    }
+  }
+  prepared_versions[name] = std::make_shared<PreparedVersion>(
+      std::vector<uint64_t>(layout_.shard_count, layout_.rows_per_shard));
+
+  std::vector<int> shards(layout_.shard_count);
+  std::iota(shards.begin(), shards.end(), 0);
+  for (uint32_t zone = 0; zone < layout_.zone_count; ++zone) {
+    std::ranges::shuffle(shards, random);
+    for (size_t position = 0; position < shards.size(); ++position) {
+      const size_t node = zone * layout_.nodes_per_zone + position % layout_.nodes_per_zone;
+      internal::Assignment& assignment = *table.mutable_nodes(node)->add_assignments();
+      assignment.set_segment_digest(version.segments(shards[position]).digest());
+      assignment.set_routable(true);
+    }
+  }
+  return version;
+}
+
+void FakeCluster::ActivateVersion(internal::VersionEntry version) {
+  table.set_epoch(table.epoch() + 1);
+  version.set_activation_epoch(table.epoch());
+  if (table.has_active()) *table.mutable_previous() = table.active();
+  *table.mutable_active() = std::move(version);
+  table.clear_next();
+  PublishTable();
+}
+
+void FakeCluster::PublishTable() {
+  table.set_number(table.number() + 1);
+  routes_ = BuildRoutes(std::make_shared<internal::RoutingTable>(table), prepared_versions,
+                        std::make_shared<BlockedIds>(blocked_ids), routes_.get(), now_);
+  engine.SetRoutes(routes_, now_);
+  engine.RunDueWork(now_);
+}
+
+void FakeCluster::KillNode(NodeIndex node) {
+  nodes[node].state = FakeNode::State::kKilled;
+  ScheduleEvent(kRoundTrip / 2, [this, node] { engine.HandleDisconnect(node, now_); });
+}
+
+const CallResult& FakeCluster::StartCall(const std::vector<v1::SearchRequest>& requests) {
+  CallResult& result = results_.emplace_back();
+  SearchCall call = {.is_batch = requests.size() != 1, .arrival_time = now_};
+  call.batch.mutable_requests()->Add(requests.begin(), requests.end());
+  call.on_finish = [this, &result, start = now_](const absl::Status& status,
+                                                 v1::BatchSearchResponse& batch) {
+    LOCKSTEP_CHECK(!result.is_finished);
+    result = {true, status, std::move(batch), now_ - start};
+  };
+  engine.StartCall(std::move(call), now_);
+  engine.RunDueWork(now_);
+  return result;
+}
+
+const CallResult& FakeCluster::WaitForCall(const CallResult& result) {
+  const TimePoint limit = now_ + std::chrono::minutes(10);
+  while (!result.is_finished) LOCKSTEP_CHECK(RunStep(limit));
+  return result;
+}
+
+absl::StatusOr<v1::SearchResponse> FakeCluster::RunSearch(const v1::SearchRequest& request) {
+  const CallResult& result = WaitForCall(StartCall({request}));
+  LOCKSTEP_RETURN_IF_ERROR(result.status);
+  return result.batch.responses(0);
+}
+
+std::vector<const CallResult*> FakeCluster::RunLoad(const v1::SearchRequest& request, double qps,
+                                                    Duration duration) {
+  std::vector<const CallResult*> results;
+  for (const TimePoint end = now_ + duration; now_ < end;) {
+    results.push_back(&StartCall({request}));
+    AdvanceTime(FromSeconds(std::exponential_distribution<double>(qps)(random)));
+  }
+  for (const CallResult* result : results) WaitForCall(*result);
+  return results;
+}
+
+void FakeCluster::AdvanceTime(Duration duration) {
+  const TimePoint end = now_ + duration;
+  while (RunStep(end)) {
+  }
+  now_ = end;
+}
+
+void FakeCluster::ScheduleEvent(Duration delay, std::function<void()> event) {
+  events_.emplace(now_ + delay, std::move(event));
+}
+
+bool FakeCluster::RunStep(TimePoint limit) {
+  const TimePoint event_time = events_.empty() ? TimePoint::max() : events_.begin()->first;
+  const TimePoint time = std::min(event_time, engine.GetWakeTime());
+  if (time > limit) return false;
+  now_ = std::max(now_, time);
+  if (event_time == time) events_.extract(events_.begin()).mapped()();
+  engine.RunDueWork(now_);
+  return true;
+}
+
+void FakeCluster::SendFrame(NodeIndex node, const internal::RequestFrame& frame) {
+  ScheduleEvent(kRoundTrip / 2, [this, node, frame] { ReceiveFrame(node, frame); });
+}
+
+void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& frame) {
+  FakeNode& state = nodes[node];
+  if (state.state == FakeNode::State::kKilled) return KillNode(node);
+  if (frame.queries().empty() && frame.cancelled_request_ids().empty()) SendReply(node, {});
+  state.cancelled_request_ids.insert(frame.cancelled_request_ids().begin(),
+                                     frame.cancelled_request_ids().end());
+  for (const internal::SubQuery& query : frame.queries()) {
+    state.received_queries.push_back(query);
+    const Duration queue_delay = std::max(state.busy_until, now_) - now_;
+    state.busy_until =
+        now_ + queue_delay + state.shard_time * (kOverheadShardCount + query.shards_size());
+    internal::ReplyFrame reply;
+    reply.set_queue_delay_microseconds(queue_delay / std::chrono::microseconds(1));
+    *reply.add_replies() = SearchShards(query);
+    if (state.edit_reply) state.edit_reply(query, *reply.mutable_replies(0));
+    const bool is_straggler = std::bernoulli_distribution(state.straggler_probability)(random);
+    ScheduleEvent(state.busy_until - now_ + (is_straggler ? kStragglerDelay : Duration::zero()),
+                  [this, node, reply] { SendReply(node, reply); });
+  }
+}
+
+void FakeCluster::SendReply(NodeIndex node, internal::ReplyFrame frame) {
+  if (nodes[node].state != FakeNode::State::kRunning) return;
+  frame.set_table_number(nodes[node].table_number);
+  frame.set_stopping(nodes[node].stopping);
+  ScheduleEvent(kRoundTrip / 2, [this, node, frame] {
+    if (nodes[node].state != FakeNode::State::kKilled) engine.HandleFrame(node, frame, now_);
+  });
+}
+
+internal::SubReply FakeCluster::SearchShards(const internal::SubQuery& query) const {
+  internal::SubReply reply;
+  reply.set_request_id(query.request_id());
+  reply.set_code(internal::SUB_REPLY_CODE_OK);
+  reply.set_manifest_digest(query.manifest_digest());
+  *reply.mutable_shards() = query.shards();
+  std::vector<index::Hit> hits;
+  for (const uint32_t shard : query.shards()) {
+    for (const index::Hit& item : items.at(query.manifest_digest())[shard]) {
+      if (query.has_lookup_id()) {
+        if (item.id == query.lookup_id()) reply.add_item_vector(item.score);
+        continue;
+      }
+      const float score = item.score * query.vector(0);
+      if (!std::ranges::binary_search(query.exclude_ids(), item.id) &&
+          (!query.has_minimum_score() || score >= query.minimum_score())) {
+        hits.push_back({item.id, score});
+      }
+    }
+  }
+  std::ranges::sort(hits, index::RanksBefore);
+  reply.set_truncated(hits.size() > query.limit());
+  hits.resize(std::min<size_t>(hits.size(), query.limit()));
+  for (const index::Hit& hit : hits) {
+    reply.add_ids(hit.id);
+    reply.add_scores(hit.score);
+  }
+  return reply;
+}
+
+std::vector<uint64_t> FakeCluster::SearchByBruteForce(const std::string& version, size_t k,
+                                                      const std::set<uint32_t>& missing_shards,
+                                                      float query) const {
+  std::vector<index::Hit> hits;
+  for (uint32_t shard = 0; shard < layout_.shard_count; ++shard) {
+    if (missing_shards.contains(shard)) continue;
+    for (const index::Hit& item : items.at(version)[shard]) {
+      if (!blocked_ids.contains(item.id)) hits.push_back({item.id, item.score * query});
+    }
+  }
+  std::ranges::sort(hits, index::RanksBefore);
+  std::vector<uint64_t> ids(std::min(k, hits.size()));
+  std::ranges::transform(std::span(hits).first(ids.size()), ids.begin(), &index::Hit::id);
+  return ids;
+}
+
+v1::SearchRequest MakeRequest(int k, const std::string& space) {
+  v1::SearchRequest request;
+  request.set_k(k);
+  request.add_vectors()->set_space(space);
+  request.mutable_vectors(0)->add_values(1);
+  return request;
+}
+
+std::vector<uint64_t> ListIds(const v1::SearchResponse& response) {
+  return {response.ids().begin(), response.ids().end()};
+}
+
+}  // namespace lockstep::router

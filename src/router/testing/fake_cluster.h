@@ -1,0 +1,115 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "router/core/engine.h"
+
+namespace lockstep::router {
+
+struct FakeNode {
+  enum class State : uint8_t { kRunning, kPaused, kKilled };
+
+  State state = State::kRunning;
+  // Sub-queries are served one at a time, in order of arrival. Each takes this time for each
+  // of its shards and for kOverheadShardCount more.
+  Duration shard_time = std::chrono::microseconds(10);
+  double straggler_probability = 0;
+  // Changes each reply before it is sent. Optional.
+  std::function<void(const internal::SubQuery&, internal::SubReply&)> edit_reply;
+  uint64_t table_number = 0;
+  bool stopping = false;
+
+  TimePoint busy_until;
+  std::vector<internal::SubQuery> received_queries;
+  std::set<uint64_t> cancelled_request_ids;
+};
+
+struct CallResult {
+  bool is_finished = false;
+  absl::Status status;
+  v1::BatchSearchResponse batch;
+  Duration latency{};
+};
+
+// One Engine and its nodes in virtual time. An item has a vector of one dimension.
+class FakeCluster final : private NodeTransport {
+ public:
+  struct Layout {
+    uint32_t shard_count = 12;
+    uint32_t zone_count = 3;
+    uint32_t nodes_per_zone = 4;
+    uint32_t rows_per_shard = 20;
+  };
+
+  static constexpr int kOverheadShardCount = 4;
+  static constexpr Duration kRoundTrip = std::chrono::milliseconds(2);
+  static constexpr Duration kStragglerDelay = std::chrono::milliseconds(100);
+
+  // Starts with version "v1" of space "a" active, and with all nodes up.
+  FakeCluster(const Layout& layout, const EngineOptions& options);
+  FakeCluster() : FakeCluster({}, {}) {}
+
+  // Gives the version random items, and routable replicas that each zone groups differently.
+  internal::VersionEntry AddVersion(const std::string& name, const std::string& space);
+  void ActivateVersion(internal::VersionEntry version);
+  // Passes `table`, `prepared_versions` and `blocked_ids` to the engine under the next number.
+  void PublishTable();
+  void KillNode(NodeIndex node);
+  std::vector<NodeIndex> ListReplicas(uint32_t shard) const {
+    return routes_->active->replicas[shard];
+  }
+
+  // The result stays valid for the life of the cluster.
+  const CallResult& StartCall(const std::vector<v1::SearchRequest>& requests);
+  const CallResult& WaitForCall(const CallResult& result);
+  absl::StatusOr<v1::SearchResponse> RunSearch(const v1::SearchRequest& request);
+  // Sends Poisson arrivals, and waits for their results.
+  std::vector<const CallResult*> RunLoad(const v1::SearchRequest& request, double qps,
+                                         Duration duration);
+  void AdvanceTime(Duration duration);
+  void ScheduleEvent(Duration delay, std::function<void()> event);
+
+  // Returns the true answer's ids.
+  std::vector<uint64_t> SearchByBruteForce(const std::string& version, size_t k,
+                                           const std::set<uint32_t>& missing_shards = {},
+                                           float query = 1) const;
+
+  Engine engine;
+  std::vector<FakeNode> nodes;
+  internal::RoutingTable table;
+  PreparedVersions prepared_versions;
+  BlockedIds blocked_ids;
+  // By version name and shard. The score is the item's vector.
+  std::map<std::string, std::vector<std::vector<index::Hit>>> items;
+  std::vector<NodeIndex> table_fetches;
+  std::mt19937_64 random;
+
+ private:
+  void SendFrame(NodeIndex node, const internal::RequestFrame& frame) override;
+  void FetchTable(NodeIndex node) override { table_fetches.push_back(node); }
+
+  void ReceiveFrame(NodeIndex node, const internal::RequestFrame& frame);
+  void SendReply(NodeIndex node, internal::ReplyFrame frame);
+  internal::SubReply SearchShards(const internal::SubQuery& query) const;
+  // Runs the next event or timer, unless it is after `limit`.
+  bool RunStep(TimePoint limit);
+
+  const Layout layout_;
+  TimePoint now_ = TimePoint(std::chrono::hours(1));
+  RoutesPointer routes_;
+  std::multimap<TimePoint, std::function<void()>> events_;
+  std::deque<CallResult> results_;
+};
+
+// The query vector is {1}, so each score equals its item's vector.
+v1::SearchRequest MakeRequest(int k, const std::string& space = "a");
+
+std::vector<uint64_t> ListIds(const v1::SearchResponse& response);
+
+}  // namespace lockstep::router
