@@ -98,12 +98,12 @@ def test_store_restores_a_cluster_that_lost_every_disk(start_active_cluster):
     cluster_id = advance_to_epoch_2(cluster)
     for process in cluster.processes.values():
         process.erase_data()
+    cluster.controllers[0].argv.remove("--ignore-other-blocklists")
     for role in ["etcd", "controller", "node", "router"]:
         for process in cluster.list_processes(role):
             process.restart()
-    status = cluster.wait_for_status(lambda status: status["warnings"])
-    assert status["epoch"] == 0
-    assert f"--recover-cluster-id {cluster_id}" in status["warnings"][0]
+    refusal = cluster.run_command("rollout", "v2", expected_status=1).stderr
+    assert f"--recover-cluster-id {cluster_id}" in refusal
     cluster.controllers[0].restart(f"--recover-cluster-id={cluster_id}")
     check_continuation(cluster, cluster_id)
     assert cluster.search(QUERIES["model-a"][0], min_epoch=3).version == "v1"

@@ -25,7 +25,7 @@ def get_segment_path(store, version, shard):
 
 
 def start_rationed_cluster(start_cluster, factor, **flags):
-    """Returns a cluster that serves v1 with a limit of factor times steady memory, and the limit."""
+    """Returns a cluster that serves v1 within factor times steady memory, and that limit."""
     unlimited = start_cluster(**flags)
     plan = unlimited.run_command("rollout", "v1", "--dry-run", "--json").stdout
     unlimited.stop()

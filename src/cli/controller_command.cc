@@ -32,8 +32,11 @@ CommandRunner ConfigureController(CLI::App& command) {
   AddDurationFlag(command, "--idle-period", options->core.idle_period,
                   "How long the previous version must receive no query to count as idle");
   command.add_option(
-      "--recover-cluster-id", options->recovered_cluster_id,
+      "--recover-cluster-id", options->archive.recovered_cluster_id,
       "After the loss of etcd and of every disk, continue this cluster from the store");
+
+  command.add_flag("--ignore-other-blocklists", options->archive.ignores_other_blocklists,
+                   "Let a new cluster start although the store holds another cluster's blocklist");
 
   return [options, &policy, min_replicas]() -> absl::Status {
     if (min_replicas->empty()) policy.min_replicas = std::min(policy.min_replicas, policy.replicas);

@@ -33,7 +33,9 @@ absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replica
   v1::ClusterStatus status =
       DescribeCluster(state->snapshot, options_, state->progress, omit_replicas);
   status.set_leader(server_.name);
-  for (const std::string& warning : archive_.ListWarnings()) status.add_warnings(warning);
+  if (const absl::Status store_status = archive_.GetStoreStatus(); !store_status.ok()) {
+    status.add_warnings(std::string(store_status.message()));
+  }
   const std::scoped_lock lock(mutex_);
   const bool is_pending =
       status.has_rollout() && status.rollout().phase() < v1::ROLLOUT_PHASE_ACTIVE;
@@ -90,6 +92,7 @@ grpc::Status AdminService::WaitForRollout(grpc::ServerContext* context,
     const Duration timeout = std::min<Duration>(request->timeout_ms() * 1ms, kMaxWaitTimeout);
     LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state,
                               leader_.WaitForState(timeout, is_decided));
+    LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
     const v1::Rollout* rollout = FindRollout(*state, request->rollout_id());
     if (rollout == nullptr) {
       return absl::NotFoundError(
@@ -166,9 +169,7 @@ grpc::Status AdminService::ListReferences(grpc::ServerContext* context,
   return HandleCall(*context, [&]() -> absl::Status {
     LOCKSTEP_RETURN_IF_ERROR(archive_.RecoverState());
     LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-    if (state->snapshot.table->number() == 0) {
-      return absl::AbortedError("busy: no node has joined the cluster yet");
-    }
+    LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
     *response = ListStoreReferences(*state->snapshot.table);
     return absl::OkStatus();
   });
@@ -214,6 +215,7 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const grpc::ServerContext& c
 
 absl::StatusOr<Candidate> AdminService::ReadCandidate(const std::string& version) {
   LOCKSTEP_RETURN_IF_ERROR(archive_.RecoverState());
+  LOCKSTEP_RETURN_IF_ERROR(archive_.CheckOtherBlocklists());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   return ValidateVersion(store_, *state->snapshot.table, version);
 }

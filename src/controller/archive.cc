@@ -54,10 +54,10 @@ absl::Status CommitBlocklist(Leader& leader, const std::string& cluster_id,
 
 }  // namespace
 
-Archive::Archive(Leader& leader, store::Store& store, std::string recovered_cluster_id)
+Archive::Archive(Leader& leader, store::Store& store, ArchiveOptions options)
     : leader_(leader),
       store_(store),
-      recovered_cluster_id_(std::move(recovered_cluster_id)),
+      options_(std::move(options)),
       thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
 
 absl::Status Archive::RecoverState() {
@@ -67,17 +67,17 @@ absl::Status Archive::RecoverState() {
   const std::pair key(state->term, table.cluster_id());
   if (table.number() == 0 || key == recovered_term_and_cluster_) return absl::OkStatus();
 
-  const bool continues_other = table.epoch() == 0 && !recovered_cluster_id_.empty();
+  const bool continues_other = table.epoch() == 0 && !options_.recovered_cluster_id.empty();
   internal::RoutingTable saved;
   const absl::Status status =
-      OpenTableLog(store_, continues_other ? recovered_cluster_id_ : table.cluster_id())
+      OpenTableLog(store_, continues_other ? options_.recovered_cluster_id : table.cluster_id())
           .ReadLatest(saved);
   // Nodes and routers hold the table too, so a corrupt copy must not block rollouts.
   if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
   if (continues_other && saved.epoch() == 0) {
     return absl::NotFoundError(
         fmt::format("--recover-cluster-id: store {} has no valid table of {}", store_.GetUri(),
-                    recovered_cluster_id_));
+                    options_.recovered_cluster_id));
   }
   if (status.ok()) LOCKSTEP_RETURN_IF_ERROR(leader_.OfferTable(std::move(saved)));
   LOCKSTEP_RETURN_IF_ERROR(RecoverBlocklist());
@@ -88,17 +88,18 @@ absl::Status Archive::RecoverState() {
 absl::StatusOr<uint64_t> Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request) {
   LOCKSTEP_RETURN_IF_ERROR(RecoverState());
   const std::scoped_lock lock(update_mutex_);
-  internal::RoutingTable table;
-  LOCKSTEP_RETURN_IF_ERROR(leader_.InspectDraft([&](Draft& draft) {
-    table = std::move(draft.table);
-    return table.number() > 1 ? absl::OkStatus()
-                              : absl::AbortedError("busy: no node has joined the cluster yet");
-  }));
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const internal::RoutingTable& table = *state->snapshot.table;
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(table));
   if (FindAppliedCommand(table, request.header().request_id()) != nullptr) {
     return table.blocklist().size_bytes() / sizeof(uint64_t);
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(table, request.header()));
   LOCKSTEP_ASSIGN_OR_RETURN(internal::BlocklistRecord record, ReadBlocklistRecord(table));
+  // A deposed leader must not edit its successor's record. From here on, the sequence number
+  // fences.
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer later_state, leader_.GetState());
+  if (later_state->term != state->term) return absl::UnavailableError("the leader has changed");
   LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ReadIds(record));
   ids = EditIds(std::move(ids), request);
   if (ids.size() > cluster::kMaxBlockedIdCount) {
@@ -129,24 +130,38 @@ absl::StatusOr<std::vector<uint64_t>> Archive::ListBlockedIds() {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   internal::BlocklistRecord record;
   const internal::RoutingTable& table = *state->snapshot.table;
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(table));
   if (table.has_blocklist()) *record.mutable_blob() = table.blocklist();
   return ReadIds(record);
 }
 
-std::vector<std::string> Archive::ListWarnings() const {
-  const std::scoped_lock lock(warning_mutex_);
-  std::vector<std::string> warnings;
-  if (!store_status_.ok()) {
-    warnings.push_back(
-        fmt::format("the control state in the store is not current: {}", store_status_));
+absl::Status Archive::CheckOtherBlocklists() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const internal::RoutingTable& table = *state->snapshot.table;
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(table));
+  if (table.epoch() > 0 || options_.ignores_other_blocklists) return absl::OkStatus();
+  const auto objects = store_.ListObjects(std::string(store::kControlPrefix));
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
+  for (const store::ObjectInfo& object : *objects) {
+    const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();
+    const std::string cluster_id = directory.parent_path().filename();
+    if (directory.filename() != "blocklist" || cluster_id == table.cluster_id()) continue;
+    internal::BlocklistRecord record;
+    LOCKSTEP_RETURN_IF_ERROR(
+        MapStoreError(OpenBlocklistLog(store_, cluster_id).ReadLatest(record)));
+    if (!record.has_blob()) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "this cluster is new, and the store holds the blocklist of cluster {0}; restart the "
+        "controllers with --recover-cluster-id {0} to continue that cluster, or with "
+        "--ignore-other-blocklists to serve the items that it blocks",
+        cluster_id));
   }
-  if (!other_cluster_id_.empty()) {
-    warnings.push_back(fmt::format(
-        "the store holds the blocklist of cluster {0}, which this new cluster does not apply; to "
-        "continue that cluster, restart the controllers with --recover-cluster-id {0}",
-        other_cluster_id_));
-  }
-  return warnings;
+  return absl::OkStatus();
+}
+
+absl::Status Archive::GetStoreStatus() const {
+  const std::scoped_lock lock(status_mutex_);
+  return AddContext(store_status_, "the control state in the store is not current");
 }
 
 void Archive::RunLoop(const std::stop_token& stop_token) {
@@ -167,10 +182,9 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
     if (status.ok()) saved_epoch = table.epoch();
     status.Update(RecoverState());
     {
-      const std::scoped_lock lock(warning_mutex_);
+      const std::scoped_lock lock(status_mutex_);
       if (!status.ok() && status != store_status_) spdlog::warn("control state: {}", status);
       store_status_ = status;
-      if (table.epoch() > 0) other_cluster_id_.clear();
     }
     if (!status.ok()) SleepFor(kRetryDelay, stop_token);
   }
@@ -187,23 +201,10 @@ absl::Status Archive::RecoverBlocklist() {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::BlocklistRecord record, ReadBlocklistRecord(table));
-  if (table.epoch() == 0) LOCKSTEP_RETURN_IF_ERROR(FindOtherBlocklist(table));
+
   if (record.sequence() == table.controller().blocklist_sequence()) return absl::OkStatus();
   return CommitBlocklist(leader_, table.cluster_id(),
                          fmt::format("recover-blocklist-{}", record.sequence()), record);
-}
-
-absl::Status Archive::FindOtherBlocklist(const internal::RoutingTable& table) {
-  const auto objects = store_.ListObjects(std::string(store::kControlPrefix));
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
-  for (const store::ObjectInfo& object : *objects) {
-    const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();
-    const std::string cluster_id = directory.parent_path().filename();
-    if (directory.filename() != "blocklist" || cluster_id == table.cluster_id()) continue;
-    const std::scoped_lock lock(warning_mutex_);
-    other_cluster_id_ = cluster_id;
-  }
-  return absl::OkStatus();
 }
 
 // The store is ahead of the table after an interrupted update, and behind it after a restore.

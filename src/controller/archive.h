@@ -10,14 +10,19 @@
 
 namespace lockstep::controller {
 
+struct ArchiveOptions {
+  // Unless this is empty, a cluster that has never activated a version continues this one.
+  std::string recovered_cluster_id;
+  bool ignores_other_blocklists = false;
+};
+
 // Keeps in the store what must survive the loss of etcd and of every disk: the blocklist, below
 // control/<cluster id>/blocklist/, and a table of each epoch, below control/<cluster id>/tables/.
 // A store outage delays neither the leader nor a rollback. Thread-safe.
 class Archive {
  public:
-  // `leader` and `store` must outlive the archive. A cluster that has never activated a version
-  // continues the one named `recovered_cluster_id`, unless that is empty.
-  Archive(Leader& leader, store::Store& store, std::string recovered_cluster_id);
+  // `leader` and `store` must outlive the archive.
+  Archive(Leader& leader, store::Store& store, ArchiveOptions options);
 
   // Applies what the store has and the table lacks. Reads the store once per term.
   absl::Status RecoverState();
@@ -26,29 +31,32 @@ class Archive {
   absl::StatusOr<uint64_t> UpdateBlocklist(const v1::UpdateBlocklistRequest& request);
   absl::StatusOr<std::vector<uint64_t>> ListBlockedIds();
 
-  // Returns the conditions of the store that need an operator's attention.
-  std::vector<std::string> ListWarnings() const;
+  // Fails if this is a new cluster on a store in which another one has blocked items, because that
+  // is what a cluster looks like after it has lost every disk.
+  absl::Status CheckOtherBlocklists();
+
+  // Returns the error of the last background save or recovery.
+  absl::Status GetStoreStatus() const;
 
  private:
   void RunLoop(const std::stop_token& stop_token);
   absl::Status SaveTable(const internal::RoutingTable& table);
   absl::Status RecoverBlocklist();
-  absl::Status FindOtherBlocklist(const internal::RoutingTable& table);
+
   absl::StatusOr<internal::BlocklistRecord> ReadBlocklistRecord(
       const internal::RoutingTable& table);
   absl::StatusOr<std::vector<uint64_t>> ReadIds(const internal::BlocklistRecord& record);
 
   Leader& leader_;
   store::Store& store_;
-  const std::string recovered_cluster_id_;
+  const ArchiveOptions options_;
 
   // Held during store I/O.
   std::mutex update_mutex_;
   std::pair<int64_t, std::string> recovered_term_and_cluster_;
 
-  mutable std::mutex warning_mutex_;
+  mutable std::mutex status_mutex_;
   absl::Status store_status_;
-  std::string other_cluster_id_;
 
   std::jthread thread_;
 };

@@ -17,11 +17,17 @@ using namespace std::chrono_literals;
 // The resolution of the core's timers.
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kMirrorTimeout = 3s;
+constexpr Duration kRegistrationTimeout = 5s;
 constexpr Duration kCompactionInterval = 5s;
 
 int64_t GetWallTimeMs() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
 }  // namespace
+
+absl::Status CheckClusterExists(const internal::RoutingTable& table) {
+  if (!table.cluster_id().empty()) return absl::OkStatus();
+  return absl::UnavailableError("no node has joined the cluster yet");
+}
 
 Leader::Leader(const ServerOptions& server, const CoreOptions& options)
     : server_(server),
@@ -47,9 +53,7 @@ absl::StatusOr<uint64_t> Leader::RunCommand(const v1::CommandHeader& header,
                                             const CommandFunction& command) {
   const std::scoped_lock lock(step_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(Step step, BeginStep());
-  if (step.view.table->number() == 0 && step.snapshot.reports.nodes.empty()) {
-    return absl::AbortedError("busy: no node has joined the cluster yet");
-  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*step.snapshot.table));
   LOCKSTEP_ASSIGN_OR_RETURN(Decision decision,
                             term_->core.ApplyCommand(step.snapshot, header, command));
   const uint64_t rollout_id = decision.rollout_id;
@@ -125,6 +129,9 @@ absl::StatusOr<Leader::Step> Leader::BeginStep() {
   if (adopted) return BeginStep();
   cluster::TablePointer table = view.table;
   if (table->number() == 0) {
+    if (view.reports.nodes.empty() && Clock::now() - term_->start_time < kRegistrationTimeout) {
+      return absl::UnavailableError("etcd has no table; waiting for nodes, which may hold one");
+    }
     // The first write, if this step makes one, founds the cluster.
     auto first = std::make_shared<internal::RoutingTable>();
     if (!view.reports.nodes.empty()) {
@@ -148,7 +155,7 @@ absl::StatusOr<EtcdView> Leader::ReadLeaderView() {
   }
   if (!term_ || term_->leader_revision != view.leader.revision) {
     spdlog::info("elected leader at table {}", view.table->number());
-    term_.emplace(Term{view.leader.revision, Core(options_)});
+    term_.emplace(Term{view.leader.revision, Clock::now(), Core(options_)});
     PublishState(nullptr);
   }
   return view;

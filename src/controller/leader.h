@@ -23,6 +23,10 @@ struct LeaderState {
 };
 using LeaderStatePointer = std::shared_ptr<const LeaderState>;
 
+// Fails with UNAVAILABLE until a node has joined. Before that, an empty etcd may be one that has
+// lost the cluster's state.
+absl::Status CheckClusterExists(const internal::RoutingTable& table);
+
 // Runs the core on every change in etcd while this controller is elected, and commits its
 // decisions. Every method fails with UNAVAILABLE on a standby or if etcd does not confirm a write.
 // Thread-safe.
@@ -49,6 +53,7 @@ class Leader {
  private:
   struct Term {
     int64_t leader_revision;
+    TimePoint start_time;
     Core core;
     // Decisions wait until the mirror has reached the term's last write.
     int64_t written_revision = 0;

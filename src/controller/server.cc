@@ -23,7 +23,7 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
   const ServerOptions& server = options.server;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(server.store_uri));
   Leader leader(server, options.core);
-  Archive archive(leader, *store, options.recovered_cluster_id);
+  Archive archive(leader, *store, options.archive);
   AdminService admin(server, options.core, leader, archive, *store);
 
   LOCKSTEP_ASSIGN_OR_RETURN(

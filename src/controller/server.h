@@ -1,9 +1,9 @@
 #pragma once
 
 #include <stop_token>
-#include <string>
 
 #include "common/status.h"
+#include "controller/archive.h"
 #include "controller/core/snapshot.h"
 #include "net/server_options.h"
 
@@ -12,8 +12,7 @@ namespace lockstep::controller {
 struct ControllerOptions {
   ServerOptions server;
   CoreOptions core;
-  // The cluster to continue from the store after the loss of etcd and of every disk; usually empty.
-  std::string recovered_cluster_id;
+  ArchiveOptions archive;
 };
 
 // Runs a controller until `stop_token` is stopped.

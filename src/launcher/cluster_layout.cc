@@ -84,7 +84,9 @@ Arguments ListRoleFlags(const ClusterOptions& options, const MachineResources& m
     return {FormatFlag("replicas", options.replica_count),
             FormatFlag("min-replicas", options.min_replica_count != 0
                                            ? options.min_replica_count
-                                           : std::min(2U, options.replica_count))};
+                                           : std::min(2U, options.replica_count)),
+            // A new directory is a new cluster by intent.
+            "--ignore-other-blocklists"};
   }
   if (spec.role == Role::kRouter) {
     return {FormatFlag("peer-port", internal_port),

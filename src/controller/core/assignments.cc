@@ -9,17 +9,16 @@ namespace {
 
 // Numbers the segments in the order of their first use.
 struct SegmentList {
-  SegmentIndex FindOrAddSegment(const std::string& digest) {
+  SegmentIndex FindOrAddSegment(const std::string& digest, uint64_t size_bytes) {
     const auto [position, added] = indexes.try_emplace(digest, segments.size());
-    if (added) segments.push_back({.digest = digest});
+    if (added) segments.push_back({.digest = digest, .size_bytes = size_bytes});
     return position->second;
   }
 
   void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role) {
     for (const internal::SegmentEntry& entry : version.segments()) {
-      PlacementSegment& segment = segments[FindOrAddSegment(entry.digest())];
-      segment.size_bytes = entry.size_bytes();
-      segment.*role = true;
+      const SegmentIndex segment = FindOrAddSegment(entry.digest(), entry.size_bytes());
+      segments[segment].*role = true;
     }
   }
 
@@ -91,6 +90,7 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
   for (const SegmentIndex segment : unassigned) {
     internal::Assignment& assignment = *entry.add_assignments();
     assignment.set_segment_digest(get_digest(segment));
+    assignment.set_size_bytes(placement.GetSize(segment));
     assignment.set_repair(placement.IsInUse(segment));
     assignment.set_table_number(table_number);
   }
@@ -111,9 +111,10 @@ Placement ReadPlacement(const Draft& draft) {
     const internal::NodeReport* report = FindLiveReport(draft.reports, table.nodes(node).name());
     for (const internal::Assignment& assignment : table.nodes(node).assignments()) {
       if (assignment.draining()) continue;
-      replicas.emplace_back(list.FindOrAddSegment(assignment.segment_digest()),
-                            Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment),
-                                    assignment.leaving()});
+      replicas.emplace_back(
+          list.FindOrAddSegment(assignment.segment_digest(), assignment.size_bytes()),
+          Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment),
+                  assignment.leaving()});
     }
   }
   Placement placement(draft.options.placement, ReadNodes(draft), std::move(list.segments));

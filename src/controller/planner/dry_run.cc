@@ -25,10 +25,10 @@ Placement RebuildPlacement(const Placement& placement, std::vector<PlacementNode
 
 class Prediction {
  public:
-  explicit Prediction(const Placement& placement) : placement_(placement) {
+  Prediction(const Placement& placement, NodeHealth suspect_outcome) : placement_(placement) {
     std::vector<PlacementNode> nodes = placement.GetNodes();
     for (NodeIndex node = 0; node < nodes.size(); ++node) {
-      if (nodes[node].health == NodeHealth::kSuspect) nodes[node].health = NodeHealth::kLost;
+      if (nodes[node].health == NodeHealth::kSuspect) nodes[node].health = suspect_outcome;
       v1::PlannedNode& planned = *plan_.add_nodes();
       planned.set_name(nodes[node].name);
       planned.set_index_memory_limit_bytes(nodes[node].limit_bytes);
@@ -104,20 +104,19 @@ absl::Status MakeRefusal(const Placement& placement, const Shortfall& shortfall,
     ++node_count;
     limit_bytes += placement.GetNodes()[node].limit_bytes;
   }
-  return absl::ResourceExhaustedError(
-      fmt::format("the version does not fit in index memory: the shortfall is {} ({} bytes, {} "
-                  "replicas) to {}, "
-                  "on {} available nodes with {} in total; raise --index-memory-limit or add nodes",
-                  FormatSize(shortfall.size_bytes), shortfall.size_bytes, shortfall.replica_count,
-                  requirement, node_count, FormatSize(limit_bytes)));
+  return absl::ResourceExhaustedError(fmt::format(
+      "the version does not fit in index memory: the shortfall is {} ({} bytes, {} "
+      "replicas) to {}, "
+      "on {} available nodes of {} with {} in total; raise --index-memory-limit or add nodes",
+      FormatSize(shortfall.size_bytes), shortfall.size_bytes, shortfall.replica_count, requirement,
+      node_count, placement.GetNodes().size(), FormatSize(limit_bytes)));
 }
 
-}  // namespace
-
-absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
-  Prediction prediction(placement);
+absl::StatusOr<v1::RolloutPlan> PredictOutcome(const Placement& placement,
+                                               NodeHealth suspect_outcome) {
+  Prediction prediction(placement, suspect_outcome);
   if (const Shortfall shortfall = prediction.RunWaves(); shortfall.replica_count > 0) {
-    return MakeRefusal(placement, shortfall,
+    return MakeRefusal(prediction.GetPlacement(), shortfall,
                        fmt::format("keep min_replicas={} of each shard of each resident version",
                                    placement.GetPolicy().min_replicas));
   }
@@ -136,6 +135,17 @@ absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
                        fmt::format("hold replicas={} of each shard", placement.GetTargetCount()));
   }
   return prediction.GetPlan();
+}
+
+}  // namespace
+
+absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
+  absl::StatusOr<v1::RolloutPlan> plan = PredictOutcome(placement, NodeHealth::kLost);
+  if (plan.ok() ||
+      std::ranges::count(placement.GetNodes(), NodeHealth::kSuspect, &PlacementNode::health) == 0) {
+    return plan;
+  }
+  return PredictOutcome(placement, NodeHealth::kLive);
 }
 
 }  // namespace lockstep::controller

@@ -9,7 +9,8 @@
 namespace lockstep::controller {
 
 // `placement` has a next version and no previous one. Fills the waves and the nodes of the plan, or
-// fails with RESOURCE_EXHAUSTED and the shortfall. Missing nodes are assumed not to return.
+// fails with RESOURCE_EXHAUSTED and the shortfall. Suspect nodes are assumed to return only if
+// the rollout needs them, and lost nodes never.
 absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement);
 
 }  // namespace lockstep::controller

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "absl/container/inlined_vector.h"
 #include "common/status.h"
 
 namespace lockstep::controller {
@@ -111,16 +110,12 @@ bool Placement::IsEvictable(SegmentIndex segment, NodeIndex node, Priority prior
   if (!IsHeld(victim)) return false;
   // A warm replica can only be covered by warm ones.
   const bool needs_warm = victim.status == ReplicaStatus::kWarm;
-  absl::InlinedVector<uint32_t, 8> zones;
-  for (const Replica& replica : replicas_[segment]) {
-    if (replica.node == node || !IsHeld(replica) || !IsEligible(replica.node)) continue;
-    if (!needs_warm || IsServing(replica)) zones.push_back(nodes_[replica.node].zone);
-  }
+  const uint32_t remaining_count = CountTowardsFloor(segment, [&](const Replica& replica) {
+    return replica.node != node && IsHeld(replica) &&
+           (needs_warm ? IsServing(replica) : IsEligible(replica.node));
+  });
   const uint32_t protected_count = GetProtectedCount(segment, priority);
-  if (zones.size() < protected_count) return false;
-  std::ranges::sort(zones);
-  const size_t distinct_count = std::ranges::unique(zones).begin() - zones.begin();
-  return distinct_count >= std::min(protected_count, zone_count_);
+  return protected_count <= policy_.min_replicas && remaining_count >= protected_count;
 }
 
 }  // namespace lockstep::controller

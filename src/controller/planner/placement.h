@@ -2,9 +2,12 @@
 
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
+
+#include "absl/container/inlined_vector.h"
 
 namespace lockstep::controller {
 
@@ -131,6 +134,20 @@ class Placement {
   uint32_t CountHeld(SegmentIndex segment) const;
   uint32_t CountServing(SegmentIndex segment) const;
   uint32_t CountHeldInZone(SegmentIndex segment, uint32_t zone) const;
+
+  // Counts the replicas that match towards min_replicas. Those that share a zone count once if the
+  // cluster has enough zones to separate them.
+  template <typename Predicate>
+  uint32_t CountTowardsFloor(SegmentIndex segment, const Predicate& matches) const {
+    absl::InlinedVector<uint32_t, 8> zones;
+    for (const Replica& replica : replicas_[segment]) {
+      const uint32_t zone = nodes_[replica.node].zone;
+      if (matches(replica) && std::ranges::count(zones, zone) < GetZoneCap(policy_.min_replicas)) {
+        zones.push_back(zone);
+      }
+    }
+    return zones.size();
+  }
 
   // The policy's replica count, or the number of nodes if that is lower.
   uint32_t GetTargetCount() const { return static_cast<uint32_t>(zone_caps_.size()); }

@@ -31,23 +31,22 @@ std::vector<SegmentIndex> SelectGoalSegments(const Placement& placement) {
   return SelectSegments(placement, [&](SegmentIndex segment) { return placement.IsGoal(segment); });
 }
 
-template <typename Predicate>
-uint32_t CountReplicas(const Placement& placement, SegmentIndex segment, const Predicate& matches) {
-  return std::ranges::count_if(placement.GetReplicas(segment), matches);
-}
-
 uint32_t CountLiveHeld(const Placement& placement, SegmentIndex segment) {
-  return CountReplicas(placement, segment, [&](const Replica& replica) {
+  return placement.CountTowardsFloor(segment, [&](const Replica& replica) {
     return placement.IsHeld(replica) && placement.IsEligible(replica.node);
   });
 }
 
-// Includes leaving replicas, so that a move or a drain never evicts another segment's floor.
-uint32_t CountPresent(const Placement& placement, SegmentIndex segment) {
-  return CountReplicas(placement, segment, [&](const Replica& replica) {
+// Leaving replicas count for the higher claims, so that a move or a drain never evicts another
+// segment's floor.
+bool NeedsRepair(const Placement& placement, SegmentIndex segment, Priority priority) {
+  const auto counts = [&](const Replica& replica) {
+    if (priority == Priority::kPreviousFloor) return placement.IsHeld(replica);
     return replica.status != ReplicaStatus::kFailed &&
            placement.GetNodes()[replica.node].health != NodeHealth::kLost;
-  });
+  };
+  return placement.CountTowardsFloor(segment, counts) <
+         placement.GetProtectedCount(segment, priority);
 }
 
 bool IsLoading(const Placement& placement) {
@@ -63,18 +62,13 @@ bool IsLoading(const Placement& placement) {
 
 // Restores the replicas that have a claim of `priority`, as far as memory allows.
 void RepairSegments(Placement& placement, Priority priority, bool frozen) {
-  const auto is_short = [&](const Placement& state, SegmentIndex segment) {
-    const uint32_t count = priority == Priority::kPreviousFloor ? state.CountHeld(segment)
-                                                                : CountPresent(state, segment);
-    return count < state.GetProtectedCount(segment, priority);
-  };
-  const std::vector<SegmentIndex> segments =
-      SelectSegments(placement, [&](SegmentIndex segment) { return is_short(placement, segment); });
+  const std::vector<SegmentIndex> segments = SelectSegments(
+      placement, [&](SegmentIndex segment) { return NeedsRepair(placement, segment, priority); });
   if (segments.empty()) return;
   const Priority claim = frozen ? Priority::kOtherExtra : priority;
   Solver solver(placement);
   for (const SegmentIndex segment : segments) {
-    while (is_short(solver.GetTarget(), segment) &&
+    while (NeedsRepair(solver.GetTarget(), segment, priority) &&
            solver.PlaceReplica(segment, claim, SearchDepth::kRevise)) {
     }
   }

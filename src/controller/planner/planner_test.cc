@@ -165,6 +165,15 @@ TEST(PlannerTest, RefusesWithTheShortfallAndChangesNothing) {
   EXPECT_EQ(cluster.write_count, 0);
 }
 
+TEST(PlannerTest, WaitsForASuspectNodeAndRefusesWithoutALostOne) {
+  TestCluster cluster = StartCluster(12, 1.4);
+  cluster.GetNode(0).live = false;
+  EXPECT_OK(cluster.Predict(MakeEvenVersion("v2")));
+  cluster.AdvanceTime(kGracePeriod);
+  EXPECT_THAT(cluster.Predict(MakeEvenVersion("v2")),
+              HasError(absl::StatusCode::kResourceExhausted, "11 available nodes of 12"));
+}
+
 TEST(PlannerTest, RefusesAFirstVersionWhoseReplicasDoNotAllFit) {
   TestCluster cluster(3);
   for (auto& [name, node] : cluster.nodes) node.limit_bytes = 40 * kTestSegmentBytes;

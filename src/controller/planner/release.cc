@@ -40,9 +40,10 @@ void CancelMoves(Placement& placement, SegmentIndex segment) {
 
 // Returns whether the held replicas are all warm, and enough to keep the floor.
 bool IsServedByHeldReplicas(const Placement& placement, SegmentIndex segment) {
-  const uint32_t serving_count = placement.CountServing(segment);
-  return serving_count == placement.CountHeld(segment) &&
-         serving_count >= placement.GetProtectedCount(segment, Priority::kPreviousFloor);
+  const auto is_serving = [&](const Replica& replica) { return placement.IsServing(replica); };
+  return placement.CountServing(segment) == placement.CountHeld(segment) &&
+         placement.CountTowardsFloor(segment, is_serving) >=
+             placement.GetProtectedCount(segment, Priority::kPreviousFloor);
 }
 
 bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replica& replica) {

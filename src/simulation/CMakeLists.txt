@@ -1,0 +1,3 @@
+lockstep_add_module(simulation
+  DEPENDENCIES lockstep_controller_testing lockstep_node lockstep_router
+  TEST_DEPENDENCIES CLI11::CLI11)

@@ -1,0 +1,211 @@
+#include "simulation/checker.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+namespace lockstep::simulation {
+namespace {
+
+const internal::Assignment* FindAssignment(const internal::RoutingTable& table,
+                                           const std::string& node_name,
+                                           const std::string& digest) {
+  const internal::NodeEntry* node = cluster::FindNode(table, node_name);
+  if (node == nullptr) return nullptr;
+  const auto position =
+      std::ranges::find(node->assignments(), digest, &internal::Assignment::segment_digest);
+  return position == node->assignments().end() ? nullptr : &*position;
+}
+
+bool IsRoutable(const internal::RoutingTable& table, const std::string& node_name,
+                const std::string& digest) {
+  const internal::Assignment* assignment = FindAssignment(table, node_name, digest);
+  return assignment != nullptr && assignment->routable();
+}
+
+// Counts, by digest, the routable replicas on the nodes that `accepts`.
+template <typename Predicate>
+std::map<std::string, uint32_t> CountRoutable(const internal::RoutingTable& table,
+                                              const Predicate& accepts) {
+  std::map<std::string, uint32_t> counts;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    for (const internal::Assignment& assignment : node.assignments()) {
+      if (assignment.routable() && accepts(node, assignment.segment_digest())) {
+        ++counts[assignment.segment_digest()];
+      }
+    }
+  }
+  return counts;
+}
+
+std::map<std::string, uint32_t> CountLiveRoutable(const internal::RoutingTable& table) {
+  return CountRoutable(table, [](const auto& node, const auto&) { return !node.suspect(); });
+}
+
+uint32_t FindFewest(std::map<std::string, uint32_t> counts, const internal::VersionEntry& version) {
+  uint32_t fewest = UINT32_MAX;
+  for (const auto& segment : version.segments())
+    fewest = std::min(fewest, counts[segment.digest()]);
+  return fewest;
+}
+
+bool ListsSegment(const internal::VersionEntry& version, const std::string& digest) {
+  return std::ranges::count(version.segments(), digest, &internal::SegmentEntry::digest) > 0;
+}
+
+bool HasMissingNodesInTwoZones(const internal::RoutingTable& table) {
+  std::set<std::string> zones;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    if (node.suspect() && !node.assignments().empty()) zones.insert(node.zone());
+  }
+  return zones.size() > 1;
+}
+
+}  // namespace
+
+void Checker::RecordViolation(const std::string& description) {
+  violation_.Update(absl::InternalError(
+      fmt::format("at {:.3f} s, {}", scheduler_.GetElapsedSeconds(), description)));
+}
+
+void Checker::CheckCommit(const internal::RoutingTable& before,
+                          const internal::RoutingTable& after) {
+  if (after.number() <= before.number() || after.epoch() < before.epoch()) {
+    RecordViolation("P5: the table number or the epoch decreased");
+  }
+  if (after.has_previous() && after.has_next()) RecordViolation("P7: three versions are resident");
+  const bool is_new_epoch = !versions_by_epoch_.contains(after.epoch());
+  CheckEpoch(after);
+  // A recovered table was checked when it was first committed.
+  if (after.number() != before.number() + 1 && !is_new_epoch) return;
+  if (is_new_epoch && after.epoch() > 0) CheckActivation(before, after);
+  CheckAssignments(before, after);
+  for (const v1::Rollout& rollout : after.controller().rollouts()) {
+    const auto& earlier_rollouts = before.controller().rollouts();
+    const auto earlier = std::ranges::find(earlier_rollouts, rollout.id(), &v1::Rollout::id);
+    if (earlier != earlier_rollouts.end() && earlier->phase() < v1::ROLLOUT_PHASE_ACTIVE &&
+        rollout.phase() >= v1::ROLLOUT_PHASE_ACTIVE) {
+      confirmed_epoch_ = std::max(confirmed_epoch_, rollout.epoch());
+    }
+  }
+}
+
+void Checker::CheckUnload(const SimulatedNode& node, const std::string& digest) {
+  for (const auto& router : routers_) {
+    if (router->IsAlive() && etcd_.HasLease(*router) && router->IsRegistered() &&
+        IsRoutable(*router->GetTable(), node.GetName(), digest)) {
+      RecordViolation(fmt::format("P8: {} unloaded {} while {} routes to it", node.GetName(),
+                                  digest, router->GetName()));
+    }
+  }
+}
+
+void Checker::CheckQueryStart(const SimulatedRouter& router) {
+  if (etcd_.HasLease(router) && router.IsRegistered() &&
+      router.GetTable()->epoch() < confirmed_epoch_) {
+    RecordViolation(
+        fmt::format("P5: {} starts a query at epoch {} after epoch {} was reported active",
+                    router.GetName(), router.GetTable()->epoch(), confirmed_epoch_));
+  }
+}
+
+void Checker::CheckAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response) {
+  const internal::VersionEntry& version = store_.GetVersion(response.version()).version;
+  if (std::ranges::count(request.vectors(), version.space(), &v1::QueryVector::space) == 0 ||
+      response.space() != version.space()) {
+    RecordViolation(
+        fmt::format("P2: version {} answered a request in another space", version.name()));
+  }
+  if (response.epoch() < request.min_epoch() ||
+      versions_by_epoch_[response.version_epoch()] != response.version()) {
+    RecordViolation(fmt::format("P5: version {} answered at epoch {} with min_epoch {}",
+                                version.name(), response.epoch(), request.min_epoch()));
+  }
+  std::vector<uint32_t> shards(version.segments_size());
+  std::iota(shards.begin(), shards.end(), 0);
+  std::vector<index::Hit> expected = store_.SearchShards(version.name(), shards);
+  expected.resize(std::min<size_t>(expected.size(), request.k()));
+  if (!std::ranges::equal(response.ids(), expected, {}, {}, &index::Hit::id)) {
+    RecordViolation(
+        fmt::format("P1, P3, P4: an answer is not the top k of version {}", version.name()));
+  }
+}
+
+uint32_t Checker::CountAnsweringReplicas(const internal::RoutingTable& table,
+                                         const internal::VersionEntry& version) const {
+  const auto answers = [&](const internal::NodeEntry& entry, const std::string& digest) {
+    const SimulatedNode& node = *nodes_.at(entry.name());
+    return !entry.suspect() && node.IsRunning() && node.IsWarm(digest);
+  };
+  return FindFewest(CountRoutable(table, answers), version);
+}
+
+void Checker::CheckEpoch(const internal::RoutingTable& table) {
+  const auto [entry, added] = versions_by_epoch_.try_emplace(table.epoch(), table.active().name());
+  if (entry->second != table.active().name() ||
+      (added && entry->first != versions_by_epoch_.rbegin()->first)) {
+    RecordViolation(fmt::format("P5: epoch {} repeats", table.epoch()));
+  }
+}
+
+void Checker::CheckActivation(const internal::RoutingTable& before,
+                              const internal::RoutingTable& after) {
+  const auto counts = CountLiveRoutable(after);
+  // A return to the resident version may not be worse than the version that it replaces.
+  const bool was_resident = after.active().name() == before.previous().name();
+  const uint32_t floor =
+      was_resident ? std::clamp(FindFewest(counts, after.previous()), 1U, policy_.min_replicas)
+                   : policy_.min_replicas;
+  if (FindFewest(counts, after.active()) < floor) {
+    RecordViolation(
+        fmt::format("P7: version {} became active below its floor", after.active().name()));
+  }
+  if (HasMissingNodesInTwoZones(after)) RecordViolation("P8: activation with two zones missing");
+  for (const internal::SegmentEntry& segment : after.active().segments()) {
+    if (store_.IsCorrupt(segment.digest())) RecordViolation("P10: a corrupt version became active");
+  }
+}
+
+void Checker::CheckAssignments(const internal::RoutingTable& before,
+                               const internal::RoutingTable& after) {
+  for (const internal::NodeEntry& entry : after.nodes()) {
+    const SimulatedNode& node = *nodes_.at(entry.name());
+    uint64_t size_bytes = 0;
+    for (const internal::Assignment& assignment : entry.assignments()) {
+      const std::string& digest = assignment.segment_digest();
+      const internal::Assignment* earlier = FindAssignment(before, entry.name(), digest);
+      const bool was_routable = earlier != nullptr && earlier->routable();
+      if (!assignment.draining()) size_bytes += store_.GetSegmentSize(digest);
+      if (assignment.routable() && !was_routable && !node.IsWarm(digest) &&
+          !node.WasWarmAtCrash(digest)) {
+        RecordViolation(
+            fmt::format("P6: {} on {} became routable while cold", digest, entry.name()));
+      }
+      if (assignment.draining() && was_routable && !entry.suspect() && node.IsWarm(digest) &&
+          !node.WasWarmAtCrash(digest)) {
+        CheckDrain(after, digest);
+      }
+    }
+    if (size_bytes > node.GetLimitBytes()) {
+      RecordViolation(fmt::format("P7: the assignments of {} exceed its limit", entry.name()));
+    }
+  }
+}
+
+void Checker::CheckDrain(const internal::RoutingTable& after, const std::string& digest) {
+  if (HasMissingNodesInTwoZones(after)) RecordViolation("P8: a drain began with two zones missing");
+  const bool is_active = ListsSegment(after.active(), digest);
+  if (!is_active && !ListsSegment(after.previous(), digest)) return;
+  auto counts = CountLiveRoutable(after);
+  const uint32_t remaining_count = std::exchange(counts[digest], policy_.replicas);
+  // Repair may evict for a higher claim: a last replica, or the floor of the active version.
+  const uint32_t fewest_active = FindFewest(counts, after.active());
+  const bool has_higher_claim =
+      std::min(fewest_active, FindFewest(counts, after.previous())) == 0 ||
+      (!is_active && fewest_active < policy_.min_replicas);
+  if (remaining_count < (has_higher_claim ? 1 : policy_.min_replicas)) {
+    RecordViolation(fmt::format("P7: a drain left {} with {} replicas", digest, remaining_count));
+  }
+}
+
+}  // namespace lockstep::simulation

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "controller/core/snapshot.h"
+#include "simulation/simulated_router.h"
+
+namespace lockstep::simulation {
+
+using RouterList = std::vector<std::unique_ptr<SimulatedRouter>>;
+
+// Compares what happens with the promises of docs/guarantees.md, using the true state of every
+// process. It keeps the first violation.
+class Checker {
+ public:
+  // All arguments must outlive the checker.
+  Checker(const Scheduler& scheduler, const ModelEtcd& etcd, const ModelStore& store,
+          const NodeMap& nodes, const RouterList& routers,
+          const controller::PlacementPolicy& policy)
+      : scheduler_(scheduler),
+        etcd_(etcd),
+        store_(store),
+        nodes_(nodes),
+        routers_(routers),
+        policy_(policy) {}
+
+  const absl::Status& GetViolation() const { return violation_; }
+  void RecordViolation(const std::string& description);
+
+  void CheckCommit(const internal::RoutingTable& before, const internal::RoutingTable& after);
+  void CheckUnload(const SimulatedNode& node, const std::string& digest);
+  void CheckQueryStart(const SimulatedRouter& router);
+  void CheckAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response);
+  // A router that registers with a restored etcd may be behind until the leader has recovered.
+  void RecordRestore() { confirmed_epoch_ = 0; }
+
+  // Returns the fewest replicas of any shard of `version` that are routable and truly answer.
+  uint32_t CountAnsweringReplicas(const internal::RoutingTable& table,
+                                  const internal::VersionEntry& version) const;
+
+ private:
+  void CheckEpoch(const internal::RoutingTable& table);
+  void CheckActivation(const internal::RoutingTable& before, const internal::RoutingTable& after);
+  void CheckAssignments(const internal::RoutingTable& before, const internal::RoutingTable& after);
+  void CheckDrain(const internal::RoutingTable& after, const std::string& digest);
+
+  const Scheduler& scheduler_;
+  const ModelEtcd& etcd_;
+  const ModelStore& store_;
+  const NodeMap& nodes_;
+  const RouterList& routers_;
+  const controller::PlacementPolicy& policy_;
+
+  absl::Status violation_;
+  std::map<uint64_t, std::string> versions_by_epoch_;
+  // The highest epoch of a rollout that has been reported as active.
+  uint64_t confirmed_epoch_ = 0;
+};
+
+}  // namespace lockstep::simulation

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "lockstep/internal/frames.pb.h"
+#include "node/reconciler.h"
+#include "simulation/model_member.h"
+#include "simulation/model_store.h"
+
+namespace lockstep::simulation {
+
+// The real node::Reconciler, with loads that take random times and searches of the model store.
+class SimulatedNode final : public ModelMember {
+ public:
+  struct Options {
+    std::string name;
+    std::string zone;
+    uint64_t limit_bytes = 0;
+    // Called when a warm replica is withdrawn.
+    std::function<void(const SimulatedNode&, const std::string& digest)> on_unload;
+    std::function<void(const SimulatedNode&)> on_crash;
+  };
+
+  SimulatedNode(Scheduler& scheduler, ModelEtcd& etcd, const ModelStore& store, Options options);
+
+  internal::ReplyFrame AnswerFrame(const internal::RequestFrame& frame) const;
+
+  bool IsWarm(const std::string& digest) const;
+  // Returns whether a crash has ever taken a warm replica of the segment.
+  bool WasWarmAtCrash(const std::string& digest) const { return crashed_digests_.contains(digest); }
+  uint64_t GetIndexBytes() const;
+  uint64_t GetLimitBytes() const { return options_.limit_bytes; }
+
+ private:
+  void StartRole() override;
+  void StopRole() override;
+  void ApplyTable() override;
+  void WriteReport(ModelEtcd& etcd) override;
+  void ContinueLoad(const std::string& digest, internal::ReplicaState next_state);
+  void ReleaseReplica(const std::string& digest, const absl::Status& cause);
+  internal::SubReply AnswerQuery(const internal::SubQuery& query) const;
+
+  const ModelStore& store_;
+  const Options options_;
+  std::optional<node::Reconciler> reconciler_;
+  // The replicas that hold memory, and whether each is warm.
+  std::map<std::string, bool> resident_;
+  std::set<std::string> crashed_digests_;
+  std::set<std::string> manifests_;
+};
+
+}  // namespace lockstep::simulation

@@ -1,0 +1,58 @@
+// The users of a simulated cluster.
+
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "simulation/world.h"
+
+namespace lockstep::simulation {
+
+// Sends queries for as long as the scheduler runs, and fails over between the routers.
+class SearchClient {
+ public:
+  SearchClient(World& world, bool must_succeed);
+
+  uint64_t GetAnswerCount() const { return answer_count_; }
+
+ private:
+  struct Query {
+    v1::SearchRequest request;
+    // The request has a vector for every space, so some resident version can answer it.
+    bool has_all_spaces = false;
+    bool answered = false;
+    std::string errors;
+  };
+
+  void StartQuery();
+  void SendQuery(const std::shared_ptr<Query>& query, SimulatedRouter& router);
+
+  World& world_;
+  const bool must_succeed_;
+  uint64_t highest_epoch_ = 0;
+  uint64_t answer_count_ = 0;
+};
+
+// Publishes versions and sends admin commands. It repeats each command, even after a response.
+class Operator {
+ public:
+  explicit Operator(World& world) : world_(world) {}
+
+  // Returns the response, or DEADLINE_EXCEEDED. Runs the scheduler.
+  absl::StatusOr<uint64_t> RunCommand(const std::string& label,
+                                      const controller::CommandFunction& command);
+  absl::StatusOr<uint64_t> RollOutNewVersion();
+  void RunRandomCommand();
+
+ private:
+  controller::Candidate DrawVersion();
+  absl::StatusOr<uint64_t> RollOutVersion(const controller::Candidate& candidate,
+                                          const v1::RolloutOptions& options);
+
+  World& world_;
+  uint64_t version_count_ = 0;
+  uint64_t request_count_ = 0;
+};
+
+}  // namespace lockstep::simulation

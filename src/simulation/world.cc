@@ -1,0 +1,81 @@
+#include "simulation/world.h"
+
+#include <numeric>
+
+#include "controller/testing/test_versions.h"
+
+namespace lockstep::simulation {
+namespace {
+
+// Marks a replica with * while it loads, - while it drains and > while it leaves.
+std::string DescribeTable(const internal::RoutingTable& table) {
+  const auto& rollouts = table.controller().rollouts();
+  std::string text =
+      fmt::format("table {}: active {:?}, previous {:?}, next {:?}, {}", table.number(),
+                  table.active().name(), table.previous().name(), table.next().name(),
+                  rollouts.empty() ? "" : v1::RolloutPhase_Name(rollouts.rbegin()->phase()));
+  for (const internal::NodeEntry& node : table.nodes()) {
+    text += fmt::format("\n          {} {}{}{}:", node.name(), node.zone(),
+                        node.suspect() ? " suspect" : "", node.draining() ? " draining" : "");
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const char* mark = assignment.routable() ? "" : "*";
+      text += fmt::format(" {}{}{}", assignment.segment_digest(),
+                          assignment.draining() ? "-" : mark, assignment.leaving() ? ">" : "");
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+World::World(const ClusterShape& cluster_shape, uint64_t seed, bool traces)
+    : shape(cluster_shape),
+      scheduler(seed, traces),
+      etcd(scheduler,
+           [this, traces](const internal::RoutingTable& before,
+                          const internal::RoutingTable& after) {
+             if (traces) scheduler.TraceEvent("{}", DescribeTable(after));
+             checker.CheckCommit(before, after);
+           }),
+      checker(scheduler, etcd, store, nodes, routers, shape.core.placement) {
+  const std::vector<uint64_t> sizes = DrawSegmentSizes();
+  const double steady_bytes = std::max<double>(
+      std::ranges::max(sizes), std::reduce(sizes.begin(), sizes.end(), 0.0) *
+                                   shape.core.placement.replicas / shape.node_count);
+  for (uint32_t index = 0; index < shape.node_count; ++index) {
+    const SimulatedNode::Options options{
+        .name = fmt::format("node-{}", index),
+        .zone = fmt::format("zone-{}", index % shape.zone_count),
+        .limit_bytes = static_cast<uint64_t>(steady_bytes * shape.memory_factor),
+        .on_unload = [this](const auto& node,
+                            const auto& digest) { checker.CheckUnload(node, digest); },
+        .on_crash =
+            [this](const SimulatedNode& node) {
+              for (const auto& router : routers) router->BreakConnection(node);
+            }};
+    nodes[options.name] = std::make_unique<SimulatedNode>(scheduler, etcd, store, options);
+    members[options.name] = nodes[options.name].get();
+  }
+  for (int index = 0; index < 2; ++index) {
+    routers.push_back(
+        std::make_unique<SimulatedRouter>(scheduler, etcd, nodes, fmt::format("router-{}", index)));
+    members[routers.back()->GetName()] = routers.back().get();
+    controllers.push_back(std::make_unique<SimulatedController>(
+        scheduler, etcd, shape.core, members, fmt::format("controller-{}", index)));
+  }
+  for (Process* process : ListProcesses()) process->StartProcess();
+}
+
+std::vector<uint64_t> World::DrawSegmentSizes() {
+  return controller::MakeSkewedSizes(shape.shard_count, shape.skew, scheduler.DrawIndex(1000));
+}
+
+std::vector<Process*> World::ListProcesses() const {
+  std::vector<Process*> processes;
+  processes.reserve(members.size() + controllers.size());
+  for (const auto& [name, member] : members) processes.push_back(member);
+  for (const auto& controller : controllers) processes.push_back(controller.get());
+  return processes;
+}
+
+}  // namespace lockstep::simulation

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "simulation/checker.h"
+#include "simulation/simulated_controller.h"
+
+namespace lockstep::simulation {
+
+struct ClusterShape {
+  uint32_t node_count = 6;
+  uint32_t zone_count = 3;
+  uint32_t shard_count = 12;
+  // The ratio of the largest segment to the smallest.
+  double skew = 1.005;
+  // Each node's limit, over the mean bytes of a node with one version.
+  double memory_factor = 1.4;
+  controller::CoreOptions core;
+};
+
+// All processes of one simulated cluster. They start with it.
+struct World {
+  World(const ClusterShape& cluster_shape, uint64_t seed, bool traces);
+
+  std::vector<uint64_t> DrawSegmentSizes();
+  const internal::RoutingTable& GetTable() const { return *etcd.GetView().table; }
+  std::vector<Process*> ListProcesses() const;
+
+  const ClusterShape shape;
+  Scheduler scheduler;
+  ModelStore store;
+  ModelEtcd etcd;
+  NodeMap nodes;
+  RouterList routers;
+  std::map<std::string, ModelMember*> members;
+  std::vector<std::unique_ptr<SimulatedController>> controllers;
+  Checker checker;
+};
+
+}  // namespace lockstep::simulation
