@@ -10,6 +10,7 @@ from harness.reference import compute_scores
 from faults.record import Violation, get_action, list_targets
 
 BLOCKLIST_DELAY_S = 2.0
+BLOCKLIST_WARNING = "not every router has confirmed"
 # The default target of 0.95, less the sampling error of the builder's queries and of these.
 MIN_MEAN_RECALL = 0.94
 MIN_SHARD_RECALL = 0.85
@@ -87,16 +88,18 @@ class BlocklistHistory:
         """Returns from when its added ids must be absent, and from when its removed ids present.
 
         Routers and nodes both apply the blocklist. A router that is cut off together with nodes
-        cannot learn of an addition. Any server that is cut off goes on omitting a removed id.
+        cannot learn of an addition. Any server that is cut off goes on omitting a removed id. If
+        the control plane or the store is cut off from all of them, the command has to warn.
         """
         if change["exit_status"] != 0:
             return math.inf, math.inf
         addition_time = removal_time = change["end_time"]
         for fault in self._record.list_faults(change["start_time"], change["end_time"]):
             has_routers, has_nodes = list_targets(fault, "router"), list_targets(fault, "node")
-            if has_routers or has_nodes:
+            has_warned = BLOCKLIST_WARNING in change["stderr"] and not has_routers + has_nodes
+            if has_routers or has_nodes or has_warned:
                 removal_time = max(removal_time, fault["end_time"])
-            if has_routers and has_nodes and get_action(fault) != "kill":
+            if has_warned or (has_routers and has_nodes and get_action(fault) != "kill"):
                 addition_time = max(addition_time, fault["end_time"])
         return addition_time + BLOCKLIST_DELAY_S, removal_time + BLOCKLIST_DELAY_S
 

@@ -48,6 +48,15 @@ def check_epoch_order(record):
         yield Violation("P5", status["start_time"], message)
 
 
+def check_batches(record):
+    """P5: the queries of one BatchSearch call, which share their times, have one epoch."""
+    epochs = {}
+    for answer in record.list_answers():
+        call = (answer.client, answer.send_time, answer.end_time)
+        if epochs.setdefault(call, answer.epoch) != answer.epoch:
+            yield answer.make_violation("P5", f"its batch also has epoch {epochs[call]}")
+
+
 def check_epoch_versions(record):
     """P5 and P2: each command creates one epoch, which names its version wherever it appears."""
     activations = record.list_activations()
@@ -153,20 +162,22 @@ def check_memory_limit(record):
 
 
 def check_replica_floor(record):
-    """P7: each shard in use has min_replicas serving replicas, less one while nodes have failed."""
+    """P7: each shard in use serves from min_replicas zones, less one while nodes have failed."""
     for status in record.statuses:
         floor = status["min_replicas"]
         for fault in record.list_faults(status["start_time"], status["end_time"]):
             if list_targets(fault, "node") and get_action(fault) not in ACTIONS_THAT_SPARE_NODES:
                 floor = 0 if is_outage(fault) else min(floor, status["min_replicas"] - 1)
-        counts = Counter((version, shard) for _, version, shard in list_replicas(status, "serving"))
+        zones = {node["name"]: node["zone"] for node in status["nodes"]}
+        serving = {(zones[node], *replica) for node, *replica in list_replicas(status, "serving")}
+        counts = Counter((version, shard) for _, version, shard in serving)
         for version in filter(None, [status["active"], status["previous"]]):
             count, shard = min(
                 (counts[version["version"], shard], shard)
                 for shard in range(version["shard_count"])
             )
             if count < floor:
-                message = f"shard {shard} of {version['version']} has {count} serving replicas"
+                message = f"shard {shard} of {version['version']} serves from {count} zones"
                 yield Violation("P7", status["start_time"], message)
 
 
@@ -238,6 +249,7 @@ def check_containment(record):
 
 HISTORY_CHECKS = [
     check_epoch_order,
+    check_batches,
     check_epoch_versions,
     check_activation_barrier,
     check_warm_first,

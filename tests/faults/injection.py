@@ -14,8 +14,6 @@ from harness import wait_until
 from faults.deployment import DISK_SIZE
 
 CLOCK_STEP_S = 2 * 86400
-# No status shows a router's connections to nodes. It must have restored them after this time.
-RECONNECTION_TIMEOUT_S = 3
 CRASH_COUNT = 20
 MAX_CRASH_INTERVAL_S = 0.4
 
@@ -104,8 +102,6 @@ def partition_network(
     )
     yield
     deployment.network.drop_packets()
-    if any(server.role in ("router", "node") for server in servers):
-        time.sleep(RECONNECTION_TIMEOUT_S)
 
 
 def step_clocks(deployment, servers, random):

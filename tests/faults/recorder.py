@@ -18,6 +18,7 @@ from faults.workload import SPACES
 
 # Below the lease of 4 s, so that a query that waits for a lease to expire fails.
 QUERY_TIMEOUT = "3s"
+BATCH_SIZE = 8
 COMMAND_TIMEOUT_S = 240
 STATUS_INTERVAL_S = 0.2
 # Bounds the load even if this process is killed.
@@ -59,12 +60,14 @@ class Recorder:
     def start_clients(self, query_directory, qps, k, seed):
         """Starts the clients, each at qps, and the sampling of the status.
 
-        Those that know every router send both spaces or one. Each router also gets a client of its
-        own without min_epoch, to which it cannot hide a failure or an old epoch.
+        Those that know every router send both spaces or one. Without min_epoch, each query is like
+        the first of a new client. Each router also gets a client of its own, from which no
+        failover hides a failure or an old epoch.
         """
         addresses = list(self._routers.values())
         clients = {"both": (SPACES, addresses, [])}
-        clients |= {space: ([space], addresses, []) for space in SPACES}
+        clients["batch"] = (SPACES, addresses, [f"--batch-size={BATCH_SIZE}"])
+        clients |= {space: ([space], addresses, ["--disable-min-epoch"]) for space in SPACES}
         for name, address in self._routers.items():
             clients[name] = (SPACES, [address], ["--disable-min-epoch"])
         for index, (name, (spaces, routers, flags)) in enumerate(clients.items()):
@@ -77,7 +80,7 @@ class Recorder:
             argv = [*self._lockstep_argv, "bench", f"--duration={MAX_LOAD_DURATION}", *flags]
             with (self._directory / f"client-{name}.log").open("w") as log:
                 self._clients.append(subprocess.Popen(argv, stdout=log, stderr=log))
-            self.record_event("client", name=name, spaces=spaces, router_count=len(routers))
+            self.record_event("client", name=name)
         self.record_event("routers", addresses=self._routers)
         self._sampler.start()
 

@@ -18,6 +18,9 @@ from faults.recorder import Recorder
 from faults.workload import CommandError, Operator
 
 RECOVERY_TIMEOUT_S = 120
+# No status shows the connections of clients to routers and of routers to nodes. They must be
+# restored this long after a fault is healed.
+RECONNECTION_TIMEOUT_S = 3
 # Shorter than the default, so that a fault of LONG_DURATION_S outlasts it.
 IDLE_PERIOD = "3s"
 
@@ -124,6 +127,8 @@ class ScenarioRun:
                 times["injection_time"] = time.time()
                 time.sleep(episode.duration_s)
                 times["healing_time"] = time.time()
+            if any(server.role in ("router", "node") for server in servers):
+                time.sleep(RECONNECTION_TIMEOUT_S)
             self._wait_for_status(self._has_recovered, "the recovery")
         finally:
             self._recorder.record_event(

@@ -19,7 +19,7 @@ EPOCHS = {"a1": 1, "b1": 2}
 
 def make_command(start_time, *arguments, **fields):
     times = {"start_time": start_time, "end_time": start_time + 1}
-    defaults = {"exit_status": 0, "must_fail": False, "stdout": ""}
+    defaults = {"exit_status": 0, "must_fail": False, "stdout": "", "stderr": ""}
     return {"arguments": list(arguments), **times, **defaults, **fields}
 
 
@@ -45,7 +45,10 @@ def make_status(time, version="a1", serving_count=2, routers=("router-0",), **no
         "previous": None,
         "min_replicas": 2,
         "routers": [{"name": name} for name in routers],
-        "nodes": [node | node_fields | {"name": f"node-{index}"} for index in range(serving_count)],
+        "nodes": [
+            node | {"name": f"node-{index}", "zone": f"zone-{index}"} | node_fields
+            for index in range(serving_count)
+        ],
     }
 
 
@@ -149,6 +152,7 @@ DEFECTIVE_RECORDS = {
     "P4 replicas differ": dict(
         requests=[ANSWER, replace(ANSWER, scores=np.nextafter(ANSWER.scores, np.float32(0)))]
     ),
+    "P5 batch": dict(requests=[make_answer(10.5), make_answer(10.5, "b1")]),
     "P5 min_epoch": dict(requests=[make_answer(2, min_epoch=2)]),
     "P5 epoch decreases": dict(requests=[make_answer(10.2, "b1"), make_answer(10.4)]),
     "P5 status epoch decreases": dict(statuses=[make_status(10.2, "b1"), make_status(10.4)]),
@@ -168,6 +172,7 @@ DEFECTIVE_RECORDS = {
     "P7 index bytes": dict(statuses=[make_status(2, index_bytes=LIMIT_BYTES + 1)]),
     "P7 peak": dict(statuses=[make_status(2, peak_index_bytes=LIMIT_BYTES + 1)]),
     "P7 resident set": dict(statuses=[make_status(2, resident_set_bytes=1 << 30)]),
+    "P7 replicas in one zone": dict(statuses=[make_status(2, zone="zone-0")]),
     "P7 floor": dict(statuses=[make_status(2, serving_count=1)]),
     "P7 floor with a dead node": dict(
         statuses=[make_status(5, serving_count=0)], faults=[make_fault("kill node", ["node-1"])]
@@ -181,6 +186,11 @@ DEFECTIVE_RECORDS = {
     "P9 lost blocklist": dict(commands=[BLOCK, make_command(7, "blocklist", "list")]),
     "P9 stuck rollout": dict(errors=["timeout"]),
     "P10 accepted": dict(commands=[make_command(5, "rollout", "corrupt", must_fail=True)]),
+    "blocklist leak without a warning": dict(
+        requests=[make_answer(6)],
+        commands=[BLOCK],
+        faults=[make_fault("split control_plane", ["etcd-0"], 1)],
+    ),
     "blocklist leak": dict(requests=[make_answer(6)], commands=[BLOCK]),
 }
 
