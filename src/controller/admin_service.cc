@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/random/random.h"
 #include "controller/core/status.h"
 #include "controller/validation.h"
 #include "net/grpc.h"
@@ -168,9 +169,22 @@ grpc::Status AdminService::ListReferences(grpc::ServerContext* context,
                                           v1::ListReferencesResponse* response) {
   return HandleCall(*context, [&]() -> absl::Status {
     LOCKSTEP_RETURN_IF_ERROR(archive_.RecoverState());
-    LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-    LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
-    *response = ListStoreReferences(*state->snapshot.table);
+    // Read before the table, so that a version that moves from here to the table is in one of them.
+    std::unique_lock lock(mutex_);
+    const std::multiset<std::string> validating_versions = validating_versions_;
+    lock.unlock();
+    // The write proves leadership, and makes any earlier write whose outcome is unknown fail.
+    v1::CommandHeader header;
+    header.set_request_id(
+        fmt::format("references-{:016x}", absl::Uniform<uint64_t>(absl::BitGen())));
+    LOCKSTEP_RETURN_IF_ERROR(leader_
+                                 .RunCommand(header,
+                                             [&](const Draft& draft) {
+                                               *response = ListStoreReferences(draft.table);
+                                               return 0;
+                                             })
+                                 .status());
+    for (const std::string& version : validating_versions) response->add_versions(version);
     return absl::OkStatus();
   });
 }
@@ -208,7 +222,9 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const grpc::ServerContext& c
   lock.unlock();
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(context, candidate));
-  return leader_.RunCommand(request.header(), [&](Draft& draft) {
+  return leader_.RunCommand(request.header(), [&](Draft& draft) -> absl::StatusOr<uint64_t> {
+    // Another leader would not have protected the version from garbage collection.
+    LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
     return controller::StartRollout(draft, candidate, request.options());
   });
 }

@@ -98,8 +98,7 @@ absl::StatusOr<uint64_t> Archive::UpdateBlocklist(const v1::UpdateBlocklistReque
   LOCKSTEP_ASSIGN_OR_RETURN(internal::BlocklistRecord record, ReadBlocklistRecord(table));
   // A deposed leader must not edit its successor's record. From here on, the sequence number
   // fences.
-  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer later_state, leader_.GetState());
-  if (later_state->term != state->term) return absl::UnavailableError("the leader has changed");
+  LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
   LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ReadIds(record));
   ids = EditIds(std::move(ids), request);
   if (ids.size() > cluster::kMaxBlockedIdCount) {

@@ -49,6 +49,11 @@ absl::StatusOr<LeaderStatePointer> Leader::WaitForState(
   return state_;
 }
 
+absl::Status Leader::CheckTerm(int64_t term) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, GetState());
+  return state->term == term ? absl::OkStatus() : absl::UnavailableError("the leader has changed");
+}
+
 absl::StatusOr<uint64_t> Leader::RunCommand(const v1::CommandHeader& header,
                                             const CommandFunction& command) {
   const std::scoped_lock lock(step_mutex_);

@@ -39,6 +39,9 @@ class Leader {
   absl::StatusOr<LeaderStatePointer> WaitForState(
       Duration timeout, const std::function<bool(const LeaderState&)>& predicate) const;
 
+  // Fails unless this controller has led without interruption since it had a state of `term`.
+  absl::Status CheckTerm(int64_t term) const;
+
   // Returns the rollout id once the command is durable in etcd.
   absl::StatusOr<uint64_t> RunCommand(const v1::CommandHeader& header,
                                       const CommandFunction& command);

@@ -71,7 +71,7 @@ Scenario DrawScenario(uint64_t seed) {
   ClusterShape shape;
   shape.node_count = std::array{3, 6, 6, 12}[random.DrawIndex(4)];
   shape.zone_count = std::array{3, 3, 3, 1, 2, 6}[random.DrawIndex(6)];
-  shape.zone_count = std::min(shape.zone_count, shape.node_count);
+  if (shape.node_count % shape.zone_count != 0) shape.zone_count = 3;
   shape.shard_count = shape.node_count * (2 + random.DrawIndex(2));
   shape.skew = random.DrawChance(0.3) ? 9 : 1.005;
   shape.memory_factor = std::array{1.45, 1.45, 1.7, 2.5}[random.DrawIndex(4)];

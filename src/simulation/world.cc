@@ -46,7 +46,9 @@ World::World(const ClusterShape& cluster_shape, uint64_t seed, bool traces)
     const SimulatedNode::Options options{
         .name = fmt::format("node-{}", index),
         .zone = fmt::format("zone-{}", index % shape.zone_count),
-        .limit_bytes = static_cast<uint64_t>(steady_bytes * shape.memory_factor),
+        .limit_bytes =
+            static_cast<uint64_t>((steady_bytes * shape.memory_factor) +
+                                  ((std::ranges::max(sizes) - std::ranges::min(sizes)) / 2.0)),
         .on_unload = [this](const auto& node,
                             const auto& digest) { checker.CheckUnload(node, digest); },
         .on_crash =

@@ -16,7 +16,8 @@ struct ClusterShape {
   uint32_t shard_count = 12;
   // The ratio of the largest segment to the smallest.
   double skew = 1.005;
-  // Each node's limit, over the mean bytes of a node with one version.
+  // Each node's limit, over the mean bytes of a node with one version. Half the range of the
+  // segment sizes is added, because nodes hold few segments.
   double memory_factor = 1.4;
   controller::CoreOptions core;
 };

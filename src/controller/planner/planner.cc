@@ -37,16 +37,18 @@ uint32_t CountLiveHeld(const Placement& placement, SegmentIndex segment) {
   });
 }
 
-// Leaving replicas count for the higher claims, so that a move or a drain never evicts another
-// segment's floor.
+// The higher claims count leaving replicas and ignore zones, so that only a real loss of replicas
+// evicts another segment's floor.
 bool NeedsRepair(const Placement& placement, SegmentIndex segment, Priority priority) {
-  const auto counts = [&](const Replica& replica) {
-    if (priority == Priority::kPreviousFloor) return placement.IsHeld(replica);
+  const auto is_held = [&](const Replica& replica) { return placement.IsHeld(replica); };
+  const auto is_present = [&](const Replica& replica) {
     return replica.status != ReplicaStatus::kFailed &&
            placement.GetNodes()[replica.node].health != NodeHealth::kLost;
   };
-  return placement.CountTowardsFloor(segment, counts) <
-         placement.GetProtectedCount(segment, priority);
+  const uint32_t count = priority == Priority::kPreviousFloor
+                             ? placement.CountTowardsFloor(segment, is_held)
+                             : std::ranges::count_if(placement.GetReplicas(segment), is_present);
+  return count < placement.GetProtectedCount(segment, priority);
 }
 
 bool IsLoading(const Placement& placement) {
@@ -65,16 +67,21 @@ void RepairSegments(Placement& placement, Priority priority, bool frozen) {
   const std::vector<SegmentIndex> segments = SelectSegments(
       placement, [&](SegmentIndex segment) { return NeedsRepair(placement, segment, priority); });
   if (segments.empty()) return;
-  const Priority claim = frozen ? Priority::kOtherExtra : priority;
-  Solver solver(placement);
-  for (const SegmentIndex segment : segments) {
-    while (NeedsRepair(solver.GetTarget(), segment, priority) &&
-           solver.PlaceReplica(segment, claim, SearchDepth::kRevise)) {
+  // The lowest claims are evicted first, on whichever node they are.
+  for (const Priority claim :
+       {Priority::kOtherExtra, Priority::kStagedFloor, Priority::kPreviousFloor,
+        Priority::kActiveFloor, Priority::kLastReplica}) {
+    if (claim < priority || (frozen && claim != Priority::kOtherExtra)) break;
+    Solver solver(placement);
+    for (const SegmentIndex segment : segments) {
+      while (NeedsRepair(solver.GetTarget(), segment, priority) &&
+             solver.PlaceReplica(segment, claim, SearchDepth::kRevise)) {
+      }
     }
+    solver.RestoreEvictedReplicas();
+    StartWave(placement, solver.GetTarget(), claim,
+              frozen ? WaveScope::kFreeMemory : WaveScope::kAll);
   }
-  solver.RestoreEvictedReplicas();
-  StartWave(placement, solver.GetTarget(), claim,
-            frozen ? WaveScope::kFreeMemory : WaveScope::kAll);
 }
 
 // Raises `segments` towards the target count. Returns whether all reached it.

@@ -1,0 +1,225 @@
+// The real leader and real cluster::Member instances on a real etcd, without indexes or queries.
+// run_stub_cluster.sh runs the nodes in some processes, and the leader and routers in another.
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <deque>
+
+#include "cluster/keys.h"
+#include "cluster/member.h"
+#include "common/digest.h"
+#include "common/process.h"
+#include "controller/leader.h"
+#include "controller/testing/test_versions.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Flags {
+  ServerOptions server;
+  uint32_t first_node = 0;
+  uint32_t node_count = 1000;
+  uint32_t shard_count = 480;
+  uint32_t router_count = 16;
+  uint32_t rollback_count = 10;
+};
+
+internal::NodeReport MakeNodeReport(const internal::RoutingTable& table, const std::string& name,
+                                    uint32_t index) {
+  internal::NodeReport report;
+  report.set_zone(fmt::format("zone-{}", index % 3));
+  report.set_query_address("127.0.0.1:1");
+  report.set_grpc_address("127.0.0.1:1");
+  report.set_cluster_id(table.cluster_id());
+  report.set_table_number(table.number());
+  report.set_index_memory_limit_bytes(uint64_t{1} << 40);
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    report.add_manifests()->set_manifest_digest(version->manifest().digest());
+  }
+  if (const internal::NodeEntry* entry = cluster::FindNode(table, name)) {
+    for (const internal::Assignment& assignment : entry->assignments()) {
+      internal::ReplicaReport& replica = *report.add_replicas();
+      replica.set_segment_digest(assignment.segment_digest());
+      replica.set_state(internal::REPLICA_STATE_WARM);
+    }
+  }
+  return report;
+}
+
+internal::RouterReport MakeRouterReport(const internal::RoutingTable& table) {
+  internal::RouterReport report;
+  report.set_peer_address("127.0.0.1:1");
+  report.set_cluster_id(table.cluster_id());
+  report.set_table_number(table.number());
+  report.set_drained_table_number(table.number());
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    report.add_prepared_manifest_digests(version->manifest().digest());
+  }
+  return report;
+}
+
+// A member that reports each table as applied at once.
+class StubMember {
+ public:
+  StubMember(const Flags& flags, bool is_router, uint32_t index)
+      : is_router_(is_router),
+        index_(index),
+        name_(fmt::format("{}-{}", is_router ? "router" : "node", index)) {
+    ServerOptions server = flags.server;
+    server.name = name_;
+    server.data_directory /= name_;
+    auto member = cluster::Member::Start(
+        {server, is_router ? cluster::kRouterKeyPrefix : cluster::kNodeKeyPrefix,
+         [this](const cluster::TablePointer& table) { PublishReport(*table); }});
+    LOCKSTEP_CHECK(member.ok());
+    {
+      const std::scoped_lock lock(mutex_);
+      member_ = *std::move(member);
+    }
+    RefreshReport();
+  }
+
+  // Real members report their load and memory once per second.
+  void RefreshReport() { PublishReport(*member_->GetTable()); }
+
+  TimePoint GetEpochTime() const {
+    const std::scoped_lock lock(mutex_);
+    return epoch_time_;
+  }
+
+ private:
+  void PublishReport(const internal::RoutingTable& table) {
+    const std::scoped_lock lock(mutex_);
+    if (member_ == nullptr || table.number() < table_number_) return;
+    table_number_ = table.number();
+    if (std::exchange(epoch_, table.epoch()) != table.epoch()) epoch_time_ = Clock::now();
+    if (is_router_) return member_->PublishReport(MakeRouterReport(table).SerializeAsString());
+    internal::NodeReport report = MakeNodeReport(table, name_, index_);
+    report.set_resident_set_bytes(++report_count_);
+    member_->PublishReport(report.SerializeAsString());
+  }
+
+  const bool is_router_;
+  const uint32_t index_;
+  const std::string name_;
+  mutable std::mutex mutex_;
+  uint64_t table_number_ = 0;
+  uint64_t epoch_ = 0;
+  uint64_t report_count_ = 0;
+  TimePoint epoch_time_;
+  std::unique_ptr<cluster::Member> member_;
+};
+
+void RunNodes(const Flags& flags) {
+  std::deque<StubMember> nodes;
+  for (uint32_t index = 0; index < flags.node_count; ++index) {
+    nodes.emplace_back(flags, false, flags.first_node + index);
+  }
+  for (size_t index = 0;; ++index) {
+    std::this_thread::sleep_for(Duration(1s) / nodes.size());
+    nodes[index % nodes.size()].RefreshReport();
+  }
+}
+
+controller::Candidate MakeVersion(const std::string& name, uint32_t shard_count) {
+  controller::Candidate candidate =
+      controller::MakeCandidate(name, name, controller::MakeEvenSizes(shard_count));
+  for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
+    segment.set_digest(ComputeDigest(segment.digest()));
+  }
+  return candidate;
+}
+
+void WaitForState(const controller::Leader& leader,
+                  const std::function<bool(const controller::Snapshot&)>& condition) {
+  const auto predicate = [&](const controller::LeaderState& state) {
+    return condition(state.snapshot);
+  };
+  for (auto state = leader.GetState(); !state.ok() || !predicate(**state);
+       state = leader.WaitForState(1s, predicate)) {
+    if (!state.ok()) std::this_thread::sleep_for(10ms);
+  }
+}
+
+// Returns when the command's rollout is active.
+void RunCommand(controller::Leader& leader, const controller::CommandFunction& command) {
+  v1::CommandHeader header;
+  header.set_request_id(std::to_string(Clock::now().time_since_epoch().count()));
+  absl::Status status;
+  while (absl::IsUnavailable(status = leader.RunCommand(header, command).status())) {
+    std::this_thread::sleep_for(10ms);
+  }
+  LOCKSTEP_CHECK(status.ok());
+  WaitForState(leader, [](const controller::Snapshot& snapshot) {
+    return snapshot.table->controller().rollouts().rbegin()->phase() >= v1::ROLLOUT_PHASE_ACTIVE;
+  });
+}
+
+void PrintTimes(std::string_view label, std::vector<Duration> times) {
+  std::ranges::sort(times);
+  fmt::print("{}: median {:.1f} ms, worst {:.1f} ms\n", label,
+             ToSeconds(times[times.size() / 2]) * 1e3, ToSeconds(times.back()) * 1e3);
+}
+
+void MeasureActivations(Flags flags) {
+  flags.server.name = "controller";
+  controller::Leader leader(flags.server, {});
+  std::deque<StubMember> routers;
+  for (uint32_t index = 0; index < flags.router_count; ++index)
+    routers.emplace_back(flags, true, index);
+  WaitForState(leader, [&](const controller::Snapshot& snapshot) {
+    return snapshot.reports.nodes.size() == flags.node_count &&
+           snapshot.reports.routers.size() == flags.router_count;
+  });
+  for (const std::string name : {"v1", "v2"}) {
+    std::this_thread::sleep_for(3s);
+    const TimePoint start_time = Clock::now();
+    RunCommand(leader, [&](controller::Draft& draft) {
+      controller::Candidate candidate = MakeVersion(name, flags.shard_count);
+      candidate.checked_epoch = draft.table.epoch();
+      return controller::StartRollout(draft, candidate, {});
+    });
+    fmt::print("rollout of {}: {:.2f} s\n", name, ToSeconds(Clock::now() - start_time));
+  }
+  std::vector<Duration> switch_times;
+  std::vector<Duration> command_times;
+  for (uint32_t round = 0; round < flags.rollback_count; ++round) {
+    std::this_thread::sleep_for(3s);
+    const TimePoint start_time = Clock::now();
+    RunCommand(leader, controller::StartRollback);
+    command_times.push_back(Clock::now() - start_time);
+    switch_times.push_back(
+        std::ranges::max_element(routers, {}, &StubMember::GetEpochTime)->GetEpochTime() -
+        start_time);
+  }
+  WaitForState(leader, [](const controller::Snapshot& snapshot) {
+    fmt::print("{} nodes, table of {} kB\n", snapshot.reports.nodes.size(),
+               snapshot.table->ByteSizeLong() / 1000);
+    return true;
+  });
+  PrintTimes("command to the last router", switch_times);
+  PrintTimes("command to active", command_times);
+}
+
+}  // namespace
+}  // namespace lockstep
+
+int main(int argc, char** argv) {
+  lockstep::Flags flags;
+  CLI::App command("Measures activations on a real etcd with stub nodes and routers");
+  command.add_option("--etcd-endpoints", flags.server.etcd_endpoints)->required()->delimiter(',');
+  command.add_option("--data-directory", flags.server.data_directory)->required();
+  command.add_option("--nodes", flags.node_count);
+  command.add_option("--shards", flags.shard_count);
+  command.add_option("--routers", flags.router_count);
+  command.add_option("--rollbacks", flags.rollback_count);
+  const CLI::Option* first_node = command.add_option(
+      "--first-node", flags.first_node, "Run nodes from this index on, and nothing else");
+  CLI11_PARSE(command, argc, argv);
+  spdlog::set_level(spdlog::level::warn);
+  first_node->empty() ? lockstep::MeasureActivations(flags) : lockstep::RunNodes(flags);
+}
