@@ -136,6 +136,11 @@ class Deployment(contextlib.AbstractContextManager):
         ]
         return self.run_curl(*urls).returncode == 0
 
+    def save_metrics(self):
+        for server in self.servers:
+            path = server.log_path.with_suffix(".metrics")
+            self.run_curl("--output", path, f"http://{server.http_address}/metrics")
+
     def set_node_faults(self, node, **settings):
         url = f"http://{node.http_address}/v1/faults"
         self.run_curl("--data", json.dumps(settings), url).check_returncode()

@@ -94,6 +94,7 @@ class ScenarioRun:
                 self._run_episode(episode, Random(f"{scenario.name} {self._seed} {index}"))
         except (CommandError, TimeoutError) as error:
             self._recorder.record_event("error", message=f"{episode}: {error}")
+            self._deployment.save_metrics()
         finally:
             self._recorder.stop_clients()
         for server in self._deployment.servers:

@@ -85,8 +85,9 @@ class Operator:
 
     def _apply_bad_versions(self):
         yield "staging"
-        mislabelled_version = f"{MISLABELLED_VERSION}-{self._active_version[0]}"
-        for version in [CORRUPT_VERSION, mislabelled_version, STALE_VERSION, CORRUPT_VERSION]:
+        spaces = {name[0] for name in [self._active_version, self._rollback_target] if name}
+        mislabelled_versions = [f"{MISLABELLED_VERSION}-{space}" for space in sorted(spaces)]
+        for version in [CORRUPT_VERSION, *mislabelled_versions, STALE_VERSION, CORRUPT_VERSION]:
             self._run_command("rollout", version, must_fail=True)
 
     def _roll_out(self, version):

@@ -1,0 +1,41 @@
+"""The kernel's figure for a node's peak memory follows the limit, not only the node's own count."""
+
+import re
+from pathlib import Path
+
+import pytest
+from harness import BackgroundLoad, make_catalog, make_queries
+
+from faults.dataset import read_manifest
+
+SPACES = ["model-a", "model-b"]
+DIMENSION = 128
+# Less than the 57 MB by which a second full version would exceed the limit.
+MAX_GROWTH_BEYOND_LIMIT_BYTES = 32 << 20
+
+
+def read_memory_bytes(process, field):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(re.search(rf"{field}:\s+(\d+) kB", status)[1]) << 10
+
+
+@pytest.mark.slow
+def test_peak_resident_set_follows_the_limit(store, start_cluster):
+    for seed, space in enumerate(SPACES):
+        store.build_version(space, make_catalog(300_000, DIMENSION, seed, 24, space=space))
+    segments = read_manifest(store, SPACES[0])["segments"]
+    steady_bytes = sum(int(segment["blob"]["size_bytes"]) for segment in segments) // 2
+    limit_bytes = int(1.4 * steady_bytes)
+    cluster = start_cluster(nodes=6, index_memory_limit=limit_bytes)
+    empty_bytes = {node: read_memory_bytes(node, "VmRSS") for node in cluster.nodes}
+
+    cluster.run_command("rollout", SPACES[0])
+    queries = dict.fromkeys(SPACES, make_queries(20, DIMENSION))
+    with BackgroundLoad(cluster, queries, interval_s=0.1) as load:
+        for space in reversed(SPACES):
+            cluster.run_command("rollout", space, "--retain=0s", "--wait-for=complete")
+
+    assert not load.list_errors()
+    growth_bytes = [read_memory_bytes(node, "VmHWM") - empty_bytes[node] for node in cluster.nodes]
+    print(f"limit {limit_bytes}, growth {growth_bytes}")
+    assert steady_bytes < max(growth_bytes) <= limit_bytes + MAX_GROWTH_BEYOND_LIMIT_BYTES
