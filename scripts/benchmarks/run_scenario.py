@@ -21,7 +21,7 @@ from scenario.timeline import Timeline
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # Lets the load generators write their queries and connect.
-LOCAL_START_DELAY_SECONDS = 8
+LOCAL_START_DELAY_SECONDS = 12
 
 Step = Callable[[Context], None]
 SETUP_STEPS: dict[str, Step] = {

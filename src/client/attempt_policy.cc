@@ -14,10 +14,12 @@ constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
 }  // namespace
 
 bool IsTransient(absl::StatusCode code) {
-  // gRPC reports a connection that breaks during a call with any of the first four codes.
+  // gRPC reports a connection that breaks during a call with any of the first four codes. A
+  // router that is cut off from the cluster refuses new spaces and new items with the last two.
   return code == absl::StatusCode::kUnavailable || code == absl::StatusCode::kCancelled ||
          code == absl::StatusCode::kInternal || code == absl::StatusCode::kUnknown ||
-         code == absl::StatusCode::kResourceExhausted;
+         code == absl::StatusCode::kResourceExhausted ||
+         code == absl::StatusCode::kFailedPrecondition || code == absl::StatusCode::kNotFound;
 }
 
 AttemptPolicy::AttemptPolicy(size_t router_count, const HedgingOptions& options)

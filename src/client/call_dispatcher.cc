@@ -15,6 +15,10 @@ constexpr int kMaxEventsBetweenHedges = 256;
 // Twice the longest backoff of a channel.
 constexpr Duration kMaxConnectionWait = std::chrono::seconds(2);
 
+bool IsConnected(const std::shared_ptr<grpc::Channel>& channel) {
+  return channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
+}
+
 }  // namespace
 
 struct CallDispatcher::Call {
@@ -22,9 +26,11 @@ struct CallDispatcher::Call {
   CallInfo info;
   absl::InlinedVector<size_t, 4> used_routers;
   absl::InlinedVector<Attempt*, 4> running_attempts;
-  // The error to report if no attempt succeeds.
-  absl::Status first_error;
-  bool waited_for_connection = false;
+  // Routers whose attempt failed for lack of a connection.
+  absl::InlinedVector<size_t, 4> disconnected_routers;
+  // If no attempt succeeds, the first error that a router sent is reported, else the first other.
+  absl::Status router_error;
+  absl::Status transport_error;
   bool finished = false;
 };
 
@@ -141,6 +147,7 @@ void CallDispatcher::HandleAttemptResult(Attempt& attempt) {
   const TimePoint now = Clock::now();
   const std::shared_ptr<Call> call = attempt.call;
   const size_t router = attempt.router;
+  const AttemptKind kind = attempt.kind;
   absl::Status status = FromGrpcStatus(attempt.status);
   grpc::ByteBuffer response;
   response.Swap(&attempt.response);
@@ -150,9 +157,13 @@ void CallDispatcher::HandleAttemptResult(Attempt& attempt) {
   policy_.RecordAttemptResult(router, status.code(), now);
   if (call->finished) return;
   if (IsTransient(status.code()) || absl::IsDeadlineExceeded(status)) {
-    call->first_error.Update(status);
+    const bool is_connected = IsConnected(channels_[router]);
+    (is_connected ? call->router_error : call->transport_error).Update(status);
+    if (!is_connected && kind != AttemptKind::kWaitForConnection) {
+      call->disconnected_routers.push_back(router);
+    }
     if (RetryCall(call, status.code())) return;
-    status = call->first_error;
+    status = call->router_error.ok() ? call->transport_error : call->router_error;
   }
 
   call->finished = true;
@@ -171,19 +182,21 @@ bool CallDispatcher::RetryCall(const std::shared_ptr<Call>& call, absl::StatusCo
     ++call->info.retry_count;
     StartAttempt(call, *router, AttemptKind::kNormal);
   }
-  if (!call->running_attempts.empty()) return true;
+  const bool has_connection = std::ranges::any_of(channels_, IsConnected);
+  if (!has_connection && call->running_attempts.empty()) RetryDisconnectedRouters(call);
+  // A router that may be gone for good does not delay the error of a connected one.
+  return std::ranges::any_of(call->running_attempts, [&](const Attempt* attempt) {
+    return attempt->kind != AttemptKind::kWaitForConnection || !has_connection ||
+           IsConnected(channels_[attempt->router]);
+  });
+}
 
-  // In a rolling restart, one router can stop while the channel to the other is in its backoff.
-  const auto is_connected = [](const std::shared_ptr<grpc::Channel>& channel) {
-    return channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
-  };
-  if (call->waited_for_connection || std::ranges::any_of(channels_, is_connected)) return false;
-  call->waited_for_connection = true;
-  ++call->info.retry_count;
-  for (size_t router = 0; router < channels_.size(); ++router) {
+// A router that has restarted fails attempts at once while its channel is in reconnection backoff.
+void CallDispatcher::RetryDisconnectedRouters(const std::shared_ptr<Call>& call) {
+  for (const size_t router : std::exchange(call->disconnected_routers, {})) {
+    ++call->info.retry_count;
     StartAttempt(call, router, AttemptKind::kWaitForConnection);
   }
-  return true;
 }
 
 void CallDispatcher::StartDueHedges() {
@@ -193,12 +206,14 @@ void CallDispatcher::StartDueHedges() {
     const std::shared_ptr<Call> call = std::move(hedge_candidates_.front().call);
     hedge_candidates_.pop_front();
     // A call that a router has shed is not hedged: the cluster is saturated.
-    if (call->finished || absl::IsResourceExhausted(call->first_error)) continue;
-    if (const auto router = policy_.ChooseHedgeRouter(call->used_routers, now)) {
+    if (call->finished || absl::IsResourceExhausted(call->router_error)) continue;
+    if (call->used_routers.size() >= channels_.size()) {
+      RetryDisconnectedRouters(call);
+    } else if (const auto router = policy_.ChooseHedgeRouter(call->used_routers, now)) {
       ++call->info.hedge_count;
       StartAttempt(call, *router, AttemptKind::kNormal);
     }
-    if (call->used_routers.size() < channels_.size()) hedge_candidates_.push_back({now, call});
+    hedge_candidates_.push_back({now, call});
   }
 }
 

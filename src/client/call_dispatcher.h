@@ -76,6 +76,7 @@ class CallDispatcher {
   void HandleAttemptResult(Attempt& attempt);
   // Returns whether the call has an attempt left after a transient failure.
   bool RetryCall(const std::shared_ptr<Call>& call, absl::StatusCode code);
+  void RetryDisconnectedRouters(const std::shared_ptr<Call>& call);
   void StartDueHedges();
   gpr_timespec GetNextHedgeTime();
 

@@ -72,6 +72,28 @@ TEST_F(SearchClientTest, RollingRestartFailsNoQuery) {
   for (int call = 0; call < 20; ++call) ASSERT_OK(client.Search(MakeRequest()));
 }
 
+TEST_F(SearchClientTest, WaitsForARestartedRouterWhileTheOtherIsPaused) {
+  SearchClient client(options_);
+  const uint16_t port = first_->GetPort();
+  first_.reset();
+  for (int call = 0; call < 4; ++call) ASSERT_OK(client.Search(MakeRequest()));
+  second_->paused = true;
+  first_.emplace(port);
+  ASSERT_OK(client.Search(MakeRequest()));
+}
+
+TEST_F(SearchClientTest, RouterWithAStaleTableFailsNoQuery) {
+  SearchClient client(options_);
+  for (const StatusCode code : {StatusCode::kFailedPrecondition, StatusCode::kNotFound}) {
+    first_->code = code;
+    for (int call = 0; call < 10; ++call) ASSERT_OK(client.Search(MakeRequest()));
+  }
+  second_.reset();
+  for (int call = 0; call < 4; ++call) {
+    EXPECT_THAT(client.Search(MakeRequest()), HasError(StatusCode::kNotFound, "injected"));
+  }
+}
+
 TEST_F(SearchClientTest, ShedCallsCauseNoRetryStorm) {
   first_->code = second_->code = StatusCode::kResourceExhausted;
   options_.hedging.enabled = false;

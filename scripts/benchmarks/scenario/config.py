@@ -46,7 +46,7 @@ class Host:
     index: int
     name: str
     roles: list[str]
-    thread_count: int
+    thread_counts: dict[str, int]
     first_port: int
 
     def get_port(self, role: str, offset: int = MAIN_PORT) -> int:
@@ -79,7 +79,7 @@ def assign_roles(settings: Settings, names: list[str], first_port: int) -> list[
             index,
             name,
             group["roles"],
-            group.get("threads", group["cores"]),
+            group.get("threads", {}),
             first_port + index * PORTS_PER_HOST,
         )
         for index, (name, group) in enumerate(zip(names, groups, strict=True))

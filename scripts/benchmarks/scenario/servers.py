@@ -133,7 +133,7 @@ def make_lockstep_command(context: Context, role: str) -> list[str]:
     ]
     if role == "controller":
         return [*command, f"--replicas={cluster['replicas']}"]
-    command.append(f"--threads={host.thread_count}")
+    command.append(f"--threads={host.thread_counts[role]}")
     if role == "router":
         return [*command, f"--peer-port={host.get_port(role, INTERNAL_PORT)}"]
     return [

@@ -77,6 +77,7 @@ class Timeline:
             *versions.write_bench_inputs(context),
             *load["flags"],
         ]
+        context.get_output_path("load.json").unlink(missing_ok=True)
         # Wrong answers give exit status 1 and a result file, which the report judges.
         with context.get_output_path("load.log").open("w") as log:
             subprocess.run(command, env=context.get_environment(), stdout=log, stderr=log)
