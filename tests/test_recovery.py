@@ -1,23 +1,14 @@
 """The procedures of docs/recovery.md."""
 
 import shutil
-import subprocess
 
 import pytest
-from harness import BackgroundLoad, find_tool, make_catalog, make_queries, wait_until
+from harness import BackgroundLoad, make_catalog, make_queries, wait_until
+from harness.etcd import get_flag, restore_etcd_member, run_etcdctl
 from harness.replicas import has_replica_count
 
 QUERIES = {"model-a": make_queries(20), "model-b": make_queries(20, seed=1001)}
 BLOCKED_ID = "123456789"
-
-
-def run_etcdctl(member, *arguments, check=True):
-    argv = [find_tool("etcdctl"), f"--endpoints={member.grpc_address}", *map(str, arguments)]
-    return subprocess.run(argv, capture_output=True, text=True, check=check, timeout=60)
-
-
-def get_flag(process, name):
-    return next(argument for argument in process.argv if argument.startswith(f"--{name}="))
 
 
 def start_members(cluster):
@@ -84,9 +75,7 @@ def test_nodes_and_routers_restore_etcd(start_active_cluster, store, tmp_path, b
             member.erase_data()
         shutil.rmtree(store.path / "control")
         for member in cluster.etcd_members if backup == "old" else []:
-            names = ["name", "data-dir", "initial-cluster", "initial-advertise-peer-urls"]
-            flags = [get_flag(member, name) for name in names]
-            run_etcdctl(member, "snapshot", "restore", tmp_path / "backup.db", *flags)
+            restore_etcd_member(member, tmp_path / "backup.db")
         start_members(cluster)
         check_continuation(cluster, cluster_id)
         load.wait_for_queries()
