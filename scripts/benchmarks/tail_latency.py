@@ -121,10 +121,10 @@ class Testbed:
 
     def compare_flags(self, qps: float, *flags: str) -> None:
         def measure(flag: str) -> Figures:
-            self.restart_routers(flag)
+            self.restart_routers(*flag.split())
             return self.measure_load(qps)
 
-        self.compare_variants({flag.split("=")[1]: partial(measure, flag) for flag in flags})
+        self.compare_variants({flag.replace("--", ""): partial(measure, flag) for flag in flags})
 
 
 def format_runs(values: list[float]) -> str:
@@ -265,6 +265,16 @@ SCENARIOS: dict[str, Callable[[argparse.Namespace], None]] = {
     "margin": partial(
         measure_flags, flags=[f"--truncation-margin={margin}" for margin in (0, 2, 3, 4, 1000)]
     ),
+    "batching": partial(
+        measure_flags,
+        flags=[
+            "--batch-interval=0s --shared-choice-count=1",
+            "--batch-interval=0s",
+            "--shared-choice-count=1",
+            "--batch-interval=1ms",
+            "--batch-interval=2ms",
+        ],
+    ),
     "frontends": measure_frontends,
 }
 
@@ -291,11 +301,11 @@ def main() -> None:
     parser.add_argument("--qps", type=float, default=12_000, help="the rate of a steady run")
     parser.add_argument("--max-qps", type=float, default=40_000, help="above the capacity")
     parser.add_argument("--router-threads", type=int, default=2, help="in each of two routers")
-    parser.add_argument("--clients", type=int, default=2)
+    parser.add_argument("--clients", type=int, default=4)
     parser.add_argument(
         "--slowdown",
         type=float,
-        default=3,
+        default=6,
         help="for failures and overload: multiplies the cost of every search, so that the nodes "
         "saturate before the load generator on the same machine does",
     )

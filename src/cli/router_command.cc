@@ -50,6 +50,13 @@ void AddPolicyFlags(CLI::App& command, router::EngineOptions& options) {
                   "Standard deviations by which a node's hit limit exceeds its expected share of k")
       ->check(CLI::Range(0.0, 1000.0))
       ->capture_default_str();
+  AddDurationFlag(command, "--batch-interval", options.batch_interval,
+                  "Under load, gather queries for up to this long to save CPU time; 0 never waits");
+  command
+      .add_option("--shared-choice-count", options.shared_choice_count,
+                  "Queries that arrive together and are sent to the same nodes")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
   AddDurationFlag(command, "--overload-latency", options.overload_latency,
                   "Under overload, shed requests to keep the latency near this value")
       ->default_str("a quarter of the request's timeout");

@@ -9,6 +9,8 @@ namespace lockstep::router {
 namespace {
 
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(50);
+// Keeps continuous input from delaying the engine without bound.
+constexpr int kMaxHandlerCount = 1024;
 
 absl::Status MakeStoppedError() { return absl::UnavailableError("the router is stopping"); }
 
@@ -22,20 +24,34 @@ Worker::Worker(const EngineOptions& engine_options, NodeConnectionOptions connec
                    {.on_frame =
                         [this](NodeIndex node, const internal::ReplyFrame& frame) {
                           engine_.HandleFrame(node, frame, Clock::now());
-                          ScheduleWork();
+                          has_work_ = true;
                         },
                     .on_disconnect =
                         [this](NodeIndex node) {
                           engine_.HandleDisconnect(node, Clock::now());
-                          ScheduleWork();
+                          has_work_ = true;
                         }}),
       engine_(engine_options, connections_),
+      pacer_(engine_options.batch_interval),
       thread_([this] { RunLoop(); }) {}
 
 void Worker::RunLoop() {
   SetThreadName("router");
   const auto work_guard = boost::asio::make_work_guard(context_);
-  context_.run();
+  while (!context_.stopped()) {
+    // Everything that is readable joins one group, and a reply that has arrived needs no hedge.
+    RunReadyHandlers();
+    const TimePoint now = Clock::now();
+    const Duration interval = pacer_.UpdateInterval(now);
+    if (has_work_ || interval > Duration::zero()) RunDueWork(now);
+    if (interval == Duration::zero()) {
+      WaitForEvent();
+    } else {
+      // Writes the responses. Packets that arrive during the sleep wake nobody.
+      RunReadyHandlers();
+      std::this_thread::sleep_until(now + interval);
+    }
+  }
   StartSubmittedCalls();
   engine_.FailCalls(MakeStoppedError(), Clock::now());
 }
@@ -52,8 +68,9 @@ void Worker::StopLoop() {
 void Worker::StartCall(SearchCall call) {
   // Because of this check, no call that arrives after a table's publication uses an older one.
   RefreshRoutes();
+  pacer_.RecordCall(engine_.GetCallCount());
   engine_.StartCall(std::move(call), Clock::now());
-  ScheduleWork();
+  has_work_ = true;
 }
 
 void Worker::SubmitCall(SearchCall call) {
@@ -89,46 +106,43 @@ void Worker::RefreshRoutes() {
   connections_.SetRoutes(routes);
   engine_.SetRoutes(routes, Clock::now());
   if (routes_handler_) routes_handler_();
-  ScheduleWork();
+  has_work_ = true;
 }
 
-// The posted handler runs after those of the sockets that are already readable, so their calls and
-// replies form one group.
-void Worker::ScheduleWork() {
-  if (std::exchange(is_work_scheduled_, true)) return;
-  boost::asio::post(context_, [this] { RunDueWork(); });
+void Worker::RunReadyHandlers() {
+  for (int count = 0; count < kMaxHandlerCount && context_.poll_one() > 0; ++count) {
+  }
 }
 
-void Worker::RunDueWork() {
-  is_work_scheduled_ = false;
-  const TimePoint now = Clock::now();
+void Worker::RunDueWork(TimePoint now) {
+  has_work_ = false;
   engine_.RunDueWork(now);
   engine_.RecordWorkDuration(Clock::now() - now);
   if (status_revision_ != engine_.GetStatusRevision()) {
     status_revision_ = engine_.GetStatusRevision();
     observer_.on_status(engine_.GetStatus());
   }
-  TimePoint wake_time = engine_.GetWakeTime();
-  if (now >= statistics_time_) {
+  has_statistics_ = now < statistics_time_;
+  if (!has_statistics_) {
     observer_.on_statistics(engine_.TakeStatistics(), engine_.GetHedgeDelay());
     statistics_time_ = now + kStatisticsInterval;
-  } else {
-    wake_time = std::min(wake_time, statistics_time_);
   }
-  SetTimer(wake_time);
 }
 
-// A timer that is set too early is left alone: moving it costs a system call per group.
-void Worker::SetTimer(TimePoint time) {
-  if (time >= timer_time_) return;
-  timer_time_ = time;
-  timer_.expires_at(time);
-  timer_.async_wait([this](const boost::system::error_code& error) {
-    if (error) return;
-    timer_time_ = TimePoint::max();
-    // Replies that are already readable are handled first, and need no hedge.
-    ScheduleWork();
-  });
+void Worker::WaitForEvent() {
+  const TimePoint wake_time =
+      std::min(engine_.GetWakeTime(), has_statistics_ ? statistics_time_ : TimePoint::max());
+  // A timer that is set too early is left alone: moving it costs a system call per group.
+  if (wake_time < timer_time_) {
+    timer_time_ = wake_time;
+    timer_.expires_at(wake_time);
+    timer_.async_wait([this](const boost::system::error_code& error) {
+      if (error) return;
+      timer_time_ = TimePoint::max();
+      has_work_ = true;
+    });
+  }
+  context_.run_one();
 }
 
 }  // namespace lockstep::router

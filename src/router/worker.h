@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "router/core/engine.h"
+#include "router/core/pacer.h"
 #include "router/node_connections.h"
 #include "router/routes_source.h"
 
@@ -46,9 +47,9 @@ class Worker {
   void RunLoop();
   void StartSubmittedCalls();
   void RefreshRoutes();
-  void ScheduleWork();
-  void RunDueWork();
-  void SetTimer(TimePoint time);
+  void RunReadyHandlers();
+  void RunDueWork(TimePoint now);
+  void WaitForEvent();
 
   const RoutesSource& routes_source_;
   const WorkerObserver observer_;
@@ -56,10 +57,13 @@ class Worker {
   boost::asio::steady_timer timer_{context_};
   NodeConnections connections_;
   Engine engine_;
+  Pacer pacer_;
   std::function<void()> routes_handler_;
   uint64_t routes_revision_ = 0;
   uint64_t status_revision_ = 0;
-  bool is_work_scheduled_ = false;
+  // The engine has had input, or its wake time has come, since the last RunDueWork.
+  bool has_work_ = false;
+  bool has_statistics_ = false;
   TimePoint timer_time_ = TimePoint::max();
   TimePoint statistics_time_;
 

@@ -74,14 +74,31 @@ void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, bool is_overloaded, 
   if (is_charged) hedge_policy_.RecordHedge(shard_count);
 }
 
-size_t Dispatcher::SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now) {
+const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex leaf,
+                                                TimePoint now) {
   const ChoiceConstraints constraints = {
       .excluded_replicas = query.excluded_replicas,
       .tried_nodes = pending_nodes_,
       .silence_threshold = GetHedgeDelay(),
       .allow_silent = pending_nodes_.empty() && now < query.partial_time};
-  const ReplicaChoice& choice = chooser_.ChooseReplicas(
-      *query.task.version, query.attempts.GetShards(leaf), constraints, now);
+  const auto choose_anew = [&]() -> const ReplicaChoice& {
+    return chooser_.ChooseReplicas(*query.task.version, query.attempts.GetShards(leaf), constraints,
+                                   now);
+  };
+  if (leaf != AttemptTree::kRoot || !constraints.allow_silent || !query.excluded_replicas.empty()) {
+    return choose_anew();
+  }
+  if (shared_version_ != query.task.version || shared_use_count_ == options_.shared_choice_count) {
+    shared_choice_ = choose_anew();
+    shared_version_ = query.task.version;
+    shared_use_count_ = 0;
+  }
+  ++shared_use_count_;
+  return shared_choice_;
+}
+
+size_t Dispatcher::SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now) {
+  const ReplicaChoice& choice = ChooseReplicas(query, leaf, now);
   if (std::ranges::all_of(choice.groups, [](const auto& group) { return group.node == kNoNode; })) {
     Attempt& attempt = query.attempts[leaf];
     attempt.check_time = now + std::max(GetHedgeDelay(), (now - query.task.start_time) / 4);

@@ -25,6 +25,10 @@ class Dispatcher {
   Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbox& outbox,
              Statistics& statistics);
 
+  // Ends a run of first attempts that may share one choice of replicas. The state of the nodes must
+  // not change within such a run.
+  void EndSharedChoice() { shared_version_ = nullptr; }
+
   // Sends the shards of an open, idle leaf, whatever the hedge budget. Returns false if none of
   // them has a usable replica and no earlier attempt for them is in flight. Shards without a
   // replica become new idle leaves.
@@ -46,6 +50,7 @@ class Dispatcher {
   Duration GetHedgeDelay() const;
 
  private:
+  const ReplicaChoice& ChooseReplicas(const Query& query, AttemptIndex leaf, TimePoint now);
   // Returns the number of shards sent.
   size_t SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now);
   void SendAttempt(Query& query, AttemptIndex index, TimePoint now);
@@ -56,6 +61,9 @@ class Dispatcher {
   Statistics& statistics_;
   ReplicaChooser chooser_;
   HedgePolicy hedge_policy_;
+  const VersionRoutes* shared_version_ = nullptr;
+  ReplicaChoice shared_choice_;
+  uint32_t shared_use_count_ = 0;
   uint64_t last_request_id_ = 0;
   absl::flat_hash_map<uint64_t, AttemptReference> in_flight_;
   // The nodes that are searching the shards of the leaf being dispatched.

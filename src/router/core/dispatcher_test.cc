@@ -88,7 +88,7 @@ TEST_F(DispatcherTest, AsksTheOnlyReplicaAgainAndCancelsTheLoser) {
   cluster.nodes[0].straggler_probability = 1;
   cluster.ScheduleEvent(5ms, [&] { cluster.nodes[0].straggler_probability = 0; });
   EXPECT_LT(cluster.WaitForCall(cluster.StartCall({MakeRequest(1)})).latency, 30ms);
-  cluster.AdvanceTime(5ms);
+  cluster.AdvanceTime(15ms);
   EXPECT_THAT(cluster.nodes[0].cancelled_request_ids,
               ::testing::ElementsAre(cluster.nodes[0].received_queries[0].request_id()));
 }

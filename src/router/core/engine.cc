@@ -8,8 +8,9 @@ namespace {
 constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
 // A pinned query delays the unloading of replicas, so its time is bounded.
 constexpr Duration kMaxTimeout = std::chrono::minutes(5);
-// How long a call waits for a table that the client or a node has already seen.
-constexpr Duration kCatchUpDuration = std::chrono::milliseconds(250);
+// A call waits for a table that the client or a node may have seen for a quarter of its timeout,
+// and at most this long.
+constexpr Duration kMaxCatchUpDuration = std::chrono::seconds(1);
 // etcd normally delivers a table within this time, so a node is asked only after it.
 constexpr Duration kCatchUpInterval = std::chrono::milliseconds(25);
 constexpr int kMaxRestartCount = 4;
@@ -78,19 +79,30 @@ absl::Status Engine::AdmitCall(const SearchCall& call, TimePoint now) {
 }
 
 void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
-  Duration wait_duration = kCatchUpDuration;
+  Wait wait = Wait::kForNewerTable;
   absl::Status status;
   if (routes_ == nullptr) {
     status = absl::UnavailableError("the router has no routing table yet");
-    wait_duration = kMaxTimeout;
+    wait = Wait::kForLoading;
   } else if (routes_->table->number() >= pinned.awaited_table_number) {
-    status = ChooseVersions(pinned, wait_duration);
+    status = ChooseVersions(pinned, wait);
     if (status.ok()) return StartQueries(pinned, now);
+    if (absl::IsFailedPrecondition(status) && !IsTableConfirmed(pinned.wait_start)) {
+      status = absl::UnavailableError(fmt::format(
+          "the router cannot confirm that its routing table is current, and in it {}", status));
+      wait = Wait::kForNewerTable;
+      if (last_frame_time_ <= pinned.wait_start && !awaits_confirmation_) {
+        awaits_confirmation_ = true;
+        monitor_.PingSomeNodes(now);
+      }
+    }
   }
 
-  // The wait leaves time for the client to try another router.
+  // Each wait leaves time for the client to try another router.
   const Duration remaining = GetDeadline(pinned.call, 0, pinned.wait_start) - pinned.wait_start;
-  pinned.wait_end = pinned.wait_start + std::min(wait_duration, remaining * 3 / 4);
+  pinned.wait_end = pinned.wait_start;
+  if (wait == Wait::kForLoading) pinned.wait_end += remaining * 3 / 4;
+  if (wait == Wait::kForNewerTable) pinned.wait_end += std::min(kMaxCatchUpDuration, remaining / 4);
   if (now < pinned.wait_end) {
     wait_end_ = std::min(wait_end_, pinned.wait_end);
   } else if (!status.ok()) {
@@ -103,7 +115,13 @@ void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
   }
 }
 
-absl::Status Engine::ChooseVersions(PinnedCall& pinned, Duration& wait_duration) const {
+// Clients do not retry FAILED_PRECONDITION, so a router that is cut off must not return it.
+bool Engine::IsTableConfirmed(TimePoint since) const {
+  return routes_->table->nodes().empty() ||
+         (last_frame_time_ > since && GetNewestTableNumber() == routes_->table->number());
+}
+
+absl::Status Engine::ChooseVersions(PinnedCall& pinned, Wait& wait) const {
   pinned.choices.clear();
   for (const v1::SearchRequest& request : pinned.call.batch.requests()) {
     const absl::StatusOr<VersionChoice> choice = ChooseVersion(*routes_, request);
@@ -111,9 +129,9 @@ absl::Status Engine::ChooseVersions(PinnedCall& pinned, Duration& wait_duration)
     if (choice.ok() && choice->version->prepared == nullptr) {
       status = absl::UnavailableError(fmt::format(R"(the router is still loading version "{}")",
                                                   choice->version->entry->name()));
-      wait_duration = kMaxTimeout;
+      wait = Wait::kForLoading;
     } else if (!choice.ok() && !absl::IsUnavailable(status)) {
-      wait_duration = Duration::zero();
+      wait = Wait::kNone;
     }
     if (!status.ok()) return NameRequest(pinned.call, std::ssize(pinned.choices), status);
     pinned.choices.push_back(*choice);
@@ -149,6 +167,8 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
   monitor_.RecordFrame(node, frame, now);
   runner_.SetNewestTableNumber(GetNewestTableNumber());
   runner_.HandleReplies(node, frame, now);
+  last_frame_time_ = now;
+  if (awaits_confirmation_) wait_end_ = now;
 }
 
 void Engine::HandleDisconnect(NodeIndex node, TimePoint now) {
@@ -172,7 +192,7 @@ void Engine::RunDueWork(TimePoint now) {
   }
   CatchUpWithNodes(now);
   for (const NodeIndex node : monitor_.TakePings()) outbox_.SendPing(node);
-  outbox_.SendFrames();
+  outbox_.SendFrames(now);
 }
 
 void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
@@ -185,7 +205,9 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
     return FinishCall(pinned, outcome.status, now);
   }
   const uint64_t table_number = pinned.routes->table->number();
-  if (!absl::IsUnavailable(outcome.status) || pinned.restart_count >= kMaxRestartCount ||
+  const bool depends_on_table =
+      absl::IsUnavailable(outcome.status) || absl::IsNotFound(outcome.status);
+  if (!depends_on_table || pinned.restart_count >= kMaxRestartCount ||
       GetNewestTableNumber() <= table_number) {
     return FinishCall(pinned, NameRequest(pinned.call, outcome.request_index, outcome.status), now);
   }
@@ -233,6 +255,7 @@ void Engine::FailCalls(const absl::Status& status, TimePoint now) {
 
 void Engine::RouteWaitingCalls(TimePoint now) {
   wait_end_ = TimePoint::max();
+  awaits_confirmation_ = false;
   for (auto next = waiting_calls_.begin(); next != waiting_calls_.end();) RouteCall(*next++, now);
 }
 
@@ -242,18 +265,18 @@ uint64_t Engine::GetNewestTableNumber() const {
 }
 
 void Engine::CatchUpWithNodes(TimePoint now) {
-  const std::optional<NodeIndex> node = monitor_.FindNewestNode();
-  if (!node || (waiting_calls_.empty() && GetNewestTableNumber() == routes_->table->number())) {
+  const bool is_behind = routes_ != nullptr && GetNewestTableNumber() > routes_->table->number();
+  if (!is_behind && waiting_calls_.empty()) {
     catch_up_time_ = TimePoint::max();
     return;
   }
   if (now >= catch_up_time_) {
-    // On an idle connection the announced number may be out of date, so a waiting call asks first.
-    if (GetNewestTableNumber() > routes_->table->number()) {
-      transport_.FetchTable(*node);
+    if (is_behind) {
+      transport_.FetchTable(*monitor_.FindNewestNode());
       ++statistics_.catch_up_count;
     } else {
-      monitor_.PingNode(*node, now);
+      // On an idle connection, the announced table number may be out of date.
+      monitor_.PingSomeNodes(now);
     }
     catch_up_time_ = TimePoint::max();
   }
@@ -261,7 +284,8 @@ void Engine::CatchUpWithNodes(TimePoint now) {
 }
 
 TimePoint Engine::GetWakeTime() {
-  return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), wait_end_, catch_up_time_});
+  return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), outbox_.GetFlushTime(),
+                   wait_end_, catch_up_time_});
 }
 
 EngineStatus Engine::GetStatus() const {

@@ -76,11 +76,15 @@ class Engine {
   uint64_t GetStatusRevision() const { return status_revision_ + monitor_.GetRevision(); }
 
  private:
+  enum class Wait : uint8_t { kNone, kForNewerTable, kForLoading };
+
   absl::Status AdmitCall(const SearchCall& call, TimePoint now);
   // Starts a waiting call, fails it, or leaves it waiting.
   void RouteCall(PinnedCall& pinned, TimePoint now);
-  // Sets `wait_duration` if waiting may resolve the error.
-  absl::Status ChooseVersions(PinnedCall& pinned, Duration& wait_duration) const;
+  // Returns whether a node has answered after `since`, and none has announced a newer table.
+  bool IsTableConfirmed(TimePoint since) const;
+  // Changes `wait` unless a newer table may resolve the error.
+  absl::Status ChooseVersions(PinnedCall& pinned, Wait& wait) const;
   void StartQueries(PinnedCall& pinned, TimePoint now);
   void HandleOutcome(const QueryOutcome& outcome, TimePoint now);
   void UnpinCall(PinnedCall& pinned, TimePoint now);
@@ -102,6 +106,9 @@ class Engine {
   std::list<PinnedCall> waiting_calls_;
   // The earliest wait_end.
   TimePoint wait_end_ = TimePoint::max();
+  // A waiting call needs the next frame from any node.
+  bool awaits_confirmation_ = false;
+  TimePoint last_frame_time_;
   TimePoint catch_up_time_ = TimePoint::max();
   // The number of running calls, by the number of their table.
   std::map<uint64_t, size_t> pinned_counts_;

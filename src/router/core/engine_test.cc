@@ -90,6 +90,23 @@ TEST_F(EngineTest, WaitingCallDiscoversANewerTableOnAnIdleConnection) {
   EXPECT_FALSE(cluster_.table_fetches.empty());
 }
 
+TEST_F(EngineTest, RefusesASpaceOnlyAfterANodeHasConfirmedTheTable) {
+  const CallResult& refused = cluster_.WaitForCall(cluster_.StartCall({MakeRequest(1, "b")}));
+  EXPECT_EQ(refused.status.code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(refused.latency, FakeCluster::kRoundTrip);
+
+  for (FakeNode& node : cluster_.nodes) node.state = FakeNode::State::kPaused;
+  EXPECT_THAT(cluster_.RunSearch(MakeRequest(1, "b")),
+              HasError(StatusCode::kUnavailable, "confirm"));
+}
+
+TEST_F(EngineTest, CatchesUpBeforeItRefusesASpace) {
+  for (FakeNode& node : cluster_.nodes) node.table_number = 2;
+  cluster_.ScheduleEvent(100ms, [&] { cluster_.ActivateVersion(cluster_.AddVersion("v2", "b")); });
+  EXPECT_OK(cluster_.RunSearch(MakeRequest(1, "b")));
+  EXPECT_FALSE(cluster_.table_fetches.empty());
+}
+
 TEST_F(EngineTest, WaitsForTheActiveManifestInsteadOfUsingThePreviousVersion) {
   const internal::VersionEntry version = cluster_.AddVersion("v2", "a");
   auto prepared = cluster_.prepared_versions.extract("v2");

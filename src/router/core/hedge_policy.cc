@@ -15,8 +15,8 @@ constexpr double kMinDecay = 0.5;
 constexpr double kMaxDecay = 1 - 1.0 / 64;
 // Scheduling noise alone produces delays of this size, on any replica.
 constexpr Duration kMinDelay = std::chrono::milliseconds(2);
-// Limits the delay while a failure makes more than 5% of the sub-queries late.
-constexpr int kMaxMedianRatio = 5;
+// Limits the delay while noise or a failure makes more than 5% of the sub-queries late.
+constexpr int kMaxMedianRatio = 3;
 
 }  // namespace
 

@@ -39,7 +39,7 @@ class HedgePolicy {
   float total_weight_ = 0;
   uint64_t sample_count_ = 0;
   TimePoint update_time_;
-  Duration delay_ = std::chrono::milliseconds(20);
+  Duration delay_ = std::chrono::milliseconds(10);
 };
 
 }  // namespace lockstep::router

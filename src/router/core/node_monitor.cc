@@ -116,6 +116,16 @@ void NodeMonitor::PingNode(NodeIndex node, TimePoint now) {
   ScheduleCheck(now);
 }
 
+void NodeMonitor::PingSomeNodes(TimePoint now) {
+  constexpr size_t kPingCount = 3;
+  for (size_t step = 0; step < nodes_.size() && pings_.size() < kPingCount; ++step) {
+    last_pinged_node_ = (last_pinged_node_ + 1) % nodes_.size();
+    if (nodes_[last_pinged_node_].reachability != Reachability::kDown) {
+      PingNode(last_pinged_node_, now);
+    }
+  }
+}
+
 void NodeMonitor::ScheduleCheck(TimePoint now) {
   check_time_ = std::min(check_time_, now + kCheckInterval);
 }

@@ -62,6 +62,8 @@ class NodeMonitor {
 
   // Schedules a ping unless one is outstanding.
   void PingNode(NodeIndex node, TimePoint now);
+  // Pings a few of the nodes that are not down, others in each call.
+  void PingSomeNodes(TimePoint now);
   // Returns whether a ping has had no answer for `threshold`. One late reply does not make a node
   // silent; a pause or a partition does.
   bool IsSilent(NodeIndex node, Duration threshold, TimePoint now) const {
@@ -90,6 +92,7 @@ class NodeMonitor {
   std::vector<NodeIndex> pings_;
   float mean_latency_seconds_ = 0.001F;
   NodeIndex newest_node_ = 0;
+  NodeIndex last_pinged_node_ = 0;
   TimePoint check_time_ = TimePoint::max();
   uint64_t revision_ = 0;
 };

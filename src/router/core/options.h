@@ -48,6 +48,10 @@ struct EngineOptions {
   // Admission control keeps the latency under overload near the lesser of this value and a quarter
   // of the request's timeout.
   Duration overload_latency = Duration::max();
+  // The longest time for which a busy thread gathers calls and replies into one group.
+  Duration batch_interval = std::chrono::milliseconds(1);
+  // Up to this many queries of one group go to the same nodes, and so share frames.
+  uint32_t shared_choice_count = 16;
   // Seeds the choice among equally good replicas.
   uint64_t seed = 1;
 };

@@ -1,10 +1,13 @@
 #include "router/core/outbox.h"
 
+#include <algorithm>
+
 namespace lockstep::router {
 namespace {
 
 // Keeps frames far below the transport's limit.
 constexpr size_t kTargetFrameBytes = 1 << 20;
+constexpr Duration kMaxCancellationDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -51,9 +54,13 @@ void Outbox::SendFrame(NodeIndex node) {
   DiscardFrame(node);
 }
 
-void Outbox::SendFrames() {
-  for (const NodeIndex node : pending_nodes_) SendFrame(node);
-  pending_nodes_.clear();
+void Outbox::SendFrames(TimePoint now) {
+  std::erase_if(pending_nodes_, [&](NodeIndex node) {
+    if (now >= flush_time_ || !frames_[node].message.queries().empty()) SendFrame(node);
+    return frames_[node].size_bytes == 0;
+  });
+  flush_time_ = pending_nodes_.empty() ? TimePoint::max()
+                                       : std::min(flush_time_, now + kMaxCancellationDelay);
 }
 
 }  // namespace lockstep::router

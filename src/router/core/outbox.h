@@ -35,7 +35,9 @@ class Outbox {
   void AddCancellation(NodeIndex node, uint64_t request_id);
   void DiscardFrame(NodeIndex node);
   void SendPing(NodeIndex node);
-  void SendFrames();
+  // Cancellations wait a few milliseconds for a sub-query to the same node, which saves a packet.
+  void SendFrames(TimePoint now);
+  TimePoint GetFlushTime() const { return flush_time_; }
 
  private:
   struct PendingFrame {
@@ -52,6 +54,7 @@ class Outbox {
   // Indexed by NodeIndex. A cleared message keeps its memory.
   std::vector<PendingFrame> frames_;
   std::vector<NodeIndex> pending_nodes_;
+  TimePoint flush_time_ = TimePoint::max();
 };
 
 }  // namespace lockstep::router

@@ -89,6 +89,7 @@ void QueryRunner::PlanQueries(TimePoint now) {
   // A query that has just been scattered has no reply, so it cannot join this list again.
   for (Query* query : unsent_queries_) ScatterQuery(*query, now);
   unsent_queries_.clear();
+  dispatcher_.EndSharedChoice();
 }
 
 void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
