@@ -68,13 +68,26 @@ def test_fails_over_at_once_and_avoids_the_router_for_a_while(code):
     assert "a" in simulation.called_routers
 
 
-@pytest.mark.parametrize(("code", "attempt_count"), [("INVALID_ARGUMENT", 1), ("UNAVAILABLE", 2)])
+@pytest.mark.parametrize(
+    ("code", "attempt_count"), [("INVALID_ARGUMENT", 1), ("UNAVAILABLE", 2), ("NOT_FOUND", 2)]
+)
 def test_raises_when_no_other_router_can_help(code, attempt_count):
     simulation = Simulation()
     simulation.behaviors = {"a": code, "b": code}
     with pytest.raises(LockstepError, match=code):
         simulation.run_call()
     assert len(simulation.called_routers) == attempt_count
+
+
+@pytest.mark.parametrize("code", ["FAILED_PRECONDITION", "NOT_FOUND"])
+def test_refusal_of_a_stale_router_counts_only_if_no_router_succeeds(code):
+    simulation = Simulation()
+    simulation.behaviors = {"a": code, "b": 0.5}
+    assert simulation.run_calls(2) == pytest.approx([0.5, 0.5])
+    for other_behavior in ["UNAVAILABLE", 100]:
+        simulation.behaviors["b"] = other_behavior
+        with pytest.raises(LockstepError, match=code):
+            simulation.run_call()
 
 
 def test_hedges_a_stalled_router_after_the_usual_latency():

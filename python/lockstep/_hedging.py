@@ -11,6 +11,8 @@ from lockstep.errors import LockstepError
 
 # Errors that another router may not have. A router that stops during a call cancels it.
 FAILOVER_CODES = frozenset({"UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED"})
+# Errors of a router that may have missed an activation. They are final once no router succeeds.
+STALE_TABLE_CODES = frozenset({"FAILED_PRECONDITION", "NOT_FOUND"})
 
 LATENCY_WINDOW_SIZE = 200
 MIN_LATENCY_COUNT = 20
@@ -65,6 +67,7 @@ class RouterPool:
         untried_addresses, hedge_delay_s = self._plan_attempts(method, now)
         silence_s = SILENCE_FRACTION * timeout_s
         start_times: dict[Call, float] = {}
+        refusal: LockstepError | None = None
         starts_attempt = True
         while True:
             call = None
@@ -85,12 +88,15 @@ class RouterPool:
                 starts_attempt = False
             elif isinstance(reply.outcome, LockstepError):
                 del start_times[reply.call]
-                if reply.outcome.code not in FAILOVER_CODES:
-                    raise reply.outcome
-                self._penalize_router(reply.call.address, now)
+                if reply.outcome.code in STALE_TABLE_CODES:
+                    refusal = reply.outcome
+                elif reply.outcome.code in FAILOVER_CODES:
+                    self._penalize_router(reply.call.address, now)
+                else:
+                    raise refusal or reply.outcome
                 starts_attempt = bool(untried_addresses)
                 if not starts_attempt and not start_times:
-                    raise reply.outcome
+                    raise refusal or reply.outcome
             else:
                 self._record_success(reply.call, start_times, now)
                 return reply.outcome

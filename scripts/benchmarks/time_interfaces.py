@@ -23,7 +23,7 @@ import numpy as np
 from google.protobuf import json_format
 from local_cluster import LocalCluster, start_cluster
 from lockstep.v1 import search_pb2
-from tagged_catalog import SPACE, build_catalog
+from tagged_catalog import ID_STRIDE, SPACE, build_catalog
 
 TIMEOUT_S = 30
 ROUND_COUNT = 5
@@ -48,9 +48,9 @@ CASES = [
     Case("filter, 1 tag (50% of items)", any_of=["half"]),
     Case("filter, 1 tag (0.1%)", any_of=["category:0"]),
     Case("filter, any of 500 tags (50%)", any_of=[f"category:{index}" for index in range(500)]),
-    Case("exclude_ids, 10", exclude_ids=list(range(10))),
-    Case("exclude_ids, 100,000", exclude_ids=list(range(100_000))),
-    Case("item_id", item_id=7),
+    Case("exclude_ids, 10", exclude_ids=[ID_STRIDE * row for row in range(10)]),
+    Case("exclude_ids, 100,000", exclude_ids=[ID_STRIDE * row for row in range(100_000)]),
+    Case("item_id", item_id=7 * ID_STRIDE),
     Case("batch of 10", query_count=10),
     Case("batch of 1,000", query_count=1000),
 ]

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "absl/strings/ascii.h"
@@ -61,15 +62,22 @@ absl::StatusOr<std::vector<uint64_t>> CollectIds(const BlocklistFlags& flags) {
   return ids;
 }
 
-// The change is durable already, so a router that lags is reported and fails nothing.
-void WaitForRouters(AdminClient& admin) {
+absl::StatusOr<std::set<std::string>> ListRouters(AdminClient& admin, bool only_confirmed) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto status, admin.GetStatus(/*omit_replicas=*/true));
+  std::set<std::string> names;
+  for (const v1::RouterStatus& router : status.routers()) {
+    if (router.blocklist_confirmed() || !only_confirmed) names.insert(router.name());
+  }
+  return names;
+}
+
+// The change is durable already, so a router that lags is reported and fails nothing. A router
+// whose lease has expired may still serve, so the absence of routers is no confirmation.
+void WaitForRouters(AdminClient& admin, const std::set<std::string>& routers) {
   const TimePoint deadline = Clock::now() + kConfirmationTimeout;
-  while (Clock::now() < deadline) {
-    const auto status = admin.GetStatus(/*omit_replicas=*/true);
-    if (status.ok() &&
-        std::ranges::all_of(status->routers(), &v1::RouterStatus::blocklist_confirmed)) {
-      return;
-    }
+  while (!routers.empty() && Clock::now() < deadline) {
+    const auto confirmed_routers = ListRouters(admin, /*only_confirmed=*/true);
+    if (confirmed_routers.ok() && std::ranges::includes(*confirmed_routers, routers)) return;
     SleepFor(kPollInterval, {});
   }
   fmt::print(stderr, "the change is saved, but not every router has confirmed it yet\n");
@@ -78,10 +86,11 @@ void WaitForRouters(AdminClient& admin) {
 absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (flags.id_arguments.empty() && flags.file.empty()) throw CLI::RequiredError("ID or --file");
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, CollectIds(flags));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto routers, ListRouters(admin, /*only_confirmed=*/false));
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t blocked_id_count, flags.action == "add"
                                                                  ? admin.UpdateBlocklist(ids, {})
                                                                  : admin.UpdateBlocklist({}, ids));
-  WaitForRouters(admin);
+  WaitForRouters(admin, routers);
   fmt::print("the blocklist holds {} ids\n", blocked_id_count);
   return absl::OkStatus();
 }

@@ -2,11 +2,19 @@
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
 #include <functional>
 
 namespace lockstep::cluster {
 
 static_assert(std::endian::native == std::endian::little);
+
+uint64_t GetBlocklistFingerprint(std::string_view digest) {
+  const std::string_view prefix = digest.substr(0, 2 * sizeof(uint64_t));
+  uint64_t fingerprint = 0;
+  std::from_chars(prefix.data(), prefix.data() + prefix.size(), fingerprint, 16);
+  return fingerprint;
+}
 
 std::string SerializeBlockedIds(std::span<const uint64_t> ids) {
   return {reinterpret_cast<const char*>(ids.data()), ids.size_bytes()};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/types.h"
 
 namespace lockstep::cluster {
 
@@ -18,7 +19,12 @@ struct Blocklist {
   // Empty for the empty blocklist of a table without one.
   std::string digest;
   std::vector<uint64_t> ids;
+  // The same ids.
+  index::IdSet id_set = index::IdSet(ids.begin(), ids.end());
 };
+
+// Returns the first 64 bits of a blocklist's digest, or 0 for an empty digest.
+uint64_t GetBlocklistFingerprint(std::string_view digest);
 
 std::string SerializeBlockedIds(std::span<const uint64_t> ids);
 absl::StatusOr<std::vector<uint64_t>> ParseBlockedIds(std::string_view bytes);

@@ -14,8 +14,8 @@ namespace lockstep::index {
 
 inline constexpr size_t kIdBatchSize = 32;
 
-// Returns a mask with bit i set if `query` excludes `ids[i]`. The at most kIdBatchSize binary
-// searches advance together, so that their cache misses overlap.
+// Returns a mask with bit i set if `query` excludes `ids[i]`. The at most kIdBatchSize lookups
+// advance together, so that their cache misses overlap.
 uint32_t FindExcludedIds(const SearchQuery& query, std::span<const uint64_t> ids);
 
 // Erases the elements from index `begin` on whose `get_id(element)` is excluded by `query`, and

@@ -278,6 +278,8 @@ TEST_P(ExactSearchTest, OmitsExcludedAndBlockedIds) {
     std::iota(blocked_ids.begin(), blocked_ids.end(), first_blocked_id);
     ExpectExactResults(vectors, {.limit = 20, .exclude_ids = best_ids, .blocked_ids = blocked_ids});
   }
+  const IdSet id_set(best_ids.begin(), best_ids.end());
+  ExpectExactResults(vectors, {.limit = 20, .blocked_ids = best_ids, .blocked_id_set = &id_set});
 }
 
 TEST_P(ExactSearchTest, MatchesBruteForceOnRandomSmallIntegers) {

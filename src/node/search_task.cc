@@ -85,7 +85,8 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
                             .limit = query.limit(),
                             .filter = query.has_filter() ? &task.filter : nullptr,
                             .exclude_ids = MakeSpan(query.exclude_ids()),
-                            .blocked_ids = task.catalog->blocklist->ids};
+                            .blocked_ids = task.catalog->blocklist->ids,
+                            .blocked_id_set = &task.catalog->blocklist->id_set};
   if (query.has_minimum_score()) search.minimum_score = query.minimum_score();
   return search;
 }
@@ -165,6 +166,8 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   reply.set_manifest_digest(task.version->loaded->digest);
   *reply.mutable_shards() = task.query.shards();
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
+  reply.set_blocklist_fingerprint(
+      cluster::GetBlocklistFingerprint(task.catalog->blocklist->digest));
   FillHits(task.result, reply);
 }
 

@@ -18,7 +18,7 @@ constexpr uint64_t kSpareCacheBytes = 64 << 20;
 RoutesSource::RoutesSource(cluster::BlobCache& cache, std::function<void()> on_change)
     : cache_(cache),
       on_change_(std::move(on_change)),
-      blocklist_follower_(cache, "", [this](const auto& blocklist) { ApplyBlocklist(*blocklist); }),
+      blocklist_follower_(cache, "", [this](const auto& blocklist) { ApplyBlocklist(blocklist); }),
       version_loader_(
           [this](const cluster::TablePointer& table, const std::stop_token& stop_token) {
             if (stop_token.stop_requested() || LoadVersions(*table)) return;
@@ -61,15 +61,13 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
   on_change_();
 }
 
-void RoutesSource::ApplyBlocklist(const cluster::Blocklist& blocklist) {
+void RoutesSource::ApplyBlocklist(const std::shared_ptr<const cluster::Blocklist>& blocklist) {
   std::shared_ptr<const BlockedIds> ids;
-  if (!blocklist.ids.empty()) {
-    ids = std::make_shared<const BlockedIds>(blocklist.ids.begin(), blocklist.ids.end());
-  }
+  if (!blocklist->ids.empty()) ids = {blocklist, &blocklist->id_set};
   UpdateRoutes([&] {
     has_blocklist_ = true;
     blocked_ids_.swap(ids);
-    snapshot_.blocklist_digest = blocklist.digest;
+    snapshot_.blocklist_digest = blocklist->digest;
   });
 }
 

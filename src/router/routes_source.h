@@ -46,7 +46,7 @@ class RoutesSource {
 
   // Applies `change` under the lock, and publishes a snapshot.
   void UpdateRoutes(const std::function<void()>& change);
-  void ApplyBlocklist(const cluster::Blocklist& blocklist);
+  void ApplyBlocklist(const std::shared_ptr<const cluster::Blocklist>& blocklist);
   // Returns false if a load failed.
   bool LoadVersions(const internal::RoutingTable& table);
   absl::StatusOr<LoadedVersion> LoadVersion(const internal::VersionEntry& entry,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/blocklist.h"
+
 namespace lockstep::router {
 namespace {
 
@@ -30,6 +32,14 @@ bool IsOrdered(const internal::SubReply& reply) {
                                      {ids[position], scores[position]});
   }
   return is_ordered;
+}
+
+// Returns whether the node omitted the ids of the table's blocklist, which is at least as new as
+// the one that the router has loaded.
+bool AppliedBlocklist(const internal::SubReply& reply, const internal::RoutingTable& table) {
+  return reply.blocklist_fingerprint() != 0 &&
+         reply.blocklist_fingerprint() ==
+             cluster::GetBlocklistFingerprint(table.blocklist().digest());
 }
 
 }  // namespace
@@ -89,7 +99,9 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
                          [](uint64_t id, float score) { return index::Hit{id, score}; });
 
   const size_t excluded_count = query.exclude_ids.size();
-  if (const BlockedIds* blocked_ids = query.task.routes->blocked_ids.get()) {
+  const Routes& routes = *query.task.routes;
+  if (const BlockedIds* blocked_ids = routes.blocked_ids.get();
+      blocked_ids != nullptr && !AppliedBlocklist(reply, *routes.table)) {
     for (const uint64_t id : reply.ids()) blocked_ids->prefetch(id);
     const auto kept_end =
         std::remove_if(query.hits.begin() + offset, query.hits.end(), [&](const index::Hit& hit) {
