@@ -48,6 +48,8 @@ long syscall(long number, ...) {
   if (number == SYS_futex && (arguments[1] & FUTEX_CLOCK_REALTIME) != 0 && arguments[3] != 0) {
     deadline = *(const struct timespec*)arguments[3];
     deadline.tv_sec -= GetOffsetSeconds();
+    // Abseil passes an expired timeout as 1 ns, and the kernel refuses a negative one.
+    if (deadline.tv_sec < 0) deadline.tv_sec = 0;
     arguments[3] = (long)&deadline;
   }
   return real_syscall(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4],

@@ -62,6 +62,10 @@ class Server:
             self._process.wait(timeout=60)
             self._process = None
 
+    def is_paused(self):
+        threads = Path(f"/proc/{self._process.pid}/task").iterdir()
+        return all("\nState:\tT" in (thread / "status").read_text() for thread in threads)
+
     def get_exit_status(self):
         """Returns None unless the process has exited without a call of stop."""
         return self._process and self._process.poll()

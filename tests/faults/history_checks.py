@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 
 from faults.answer_checks import BlocklistHistory
 from faults.record import Violation, get_action, list_targets
+from faults.workload import SHORTFALL_MESSAGE
 
 # A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
 MAX_OVERHEAD_BYTES = 160 << 20
@@ -181,6 +182,15 @@ def check_replica_floor(record):
                 yield Violation("P7", status["start_time"], message)
 
 
+def check_refusals(record):
+    """P7: every version fits, so a rollout lacks memory only while nodes have failed."""
+    for command in record.commands:
+        faults = record.list_faults(command["start_time"], command["end_time"])
+        has_lost_nodes = any(list_targets(fault, "node") for fault in faults)
+        if SHORTFALL_MESSAGE in command["stderr"] and not has_lost_nodes:
+            yield Violation("P7", command["start_time"], command["stderr"].strip())
+
+
 def is_outage(fault):
     """Returns whether the fault is beyond P8."""
     return fault["fault"].endswith(" everything") and get_action(fault) == "kill"
@@ -255,6 +265,7 @@ HISTORY_CHECKS = [
     check_warm_first,
     check_memory_limit,
     check_replica_floor,
+    check_refusals,
     check_availability,
     check_durability,
     check_containment,

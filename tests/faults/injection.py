@@ -134,11 +134,12 @@ def get_backup_directory(server):
     return server.data_directory.with_suffix(".backup")
 
 
-def back_up_disk(server):
-    """Saves what restore_old_disk brings back."""
-    server.send_signal(signal.SIGSTOP)
-    shutil.copytree(get_disk(server), get_backup_directory(server))
-    server.send_signal(signal.SIGCONT)
+def back_up_disks(deployment):
+    """Saves what restore_old_disk brings back. Copies from different moments would corrupt etcd."""
+    with ACTIONS["pause"](deployment, deployment.servers, None):
+        wait_until(lambda: all(server.is_paused() for server in deployment.servers), "the pause")
+        for server in deployment.servers:
+            shutil.copytree(get_disk(server), get_backup_directory(server))
 
 
 def restore_old_disk(server, random):

@@ -13,7 +13,7 @@ from harness.binary import BINARY
 
 from faults.dataset import Dataset, DatasetOptions
 from faults.deployment import ZONE_COUNT, Deployment
-from faults.injection import ACTIONS, TARGETS, back_up_disk
+from faults.injection import ACTIONS, TARGETS, back_up_disks
 from faults.recorder import Recorder
 from faults.workload import CommandError, Operator
 
@@ -84,8 +84,7 @@ class ScenarioRun:
         self._operator.activate_first_version()
         self._wait_for_status(self._is_steady, "the steady state")
         if any("old_disk" in fault for fault in scenario.faults):
-            for server in self._deployment.servers:
-                back_up_disk(server)
+            back_up_disks(self._deployment)
         self._recorder.start_clients(
             self._directory, scenario.qps_per_client, scenario.k, self._seed
         )

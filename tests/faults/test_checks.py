@@ -173,6 +173,9 @@ DEFECTIVE_RECORDS = {
     "P7 peak": dict(statuses=[make_status(2, peak_index_bytes=LIMIT_BYTES + 1)]),
     "P7 resident set": dict(statuses=[make_status(2, resident_set_bytes=1 << 30)]),
     "P7 replicas in one zone": dict(statuses=[make_status(2, zone="zone-0")]),
+    "P7 needless refusal": dict(
+        commands=[make_command(5, "rollout", exit_status=1, stderr="does not fit in index memory")]
+    ),
     "P7 floor": dict(statuses=[make_status(2, serving_count=1)]),
     "P7 floor with a dead node": dict(
         statuses=[make_status(5, serving_count=0)], faults=[make_fault("kill node", ["node-1"])]

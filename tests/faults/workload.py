@@ -22,7 +22,9 @@ PHASES_BY_CHANGE = {
     "bad_versions": ["staging"],
 }
 BUSY_EXIT_STATUS = 75
-MAX_BUSY_COUNT = 100
+# check_refusals decides whether a lost node justifies this refusal.
+SHORTFALL_MESSAGE = "does not fit in index memory"
+MAX_ATTEMPT_COUNT = 200
 RETENTION_S = 0.5
 
 
@@ -126,9 +128,10 @@ class Operator:
             pass
 
     def _run_command(self, *arguments, must_fail=False, **expectations):
-        for _ in range(MAX_BUSY_COUNT):
+        for _ in range(MAX_ATTEMPT_COUNT):
             event = self._recorder.run_command(*arguments, must_fail=must_fail, **expectations)
-            if event["exit_status"] != BUSY_EXIT_STATUS:
+            lacks_memory = not must_fail and SHORTFALL_MESSAGE in event["stderr"]
+            if event["exit_status"] != BUSY_EXIT_STATUS and not lacks_memory:
                 break
             time.sleep(0.2)
         if event["exit_status"] != int(must_fail):
