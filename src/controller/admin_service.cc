@@ -184,7 +184,8 @@ grpc::Status AdminService::ListReferences(grpc::ServerContext* context,
                                                return 0;
                                              })
                                  .status());
-    for (const std::string& version : validating_versions) response->add_versions(version);
+    for (const std::string& version : validating_versions)
+      response->add_validating_versions(version);
     return absl::OkStatus();
   });
 }

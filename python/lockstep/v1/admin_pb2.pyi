@@ -408,6 +408,7 @@ class ListReferencesResponse(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     VERSIONS_FIELD_NUMBER: builtins.int
     BLOB_DIGESTS_FIELD_NUMBER: builtins.int
+    VALIDATING_VERSIONS_FIELD_NUMBER: builtins.int
     @property
     def versions(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
         """The active, previous and staged versions and the rollback target, with all of their blobs."""
@@ -416,12 +417,17 @@ class ListReferencesResponse(google.protobuf.message.Message):
     def blob_digests(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
         """Their manifests, and the blocklist."""
         pass
+    @property
+    def validating_versions(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """The names in StartRollout calls in progress, which may be repeated or name no version."""
+        pass
     def __init__(self,
         *,
         versions: typing.Optional[typing.Iterable[typing.Text]] = ...,
         blob_digests: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        validating_versions: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["blob_digests",b"blob_digests","versions",b"versions"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["blob_digests",b"blob_digests","validating_versions",b"validating_versions","versions",b"versions"]) -> None: ...
 global___ListReferencesResponse = ListReferencesResponse
 
 class GetStatusRequest(google.protobuf.message.Message):

@@ -107,6 +107,11 @@ absl::StatusOr<google::protobuf::RepeatedPtrField<internal::NodeEntry>::iterator
 absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
                                       const v1::RolloutOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
+  if (IsSameVersion(candidate.version, draft.table.next())) {
+    v1::Rollout& rollout = *FindOpenRollout(draft);
+    *rollout.mutable_options() = options;
+    return rollout.id();
+  }
   LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
   if (IsSameVersion(candidate.version, draft.table.active())) return RepeatRollout(draft, options);
   if (candidate.checked_epoch != draft.table.epoch()) {

@@ -68,6 +68,13 @@ TEST_F(CoreTest, HoldStopsAtStagedUntilActivate) {
               HasError(StatusCode::kFailedPrecondition, "rollback"));
 }
 
+TEST_F(CoreTest, RepeatedRolloutJoinsTheOneInProgress) {
+  const absl::StatusOr<uint64_t> rollout_id = cluster.BeginRollout(second, MakeHoldOptions());
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.BeginRollout(second), rollout_id);
+  EXPECT_EQ(GetTable().epoch(), 2);
+}
+
 TEST_F(CoreTest, ActivationWaitsForReplicasThatRestartedAfterStaging) {
   RunRollout(second, MakeHoldOptions());
   cluster.GetNode(0).warm_digests.clear();

@@ -128,7 +128,10 @@ std::string ApplyRetention(Draft& draft) {
       return fmt::format("the retire command to free the withdrawn version {}", name);
     }
     if (draft.wall_time_ms < retention.earliest_time_ms()) {
-      const std::chrono::milliseconds remaining(retention.earliest_time_ms() - draft.wall_time_ms);
+      const std::chrono::milliseconds remaining(
+          std::min(retention.earliest_time_ms(),
+                   retention.has_latest_time_ms() ? retention.latest_time_ms() : INT64_MAX) -
+          draft.wall_time_ms);
       return fmt::format("the retention of version {} to end in {}", name,
                          FormatDuration(std::chrono::ceil<std::chrono::seconds>(remaining)));
     }

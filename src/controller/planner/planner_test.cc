@@ -209,6 +209,16 @@ TEST(PlannerTest, RefreshLoadsOnlyTheChangedSegments) {
   EXPECT_EQ(cluster.fewest_active_replicas, 3);
 }
 
+TEST(PlannerTest, SlightlyUnevenShardsCauseNoMoves) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const Candidate base = MakeCandidate("v1", "a", MakeSkewedSizes(kShardCount, 1.3, seed));
+    TestCluster cluster(seed % 2 == 0 ? 6 : 12);
+    ASSERT_OK(cluster.CompleteRollout(base));
+    ASSERT_OK(cluster.CompleteRollout(MakeRefresh("r1", base, {0, 1, 2, 3, 4, 5})));
+    EXPECT_EQ(cluster.CountLoads(), (kShardCount + 6) * 3) << "seed " << seed;
+  }
+}
+
 TEST(PlannerTest, RefreshTrimsUnchangedReplicasWhenNoMemoryIsFree) {
   const Candidate base = MakeEvenVersion("v1");
   TestCluster cluster = StartCluster(12, 1.01, base);

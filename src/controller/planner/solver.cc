@@ -13,9 +13,15 @@ constexpr int64_t kSearchWorkLimit = 4'000'000;
 constexpr double kBalanceTolerance = 0.1;
 constexpr double kSizeClassesPerDoubling = 4;
 
-// Rounding makes nodes with the same number of similar segments tie, so that the layout decides.
-uint64_t RoundToSegments(uint64_t load_bytes, uint64_t segment_bytes) {
-  return (load_bytes + (segment_bytes / 2)) / std::max<uint64_t>(segment_bytes, 1);
+// Replaces each load by its excess over the lowest one, in whole segments. Nodes with the same
+// number of similar segments then tie, so that the layout decides among them.
+template <typename Rank>
+void RoundLoads(std::vector<Rank>& ranks, uint64_t Rank::* load, uint64_t segment_bytes) {
+  if (ranks.empty()) return;
+  const uint64_t lowest = std::ranges::min(ranks, {}, load).*load;
+  for (Rank& rank : ranks) {
+    rank.*load = (rank.*load - lowest + (segment_bytes / 2)) / std::max<uint64_t>(segment_bytes, 1);
+  }
 }
 
 // Returns the zones in which another replica of `segment` would exceed the cap.
@@ -210,12 +216,14 @@ std::vector<Solver::NodeRank> Solver::RankNodes(SegmentIndex segment,
     ranks.push_back(
         {.needs_room = !target_.HasRoom(node, entry.size_bytes),
          .needs_fetch = resident == nullptr && std::ranges::count(entry.cached_nodes, node) == 0,
-         .goal_segment_count = RoundToSegments(target_.GetGoalBytes(node), entry.size_bytes),
-         .used_segment_count = RoundToSegments(target_.GetUsedBytes(node), entry.size_bytes),
+         .goal_load = target_.GetGoalBytes(node),
+         .total_load = target_.GetUsedBytes(node),
          .layout_cost = shared_counts[node],
          .tie_breaker = GetTieBreaker(segment, node),
          .node = node});
   }
+  RoundLoads(ranks, &NodeRank::goal_load, entry.size_bytes);
+  RoundLoads(ranks, &NodeRank::total_load, entry.size_bytes);
   return ranks;
 }
 

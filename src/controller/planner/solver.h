@@ -55,8 +55,8 @@ class Solver {
   struct NodeRank {
     bool needs_room;
     bool needs_fetch;
-    uint64_t goal_segment_count;
-    uint64_t used_segment_count;
+    uint64_t goal_load;
+    uint64_t total_load;
     int32_t layout_cost;
     uint64_t tie_breaker;
     NodeIndex node;
