@@ -265,5 +265,5 @@ def undrain_node(session: AdminSession, node: str) -> Operation[None]:
 
 
 def remove_node(session: AdminSession, node: str) -> Operation[None]:
-    """Forgets a node that is not live, and rebuilds its replicas without a grace period."""
+    """Removes a node that is not live, and rebuilds its replicas without a grace period."""
     yield from session._send_node_command("RemoveNode", node)

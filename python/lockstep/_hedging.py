@@ -84,7 +84,7 @@ class RouterPool:
                 starts_attempt = next_attempt_time == silence_time or self._take_hedge_token()
                 next_attempt_time = silence_time
             elif reply.call not in start_times:
-                # The loser of an earlier hedge in the same operation.
+                # The redundant attempt of an earlier hedge in the same operation.
                 starts_attempt = False
             elif isinstance(reply.outcome, LockstepError):
                 del start_times[reply.call]
@@ -119,9 +119,11 @@ class RouterPool:
         with self._lock:
             self._penalty_ends[address] = now + PENALTY_S
 
-    def _record_success(self, winner: Call, start_times: dict[Call, float], now: float) -> None:
+    def _record_success(
+        self, answered_call: Call, start_times: dict[Call, float], now: float
+    ) -> None:
         for call, start_time in start_times.items():
-            if start_time < start_times[winner]:
+            if start_time < start_times[answered_call]:
                 self._penalize_router(call.address, now)
         with self._lock:
-            self._latencies[winner.method].add_latency(now - start_times[winner])
+            self._latencies[answered_call.method].add_latency(now - start_times[answered_call])

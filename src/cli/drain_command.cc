@@ -58,7 +58,7 @@ CommandRunner ConfigureRemove(CLI::App& command) {
 const Command kDrainCommand("drain-node", "Move a node's replicas to other nodes", ConfigureDrain);
 const Command kUndrainCommand("undrain-node", "Let a drained node take replicas again",
                               ConfigureUndrain);
-const Command kRemoveCommand("remove-node", "Forget a stopped node and rebuild its replicas now",
+const Command kRemoveCommand("remove-node", "Remove a stopped node and rebuild its replicas now",
                              ConfigureRemove);
 
 }  // namespace

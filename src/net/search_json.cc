@@ -47,7 +47,9 @@ class RequestReader final : public nlohmann::json::json_sax_t {
 
   bool key(std::string& name) override {
     Level& level = levels_.back();
-    level.field = level.message->GetDescriptor()->FindFieldByName(name);
+    const auto& descriptor = *level.message->GetDescriptor();
+    level.field = descriptor.FindFieldByName(name);
+    if (level.field == nullptr) level.field = descriptor.FindFieldByCamelcaseName(name);
     if (level.field == nullptr || level.field->index() >= 64) return false;
     const uint64_t field_bit = uint64_t{1} << level.field->index();
     return (std::exchange(level.seen_fields, level.seen_fields | field_bit) & field_bit) == 0;

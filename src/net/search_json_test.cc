@@ -30,8 +30,9 @@ TEST(SearchJsonTest, ParsesLikeProtobuf) {
   ExpectSameParse(kRequest);
   ExpectSameParse<v1::BatchSearchRequest>(
       fmt::format(R"({{"requests":[{0},{{}},{0}]}})", kRequest));
-  for (const std::string_view text : {"", "[]", "1", "null", "{} x", R"({"item_id":1,"item_id":2})",
-                                      R"({"minEpoch":"1"})", R"({"unknown":1})"}) {
+  for (const std::string_view text :
+       {"", "[]", "1", "null", "{} x", R"({"item_id":1,"item_id":2})", R"({"minEpoch":"1"})",
+        R"({"minEpoch":1,"min_epoch":2})", R"({"MinEpoch":1})", R"({"unknown":1})"}) {
     ExpectSameParse(text);
   }
   ExpectSameParse(std::string_view("{}\0x", 4));
