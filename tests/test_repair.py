@@ -1,4 +1,4 @@
-"""Nodes that die, join and leave under load."""
+"""Nodes that fail, join and leave under load."""
 
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries
@@ -25,7 +25,7 @@ def wait_for_replicas(cluster, expected_counts):
     )
 
 
-def test_dead_node_is_replaced_and_takes_its_share_again_after_its_return(cluster):
+def test_failed_node_is_replaced_and_takes_its_share_again_after_its_return(cluster):
     with BackgroundLoad(cluster, QUERIES) as load:
         cluster.nodes[0].kill()
         wait_for_replicas(cluster, [6, 6, 12, 6, 6])

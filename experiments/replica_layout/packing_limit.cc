@@ -27,7 +27,7 @@ double FindLowestFactor(double skew, uint64_t seed) {
   // From above, because a user's limit must work whenever it is at least the result.
   for (int percent = 145;; --percent) {
     cluster.RationMemory(percent / 100.0);
-    if (!cluster.Predict(make_version("v2")).ok()) return (percent + 1) / 100.0;
+    if (!cluster.PredictWaves(make_version("v2")).ok()) return (percent + 1) / 100.0;
   }
 }
 

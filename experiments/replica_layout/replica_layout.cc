@@ -112,10 +112,10 @@ void PrintState(std::string_view layout, std::string_view state, const TestClust
 
 void CompareStates(std::string_view name, controller::Layout layout) {
   TestCluster cluster(kNodeCount, {.placement = {.layout = layout}});
-  const auto print_with_dead_node = [&](std::string_view state) {
+  const auto print_with_failed_node = [&](std::string_view state) {
     PrintState(name, state, cluster);
     TestCluster damaged = KillWorstNode(cluster);
-    PrintState(name, fmt::format("{}, one dead", state), damaged);
+    PrintState(name, fmt::format("{}, one failed", state), damaged);
     return damaged;
   };
   const auto make_version = [](const std::string& version, uint64_t seed) {
@@ -124,15 +124,15 @@ void CompareStates(std::string_view name, controller::Layout layout) {
   };
   LOCKSTEP_CHECK(cluster.CompleteRollout(make_version("v1", 1)).ok());
   cluster.RationMemory(1.4);
-  print_with_dead_node("steady");
+  print_with_failed_node("steady");
 
   v1::RolloutOptions hold;
   hold.set_hold(true);
   LOCKSTEP_CHECK(cluster.BeginRollout(make_version("v2", 2), hold).ok());
   cluster.RunUntilStable();
-  TestCluster damaged = print_with_dead_node("staged");
+  TestCluster damaged = print_with_failed_node("staged");
   damaged.AdvanceTime(1min);
-  PrintState(name, "staged, one dead, repaired", damaged);
+  PrintState(name, "staged, one failed, repaired", damaged);
   for (auto& [node_name, node] : damaged.nodes) node.live = true;
   damaged.RunUntilStable();
   PrintState(name, "staged, returned empty", damaged);
@@ -144,9 +144,9 @@ void CompareStates(std::string_view name, controller::Layout layout) {
 
   LOCKSTEP_CHECK(cluster.ApplyCommand(controller::ReleaseHold).ok());
   cluster.RunUntilStable();
-  print_with_dead_node("activated");
+  print_with_failed_node("activated");
   cluster.AdvanceTime(1h);
-  print_with_dead_node("complete");
+  print_with_failed_node("complete");
 }
 
 }  // namespace

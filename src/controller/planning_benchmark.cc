@@ -19,7 +19,7 @@ void MeasureRollout(benchmark::State& state) {
     const Candidate version = make_version("v2", 2);
 
     TimePoint start_time = Clock::now();
-    const absl::StatusOr<v1::RolloutPlan> plan = cluster.Predict(version);
+    const absl::StatusOr<v1::RolloutPlan> plan = cluster.PredictWaves(version);
     state.SetIterationTime(ToSeconds(Clock::now() - start_time));
     state.SetLabel(plan.ok() ? fmt::format("{} waves", plan->waves_size()) : "refused");
     state.counters["table_kB"] = cluster.GetTable().ByteSizeLong() / 1e3;

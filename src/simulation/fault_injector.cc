@@ -53,29 +53,29 @@ void FaultInjector::InjectFault() {
     world_.etcd.SetAvailable(false);
     scheduler.ScheduleEvent(duration, [this] { world_.etcd.SetAvailable(true); });
   } else {
-    InjectProcessFault(DrawVictims(), duration);
+    InjectProcessFault(DrawTargets(), duration);
   }
   recovery_time_ = std::max(recovery_time_, scheduler.GetTime() + duration + kRecoveryDelay);
 }
 
-std::vector<Process*> FaultInjector::DrawVictims() {
+std::vector<Process*> FaultInjector::DrawTargets() {
   Scheduler& scheduler = world_.scheduler;
   if (scheduler.DrawChance(0.25)) return {world_.routers[scheduler.DrawIndex(2)].get()};
   if (scheduler.DrawChance(0.25)) return {world_.controllers[scheduler.DrawIndex(2)].get()};
   const ClusterShape& shape = world_.shape;
   const bool whole_zone = shape.zone_count > 1 && scheduler.DrawChance(0.2);
-  std::vector<Process*> victims;
+  std::vector<Process*> targets;
   for (size_t index = scheduler.DrawIndex(whole_zone ? shape.zone_count : shape.node_count);
        index < shape.node_count; index += whole_zone ? shape.zone_count : shape.node_count) {
-    victims.push_back(world_.nodes.at(fmt::format("node-{}", index)).get());
+    targets.push_back(world_.nodes.at(fmt::format("node-{}", index)).get());
   }
-  return victims;
+  return targets;
 }
 
-void FaultInjector::InjectProcessFault(const std::vector<Process*>& victims, Duration duration) {
+void FaultInjector::InjectProcessFault(const std::vector<Process*>& targets, Duration duration) {
   Scheduler& scheduler = world_.scheduler;
   const size_t fault = scheduler.DrawIndex(static_cast<size_t>(ProcessFault::kCount));
-  for (Process* process : victims) {
+  for (Process* process : targets) {
     scheduler.TraceEvent("{} has ProcessFault {} for {:.1f} s", process->GetName(), fault,
                          ToSeconds(duration));
     switch (static_cast<ProcessFault>(fault)) {

@@ -27,8 +27,8 @@ class FaultInjector {
  private:
   void ScheduleFault();
   void InjectFault();
-  std::vector<Process*> DrawVictims();
-  void InjectProcessFault(const std::vector<Process*>& victims, Duration duration);
+  std::vector<Process*> DrawTargets();
+  void InjectProcessFault(const std::vector<Process*>& targets, Duration duration);
   void RestoreEtcd();
   bool HasRecovered() const;
 

@@ -169,7 +169,7 @@ class PlannedWave(google.protobuf.message.Message):
     LOADED_BYTES_FIELD_NUMBER: builtins.int
     AFTER_ACTIVATION_FIELD_NUMBER: builtins.int
     unloaded_replica_count: builtins.int
-    """Replicas removed to make room for this wave."""
+    """Replicas removed to free memory for this wave."""
 
     loaded_replica_count: builtins.int
     loaded_bytes: builtins.int

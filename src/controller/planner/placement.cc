@@ -106,10 +106,10 @@ uint32_t Placement::GetProtectedCount(SegmentIndex segment, Priority priority) c
 }
 
 bool Placement::IsEvictable(SegmentIndex segment, NodeIndex node, Priority priority) const {
-  const Replica& victim = *FindReplica(segment, node);
-  if (!IsHeld(victim)) return false;
+  const Replica& removed = *FindReplica(segment, node);
+  if (!IsHeld(removed)) return false;
   // A warm replica can only be covered by warm ones.
-  const bool needs_warm = victim.status == ReplicaStatus::kWarm;
+  const bool needs_warm = removed.status == ReplicaStatus::kWarm;
   const uint32_t remaining_count = CountTowardsFloor(segment, [&](const Replica& replica) {
     return replica.node != node && IsHeld(replica) &&
            (needs_warm ? IsServing(replica) : IsEligible(replica.node));

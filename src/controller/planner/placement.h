@@ -16,7 +16,7 @@ using SegmentIndex = uint32_t;
 
 // How the shards of one node are distributed over the nodes of the other zones.
 enum class Layout : uint8_t {
-  // Over as many nodes as possible, so that they share the load of a dead node.
+  // Over as many nodes as possible, so that they share the load of a failed node.
   kSpread,
   // Over one node per zone.
   kMirrored,
@@ -26,7 +26,7 @@ struct PlacementPolicy {
   uint32_t replicas = 3;
   uint32_t min_replicas = 2;
   // Applies when there is one zone per replica; otherwise only kMirrored keeps the fan-out low.
-  // kMirrored lowers the fan-out of hedges and failovers, but a dead node then raises the load of
+  // kMirrored lowers the fan-out of hedges and failovers, but a failed node then raises the load of
   // its mirrors by half. Choose it if nodes have that headroom (journal/replica-layout.md).
   Layout layout = Layout::kSpread;
 
@@ -112,7 +112,7 @@ class Placement {
   uint64_t GetUsedBytes(NodeIndex node) const { return used_bytes_[node]; }
   // The node's share of the goal version, which stands for its query load.
   uint64_t GetGoalBytes(NodeIndex node) const { return goal_bytes_[node]; }
-  bool HasRoom(NodeIndex node, uint64_t size_bytes) const {
+  bool HasFreeBytes(NodeIndex node, uint64_t size_bytes) const {
     return used_bytes_[node] + size_bytes <= nodes_[node].limit_bytes;
   }
 

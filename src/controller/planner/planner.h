@@ -9,7 +9,7 @@
 
 namespace lockstep::controller {
 
-// Replicas for which the planner found no room.
+// Replicas for which the planner found no free memory.
 struct Shortfall {
   uint32_t replica_count = 0;
   uint64_t size_bytes = 0;

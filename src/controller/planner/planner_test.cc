@@ -144,17 +144,17 @@ TEST(PlannerTest, SingleReplicaNodesNeedTwiceTheMemoryOrSpareNodes) {
   EXPECT_OK(doubled.CompleteRollout(MakeEvenVersion("v2", 1)));
   EXPECT_EQ(MeasureFanOut(doubled), kShardCount);
 
-  TestCluster spared = StartCluster(144, 1.4);
-  EXPECT_THAT(spared.BeginRollout(MakeEvenVersion("v2", 1)),
+  TestCluster with_spares = StartCluster(144, 1.4);
+  EXPECT_THAT(with_spares.BeginRollout(MakeEvenVersion("v2", 1)),
               HasError(absl::StatusCode::kResourceExhausted, "48 replicas"));
   for (uint32_t index = 0; index < 48; ++index) {
-    spared.AddNode(index % 3, spared.GetNode(0).limit_bytes);
+    with_spares.AddNode(index % 3, with_spares.GetNode(0).limit_bytes);
   }
   for (const std::string name : {"v2", "v3", "v4"}) {
-    ASSERT_OK(spared.CompleteRollout(MakeEvenVersion(name, 1)));
-    ExpectReplicasInDistinctZones(spared);
+    ASSERT_OK(with_spares.CompleteRollout(MakeEvenVersion(name, 1)));
+    ExpectReplicasInDistinctZones(with_spares);
   }
-  EXPECT_EQ(spared.fewest_active_replicas, 2);
+  EXPECT_EQ(with_spares.fewest_active_replicas, 2);
 }
 
 TEST(PlannerTest, RefusesWithTheShortfallAndChangesNothing) {
@@ -168,9 +168,9 @@ TEST(PlannerTest, RefusesWithTheShortfallAndChangesNothing) {
 TEST(PlannerTest, WaitsForASuspectNodeAndRefusesWithoutALostOne) {
   TestCluster cluster = StartCluster(12, 1.4);
   cluster.GetNode(0).live = false;
-  EXPECT_OK(cluster.Predict(MakeEvenVersion("v2")));
+  EXPECT_OK(cluster.PredictWaves(MakeEvenVersion("v2")));
   cluster.AdvanceTime(kGracePeriod);
-  EXPECT_THAT(cluster.Predict(MakeEvenVersion("v2")),
+  EXPECT_THAT(cluster.PredictWaves(MakeEvenVersion("v2")),
               HasError(absl::StatusCode::kResourceExhausted, "11 available nodes of 12"));
 }
 
@@ -184,7 +184,7 @@ TEST(PlannerTest, RefusesAFirstVersionWhoseReplicasDoNotAllFit) {
 TEST(PlannerTest, DryRunPredictsTheLoadsAndThePeaks) {
   TestCluster cluster = StartCluster(12, 1.4);
   const Candidate version = MakeEvenVersion("v2", 1);
-  const absl::StatusOr<v1::RolloutPlan> plan = cluster.Predict(version);
+  const absl::StatusOr<v1::RolloutPlan> plan = cluster.PredictWaves(version);
   ASSERT_OK(plan);
   std::vector<uint32_t> loaded_counts;
   for (const v1::PlannedWave& wave : plan->waves())
@@ -261,7 +261,7 @@ TEST(PlannerTest, WaitsWithoutTrimmingWhileTheVersionCannotFit) {
   EXPECT_EQ(cluster.fewest_active_replicas, 2);
 }
 
-TEST(PlannerTest, FinishesWithOneDeadNodeAtOnePointFiveTimesSteadyMemory) {
+TEST(PlannerTest, FinishesWithOneFailedNodeAtOnePointFiveTimesSteadyMemory) {
   for (int step_count = 0; step_count < 8; ++step_count) {
     SCOPED_TRACE(step_count);
     TestCluster cluster = StartCluster(12, 1.51);
@@ -328,7 +328,7 @@ TEST(PlannerTest, DrainReplacesEachReplicaBeforeItIsRemoved) {
   ExpectReplicasInDistinctZones(cluster);
 }
 
-TEST(PlannerTest, DrainWithoutRoomStopsAtTheFloor) {
+TEST(PlannerTest, DrainWithoutFreeMemoryStopsAtTheFloor) {
   TestCluster cluster = StartCluster(3, 1.4);
   ASSERT_OK(DrainNode(cluster, "node-0"));
   cluster.RunUntilStable();

@@ -19,14 +19,14 @@ bool HasSuspectReplica(const Placement& placement, SegmentIndex segment) {
 
 // Requires a held replica.
 void MarkLeastUsefulReplica(Placement& placement, SegmentIndex segment) {
-  Replica victim =
+  Replica removed =
       std::ranges::max(placement.GetReplicas(segment), {}, [&](const Replica& replica) {
         return std::tuple(placement.IsHeld(replica), IsInCrowdedZone(placement, segment, replica),
                           replica.status != ReplicaStatus::kWarm,
                           placement.GetGoalBytes(replica.node), replica.node);
       });
-  victim.leaving = true;
-  placement.UpdateReplica(segment, victim);
+  removed.leaving = true;
+  placement.UpdateReplica(segment, removed);
 }
 
 // A move is cancelled when its destination is gone and the segment depends on the source.
@@ -52,8 +52,8 @@ bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replic
   if (node.health != NodeHealth::kLive) return false;
   const bool replaced = placement.CountHeld(segment) >= placement.GetTargetCount();
   if (replica.status != ReplicaStatus::kWarm) {
-    // A node that restarted with a lower limit would wait for room forever.
-    return replica.leaving || node.draining || !placement.HasRoom(replica.node, 0) ||
+    // A node that restarted with a lower limit would wait for free memory forever.
+    return replica.leaving || node.draining || !placement.HasFreeBytes(replica.node, 0) ||
            (replica.status == ReplicaStatus::kFailed && replaced);
   }
   return (replica.leaving || (node.draining && replaced)) &&

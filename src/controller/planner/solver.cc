@@ -85,7 +85,7 @@ bool Solver::AddWithDisplacements(SegmentIndex segment, NodeIndex node) {
   AddReplica(segment, node);
   EvictUntilFits(node, segment);
   for (const SegmentIndex resident : residents) {
-    if (target_.HasRoom(node, 0) || remaining_work_ <= 0) break;
+    if (target_.HasFreeBytes(node, 0) || remaining_work_ <= 0) break;
     const Replica* replica = target_.FindReplica(resident, node);
     if (replica == nullptr || !target_.IsHeld(*replica)) continue;
     const bool resident_only =
@@ -96,30 +96,31 @@ bool Solver::AddWithDisplacements(SegmentIndex segment, NodeIndex node) {
       UndoChanges(count_before_removal);
     }
   }
-  if (target_.HasRoom(node, 0)) return true;
+  if (target_.HasFreeBytes(node, 0)) return true;
   UndoChanges(change_count);
   return false;
 }
 
 bool Solver::EvictUntilFits(NodeIndex node, SegmentIndex added_segment) {
-  while (!target_.HasRoom(node, 0)) {
-    std::vector<SegmentIndex> victims = target_.GetNodeSegments(node);
-    std::erase_if(victims, [&](SegmentIndex segment) {
+  while (!target_.HasFreeBytes(node, 0)) {
+    std::vector<SegmentIndex> eviction_candidates = target_.GetNodeSegments(node);
+    std::erase_if(eviction_candidates, [&](SegmentIndex segment) {
       return segment == added_segment || !target_.IsEvictable(segment, node, priority_);
     });
-    if (victims.empty()) return false;
-    RemoveReplica(ChooseVictim(node, victims), node);
+    if (eviction_candidates.empty()) return false;
+    RemoveReplica(ChooseEviction(node, eviction_candidates), node);
   }
   return true;
 }
 
 // Prefers the lowest claim; then the smallest replica that frees enough, or else the largest; then
 // the one whose removal does the layout most good.
-SegmentIndex Solver::ChooseVictim(NodeIndex node, const std::vector<SegmentIndex>& victims) const {
+SegmentIndex Solver::ChooseEviction(NodeIndex node,
+                                    const std::vector<SegmentIndex>& eviction_candidates) const {
   const uint64_t excess_bytes = target_.GetUsedBytes(node) - target_.GetNodes()[node].limit_bytes;
   std::vector<int32_t> shared_counts(target_.GetNodes().size());
   AddSharedCounts(node, false, shared_counts);
-  return std::ranges::min(victims, {}, [&](SegmentIndex segment) {
+  return std::ranges::min(eviction_candidates, {}, [&](SegmentIndex segment) {
     const bool suffices = target_.GetSize(segment) >= excess_bytes;
     const int64_t size_class =
         std::llround(kSizeClassesPerDoubling * std::log2(target_.GetSize(segment) + 1.0));
@@ -137,7 +138,7 @@ void Solver::RestoreEvictedReplicas() {
     for (const Replica& replica : current_.GetReplicas(segment)) {
       if (target_.CountHeld(segment) < current_.CountHeld(segment) &&
           IsAllowed(segment, replica.node) &&
-          target_.HasRoom(replica.node, target_.GetSize(segment))) {
+          target_.HasFreeBytes(replica.node, target_.GetSize(segment))) {
         target_.AddReplica(segment, replica);
       }
     }
@@ -175,7 +176,7 @@ bool Solver::MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& node
       // A move must gain half a segment, or segments of nearly equal size would trade nodes.
       const uint64_t size_bytes = target_.GetSize(segment);
       if (size_bytes + (size_bytes / 2) > gap_bytes || size_bytes < tolerance_bytes / 16 ||
-          !target_.HasRoom(destination, size_bytes) ||
+          !target_.HasFreeBytes(destination, size_bytes) ||
           !target_.IsHeld(*target_.FindReplica(segment, source))) {
         continue;
       }
@@ -214,7 +215,7 @@ std::vector<Solver::NodeRank> Solver::RankNodes(SegmentIndex segment,
     const Replica* resident = current_.FindReplica(segment, node);
     if (displaced && !displaced->CanMoveTo(node, resident)) continue;
     ranks.push_back(
-        {.needs_room = !target_.HasRoom(node, entry.size_bytes),
+        {.needs_eviction = !target_.HasFreeBytes(node, entry.size_bytes),
          .needs_fetch = resident == nullptr && std::ranges::count(entry.cached_nodes, node) == 0,
          .goal_load = target_.GetGoalBytes(node),
          .total_load = target_.GetUsedBytes(node),

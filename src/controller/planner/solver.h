@@ -8,7 +8,7 @@
 
 namespace lockstep::controller {
 
-// How far the solver may go to find room for a replica. Each level includes the earlier ones.
+// How far the solver may go to find memory for a replica. Each level includes the earlier ones.
 enum class SearchDepth : uint8_t {
   // Use free memory, or evict replicas that have a lower claim.
   kEvict,
@@ -53,7 +53,7 @@ class Solver {
   };
   // How well a node suits a new replica; lower is better.
   struct NodeRank {
-    bool needs_room;
+    bool needs_eviction;
     bool needs_fetch;
     uint64_t goal_load;
     uint64_t total_load;
@@ -74,7 +74,8 @@ class Solver {
   bool IsAllowed(SegmentIndex segment, NodeIndex node) const;
   std::vector<NodeRank> RankNodes(SegmentIndex segment,
                                   const std::optional<Displaced>& displaced) const;
-  SegmentIndex ChooseVictim(NodeIndex node, const std::vector<SegmentIndex>& victims) const;
+  SegmentIndex ChooseEviction(NodeIndex node,
+                              const std::vector<SegmentIndex>& eviction_candidates) const;
   // Adds, for each other node, the segments that it shares with `node`, inside or outside the goal
   // version. The mirrored layout counts them negatively.
   void AddSharedCounts(NodeIndex node, bool of_goal, std::vector<int32_t>& counts) const;

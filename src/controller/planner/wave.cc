@@ -40,22 +40,23 @@ std::vector<Addition> ListAdditions(const Placement& placement, const Placement&
   return additions;
 }
 
-bool MakeRoom(Placement& placement, const Placement& target, const Addition& addition,
-              Priority priority) {
+bool FreeMemory(Placement& placement, const Placement& target, const Addition& addition,
+                Priority priority) {
   const uint64_t limit_bytes = placement.GetNodes()[addition.node].limit_bytes;
   uint64_t needed_bytes =
       placement.GetUsedBytes(addition.node) + placement.GetSize(addition.segment);
-  std::vector<SegmentIndex> victims;
+  std::vector<SegmentIndex> evicted_segments;
   for (const SegmentIndex segment : placement.GetNodeSegments(addition.node)) {
     if (needed_bytes <= limit_bytes) break;
     if (target.FindReplica(segment, addition.node) == nullptr &&
         placement.IsEvictable(segment, addition.node, priority)) {
-      victims.push_back(segment);
+      evicted_segments.push_back(segment);
       needed_bytes -= placement.GetSize(segment);
     }
   }
   if (needed_bytes > limit_bytes) return false;
-  for (const SegmentIndex segment : victims) placement.RemoveReplica(segment, addition.node);
+  for (const SegmentIndex segment : evicted_segments)
+    placement.RemoveReplica(segment, addition.node);
   return true;
 }
 
@@ -68,7 +69,7 @@ uint32_t StartWave(Placement& placement, const Placement& target, Priority prior
     std::erase_if(additions,
                   [&](const Addition& addition) { return placement.IsInUse(addition.segment); });
     std::ranges::stable_partition(additions, [&](const Addition& addition) {
-      return placement.HasRoom(addition.node, placement.GetSize(addition.segment));
+      return placement.HasFreeBytes(addition.node, placement.GetSize(addition.segment));
     });
   }
   std::vector<NodeIndex> started_nodes;
@@ -77,8 +78,8 @@ uint32_t StartWave(Placement& placement, const Placement& target, Priority prior
       if (started_nodes.size() == kCanaryReplicaCount) break;
       if (std::ranges::count(started_nodes, addition.node) > 0) continue;
     }
-    if (!placement.HasRoom(addition.node, placement.GetSize(addition.segment)) &&
-        (scope == WaveScope::kFreeMemory || !MakeRoom(placement, target, addition, priority))) {
+    if (!placement.HasFreeBytes(addition.node, placement.GetSize(addition.segment)) &&
+        (scope == WaveScope::kFreeMemory || !FreeMemory(placement, target, addition, priority))) {
       continue;
     }
     placement.AddReplica(addition.segment, {.node = addition.node});

@@ -88,7 +88,7 @@ absl::StatusOr<uint64_t> TestCluster::BeginRollout(Candidate candidate,
   return ApplyCommand([&](Draft& draft) { return StartRollout(draft, candidate, options); });
 }
 
-absl::StatusOr<v1::RolloutPlan> TestCluster::Predict(const Candidate& candidate) {
+absl::StatusOr<v1::RolloutPlan> TestCluster::PredictWaves(const Candidate& candidate) {
   CollectReports();
   Draft draft = core_.BeginDraft(snapshot_);
   return PlanRollout(draft, candidate, {});

@@ -58,7 +58,7 @@ class TestCluster {
                                         v1::CommandHeader header = {});
   absl::StatusOr<uint64_t> BeginRollout(Candidate candidate,
                                         const v1::RolloutOptions& options = {});
-  absl::StatusOr<v1::RolloutPlan> Predict(const Candidate& candidate);
+  absl::StatusOr<v1::RolloutPlan> PredictWaves(const Candidate& candidate);
   // Rolls out `candidate`, retires the previous version, and requires the rollout to complete.
   absl::Status CompleteRollout(const Candidate& candidate);
 
