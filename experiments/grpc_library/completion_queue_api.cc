@@ -1,3 +1,11 @@
+// The router's gRPC frontend on the gRPC library: one completion queue and one thread per worker.
+// It lost to the nghttp2 frontend in CPU time; see journal/grpc-frontend.md.
+//
+//   cmake --build --preset release --target lockstep lockstep_grpc_library
+//   scripts/benchmarks/tail_latency.py frontends --directory /tmp/tail-latency
+
+#include <thread>
+
 #include "common/process.h"
 #include "lockstep/v1/search.grpc.pb.h"
 #include "net/grpc.h"

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/metrics.h"
+#include "common/status.h"
 
 namespace lockstep::router {
 namespace {

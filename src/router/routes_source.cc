@@ -10,7 +10,7 @@ namespace lockstep::router {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
-// Room for the quantizer of the retired version, which a rollback needs.
+// Space for the quantizer of the retired version, which a rollback needs.
 constexpr uint64_t kSpareCacheBytes = 64 << 20;
 
 }  // namespace

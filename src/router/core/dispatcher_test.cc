@@ -71,6 +71,20 @@ TEST_F(DispatcherTest, WidestSpreadTouchesNearlyEveryNode) {
   EXPECT_GT(cluster.engine.TakeStatistics().sub_query_count, 9 * results.size());
 }
 
+TEST_F(DispatcherTest, QueriesOfOneGroupShareTheirFrames) {
+  FakeCluster& cluster = StartCluster();
+  cluster.StartCall(std::vector(16, MakeRequest(1)));
+  const Statistics statistics = cluster.engine.TakeStatistics();
+  EXPECT_EQ(statistics.sub_query_count, 64);
+  EXPECT_EQ(statistics.frame_count, 4);
+}
+
+TEST_F(DispatcherTest, GrowingQueuesCauseNoHedgeStorm) {
+  FakeCluster& cluster = StartCluster();
+  EXPECT_EQ(GetLateFraction(RunLoad(0.85 * kCapacityQps, 3s)), 0);
+  EXPECT_LT(GetExtraWork(cluster.engine.TakeStatistics()), 0.01);
+}
+
 TEST_F(DispatcherTest, HedgingHidesStragglersAmong144Nodes) {
   for (const HedgingMode mode : {HedgingMode::kOff, HedgingMode::kAdaptive}) {
     FakeCluster& cluster = StartCluster({.hedging = mode}, {48, 3, 48, 1});
@@ -167,12 +181,13 @@ TEST_F(DispatcherTest, StoppingNodeGetsNoNewSubQueries) {
 }
 
 TEST_F(DispatcherTest, ShedsOverloadAndRecovers) {
-  FakeCluster& cluster = StartCluster();
+  StartCluster();
   RunLoad(0.5 * kCapacityQps, 1s);
   const Results results = RunLoad(2 * kCapacityQps, 4s);
-  const Statistics statistics = cluster.engine.TakeStatistics();
-  EXPECT_GT(statistics.GetQueryCount(absl::StatusCode::kOk), 0.9 * kCapacityQps * 4.25);
-  EXPECT_EQ(statistics.GetQueryCount(absl::StatusCode::kResourceExhausted), CountFailures(results));
+  EXPECT_GT(results.size() - CountFailures(results), 0.9 * kCapacityQps * 4.25);
+  for (const CallResult* result : results) {
+    ASSERT_TRUE(result->status.ok() || absl::IsResourceExhausted(result->status));
+  }
   EXPECT_EQ(GetLateFraction(RunLoad(0.5 * kCapacityQps, 1s)), 0);
 }
 

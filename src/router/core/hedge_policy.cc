@@ -10,7 +10,7 @@ namespace {
 constexpr float kBucketsPerDoubling = 8;
 constexpr uint64_t kUpdateSampleCount = 32;
 // Each update scales the older samples by a factor in this range, which follows a half-life of one
-// second. The histogram therefore remembers from 64 to 2,000 samples.
+// second. The histogram therefore holds from 64 to 2,000 samples.
 constexpr double kMinDecay = 0.5;
 constexpr double kMaxDecay = 1 - 1.0 / 64;
 // Scheduling noise alone produces delays of this size, on any replica.

@@ -4,18 +4,12 @@
 #include <cstdint>
 #include <vector>
 
-#include "common/status.h"
-
 namespace lockstep::router {
 
 // What one Engine did since the statistics were last taken. Plain integers, so that the query path
 // touches no memory that threads share.
 struct Statistics {
   static constexpr size_t kStatusCodeCount = 17;
-
-  uint64_t GetQueryCount(absl::StatusCode code) const {
-    return query_counts[static_cast<size_t>(code)];
-  }
 
   // Indexed by absl::StatusCode. Each request of a BatchSearch counts.
   std::array<uint64_t, kStatusCodeCount> query_counts{};

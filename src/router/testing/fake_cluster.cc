@@ -89,7 +89,7 @@ const CallResult& FakeCluster::StartCall(const std::vector<v1::SearchRequest>& r
 const CallResult& FakeCluster::WaitForCall(const CallResult& result) {
   const TimePoint limit = now_ + std::chrono::minutes(10);
   while (!result.is_finished) LOCKSTEP_CHECK(RunStep(limit));
-  return result;
+  return result;  // NOLINT(bugprone-return-const-ref-from-parameter): `results_` owns it.
 }
 
 absl::StatusOr<v1::SearchResponse> FakeCluster::RunSearch(const v1::SearchRequest& request) {
