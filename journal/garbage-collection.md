@@ -23,10 +23,15 @@ in `store_lock_test.cc` and `garbage_collector_test.cc` force each interleaving.
 
 ## What the lock does not cover
 
-- **A rollout of an old version during a collection.** The collector deletes names first, waits 3 s,
-  and asks the cluster again. If the answer names a deleted version, or does not come, it restores
-  the names. A controller that is paused for longer between reading a manifest and recording the
-  rollout, or a collector killed in those 3 s, can still lose a version that was due for deletion.
+- **A rollout of an old version during a collection.** The collector deletes names first and asks
+  the cluster again. If the answer names a deleted version, or does not come, it restores the names.
+  The controller lists a name from before it reads the manifest until the rollout is recorded,
+  answers only after a fenced write, and records a rollout only in the leadership term in which it
+  read the manifest. So a rollout either is in the answer or finds no name. A collector that is
+  killed before it restores a name has deleted no blob, and later ones refuse to run.
+  The first design waited 3 s before the second question. That was unsafe even without a pause:
+  admission waits up to 40 s for the previous version to become idle. Having the controller take the
+  shared lock was rejected, because a killed collector would block rollouts for 5 minutes.
 - **The blocklist.** The controller must not wait for a collection, so it takes no lock. Blobs of no
   version stay for an hour, and each blob's time is read again just before its deletion.
 - **A split build** holds no lock between its steps, so its records in `builds/` are roots.

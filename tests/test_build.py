@@ -317,9 +317,9 @@ def test_split_build_equals_a_single_build(store, tmp_path):
     store.build_version("v1", catalog, make_queries(50))
 
 
-def generate_two_tower_catalog(directory):
-    arrays = run_generate(directory, items=200_000, dimension=64)
-    catalog = make_catalog(200_000, 1)
+def generate_two_tower_catalog(directory, item_count=200_000, dimension=64):
+    arrays = run_generate(directory, items=item_count, dimension=dimension)
+    catalog = make_catalog(item_count, 1)
     return replace(catalog, vectors=arrays["vectors"]), arrays["calibration_queries"][:1000]
 
 
@@ -347,3 +347,25 @@ def test_ivf_that_cannot_beat_exact_builds_exact(store, item_count):
     result = store.run_build("v1", catalog, make_queries(1000, 128), index="ivf", shards=6)
     assert "building an exact index" in result.stderr
     assert read_manifest(store, "v1")["index_type"] == "exact"
+
+
+def test_ivf_with_too_few_queries_builds_exact(store):
+    result = store.run_build("v1", make_catalog(), make_queries(99), index="ivf")
+    assert "has 99 rows, but verifying the recall of ivf needs 100" in result.stderr
+    assert read_manifest(store, "v1")["index_type"] == "exact"
+
+
+def test_refresh_that_misses_the_recall_target_is_refused(store, tmp_path):
+    catalog, queries = generate_two_tower_catalog(tmp_path / "data", 100_000, 128)
+    store.build_version("v1", catalog, queries[:300], index="ivf")
+    # New items whose scores come from the directions that the base's quantizer discards.
+    directions = np.linalg.svd(catalog.vectors[:2000], full_matrices=False)[2][-32:]
+    new_items = make_catalog(
+        20_000, 32, ids=np.arange(20_000) + 10**6, shards=np.zeros(20_000, int)
+    )
+    new_items = replace(new_items, vectors=1000 * new_items.vectors @ directions)
+    result = store.run_build(
+        "v2", new_items, expected_status=1, base="v1", refresh_shards=0, trust_space=True
+    )
+    assert "the refresh cannot reach recall 0.95; build a full version" in result.stderr
+    assert not (store.path / "versions" / "v2.json").exists()

@@ -54,6 +54,21 @@ def test_gc_keeps_everything_that_the_cluster_can_need(store, start_cluster):
     check_answer(cluster.search(query, k=10), versions[1], query, k=10)
 
 
+def test_gc_keeps_a_version_whose_rollout_is_being_admitted(store, start_cluster):
+    for number in (1, 2, 3):
+        store.build_version(f"v{number}", make_catalog(seed=number, space=f"model-{number}"))
+    make_files_old(store)
+    cluster = start_cluster(controller_flag=["--idle-period=30s"])
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "v2")
+    # The controller reads v3's manifest, and then waits for v1 to become idle.
+    rollout = cluster.start_command("rollout", "v3")
+    cluster.wait_for_phase("validating")
+    assert "deleted 0 versions and 0 blobs" in run_gc(cluster).stdout
+    cluster.run_command("retire")
+    assert rollout.wait(timeout=60) == 0
+
+
 def test_gc_deletes_nothing_when_it_cannot_be_sure(store, start_cluster, tmp_path):
     other_store = Store(tmp_path / "other")
     for seed, name in enumerate(["v1", "v2"]):

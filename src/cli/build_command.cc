@@ -181,10 +181,8 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
           ->delimiter(',')
           ->needs(base);
   base->needs(refresh_shards)->needs("--ids")->excludes("--step");
-  command
-      .add_flag("--trust-space", flags.trust_space,
-                "Accept a refresh that has no id in common with its base")
-      ->needs(base);
+  command.add_flag("--trust-space", flags.trust_space,
+                   "Accept a refresh that has no id in common with its base");
 }
 
 void AddSplitBuildFlags(CLI::App& command, BuildFlags& flags) {

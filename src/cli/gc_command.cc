@@ -22,7 +22,9 @@ absl::StatusOr<version::ClusterReferences> GetReferences(client::AdminClient& ad
   return version::ClusterReferences{
       .cluster_id = status.cluster_id(),
       .versions = {response->versions().begin(), response->versions().end()},
-      .blob_digests = {response->blob_digests().begin(), response->blob_digests().end()}};
+      .blob_digests = {response->blob_digests().begin(), response->blob_digests().end()},
+      .validating_versions = {response->validating_versions().begin(),
+                              response->validating_versions().end()}};
 }
 
 absl::Status RunGc(client::AdminClient& admin, const GcFlags& flags) {

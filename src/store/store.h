@@ -24,7 +24,7 @@ inline constexpr std::string_view kControlPrefix = "control/";
 // Short, because servers have other sources and their own retry loops.
 inline constexpr Duration kDefaultRetryPeriod = std::chrono::seconds(2);
 
-// The part of the range that lies beyond the end of the object is ignored.
+// The part of the range beyond the end of the object is ignored.
 struct ByteRange {
   uint64_t offset = 0;
   uint64_t size_bytes = std::numeric_limits<uint64_t>::max();

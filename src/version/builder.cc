@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "common/process.h"
 #include "version/refresh_check.h"
 #include "version/shard_builder.h"
 #include "version/shard_list.h"
+#include "version/vector_file.h"
 
 namespace lockstep::version {
 namespace {
@@ -18,6 +20,26 @@ absl::StatusOr<Draft> BuildAllShards(store::Store& store, const VersionOptions& 
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, draft));
   return draft;
+}
+
+// Returns nothing, and logs the reason, if the version needs an exact index instead.
+absl::StatusOr<std::optional<Draft>> BuildIvfDraft(store::Store& store, const BuildOptions& options,
+                                                   const BuildInput& input) {
+  const VersionOptions& version = options.version;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, OpenVectorFile(version.queries_file));
+  if (queries->GetRowCount() < kMinCalibrationQueryCount) {
+    spdlog::warn(
+        "{} has {} rows, but verifying the recall of ivf needs {}; building an exact index",
+        version.queries_file, queries->GetRowCount(), kMinCalibrationQueryCount);
+    return std::nullopt;
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
+                            BuildAllShards(store, version, input, options.memory_limit_bytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateDraft(store, draft));
+  if (calibration.beats_exact) return draft;
+  spdlog::warn("ivf cannot beat exact on this catalog at recall {}; building an exact index",
+               version.target_recall);
+  return std::nullopt;
 }
 
 absl::Status VerifyRefreshRecall(store::Store& store, Draft& draft) {
@@ -39,18 +61,13 @@ absl::StatusOr<StoredManifest> BuildVersion(store::Store& store, const BuildOpti
   VersionOptions version = options.version;
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
                             LoadBuildInput(options.files, version.shard_count));
+  if (version.index_type == index::IndexType::kIvf) {
+    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<Draft> draft, BuildIvfDraft(store, options, input));
+    if (draft.has_value()) return PublishDraft(store, *draft);
+    version.index_type = index::IndexType::kExact;
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
-  if (draft.quantizer != nullptr) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateDraft(store, draft));
-    if (!calibration.beats_exact) {
-      spdlog::warn("ivf cannot beat exact on this catalog at recall {}; building an exact index",
-                   version.target_recall);
-      version.index_type = index::IndexType::kExact;
-      LOCKSTEP_ASSIGN_OR_RETURN(draft,
-                                BuildAllShards(store, version, input, options.memory_limit_bytes));
-    }
-  }
   return PublishDraft(store, draft);
 }
 

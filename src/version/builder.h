@@ -25,7 +25,7 @@ struct BuildOptions {
   uint64_t memory_limit_bytes = GetDefaultBuildMemoryLimit();
 };
 
-// Builds an exact index instead of an ivf index that cannot beat it.
+// Builds an exact index instead of an ivf index that cannot beat it or has too few queries.
 absl::StatusOr<StoredManifest> BuildVersion(store::Store& store, const BuildOptions& options);
 
 // Replaces the ascending `shards` of `base`. Of `options.version`, only the name and the space are

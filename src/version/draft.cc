@@ -15,8 +15,6 @@ namespace {
 // Enough to warm a replica. An ivf version keeps all calibration queries, for its refreshes.
 constexpr size_t kExactSampleQueryCount = 512;
 constexpr uint32_t kAnswerK = 10;
-// A third of the queries measure the recall; with fewer than this the result would be chance.
-constexpr size_t kMinCalibrationQueryCount = 100;
 
 absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t query_count,
                                                  index::Metric metric, const BuildInput& input) {

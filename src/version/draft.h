@@ -13,6 +13,9 @@
 
 namespace lockstep::version {
 
+// A third of the queries measure the recall; with fewer than this the result would be chance.
+inline constexpr size_t kMinCalibrationQueryCount = 100;
+
 // What a user chooses about a full version.
 struct VersionOptions {
   std::string name;

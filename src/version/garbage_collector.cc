@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <thread>
 
 #include "common/digest.h"
 #include "version/manifest.h"
@@ -40,15 +39,15 @@ absl::Status CheckReferences(store::Store& store, const ClusterReferences& refer
     return absl::FailedPreconditionError(
         "the cluster has no version, so it cannot tell which versions are in use");
   }
-  for (const std::string& name : references.versions) {
-    LOCKSTEP_RETURN_IF_ERROR(AddContext(ReadManifest(store, name).status(),
-                                        fmt::format("the cluster uses version \"{}\"", name)));
-  }
   for (const std::string& digest : references.blob_digests) {
     if (!IsDigest(digest)) continue;
     LOCKSTEP_RETURN_IF_ERROR(
         AddContext(store.GetObjectInfo(store::GetBlobKey(digest)).status(),
                    fmt::format("the cluster may use another store than {}", store.GetUri())));
+  }
+  for (const std::string& name : references.versions) {
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(ReadManifest(store, name).status(),
+                                        fmt::format("the cluster uses version \"{}\"", name)));
   }
   return absl::OkStatus();
 }
@@ -68,13 +67,19 @@ absl::Status CheckOnlyCluster(store::Store& store, const std::string& cluster_id
   return absl::OkStatus();
 }
 
+std::set<std::string> ListReferencedKeys(const ClusterReferences& references) {
+  std::set<std::string> keys;
+  for (const std::string& name : references.versions) keys.insert(GetVersionKey(name));
+  for (const std::string& name : references.validating_versions) keys.insert(GetVersionKey(name));
+  return keys;
+}
+
 absl::StatusOr<std::set<std::string>> ListKeptKeys(store::Store& store,
                                                    const ClusterReferences& references,
                                                    const CollectionOptions& options) {
-  std::set<std::string> keys;
-  for (const std::string& name : references.versions) keys.insert(GetVersionKey(name));
+  std::set<std::string> keys = ListReferencedKeys(references);
   for (const std::string& name : options.kept_versions) {
-    // A misspelt name must not cost the version that was meant.
+    // After a misspelt name, the intended version would be deleted.
     LOCKSTEP_RETURN_IF_ERROR(AddContext(ReadManifest(store, name).status(), "--keep"));
     keys.insert(GetVersionKey(name));
   }
@@ -137,17 +142,16 @@ absl::Status PlanBlobs(store::LockedStore& store, CollectionPlan& plan) {
 // Once their names are gone, no rollout of the versions can start. One that started before shows
 // in the references.
 absl::Status DeleteVersionNames(store::Store& store, const ReferenceSource& get_references,
-                                Duration recheck_delay, const CollectionPlan& plan) {
+                                const CollectionPlan& plan) {
   if (plan.deleted_manifests.empty()) return absl::OkStatus();
   for (const auto& [key, bytes] : plan.deleted_manifests) {
     LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(key));
   }
-  std::this_thread::sleep_for(recheck_delay);
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterReferences references, get_references());
-  for (const std::string& name : references.versions) {
-    if (plan.deleted_manifests.contains(GetVersionKey(name))) {
+  for (const std::string& key : ListReferencedKeys(references)) {
+    if (plan.deleted_manifests.contains(key)) {
       return absl::AbortedError(
-          fmt::format("the cluster started to use version \"{}\"; nothing was deleted", name));
+          fmt::format("the cluster started to use {}; nothing was deleted", key));
     }
   }
   return absl::OkStatus();
@@ -163,9 +167,8 @@ absl::Status DeleteBlob(store::Store& store, const store::ObjectInfo& blob) {
 }
 
 absl::Status ExecutePlan(store::Store& store, const ReferenceSource& get_references,
-                         Duration recheck_delay, const CollectionPlan& plan) {
-  if (absl::Status status = DeleteVersionNames(store, get_references, recheck_delay, plan);
-      !status.ok()) {
+                         const CollectionPlan& plan) {
+  if (absl::Status status = DeleteVersionNames(store, get_references, plan); !status.ok()) {
     for (const auto& [key, bytes] : plan.deleted_manifests) {
       LOCKSTEP_RETURN_IF_ERROR(store.PutObject(key, bytes, store::PutMode::kReplace));
     }
@@ -195,7 +198,7 @@ absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
   LOCKSTEP_RETURN_IF_ERROR(PlanSplitBuilds(store, std::max(options.min_age, kMinOrphanAge), plan));
   LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, plan));
   if (!options.dry_run) {
-    LOCKSTEP_RETURN_IF_ERROR(ExecutePlan(store, get_references, options.recheck_delay, plan));
+    LOCKSTEP_RETURN_IF_ERROR(ExecutePlan(store, get_references, plan));
     LOCKSTEP_RETURN_IF_ERROR(store.DeleteAbandonedWrites(store.GetLockTime() - kMinOrphanAge));
   }
   return std::move(plan.result);

@@ -19,19 +19,21 @@ struct ClusterReferences {
   std::string cluster_id;
   std::set<std::string> versions;
   std::set<std::string> blob_digests;
+  // Names whose rollout is being admitted. They may be invalid or unpublished.
+  std::set<std::string> validating_versions;
 };
 
+// A rollout that the result omits must read its version's name from the store after this call
+// began.
 using ReferenceSource = std::function<absl::StatusOr<ClusterReferences>()>;
 
 struct CollectionOptions {
-  // Younger versions, and split builds that made progress more recently, are kept.
+  // More recent versions, and split builds that made progress within this period, are kept.
   Duration min_age = std::chrono::hours(24);
   std::vector<std::string> kept_versions;
   bool dry_run = false;
   // Permits deleting the versions and the blocklists of other clusters that have used the store.
   bool ignore_other_clusters = false;
-  // Covers a rollout that has read its manifest but is not yet in the cluster's state.
-  Duration recheck_delay = std::chrono::seconds(3);
 };
 
 struct CollectionResult {

@@ -43,7 +43,7 @@ class GarbageCollectorTest : public ::testing::Test {
 
   store::TestStore store_;
   ClusterReferences references_{.cluster_id = "own", .versions = {"active"}};
-  CollectionOptions options_{.recheck_delay = 0s};
+  CollectionOptions options_;
 };
 
 TEST_F(GarbageCollectorTest, LeavesExactlyTheBlobsOfKeptVersions) {
@@ -53,24 +53,37 @@ TEST_F(GarbageCollectorTest, LeavesExactlyTheBlobsOfKeptVersions) {
             ListBlobs(ReadManifest(*store_, "active")->manifest).size() + 1);
 }
 
-TEST_F(GarbageCollectorTest, KeepsNamedAndYoungVersions) {
+TEST_F(GarbageCollectorTest, KeepsNamedAndRecentVersions) {
   options_.kept_versions = {"old"};
   EXPECT_THAT(RunCollector()->blobs, IsEmpty());
   options_ = {.min_age = 72h};
   EXPECT_THAT(RunCollector()->blobs, IsEmpty());
 }
 
-TEST_F(GarbageCollectorTest, KeepsTheBlocklistYoungBlobsAndForeignObjects) {
+TEST_F(GarbageCollectorTest, KeepsAVersionThatIsBeingValidated) {
+  references_.validating_versions = {"old", "unpublished", ""};
+  EXPECT_THAT(RunCollector()->blobs, IsEmpty());
+}
+
+// The state after a collector was killed before it restored a name.
+TEST_F(GarbageCollectorTest, DeletesNothingIfAVersionInUseHasNoName) {
+  ASSERT_OK(store_->DeleteObject(GetVersionKey("active")));
+  const size_t blob_count = store_->ListObjects("blobs/")->size();
+  EXPECT_THAT(RunCollector(), HasError(StatusCode::kNotFound, "the cluster uses version"));
+  EXPECT_EQ(store_->ListObjects("blobs/")->size(), blob_count);
+}
+
+TEST_F(GarbageCollectorTest, KeepsTheBlocklistRecentBlobsAndForeignObjects) {
   const auto blocklist = store::PutBlob(*store_, "blocklist").value();
   const auto orphan = store::PutBlob(*store_, "orphan").value();
   ASSERT_OK(store_->PutObject("control/own/state", "", store::PutMode::kReplace));
   store_.AgeObjects("", 48h);
-  const auto young = store::PutBlob(*store_, "the next blocklist").value();
+  const auto recent = store::PutBlob(*store_, "the next blocklist").value();
   references_.blob_digests = {blocklist.digest()};
   options_.min_age = 0s;
   ASSERT_OK(RunCollector());
   EXPECT_OK(store::ReadBlob(*store_, blocklist));
-  EXPECT_OK(store::ReadBlob(*store_, young));
+  EXPECT_OK(store::ReadBlob(*store_, recent));
   EXPECT_OK(store_->GetObjectInfo("control/own/state"));
   EXPECT_THAT(store::ReadBlob(*store_, orphan), HasError(StatusCode::kDataLoss, "missing"));
 }
@@ -89,6 +102,8 @@ TEST_F(GarbageCollectorTest, KeepsABlobThatIsWrittenAgainDuringTheCollection) {
 TEST_F(GarbageCollectorTest, RestoresVersionsIfARolloutStartsOrTheClusterDisappears) {
   for (const absl::StatusOr<ClusterReferences>& second_result :
        {absl::StatusOr<ClusterReferences>(ClusterReferences{.versions = {"active", "old"}}),
+        absl::StatusOr<ClusterReferences>(
+            ClusterReferences{.versions = {"active"}, .validating_versions = {"old"}}),
         absl::StatusOr<ClusterReferences>(absl::UnavailableError("no controller"))}) {
     store_.AgeObjects("", 48h);
     int call_count = 0;

@@ -21,7 +21,7 @@ struct GeneratorOptions {
   uint32_t dimension = 128;
   uint64_t seed = 1;
   // Another value gives the same items and queries in another space.
-  uint64_t space_seed = 1;
+  uint64_t space_seed = 0;
   // Each nonzero `change_seed` replaces another `change_fraction` of the items with new vectors.
   uint64_t change_seed = 0;
   double change_fraction = 0.03;

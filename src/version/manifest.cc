@@ -136,6 +136,15 @@ absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::stri
   return StoredManifest{*std::move(manifest), std::move(blob)};
 }
 
+absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment) {
+  for (const internal::BlobReference& blob : ListBlobs(segment)) {
+    if (blob.digest() == segment.blob().digest()) continue;
+    LOCKSTEP_RETURN_IF_ERROR(
+        store::StreamBlob(store, blob, [](std::string_view) { return absl::OkStatus(); }));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,
                                                const internal::Manifest& manifest) {
   LOCKSTEP_RETURN_IF_ERROR(ValidateManifest(manifest));
@@ -149,8 +158,8 @@ absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,
     if (existing_bytes != bytes) {
       return absl::AlreadyExistsError(fmt::format(
           "version \"{}\" already exists in store {} with different content; a version is "
-          "immutable, so choose another name",
-          manifest.name(), store.GetUri()));
+          "immutable, so choose another name, or delete {} if that file is corrupt",
+          manifest.name(), store.GetUri(), key));
     }
   } else {
     LOCKSTEP_RETURN_IF_ERROR(status);

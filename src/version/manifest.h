@@ -45,6 +45,10 @@ std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifes
 // DATA_LOSS if its manifest is corrupt. Other errors are transient.
 absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::string& name);
 
+// Reads the blobs of `segment` that only later builds need, and that no node therefore verifies.
+// Fails with DATA_LOSS if one is missing or corrupt.
+absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment);
+
 // Makes the version visible under its name. Succeeds if the same manifest is already published,
 // and fails with ALREADY_EXISTS if another one is.
 absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,

@@ -19,6 +19,14 @@ class ManifestTest : public ::testing::Test {
       BuildTestVersion(*store_, {.name = "v1", .values = MakeGaussianValues(160, 1)});
 };
 
+TEST_F(ManifestTest, VerifiesTheBlobsThatNodesDoNotRead) {
+  const internal::SegmentReference& segment = published_.manifest.segments(0);
+  ASSERT_OK(store_->DeleteObject(store::GetBlobKey(segment.blob().digest())));
+  EXPECT_OK(VerifyRefreshBlobs(*store_, segment));
+  ASSERT_OK(store_->DeleteObject(store::GetBlobKey(segment.ids().digest())));
+  EXPECT_THAT(VerifyRefreshBlobs(*store_, segment), HasError(StatusCode::kDataLoss, "missing"));
+}
+
 TEST_F(ManifestTest, ReadReturnsTheDigestOfThePublishedBlob) {
   const StoredManifest stored = ReadManifest(*store_, "v1").value();
   EXPECT_EQ(stored.blob.digest(), published_.blob.digest());

@@ -36,7 +36,7 @@ absl::Status CheckShape(const internal::Manifest& base, const BuildInput& input,
     return absl::InvalidArgumentError(
         fmt::format("{}: row {}: id {} belongs to shard {}{}, which is not in --refresh-shards",
                     hashed ? input.files.ids : input.files.shard_assignment, row, input.ids[row],
-                    shard, hashed ? " by the default hash" : ""));
+                    shard, hashed ? " by the default hash (no --shard-assignment)" : ""));
   }
   return absl::OkStatus();
 }
