@@ -53,16 +53,16 @@ Dataset OpenDataset(const CatalogOptions& options) {
   Dataset dataset;
   const auto distribution = version::ParseDistribution(options.data);
   const auto create_generator = [&](RowKind kind, uint64_t row_count) {
-    return Unwrap(version::CreateGenerator({*distribution, options.dimension}, kind, row_count));
+    return GetValue(version::CreateGenerator({*distribution, options.dimension}, kind, row_count));
   };
   dataset.source = distribution.ok() ? create_generator(RowKind::kItem, options.row_count)
-                                     : Unwrap(version::OpenVectorFile(options.data));
+                                     : GetValue(version::OpenVectorFile(options.data));
   std::vector<uint64_t>& rows = dataset.item_rows;
   rows.resize(dataset.source->GetRowCount());
   std::iota(rows.begin(), rows.end(), 0);
   if (!distribution.ok()) std::ranges::sort(rows, {}, version::GetSamplingHash);
   const auto take_queries = [&](RowKind kind, size_t count) {
-    if (distribution.ok()) return Unwrap(create_generator(kind, count)->ReadAllRows());
+    if (distribution.ok()) return GetValue(create_generator(kind, count)->ReadAllRows());
     std::vector<float> values = ReadRows(*dataset.source, std::span(rows).last(count));
     rows.resize(rows.size() - count);
     return values;
@@ -127,13 +127,12 @@ absl::StatusOr<Catalog> BuildCatalog(const CatalogOptions& options) {
   const MatrixView queries = {dataset.calibration_queries, dimension};
   const auto shard_rows = AssignShards(options, dataset);
   Catalog catalog = {
-      .schema = {Unwrap(index::ParseMetric(options.metric)), index::IndexType::kIvf, dimension},
+      .schema = {GetValue(index::ParseMetric(options.metric)), index::IndexType::kIvf, dimension},
       .test_queries = std::move(dataset.test_queries)};
   StepTimer timer;
   fmt::print("build CPU: ");
   const auto sample_rows =
-      std::span(dataset.item_rows)
-          .first(index::GetTrainingRowCount(row_count, options.shard_count, dimension));
+      std::span(dataset.item_rows).first(index::GetTrainingRowCount(row_count, dimension));
   LOCKSTEP_ASSIGN_OR_RETURN(
       catalog.quantizer, index::TrainQuantizer({catalog.schema,
                                                 {ReadRows(*dataset.source, sample_rows), dimension},
@@ -148,22 +147,24 @@ absl::StatusOr<Catalog> BuildCatalog(const CatalogOptions& options) {
     const MatrixView vectors = {values, dimension};
     const index::RowTags tags =
         options.has_tags ? MakeTags(shard_rows[shard], vectors) : index::RowTags();
-    catalog.segment_bytes[shard] = Unwrap(index::BuildSegment(
+    catalog.segment_bytes[shard] = GetValue(index::BuildSegment(
         {catalog.schema, shard, shard_rows[shard], vectors, &tags, catalog.quantizer.get()}));
   });
   // In order, so that the shards of one node share list directories as they do in its own process.
   for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
-    catalog.segments[shard] = Unwrap(index::Segment::Open(catalog.segment_bytes[shard].GetBytes()));
+    catalog.segments[shard] =
+        GetValue(index::Segment::Open(catalog.segment_bytes[shard].GetBytes()));
   }
   timer.PrintStep("input and segments");
   std::vector<std::string> evidence(options.shard_count);
   tbb::parallel_for(0U, options.shard_count, [&](uint32_t shard) {
-    evidence[shard] = Unwrap(index::CollectEvidence(*catalog.segments[shard], *catalog.quantizer,
-                                                    queries, options.shard_count));
+    evidence[shard] = GetValue(index::CollectEvidence(*catalog.segments[shard], *catalog.quantizer,
+                                                      queries, options.shard_count));
   });
   timer.PrintStep("evidence");
-  LOCKSTEP_ASSIGN_OR_RETURN(catalog.calibration, index::Calibrate(*catalog.quantizer, queries,
-                                                                  evidence, options.target_recall));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      catalog.calibration,
+      index::CalibrateIndex(*catalog.quantizer, queries, evidence, options.target_recall));
   timer.PrintStep("calibration");
   fmt::print("rank {}, {} cells, {} bands, beats_exact {}\n",
              catalog.quantizer->GetProjection().rank, catalog.quantizer->GetCells().size(),
@@ -189,8 +190,8 @@ std::vector<std::vector<index::Hit>> FindTrueHits(const Catalog& catalog, size_t
     const index::Schema schema = {catalog.schema.metric, index::IndexType::kExact,
                                   catalog.schema.dimension};
     const PageBuffer bytes =
-        Unwrap(index::BuildSegment({schema, 0, ids, {values, schema.dimension}}));
-    const auto exact = Unwrap(index::Segment::Open(bytes.GetBytes()));
+        GetValue(index::BuildSegment({schema, 0, ids, {values, schema.dimension}}));
+    const auto exact = GetValue(index::Segment::Open(bytes.GetBytes()));
     const std::array<const index::Segment*, 1> segments = {exact.get()};
     std::vector<index::SearchQuery> queries(query_count);
     std::unique_lock lock(mutex);

@@ -12,6 +12,7 @@
 #include "common/status.h"
 #include "index/ivf/calibration.h"
 #include "index/segment.h"
+#include "index/testing/test_ivf_version.h"
 
 namespace lockstep::experiments {
 
@@ -51,11 +52,6 @@ absl::StatusOr<Catalog> BuildCatalog(const CatalogOptions& options);
 std::vector<std::vector<index::Hit>> FindTrueHits(const Catalog& catalog, size_t query_count,
                                                   uint32_t k, const index::TagFilter* filter);
 
-// Stops the program if `result` is an error.
-template <typename Value>
-Value Unwrap(absl::StatusOr<Value> result) {
-  if (!result.ok()) FailCheck(result.status().ToString());
-  return *std::move(result);
-}
+using index::GetValue;
 
 }  // namespace lockstep::experiments

@@ -45,8 +45,8 @@ class Benchmark {
   Benchmark(const Catalog& catalog, const RunOptions& options)
       : catalog_(catalog),
         options_(options),
-        planner_(Unwrap(index::QueryPlanner::Create(catalog.schema, catalog.quantizer,
-                                                    catalog.calibration.bytes))),
+        planner_(GetValue(index::QueryPlanner::Create(catalog.schema, catalog.quantizer,
+                                                      catalog.calibration.bytes))),
         nodes_(options.node_count) {
     for (size_t shard = 0; shard < catalog.segments.size(); ++shard) {
       nodes_[shard * nodes_.size() / catalog.segments.size()].push_back(
@@ -113,7 +113,7 @@ class Benchmark {
     costs.search_seconds += GetThreadCpuSeconds() - start;
     std::vector<index::SearchResult> results;
     for (auto& reply : replies) {
-      results.push_back(Unwrap(std::move(reply)));
+      results.push_back(GetValue(std::move(reply)));
       costs.scanned_row_count += results.back().scanned_row_count;
     }
     return results;
@@ -127,6 +127,7 @@ class Benchmark {
         request.k,
         std::ceil(request.k * share + 3 * std::sqrt(request.k * share * (1 - share)) + 1));
     std::vector<index::SearchQuery> queries;
+    queries.reserve(nodes_.size());
     for (const auto& segments : nodes_) {
       queries.push_back({.segments = segments,
                          .vector = request.vector,
@@ -188,7 +189,7 @@ int RunBenchmark(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
 
   const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, thread_count);
-  const Catalog catalog = Unwrap(BuildCatalog(catalog_options));
+  const Catalog catalog = GetValue(BuildCatalog(catalog_options));
   fmt::print(
       "| Filter | k | Effort | Mean recall | First percentile | Rows scanned | Plan bytes "
       "| Second rounds | Plan us | Search us |\n");

@@ -49,8 +49,7 @@ absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& opt
 absl::Status TrainDraftQuantizer(const BuildInput& input, uint64_t total_row_count, Draft& draft) {
   const index::Schema schema = GetSchema(draft.manifest);
   const uint32_t shard_count = draft.manifest.segments_size();
-  const size_t row_count =
-      index::GetTrainingRowCount(total_row_count, shard_count, schema.dimension);
+  const size_t row_count = index::GetTrainingRowCount(total_row_count, schema.dimension);
   if (input.ids.size() < row_count) {
     return absl::InvalidArgumentError(
         fmt::format("{} has {} rows, but training for {} items needs a sample of {} rows",
@@ -147,7 +146,7 @@ absl::StatusOr<index::Calibration> CalibrateDraft(store::Store& store, Draft& dr
   internal::MeasuredRecall& recall = *draft.manifest.mutable_recall();
   LOCKSTEP_ASSIGN_OR_RETURN(
       index::Calibration calibration,
-      index::Calibrate(*draft.quantizer, draft.GetQueries(), evidence, recall.target()));
+      index::CalibrateIndex(*draft.quantizer, draft.GetQueries(), evidence, recall.target()));
   draft.manifest.set_calibration(calibration.bytes);
   recall.set_k(calibration.recall.k);
   recall.set_query_count(calibration.recall.query_count);

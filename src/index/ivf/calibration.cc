@@ -21,8 +21,6 @@ constexpr std::array kSpreadFactors = {0.65F, 0.8F, 1.0F, 1.25F, 1.6F, 2.2F};
 constexpr size_t kSpreadQueryCount = 2000;
 constexpr float kMinLogTolerance = -72;
 constexpr float kMaxLogTolerance = -4;
-// Even if the best rows of the catalog lie in a few dense lists, those of a filter may not.
-constexpr float kMaxLogFilterDensity = -10;
 // The gates, as multiples of the mean miss that the target allows: 0.80 and 0.85 for 0.95.
 constexpr double kPercentileMissFactor = 4;
 constexpr double kShardMissFactor = 3;
@@ -37,7 +35,7 @@ constexpr double kMaxBytesPerExactByte = 0.2;
 
 // The result of one effort on some queries.
 struct Measurement {
-  HeldOutRecall Summarize() const {
+  HeldOutRecall SummarizeRecall() const {
     return {k, static_cast<uint32_t>(recalls.size()), GetMean(), recalls[recalls.size() / 100],
             worst_shard};
   }
@@ -97,7 +95,7 @@ class Calibrator {
     }
   }
 
-  Calibration Run() {
+  Calibration FitLevels() {
     const float spread_factor = ChooseSpreadFactor();
     Calibration calibration;
     std::vector<Effort> levels;
@@ -106,10 +104,10 @@ class Calibrator {
       Effort effort = {
           .k = k, .spread_factor = spread_factor, .rescore_factor = ChooseRescoreFactor(k)};
       FitEffort(tuning_, effort);
-      Measurement verified = Measure(held_out_, effort);
+      Measurement verified = MeasureEffort(held_out_, effort);
       while (!MeetsGates(verified, target_, false) && effort.log_tolerance > kMinLogTolerance) {
         effort.log_tolerance -= 0.5F + (kMaxLogTolerance - effort.log_tolerance) / 32;
-        verified = Measure(held_out_, effort);
+        verified = MeasureEffort(held_out_, effort);
       }
       levels.push_back(effort);
       // No index can skip much of a catalog that is not many times larger than k.
@@ -118,7 +116,7 @@ class Calibrator {
         scanned_row_count = verified.mean_row_count;
       }
       if (k != kReportedK) continue;
-      calibration.recall = verified.Summarize();
+      calibration.recall = verified.SummarizeRecall();
       calibration.scanned_fraction = verified.mean_row_count / quantizer_.GetRowCount();
       calibration.meets_gates = MeetsGates(verified, target_, false);
     }
@@ -138,7 +136,7 @@ class Calibrator {
   }
 
   // Plans `queries` as a router would, and counts the true hits that the plans find.
-  Measurement Measure(std::span<const size_t> queries, const Effort& effort) const {
+  Measurement MeasureEffort(std::span<const size_t> queries, const Effort& effort) const {
     constexpr size_t kBatchSize = 16;
     std::vector<Plan> plans;
     for (const size_t query : queries)
@@ -200,10 +198,11 @@ class Calibrator {
     while (high - low > precision) {
       // The cost of a measurement grows with the effort, so the search starts from a low effort.
       effort.log_tolerance = std::max((low + high) / 2, high * 1.5F - 4);
-      (MeetsGates(Measure(queries, effort), target_, true) ? low : high) = effort.log_tolerance;
+      (MeetsGates(MeasureEffort(queries, effort), target_, true) ? low : high) =
+          effort.log_tolerance;
     }
     effort.log_tolerance = low;
-    return Measure(queries, effort);
+    return MeasureEffort(queries, effort);
   }
 
   // Sets the tolerance and the parameters that follow from it.
@@ -214,8 +213,7 @@ class Calibrator {
     const std::vector<size_t> probe_counts = FitTolerance(few_queries, 2, effort).probe_counts;
     effort.candidate_cell_count = 32 + 1.3 * probe_counts[probe_counts.size() * 9 / 10];
     Measurement measurement = FitTolerance(queries, 0.1F, effort);
-    effort.log_filter_density =
-        std::min(measurement.log_densities[queries.size() / 2], kMaxLogFilterDensity);
+    effort.log_filter_density = measurement.log_densities[queries.size() / 2];
     return measurement;
   }
 
@@ -261,8 +259,9 @@ class Calibrator {
 
 }  // namespace
 
-absl::StatusOr<Calibration> Calibrate(const Quantizer& quantizer, MatrixView queries,
-                                      std::span<const std::string> evidence, double target_recall) {
+absl::StatusOr<Calibration> CalibrateIndex(const Quantizer& quantizer, MatrixView queries,
+                                           std::span<const std::string> evidence,
+                                           double target_recall) {
   if (!(target_recall > 0 && target_recall <= 1)) {
     return absl::InvalidArgumentError(
         fmt::format("the target recall {} is not above 0 and at most 1", target_recall));
@@ -272,7 +271,8 @@ absl::StatusOr<Calibration> Calibrate(const Quantizer& quantizer, MatrixView que
     return absl::InvalidArgumentError(fmt::format(
         "ivf needs at least 3 sample queries and should have 1000, but has {}", hits.size()));
   }
-  return Calibrator(quantizer, queries, std::move(hits), evidence.size(), target_recall).Run();
+  return Calibrator(quantizer, queries, std::move(hits), evidence.size(), target_recall)
+      .FitLevels();
 }
 
 }  // namespace lockstep::index

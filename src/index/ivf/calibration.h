@@ -45,7 +45,8 @@ absl::StatusOr<std::string> CollectEvidence(const Segment& segment, const Quanti
                                             MatrixView queries, uint32_t shard_count);
 
 // `evidence` has one element per shard, collected with the same `quantizer` and `queries`.
-absl::StatusOr<Calibration> Calibrate(const Quantizer& quantizer, MatrixView queries,
-                                      std::span<const std::string> evidence, double target_recall);
+absl::StatusOr<Calibration> CalibrateIndex(const Quantizer& quantizer, MatrixView queries,
+                                           std::span<const std::string> evidence,
+                                           double target_recall);
 
 }  // namespace lockstep::index

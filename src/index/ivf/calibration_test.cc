@@ -47,15 +47,15 @@ TEST(CalibrationTest, RefusesInvalidInput) {
   const Quantizer& quantizer = *version.quantizer;
   const std::vector<float> values = JoinVectors(MakeClusteredItems(300, kDimension, 2));
   const MatrixView queries = {values, kDimension};
-  EXPECT_OK(Calibrate(quantizer, queries, version.evidence, 1));
-  EXPECT_THAT(Calibrate(quantizer, queries, version.evidence, 1.5), HasError(kInvalid, "1.5"));
-  EXPECT_THAT(Calibrate(quantizer, {std::span(values).subspan(kDimension), kDimension},
-                        version.evidence, 0.9),
+  EXPECT_OK(CalibrateIndex(quantizer, queries, version.evidence, 1));
+  EXPECT_THAT(CalibrateIndex(quantizer, queries, version.evidence, 1.5), HasError(kInvalid, "1.5"));
+  EXPECT_THAT(CalibrateIndex(quantizer, {std::span(values).subspan(kDimension), kDimension},
+                             version.evidence, 0.9),
               HasError(kInvalid, "other queries"));
   EXPECT_THAT(CollectEvidence(*version.segments[0], quantizer, {values, 32}, 2),
               HasError(kInvalid, "dimension 32"));
   version.evidence[1].pop_back();
-  EXPECT_THAT(Calibrate(quantizer, queries, version.evidence, 0.9),
+  EXPECT_THAT(CalibrateIndex(quantizer, queries, version.evidence, 0.9),
               HasError(absl::StatusCode::kDataLoss, "shard 1"));
   EXPECT_THAT(QueryPlanner::Create(version.schema, version.quantizer, "damaged"),
               HasError(absl::StatusCode::kDataLoss, "calibration"));
@@ -89,13 +89,14 @@ TEST(QuantizerTest, ReducesTheRankAndRefusesDamagedBytes) {
   EXPECT_THAT(Quantizer::Parse(bytes), HasError(absl::StatusCode::kDataLoss, "checksum"));
 }
 
-TEST(EffortTest, InterpolatesInTheLogarithmOfK) {
-  const std::vector<Effort> levels = {{.k = 16, .log_tolerance = -20},
-                                      {.k = 256, .log_tolerance = -10}};
-  EXPECT_EQ(InterpolateEffort(levels, 1).k, 16);
-  EXPECT_EQ(InterpolateEffort(levels, 64).log_tolerance, -15);
-  EXPECT_EQ(InterpolateEffort(levels, 256).log_tolerance, -10);
-  EXPECT_EQ(InterpolateEffort(levels, kMaxK).log_tolerance, -10);
+TEST(EffortTest, UsesTheHigherEffortBetweenLevelsAndMoreBeyondThem) {
+  const std::vector<Effort> levels = {{.k = 10, .log_tolerance = -20},
+                                      {.k = 300, .log_tolerance = -5}};
+  EXPECT_EQ(GetEffort(levels, 1).k, 10);
+  EXPECT_EQ(GetEffort(levels, 299).log_tolerance, -20);
+  EXPECT_EQ(GetEffort(levels, 300).log_tolerance, -5);
+  EXPECT_LT(GetEffort(levels, 301).log_tolerance, -10);
+  EXPECT_TRUE(GetEffort(levels, kMaxK).IsValid());
 }
 
 }  // namespace

@@ -16,8 +16,8 @@ namespace {
 constexpr float kOptimism = 2.5F;
 // The threshold comes from a sample of the cells that holds about this many results.
 constexpr size_t kSampledResultCount = 24;
-// Keys are selected for this many chunks at once.
-constexpr size_t kBlockChunkCount = 4;
+// Keys are selected for this many cells at once.
+constexpr size_t kBlockCellCount = 4 * kChunkCellCount;
 
 // Two floats in one word: 20 bits of the first, and 12 of the second, which is not negative.
 constexpr uint32_t kSecondMask = 0xFFF;
@@ -52,30 +52,58 @@ class CellRanker::Query {
         item_term_weight_(ranker.metric_ == Metric::kL2 ? 1 : query.offset),
         spread_weight_(kOptimism * vector_->ComputeNorm()) {}
 
-  // Returns the keys of the cells that exist in at most `chunk_count` chunks from `first_chunk` on.
-  std::span<const SortKey> RankChunks(size_t first_chunk, size_t chunk_count, SortKey* keys) const {
-    const size_t cell_count = std::min(chunk_count * kChunkCellCount,
-                                       ranker_->cell_count_ - first_chunk * kChunkCellCount);
+  // Sets the threshold from the first blocks, which are a sample because the cells are in random
+  // order, and selects their cells.
+  void SearchSample(CellSearch& search) {
+    const size_t cell_count = ranker_->cell_count_;
+    if (search.cell_count >= cell_count) return;
+    const size_t block_count =
+        (cell_count * kSampledResultCount / std::max(search.cell_count, kSampledResultCount) +
+         kBlockCellCount - 1) /
+        kBlockCellCount;
+    sample_size_ = std::min(block_count * kBlockCellCount, cell_count);
+    const auto keys = std::make_unique_for_overwrite<SortKey[]>(block_count * kBlockCellCount);
+    // Few results share an index within their blocks, so the maxima by index hold nearly all.
+    std::array<SortKey, kBlockCellCount> maxima;
+    maxima.fill(kLowestKey);
+    for (size_t first = 0; first < sample_size_; first += kBlockCellCount) {
+      const std::span<const SortKey> block = RankBlock(first, &keys[first]);
+      CallVectorized(instruction_set_, [&] {
+        for (size_t i = 0; i < block.size(); ++i) maxima[i] = std::max(maxima[i], block[i]);
+      });
+    }
+    threshold_ = FindThreshold(instruction_set_,
+                               std::span(maxima).first(std::min(sample_size_, kBlockCellCount)),
+                               search.cell_count * sample_size_ / cell_count + 1, 1);
+    for (size_t first = 0; first < sample_size_; first += kBlockCellCount) {
+      SelectCells({&keys[first], std::min(kBlockCellCount, sample_size_ - first)}, first, search);
+    }
+  }
+
+  void SearchBlock(size_t first_cell, CellSearch& search) const {
+    if (first_cell < sample_size_) return;
+    alignas(64) std::array<SortKey, kBlockCellCount> keys;
+    SelectCells(RankBlock(first_cell, keys.data()), first_cell, search);
+  }
+
+ private:
+  // Returns the keys of the block's cells.
+  std::span<const SortKey> RankBlock(size_t first_cell, SortKey* keys) const {
+    const size_t cell_count = std::min(kBlockCellCount, ranker_->cell_count_ - first_cell);
     CallVectorized(instruction_set_, [&] {
-      for (size_t i = 0; i < GetChunkCount(cell_count); ++i) {
-        RankChunk(first_chunk + i, keys + i * kChunkCellCount);
+      for (size_t i = 0; i < cell_count; i += kChunkCellCount) {
+        RankChunk((first_cell + i) / kChunkCellCount, keys + i);
       }
     });
     return {keys, cell_count};
   }
 
-  // The cells are in random order, so the first chunks are a sample.
-  SortKey EstimateThreshold(size_t result_count) const {
-    const size_t cell_count = ranker_->cell_count_;
-    if (result_count >= cell_count) return kLowestKey;
-    const size_t chunk_count = GetChunkCount(cell_count * kSampledResultCount /
-                                             std::max(result_count, kSampledResultCount));
-    const auto buffer = std::make_unique_for_overwrite<SortKey[]>(chunk_count * kChunkCellCount);
-    const std::span<const SortKey> keys = RankChunks(0, chunk_count, buffer.get());
-    return FindThreshold(instruction_set_, keys, result_count * keys.size() / cell_count + 1, 1);
+  void SelectCells(std::span<const SortKey> keys, size_t first_cell, CellSearch& search) const {
+    std::array<uint32_t, kBlockCellCount + kSelectionPadding> cells;
+    const size_t count = SelectKeys(instruction_set_, keys, threshold_, first_cell, cells.data());
+    search.cells.insert(search.cells.end(), cells.begin(), cells.begin() + count);
   }
 
- private:
   [[gnu::always_inline]] void RankChunk(size_t chunk, SortKey* __restrict keys) const {
     const uint8_t* const bytes = ranker_->chunks_.GetData() + chunk * ranker_->GetChunkSizeBytes();
     const auto& columns = *reinterpret_cast<const ChunkColumns*>(bytes);
@@ -97,6 +125,8 @@ class CellRanker::Query {
   int32_t sum_bias_;
   float item_term_weight_;
   float spread_weight_;
+  size_t sample_size_ = 0;
+  SortKey threshold_ = kLowestKey;
 };
 
 CellRanker::CellRanker(Metric metric, const Centroids& centroids,
@@ -142,24 +172,15 @@ void CellRanker::AddCell(size_t cell, const Centroids& centroids,
 }
 
 void CellRanker::SearchCells(InstructionSet instruction_set, std::span<CellSearch> searches) const {
-  constexpr size_t kBlockCellCount = kBlockChunkCount * kChunkCellCount;
   std::vector<Query> queries;
-  std::vector<SortKey> thresholds;
+  queries.reserve(searches.size());
   for (CellSearch& search : searches) {
-    queries.emplace_back(instruction_set, *this, *search.query);
-    thresholds.push_back(queries.back().EstimateThreshold(search.cell_count));
     search.cells.clear();
     search.cells.reserve(std::min(2 * search.cell_count, cell_count_));
+    queries.emplace_back(instruction_set, *this, *search.query).SearchSample(search);
   }
-  alignas(64) std::array<SortKey, kBlockCellCount> keys;
-  std::array<uint32_t, kBlockCellCount + kSelectionPadding> cells;
-  for (size_t chunk = 0; chunk < GetChunkCount(cell_count_); chunk += kBlockChunkCount) {
-    for (size_t i = 0; i < searches.size(); ++i) {
-      const size_t count =
-          SelectKeys(instruction_set, queries[i].RankChunks(chunk, kBlockChunkCount, keys.data()),
-                     thresholds[i], chunk * kChunkCellCount, cells.data());
-      searches[i].cells.insert(searches[i].cells.end(), cells.begin(), cells.begin() + count);
-    }
+  for (size_t first_cell = 0; first_cell < cell_count_; first_cell += kBlockCellCount) {
+    for (size_t i = 0; i < searches.size(); ++i) queries[i].SearchBlock(first_cell, searches[i]);
   }
 }
 

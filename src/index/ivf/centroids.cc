@@ -14,7 +14,7 @@ constexpr size_t kPrefetchDistance = 32;
 
 }  // namespace
 
-Centroids Centroids::Round(uint32_t rank, std::span<const float> values) {
+Centroids Centroids::RoundValues(uint32_t rank, std::span<const float> values) {
   std::vector<int8_t> codes;
   std::vector<float> scales;
   RoundedVector rounded;

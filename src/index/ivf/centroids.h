@@ -18,7 +18,7 @@ inline constexpr int kMaxCentroidCode = 63;
 class Centroids {
  public:
   // `values` has `rank` elements per cell.
-  static Centroids Round(uint32_t rank, std::span<const float> values);
+  static Centroids RoundValues(uint32_t rank, std::span<const float> values);
   // `codes` has `rank` elements per scale, of magnitudes up to kMaxCentroidCode.
   Centroids(uint32_t rank, std::span<const int8_t> codes, std::span<const float> scales);
 

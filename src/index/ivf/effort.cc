@@ -10,6 +10,12 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 
+// What calibration finds if the hits are spread over many cells.
+constexpr Effort kTypicalEffort = {
+    .log_tolerance = -13, .spread_factor = 1.25F, .log_filter_density = -11};
+constexpr float kMaxUncalibratedLogTolerance = -15;
+constexpr float kMinUncalibratedRescoreFactor = 2;
+
 bool IsBetween(float value, float minimum, float maximum) {
   return value >= minimum && value <= maximum;
 }
@@ -18,7 +24,7 @@ bool IsBetween(float value, float minimum, float maximum) {
 
 bool Effort::IsValid() const {
   return k >= 1 && IsBetween(log_tolerance, -200, 0) && IsBetween(spread_factor, 0.01F, 100) &&
-         IsBetween(candidate_cell_count, 1, 1e6F) && IsBetween(log_filter_density, -100, 0) &&
+         IsBetween(candidate_cell_count, 1, 1e7F) && IsBetween(log_filter_density, -100, 0) &&
          IsBetween(rescore_factor, 1, 1000);
 }
 
@@ -44,22 +50,36 @@ absl::StatusOr<std::vector<Effort>> ParseEfforts(std::string_view bytes) {
   return levels;
 }
 
-Effort InterpolateEffort(std::span<const Effort> levels, uint32_t k) {
+Effort GetEffort(std::span<const Effort> levels, uint32_t k) {
   const auto above = std::ranges::lower_bound(levels, k, {}, &Effort::k);
-  if (above == levels.begin()) return levels.front();
+  if (above != levels.end() && (above == levels.begin() || above->k == k)) return *above;
   Effort effort = *std::prev(above);
   if (above == levels.end()) {
-    // Hits become denser as k grows, so the same tolerance gives at least the same recall.
-    effort.candidate_cell_count *= std::sqrt(std::min(static_cast<float>(k) / effort.k, 100.0F));
+    effort = GeneralizeEffort(effort);
+    effort.log_tolerance = std::min(effort.log_tolerance, kMaxUncalibratedLogTolerance);
+    effort.rescore_factor = std::max(effort.rescore_factor, kMinUncalibratedRescoreFactor);
+    effort.candidate_cell_count *= 2 * std::sqrt(static_cast<float>(k) / effort.k);
   } else {
-    const float weight = (ApproximateLog2(k) - ApproximateLog2(effort.k)) /
-                         (ApproximateLog2(above->k) - ApproximateLog2(effort.k));
-    for (float Effort::* field : {&Effort::log_tolerance, &Effort::candidate_cell_count,
-                                  &Effort::log_filter_density, &Effort::rescore_factor}) {
-      effort.*field = std::lerp(effort.*field, (*above).*field, weight);
-    }
+    // The effort can jump between two levels, where k passes the size of the clusters.
+    effort.log_tolerance = std::min(effort.log_tolerance, above->log_tolerance);
+    effort.log_filter_density = std::min(effort.log_filter_density, above->log_filter_density);
+    effort.candidate_cell_count =
+        std::max(effort.candidate_cell_count, above->candidate_cell_count);
+    effort.rescore_factor = std::max(effort.rescore_factor, above->rescore_factor);
   }
   effort.k = k;
+  return effort;
+}
+
+Effort GeneralizeEffort(Effort effort) {
+  if (effort.spread_factor < kTypicalEffort.spread_factor) {
+    effort.spread_factor = kTypicalEffort.spread_factor;
+    effort.log_tolerance = kTypicalEffort.log_tolerance;
+    effort.log_filter_density = kTypicalEffort.log_filter_density;
+  }
+  effort.log_tolerance = std::min(effort.log_tolerance, kTypicalEffort.log_tolerance);
+  effort.log_filter_density =
+      std::min(effort.log_filter_density, kTypicalEffort.log_filter_density);
   return effort;
 }
 

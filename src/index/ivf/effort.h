@@ -46,7 +46,12 @@ struct Effort {
 std::string SerializeEfforts(std::span<const Effort> levels);
 absl::StatusOr<std::vector<Effort>> ParseEfforts(std::string_view bytes);
 
-// The result's k is at least that of the first level.
-Effort InterpolateEffort(std::span<const Effort> levels, uint32_t k);
+// Errs towards more effort for a `k` that no level has. The result's k is at least that of the
+// first level.
+Effort GetEffort(std::span<const Effort> levels, uint32_t k);
+
+// Returns an effort for rows that rank lower than any that calibration saw. Those it saw may all
+// lie in the query's own cluster, which a very low effort finds.
+Effort GeneralizeEffort(Effort effort);
 
 }  // namespace lockstep::index

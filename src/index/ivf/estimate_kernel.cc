@@ -163,7 +163,7 @@ template <typename Kernel>
 
 }  // namespace
 
-void KernelQuery::Assign(Metric metric, const RoundedVector& vector) {
+void KernelQuery::AssignVector(Metric metric, const RoundedVector& vector) {
   const size_t half = vector.codes.size() / 2;
   std::fill_n(std::copy_n(vector.codes.begin(), half, low_codes.begin()), sizeof(uint32_t), 0);
   std::fill_n(std::copy_n(vector.codes.begin() + half, half, high_codes.begin()), sizeof(uint32_t),

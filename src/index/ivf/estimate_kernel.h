@@ -17,7 +17,7 @@ namespace lockstep::index {
 
 // A query in the layout of the row codes.
 struct KernelQuery {
-  void Assign(Metric metric, const RoundedVector& vector);
+  void AssignVector(Metric metric, const RoundedVector& vector);
 
   // The factors of the low and the high halves of the bytes; 0 for the final word.
   alignas(64) std::array<int8_t, kMaxCodeUnitCount * kCodeUnitSizeBytes> low_codes;

@@ -79,7 +79,7 @@ class EvidenceCollector {
         exact_queries_(evidence_.size()),
         hits_(evidence_.size()) {}
 
-  absl::StatusOr<std::vector<QueryEvidence>> Collect() {
+  absl::StatusOr<std::vector<QueryEvidence>> CollectQueries() {
     tbb::parallel_for(size_t{0}, evidence_.size(), [&](size_t query) { ScanCodes(query); });
     const size_t chunk_row_count = kExactChunkValueCount / queries_.dimension;
     absl::Status status;
@@ -241,7 +241,7 @@ absl::StatusOr<std::string> CollectEvidence(const Segment& segment, const Quanti
   }
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<QueryEvidence> evidence,
-      EvidenceCollector(segment, quantizer, queries, std::max(shard_count, 1U)).Collect());
+      EvidenceCollector(segment, quantizer, queries, std::max(shard_count, 1U)).CollectQueries());
   std::string bytes;
   AppendValue(bytes, HashInput(quantizer, queries));
   for (const QueryEvidence& query : evidence) {
@@ -268,7 +268,7 @@ absl::StatusOr<std::vector<std::vector<TrueHit>>> MergeEvidence(
     }
     for (std::vector<QueryEvidence>& shards : by_query) {
       if (!ReadQueryEvidence(bytes, quantizer, shards[shard])) {
-        return absl::DataLossError(fmt::format("the evidence of shard {} is damaged", shard));
+        return absl::DataLossError(fmt::format("the evidence of shard {} is corrupt", shard));
       }
     }
   }

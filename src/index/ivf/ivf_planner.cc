@@ -63,7 +63,7 @@ absl::StatusOr<std::unique_ptr<IvfPlanner>> IvfPlanner::Create(
 
 Plan IvfPlanner::StartPlan(const PlanRequest& request) const {
   const float multiplier = std::clamp(request.effort_multiplier, 1e-3F, kMaxEffortMultiplier);
-  Plan plan = {.effort = InterpolateEffort(levels_, request.k),
+  Plan plan = {.effort = GetEffort(levels_, request.k),
                .query = quantizer_->GetProjection().ProjectQuery(request.vector)};
   plan.effort.log_tolerance =
       std::min(plan.effort.log_tolerance - 2 * ApproximateLog2(multiplier), 0.0F);

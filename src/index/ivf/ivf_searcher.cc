@@ -39,19 +39,19 @@ absl::StatusOr<SearchResult> IvfSearcher::Search(const SearchQuery& query,
   LOCKSTEP_RETURN_IF_ERROR(ValidateSegments(query.segments, quantizer));
   LOCKSTEP_RETURN_IF_ERROR(ParsePlan(query.plan, *quantizer, plan_));
   scanned_row_count_ = 0;
-  if (plan_.mode != ScanMode::kProbes || HasConditions(query.filter) ||
-      !ScanProbes(query, *quantizer)) {
-    ScanFilteredRows(query, *quantizer);
+  std::optional<SearchResult> result;
+  if (plan_.mode == ScanMode::kProbes && !HasConditions(query.filter)) {
+    result = SearchProbes(query, *quantizer);
   }
-  const SearchQuery unfiltered = {
-      .vector = query.vector, .limit = query.limit, .minimum_score = query.minimum_score};
-  rescorer_.StartQuery(unfiltered, quantizer->GetProjection().metric, instruction_set_);
-  SearchResult result = rescorer_.FinishQueryWithRows(rows_);
-  result.scanned_row_count = scanned_row_count_;
-  return result;
+  if (!result.has_value()) result = SearchFilteredRows(query, *quantizer);
+  result->truncated = result->hits.size() > query.limit;
+  if (result->truncated) result->hits.resize(query.limit);
+  result->scanned_row_count = scanned_row_count_;
+  return *std::move(result);
 }
 
-bool IvfSearcher::ScanProbes(const SearchQuery& query, const Quantizer& quantizer) {
+std::optional<SearchResult> IvfSearcher::SearchProbes(const SearchQuery& query,
+                                                      const Quantizer& quantizer) {
   // A limit below k is the segments' share of k plus a margin. If they hold more of the hits than
   // the limit, the router asks again with a higher one.
   const double share = static_cast<double>(query.segments.size()) / quantizer.GetShardCount();
@@ -70,13 +70,16 @@ bool IvfSearcher::ScanProbes(const SearchQuery& query, const Quantizer& quantize
   scanner_.StartQuery(quantizer, plan_.query, query.segments, required_count + spare_count,
                       nullptr);
   scanner_.ScanProbes(plan_.probes);
-  CollectRows();
-  const size_t candidate_count = rows_.size();
-  EraseExcludedIds(query, rows_, 0, [](const RowReference& row) { return *row.id; });
-  return candidate_count - rows_.size() <= spare_count;
+  // Rescoring has loaded the ids, so this is the cheapest time to look them up.
+  SearchResult result = RescoreCandidates(query, quantizer);
+  const size_t rescored_count = result.hits.size();
+  EraseExcludedIds(query, result.hits, 0, [](const Hit& hit) { return hit.id; });
+  if (rescored_count - result.hits.size() > spare_count) return std::nullopt;
+  return result;
 }
 
-void IvfSearcher::ScanFilteredRows(const SearchQuery& query, const Quantizer& quantizer) {
+SearchResult IvfSearcher::SearchFilteredRows(const SearchQuery& query, const Quantizer& quantizer) {
+  plan_.effort = GeneralizeEffort(plan_.effort);
   const bool has_exclusions = !query.exclude_ids.empty() || !query.blocked_ids.empty();
   // Calibration measured the rescore factor on the best rows of the catalog. Other rows have closer
   // scores, most of all those that follow the excluded best rows.
@@ -87,16 +90,21 @@ void IvfSearcher::ScanFilteredRows(const SearchQuery& query, const Quantizer& qu
   scanner_.StartQuery(quantizer, plan_.query, query.segments, candidate_count,
                       has_exclusions ? &query : nullptr);
   filtered_scan_.ScanRows(query, quantizer, plan_, scanner_);
-  CollectRows();
+  return RescoreCandidates(query, quantizer);
 }
 
-void IvfSearcher::CollectRows() {
+SearchResult IvfSearcher::RescoreCandidates(const SearchQuery& query, const Quantizer& quantizer) {
   const std::span<const EstimatedRow> candidates = scanner_.SelectCandidates();
   rows_.resize(candidates.size());
   std::ranges::transform(candidates, rows_.begin(), [](const EstimatedRow& candidate) {
     return GetRowReference(*candidate.segment, candidate.row);
   });
   scanned_row_count_ += scanner_.GetScannedRowCount();
+  const SearchQuery unlimited = {.vector = query.vector,
+                                 .limit = static_cast<uint32_t>(rows_.size()),
+                                 .minimum_score = query.minimum_score};
+  rescorer_.StartQuery(unlimited, quantizer.GetProjection().metric, instruction_set_);
+  return rescorer_.FinishQueryWithRows(rows_);
 }
 
 }  // namespace lockstep::index

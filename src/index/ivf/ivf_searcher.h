@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
+#include <optional>
 #include <vector>
 
 #include "common/status.h"
@@ -26,11 +26,11 @@ class IvfSearcher {
   absl::StatusOr<SearchResult> Search(const SearchQuery& query, const Quantizer* quantizer);
 
  private:
-  // Both set `rows_` to the candidates that `query` admits. The first returns false if the
-  // exclusions removed so many candidates that the plan's probes are too few.
-  bool ScanProbes(const SearchQuery& query, const Quantizer& quantizer);
-  void ScanFilteredRows(const SearchQuery& query, const Quantizer& quantizer);
-  void CollectRows();
+  // These return all rescored rows, whatever the limit. The first returns nothing if the exclusions
+  // remove so many candidates that the plan's probes are too few.
+  std::optional<SearchResult> SearchProbes(const SearchQuery& query, const Quantizer& quantizer);
+  SearchResult SearchFilteredRows(const SearchQuery& query, const Quantizer& quantizer);
+  SearchResult RescoreCandidates(const SearchQuery& query, const Quantizer& quantizer);
 
   InstructionSet instruction_set_;
   Plan plan_;

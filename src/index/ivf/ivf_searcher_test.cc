@@ -253,6 +253,30 @@ TEST_P(IvfSearchTest, HoldsRecallWithShardsSkewedByCategory) {
   EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 300}, 40), 0.94);
 }
 
+// Every calibrated k is found in the query's own cluster, and the other hits are not.
+TEST_P(IvfSearchTest, HoldsRecallBeyondTheCalibratedRows) {
+  constexpr uint32_t kClusterCount = 24;
+  const auto make_items = [](size_t count, uint64_t seed) {
+    const std::vector<TestItem> centres = MakeGaussianItems(kClusterCount, 48, 1);
+    std::vector<TestItem> items = MakeGaussianItems(count, 48, seed);
+    for (TestItem& item : items) {
+      std::ranges::transform(item.vector, centres[item.id % kClusterCount].vector,
+                             item.vector.begin(),
+                             [](float noise, float centre) { return centre + noise / 2; });
+      if (item.id % 5 == 0) item.tags = {"fifth"};
+    }
+    return items;
+  };
+  const TestCatalog catalog =
+      BuildCatalog(GetParam(), make_items(1100 * kClusterCount, 2), 2, make_items(150, 3));
+  const TagFilter filter = {.all_of = {"fifth"}};
+  for (const TestItem& query : make_items(5, 4)) {
+    EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 2000}), 0.93);
+    EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 300, .filter = &filter}),
+              0.9);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(AllMetrics, IvfSearchTest,
                          ::testing::Values(Metric::kDot, Metric::kCosine, Metric::kL2),
                          [](const auto& info) { return std::string(GetMetricName(info.param)); });

@@ -46,7 +46,7 @@ TEST_P(IvfKernelTest, EstimatesEqualTheProductWithTheDecodedResidual) {
     std::vector<SortKey> keys(codes.size());
     for (const Metric metric : {Metric::kDot, Metric::kL2}) {
       KernelQuery kernel_query;
-      kernel_query.Assign(metric, query);
+      kernel_query.AssignVector(metric, query);
       EstimateRows(GetParam(), kernel_query, codes.data(), cell_terms.data(), kRowCount,
                    keys.data());
       for (size_t row = 0; row < kRowCount; ++row) {
@@ -118,7 +118,7 @@ TEST(CellAssignerTest, AssignsEachCentroidToItsOwnCell) {
   constexpr uint32_t kCellCount = 300;
   const std::vector<float> values = MakeGaussianVector(kCellCount * kRanks[0], 1);
   std::vector<uint32_t> cells(kCellCount);
-  CellAssigner(Centroids::Round(kRanks[0], values)).FindNearestCells(values, cells);
+  CellAssigner(Centroids::RoundValues(kRanks[0], values)).FindNearestCells(values, cells);
   for (uint32_t cell = 0; cell < kCellCount; ++cell) EXPECT_EQ(cells[cell], cell);
 }
 

@@ -16,11 +16,14 @@
 namespace lockstep::index {
 namespace {
 
-constexpr double kInitialCellFraction = 0.25;
+constexpr double kGrowthFactor = 1.26;
 constexpr int kGrowthRoundCount = 6;
+// A round that splits merged clusters reduces the error to less than this ratio; one that only
+// refines cells gives about 0.98.
+constexpr double kMaxErrorRatio = 0.94;
 // Rounds that only replace dissolved cells, and then rounds that only move centroids.
 constexpr int kReplacementRoundCount = 2;
-constexpr int kFinalRoundCount = 2;
+constexpr int kFinalRoundCount = 1;
 // A distant point seeds a new cell, but not the most distant one, which may be an outlier.
 constexpr double kSeedQuantile = 0.1;
 // A cell with fewer points than this fraction of the mean is dissolved during the growth.
@@ -30,20 +33,21 @@ class KMeans {
  public:
   KMeans(std::span<const float> points, uint32_t rank) : points_{points, rank}, rank_(rank) {}
 
-  Clustering Run(size_t cell_count) {
-    const size_t point_count = points_.GetRowCount();
-    for (size_t i = 0; i < std::ceil(cell_count * kInitialCellFraction); ++i) {
-      AddCell(random_() % point_count);
+  Clustering FindCells(const CellCounts& counts) {
+    double cell_count = counts.minimum / std::pow(kGrowthFactor, kGrowthRoundCount);
+    for (size_t i = 0; i < std::ceil(cell_count); ++i) AddCell(random_() % points_.GetRowCount());
+    MoveCentroids();
+    for (int round = 0; round < kGrowthRoundCount; ++round) {
+      cell_count *= kGrowthFactor;
+      ResizeCells(std::round(cell_count), counts.minimum);
     }
-    for (int round = 1; round <= kGrowthRoundCount + kReplacementRoundCount; ++round) {
-      MoveCentroids();
-      const double progress = std::min(1.0, static_cast<double>(round) / kGrowthRoundCount);
-      ResizeCells(std::ceil(cell_count * std::pow(kInitialCellFraction, 1 - progress)),
-                  kMinSizeFraction * point_count / cell_count);
-    }
+    const size_t final_count = GrowCells(counts);
+    for (int round = 0; round < kReplacementRoundCount; ++round)
+      ResizeCells(final_count, final_count);
     for (int round = 0; round < kFinalRoundCount; ++round) MoveCentroids();
     ShuffleCells();
-    return {Centroids::Round(rank_, centers_), std::move(cells_), std::move(squared_distances_)};
+    return {Centroids::RoundValues(rank_, centers_), std::move(cells_),
+            std::move(squared_distances_)};
   }
 
  private:
@@ -56,11 +60,33 @@ class KMeans {
     centers_.insert(centers_.end(), values.begin(), values.end());
   }
 
+  // Returns the number of cells that the points gain from.
+  size_t GrowCells(const CellCounts& counts) {
+    size_t cell_count = counts.minimum;
+    bool has_found_clusters = false;
+    while (cell_count < counts.maximum) {
+      const double error = EstimateError();
+      std::vector<float> centers = centers_;
+      const size_t next_count =
+          std::min<size_t>(std::ceil(cell_count * kGrowthFactor), counts.maximum);
+      ResizeCells(next_count, next_count);
+      const bool splits_clusters = EstimateError() < kMaxErrorRatio * error;
+      if (!splits_clusters && (has_found_clusters || next_count > counts.unclustered)) {
+        centers_ = std::move(centers);
+        MoveCentroids();
+        break;
+      }
+      has_found_clusters |= splits_clusters;
+      cell_count = next_count;
+    }
+    return cell_count;
+  }
+
   // One iteration of Lloyd's algorithm.
   void MoveCentroids() {
     cells_.resize(points_.GetRowCount());
     squared_distances_.resize(cells_.size());
-    CellAssigner(Centroids::Round(rank_, centers_)).FindNearestCells(points_.values, cells_);
+    CellAssigner(Centroids::RoundValues(rank_, centers_)).FindNearestCells(points_.values, cells_);
     members_.assign(GetCellCount(), {});
     for (uint32_t point = 0; point < cells_.size(); ++point)
       members_[cells_[point]].push_back(point);
@@ -78,8 +104,23 @@ class KMeans {
     });
   }
 
-  // Dissolves the cells of at most `min_size` points, then splits cells up to `target_count`.
-  void ResizeCells(size_t target_count, double min_size) {
+  // Returns the mean squared distance of a point from the mean of the other points of its cell.
+  double EstimateError() const {
+    double sum = 0;
+    size_t count = 0;
+    for (size_t point = 0; point < cells_.size(); ++point) {
+      const double size = members_[cells_[point]].size();
+      if (size == 1) continue;
+      sum += squared_distances_[point] * std::pow(size / (size - 1), 2);
+      ++count;
+    }
+    return sum / std::max<size_t>(count, 1);
+  }
+
+  // Dissolves the cells that are small for `final_count` cells, splits cells up to `target_count`,
+  // and moves the centroids.
+  void ResizeCells(size_t target_count, size_t final_count) {
+    const double min_size = kMinSizeFraction * cells_.size() / final_count;
     std::vector<std::pair<double, uint32_t>> splits;
     std::vector<float> kept_centers;
     for (size_t cell = 0; cell < members_.size(); ++cell) {
@@ -99,6 +140,7 @@ class KMeans {
     for (const auto& [error, seed] : splits) {
       if (GetCellCount() < target_count) AddCell(seed);
     }
+    MoveCentroids();
   }
 
   // Also removes the empty cells.
@@ -126,8 +168,8 @@ class KMeans {
 
 }  // namespace
 
-Clustering ClusterPoints(std::span<const float> points, uint32_t rank, size_t cell_count) {
-  return KMeans(points, rank).Run(cell_count);
+Clustering ClusterPoints(std::span<const float> points, uint32_t rank, const CellCounts& counts) {
+  return KMeans(points, rank).FindCells(counts);
 }
 
 }  // namespace lockstep::index

@@ -32,9 +32,9 @@ void ExpectRanges(const DirectoryColumn& column, std::span<const uint32_t> offse
 }
 
 TEST(ListDirectoryTest, ColumnsStayCorrectWhileOthersAreCreatedAndDestroyed) {
-  std::vector<std::future<void>> tasks;
-  for (uint32_t seed = 0; seed < 20; ++seed) {
-    tasks.push_back(std::async(std::launch::async, [seed] {
+  std::vector<std::future<void>> tasks(20);
+  for (uint32_t seed = 0; seed < tasks.size(); ++seed) {
+    tasks[seed] = std::async(std::launch::async, [seed] {
       const uint32_t band_count = seed % 4 == 0 ? 1 : 8;
       const std::vector<uint32_t> offsets = MakeOffsets(band_count, seed);
       const DirectoryColumn column(band_count, offsets, band_count);
@@ -44,7 +44,7 @@ TEST(ListDirectoryTest, ColumnsStayCorrectWhileOthersAreCreatedAndDestroyed) {
                      band_count);
         ExpectRanges(column, offsets, band_count);
       }
-    }));
+    });
   }
 }
 

@@ -25,7 +25,7 @@ constexpr Eigen::Index kNeighbourCount = 16;
 // 4-bit codes add an error of about 0.01.
 constexpr double kMaxDiscardedVariance = 0.02;
 
-Matrix Multiply(const Matrix& left, const Matrix& right) {
+Matrix MultiplyMatrices(const Matrix& left, const Matrix& right) {
   constexpr Eigen::Index kBlockWidth = 64;
   Matrix product(left.rows(), right.cols());
   tbb::parallel_for(Eigen::Index{0}, right.cols(), kBlockWidth, [&](Eigen::Index first) {
@@ -36,10 +36,10 @@ Matrix Multiply(const Matrix& left, const Matrix& right) {
 }
 
 Matrix ComputeSecondMoment(const Matrix& vectors) {
-  return Multiply(vectors, vectors.transpose()) / std::max<float>(vectors.cols(), 1);
+  return MultiplyMatrices(vectors, vectors.transpose()) / std::max<float>(vectors.cols(), 1);
 }
 
-Matrix Orthonormalize(const Matrix& vectors) {
+Matrix OrthonormalizeColumns(const Matrix& vectors) {
   return vectors.householderQr().householderQ() * Matrix::Identity(vectors.rows(), vectors.cols());
 }
 
@@ -100,15 +100,17 @@ void LimitNorms(Matrix& vectors) {
 Matrix FindComponents(const Matrix& items, const Matrix& queries) {
   if (items.rows() > kMaxRank) {
     // One step of subspace iteration avoids an eigendecomposition in the full dimension.
-    const Matrix mixture = Multiply(items.transpose(), MakeRandomMatrix(items.rows(), kMaxRank));
-    const Matrix basis = Orthonormalize(Multiply(items, mixture)).transpose();
-    return Multiply(FindComponents(Multiply(basis, items), Multiply(basis, queries)), basis);
+    const Matrix mixture =
+        MultiplyMatrices(items.transpose(), MakeRandomMatrix(items.rows(), kMaxRank));
+    const Matrix basis = OrthonormalizeColumns(MultiplyMatrices(items, mixture)).transpose();
+    return MultiplyMatrices(
+        FindComponents(MultiplyMatrices(basis, items), MultiplyMatrices(basis, queries)), basis);
   }
   const Eigen::SelfAdjointEigenSolver<Matrix> solver(ComputeSecondMoment(items));
   const Matrix components = solver.eigenvectors().transpose();
   Vector variances = solver.eigenvalues();
   if (queries.cols() > 0)
-    variances.array() *= Multiply(components, queries).rowwise().squaredNorm().array();
+    variances.array() *= MultiplyMatrices(components, queries).rowwise().squaredNorm().array();
   std::vector<Eigen::Index> order(components.rows());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](Eigen::Index i) { return variances[i]; });
@@ -120,7 +122,7 @@ Vector MeasureImportance(const Matrix& items, const Matrix& queries, Metric metr
   Vector importance = Vector::Zero(items.rows());
   const Eigen::Index neighbour_count = std::min(kNeighbourCount, items.cols());
   if (neighbour_count == 0) return importance;
-  Matrix scores = Multiply(items.transpose(), queries);
+  Matrix scores = MultiplyMatrices(items.transpose(), queries);
   if (metric == Metric::kL2) scores.colwise() -= items.colwise().squaredNorm().transpose() / 2;
   std::vector<Eigen::Index> order(items.cols());
   for (Eigen::Index query = 0; query < queries.cols(); ++query) {
@@ -170,13 +172,15 @@ Projection TrainProjection(const Schema& schema, MatrixView rows, MatrixView que
   const Matrix components =
       FindComponents(items, unit_queries.leftCols(is_l2 ? 0 : unit_queries.cols()));
   const Eigen::Index query_count = std::min(kMaxNeighbourQueryCount, unit_queries.cols());
-  projection.rank = ChooseRank(MeasureImportance(
-      Multiply(components, items), components * unit_queries.leftCols(query_count), schema.metric));
+  projection.rank =
+      ChooseRank(MeasureImportance(MultiplyMatrices(components, items),
+                                   components * unit_queries.leftCols(query_count), schema.metric));
 
   // A random rotation gives all components one variance, which suits codes with one scale.
   const Eigen::Index kept_count = std::min<Eigen::Index>(projection.rank, components.rows());
-  const Matrix matrix = Multiply(Orthonormalize(MakeRandomMatrix(projection.rank, kept_count)),
-                                 components.topRows(kept_count));
+  const Matrix matrix =
+      MultiplyMatrices(OrthonormalizeColumns(MakeRandomMatrix(projection.rank, kept_count)),
+                       components.topRows(kept_count));
   projection.matrix.assign(matrix.data(), matrix.data() + matrix.size());
   return projection;
 }

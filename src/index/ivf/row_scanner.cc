@@ -31,7 +31,7 @@ void RowScanner::StartQuery(const Quantizer& quantizer, const ProjectedQuery& qu
   segments_ = segments;
   candidate_count_ = candidate_count;
   exclusions_ = exclusions;
-  kernel_query_.Assign(quantizer.GetProjection().metric, query.vector);
+  kernel_query_.AssignVector(quantizer.GetProjection().metric, query.vector);
   queued_count_ = 0;
   scanned_row_count_ = 0;
   threshold_ = kLowestKey;

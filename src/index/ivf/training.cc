@@ -14,11 +14,16 @@
 namespace lockstep::index {
 namespace {
 
-// The cell count is this many times the square root of the row count.
+// The cell count of unclustered data is this many times the square root of the row count.
 constexpr double kCellsPerRootRow = 12;
 constexpr size_t kTrainingRowsPerCell = 40;
 constexpr size_t kMaxTrainingSizeBytes = size_t{1} << 30;
 constexpr size_t kMinRowsPerCell = 16;
+// Clustered data can have fewer cells than GetCellCount, or this multiple of it.
+constexpr size_t kMaxInitialCellCount = 17'000;
+constexpr size_t kMaxCellGrowth = 3;
+// Separating smaller clusters saves fewer rows than its additional probes cost.
+constexpr size_t kMinRowsPerCluster = 96;
 // The planner reads all centroids for every batch of queries.
 constexpr size_t kMaxCentroidSizeBytes = 4 << 20;
 // The fraction of a cell's rows up to the end of each band.
@@ -33,6 +38,17 @@ size_t GetCellCount(uint64_t total_row_count) {
   const double count =
       std::min(kCellsPerRootRow * std::sqrt(total_row_count), total_row_count / 64.0);
   return std::clamp<size_t>(count, 1, kMaxCellCount);
+}
+
+CellCounts GetCellCounts(uint64_t total_row_count, size_t training_row_count, uint32_t rank) {
+  const size_t count = GetCellCount(total_row_count);
+  const size_t maximum = std::min(
+      {kMaxCellCount,
+       std::clamp<size_t>(total_row_count / kMinRowsPerCluster, count, kMaxCellGrowth * count),
+       kMaxCentroidSizeBytes / rank, training_row_count / kMinRowsPerCell + 1});
+  return {.minimum = std::min({count * 3 / 4 + 1, kMaxInitialCellCount, maximum}),
+          .unclustered = count,
+          .maximum = maximum};
 }
 
 absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_view name) {
@@ -115,7 +131,7 @@ std::vector<NormBand> MeasureBands(const Clustering& clustering,
 
 }  // namespace
 
-size_t GetTrainingRowCount(uint64_t total_row_count, uint32_t /*shard_count*/, uint32_t dimension) {
+size_t GetTrainingRowCount(uint64_t total_row_count, uint32_t dimension) {
   return std::min<size_t>(
       {total_row_count,
        std::max<size_t>(GetCellCount(total_row_count) * kTrainingRowsPerCell, 10'000),
@@ -144,10 +160,8 @@ absl::StatusOr<std::shared_ptr<const Quantizer>> TrainQuantizer(const TrainingIn
     item_terms[row] =
         projection.ProjectItem(rows.GetRow(row), std::span(points).subspan(row * rank, rank));
   });
-  const size_t cell_count =
-      std::min({GetCellCount(input.total_row_count), kMaxCentroidSizeBytes / rank,
-                row_count / kMinRowsPerCell + 1});
-  Clustering clustering = ClusterPoints(points, rank, cell_count);
+  Clustering clustering =
+      ClusterPoints(points, rank, GetCellCounts(input.total_row_count, row_count, rank));
   std::vector<CellStatistics> cells =
       MeasureCells(clustering, projection, item_terms, input.total_row_count);
   std::vector<NormBand> bands = schema.metric == Metric::kDot

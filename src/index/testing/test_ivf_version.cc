@@ -7,15 +7,6 @@
 #include "index/ivf/training.h"
 
 namespace lockstep::index {
-namespace {
-
-template <typename Value>
-Value GetValue(absl::StatusOr<Value> result) {
-  if (!result.ok()) FailCheck(result.status().ToString());
-  return *std::move(result);
-}
-
-}  // namespace
 
 std::vector<TestItem> MakeClusteredItems(size_t item_count, uint32_t dimension, uint64_t seed) {
   constexpr uint32_t kCentreCount = 100;
@@ -68,7 +59,7 @@ TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> item
         CollectEvidence(*version.segments.back(), *version.quantizer, query_matrix, shard_count)));
   }
   version.calibration =
-      GetValue(Calibrate(*version.quantizer, query_matrix, version.evidence, target_recall));
+      GetValue(CalibrateIndex(*version.quantizer, query_matrix, version.evidence, target_recall));
   version.planner =
       GetValue(QueryPlanner::Create(version.schema, version.quantizer, version.calibration.bytes));
   return version;

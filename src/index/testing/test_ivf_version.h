@@ -14,6 +14,13 @@
 
 namespace lockstep::index {
 
+// Stops the process if `result` is an error.
+template <typename Value>
+Value GetValue(absl::StatusOr<Value> result) {
+  if (!result.ok()) FailCheck(result.status().ToString());
+  return *std::move(result);
+}
+
 // Returns items near 100 centres in a subspace of at most 16 dimensions, with varying norms. The
 // centres depend only on the dimension, and the ids count from 0.
 std::vector<TestItem> MakeClusteredItems(size_t item_count, uint32_t dimension, uint64_t seed);
