@@ -19,9 +19,9 @@ def build_two_spaces(store, **fields):
     store.build_version("v2", make_catalog(seed=1, space="model-b", **fields))
 
 
-def get_segment_path(store, version, shard):
+def get_segment_path(store, version, shard, part="blob"):
     manifest = json.loads((store.path / "versions" / f"{version}.json").read_text())
-    return store.path / "blobs" / manifest["segments"][shard]["blob"]["digest"]
+    return store.path / "blobs" / manifest["segments"][shard][part]["digest"]
 
 
 def start_rationed_cluster(start_cluster, factor, **flags):
@@ -142,17 +142,19 @@ def test_rollout_resumes_after_the_leader_is_killed_in_each_phase(
     assert [entry["version"] for entry in cluster.get_status()["history"]] == ["v1", "v2"]
 
 
-def test_two_failed_rollouts_leave_the_active_version_untouched(store, start_cluster):
+def test_failed_rollouts_in_a_row_leave_the_active_version_untouched(store, start_cluster):
     build_two_spaces(store)
     store.build_version("v3", make_catalog(seed=2, space="model-c"))
     corrupt_path = get_segment_path(store, "v2", 4)
     content = corrupt_path.read_bytes()
     corrupt_path.write_bytes(content[:1000] + bytes([content[1000] ^ 1]) + content[1001:])
     get_segment_path(store, "v3", 2).unlink()
+    store.build_version("v4", make_catalog(seed=3, space="model-d"))
+    get_segment_path(store, "v4", 1, "fingerprint").write_bytes(b"corrupt")
     cluster = start_cluster()
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     with BackgroundLoad(cluster, QUERIES) as load, FloorMonitor(cluster) as floor:
-        for name, shard in [("v2", 4), ("v3", 2)]:
+        for name, shard in [("v2", 4), ("v3", 2), ("v4", 1)]:
             failure = cluster.run_command("rollout", name, "--force", expected_status=1).stderr
             assert f"shard {shard}" in failure
             assert cluster.get_status()["rollout"]["phase"] == "rejected"

@@ -3,10 +3,13 @@
 #include "controller/archive.h"
 #include "controller/core/versions.h"
 #include "version/manifest.h"
+#include "version/parallel.h"
 #include "version/space_check.h"
 
 namespace lockstep::controller {
 namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 8;
 
 // Clients reuse their vectors for any version with the same label, so the candidate must agree with
 // the latest one that had its label.
@@ -21,6 +24,17 @@ absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& ta
   return absl::OkStatus();
 }
 
+absl::Status VerifyChangedSegments(store::Store& store, const internal::RoutingTable& table,
+                                   const internal::Manifest& candidate) {
+  const ShardsByDigest active = IndexShards(table.active());
+  const auto verify_shard = [&](size_t shard) {
+    const internal::SegmentReference& segment = candidate.segments(static_cast<int>(shard));
+    if (active.contains(segment.blob().digest())) return absl::OkStatus();
+    return AddContext(version::VerifyRefreshBlobs(store, segment), fmt::format("shard {}", shard));
+  };
+  return version::RunInParallel(candidate.segments_size(), verify_shard, kMaxConcurrentReadCount);
+}
+
 }  // namespace
 
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
@@ -28,14 +42,15 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
   const absl::StatusOr<version::StoredManifest> stored = version::ReadManifest(store, name);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
-  const absl::Status space_check = CompareSpaces(store, table, manifest);
-  if (!absl::IsFailedPrecondition(space_check) && !absl::IsDataLoss(space_check)) {
-    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(space_check));
+  absl::Status content_check = VerifyChangedSegments(store, table, manifest);
+  if (content_check.ok()) content_check = CompareSpaces(store, table, manifest);
+  if (!absl::IsFailedPrecondition(content_check) && !absl::IsDataLoss(content_check)) {
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(content_check));
   }
   return Candidate{.version = MakeVersionEntry(manifest, stored->blob),
                    .base_name = manifest.base_name(),
                    .base_manifest_digest = manifest.base_manifest_digest(),
-                   .space_check = space_check,
+                   .content_check = content_check,
                    .checked_epoch = table.epoch()};
 }
 

@@ -56,7 +56,7 @@ absl::Status CheckContent(const Draft& draft, const Candidate& candidate, bool f
         candidate.version.name(), candidate.base_name,
         draft.table.has_active() ? active.name() : "none"));
   }
-  return candidate.space_check;
+  return candidate.content_check;
 }
 
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.
@@ -147,6 +147,7 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(Draft& draft, const Candidate& candi
 
 bool IsWaitingForIdle(Draft& draft, const Candidate& candidate) {
   return draft.table.has_previous() && CheckNoPendingRollout(draft).ok() &&
+         !IsSameVersion(candidate.version, draft.table.active()) &&
          !IsSameVersion(candidate.version, draft.table.previous()) && !IsPreviousVersionIdle(draft);
 }
 

@@ -17,8 +17,8 @@ struct Candidate {
   // Set for a refresh.
   std::string base_name;
   std::string base_manifest_digest;
-  // The outcome of comparing its vectors with those of the version that was active at this epoch.
-  absl::Status space_check;
+  // The outcome of verifying its metadata and its space label against the table of this epoch.
+  absl::Status content_check;
   uint64_t checked_epoch = 0;
 };
 

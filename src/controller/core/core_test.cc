@@ -208,10 +208,10 @@ TEST_F(CoreTest, ForceOverridesAStaleBaseButNotAWrongSpace) {
   Candidate refresh = MakeRefresh("r1", second, {0});
   RunRollout(refresh);
   EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("not the active version"));
-  refresh.space_check = absl::FailedPreconditionError("the vectors differ");
+  refresh.content_check = absl::FailedPreconditionError("the vectors differ");
   RunRollout(refresh, force);
   EXPECT_EQ(cluster.GetRollout().reason(), "the vectors differ");
-  refresh.space_check = absl::OkStatus();
+  refresh.content_check = absl::OkStatus();
   RunRollout(refresh, force);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
