@@ -43,8 +43,8 @@ unpack_program() {
 install_conda_tools() {
   [[ -x $tools_directory/bin/conda-python ]] && return
   if ! command -v micromamba >/dev/null; then
-    echo "The tests need micromamba on PATH, to install programs from conda-forge." >&2
-    exit 1
+    echo "micromamba is not on PATH: tests that need MinIO, grpcurl or Parquet are skipped." >&2
+    return
   fi
   micromamba create -q -y -p "$tools_directory/conda" -c conda-forge --override-channels \
     grpcurl minio-server mypy ruff python=3.12 grpcio numpy pip protobuf pyarrow pytest requests \

@@ -34,7 +34,9 @@ run_unit() {
 run_cluster() {
   build_preset release lockstep
   run_pytest
-  conda-python -m pytest tests/test_python_*.py
+  if [[ -x .tools/bin/conda-python ]]; then
+    conda-python -m pytest tests/test_python_*.py
+  fi
 }
 
 run_lint() {

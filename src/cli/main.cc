@@ -33,8 +33,10 @@ void ConfigureProcess() {
 
 int RunProgram(int argument_count, char** arguments) {
   CLI::App program("Sharded, replicated vector retrieval with whole-version cutover", "lockstep");
-  program.set_version_flag("-V", "lockstep " LOCKSTEP_VERSION, "Print the version and exit");
-  program.require_subcommand(1);
+  program.set_version_flag("-V,--version", "lockstep " LOCKSTEP_VERSION,
+                           "Print the version and exit");
+  // CLI11 would report a missing subcommand in place of an unknown one.
+  program.require_subcommand(0, 1);
   std::map<std::string, CommandRunner> runners;
   for (const Command* command : ListCommands()) {
     runners[command->name] =
@@ -43,6 +45,7 @@ int RunProgram(int argument_count, char** arguments) {
   AddFlagSources(program);
   try {
     program.parse(argument_count, arguments);
+    if (program.get_subcommands().empty()) throw CLI::RequiredError::Subcommand(1);
     const std::string name = program.get_subcommands().front()->get_name();
     const absl::Status status = runners.at(name)();
     if (status.ok()) return EXIT_SUCCESS;

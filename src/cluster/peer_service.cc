@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kChunkBytes = 256 << 10;
+constexpr int kReceiveWindowBytes = 2 << 20;
 constexpr Duration kTableTimeout = 1s;
 // A peer that sends nothing for this long is abandoned for the next source.
 constexpr Duration kChunkTimeout = 2s;
@@ -84,7 +85,11 @@ absl::Status ReadPeerBlob(const std::string& peer_address, const Security& secur
   internal::ReadBlobRequest request;
   request.set_digest(digest);
   request.set_offset(offset);
-  internal::PeerService::Stub stub(CreateChannel(peer_address, security));
+  // gRPC's default grows the receive window until a slow consumer has a whole blob in the heap.
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kReceiveWindowBytes);
+  internal::PeerService::Stub stub(CreateChannel(peer_address, security, arguments));
   const auto reader = stub.ReadBlob(&context, request);
   absl::Status status;
   for (internal::BlobChunk chunk; status.ok() && reader->Read(&chunk);) {

@@ -63,8 +63,8 @@ void StopGrpcServer(grpc::Server& server, Duration grace_period) {
   server.Shutdown(std::chrono::system_clock::now() + grace_period);
 }
 
-std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const Security& security) {
-  grpc::ChannelArguments arguments;
+std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const Security& security,
+                                             grpc::ChannelArguments arguments) {
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);

@@ -31,7 +31,8 @@ void StopGrpcServer(grpc::Server& server, Duration grace_period);
 
 // Returns a channel with its own connection. It reconnects within 1 s of a server's return, and
 // keepalive pings detect a silent server during a call.
-std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const Security& security);
+std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const Security& security,
+                                             grpc::ChannelArguments arguments = {});
 
 // Sets the deadline and, unless `token` is empty, the authorization metadata.
 void PrepareCall(grpc::ClientContext& context, Duration timeout, const std::string& token = "");
