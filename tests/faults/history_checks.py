@@ -12,8 +12,8 @@ from faults.workload import SHORTFALL_MESSAGE
 # A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
 MAX_OVERHEAD_BYTES = 160 << 20
 # After these a router still has to answer every query by itself.
-ACTIONS_THAT_SPARE_ROUTERS = {"step_clock", "cut_from_etcd"}
-ACTIONS_THAT_SPARE_NODES = {"step_clock", "straggle", "delay", "slow", "cut_from_routers"}
+ROUTER_PRESERVING_ACTIONS = {"step_clock", "cut_from_etcd"}
+REPLICA_PRESERVING_ACTIONS = {"step_clock", "straggle", "delay", "slow", "cut_from_routers"}
 
 
 def find_regressions(observations):
@@ -167,7 +167,7 @@ def check_replica_floor(record):
     for status in record.statuses:
         floor = status["min_replicas"]
         for fault in record.list_faults(status["start_time"], status["end_time"]):
-            if list_targets(fault, "node") and get_action(fault) not in ACTIONS_THAT_SPARE_NODES:
+            if list_targets(fault, "node") and get_action(fault) not in REPLICA_PRESERVING_ACTIONS:
                 floor = 0 if is_outage(fault) else min(floor, status["min_replicas"] - 1)
         zones = {node["name"]: node["zone"] for node in status["nodes"]}
         serving = {(zones[node], *replica) for node, *replica in list_replicas(status, "serving")}
@@ -193,7 +193,7 @@ def check_refusals(record):
 
 def is_outage(fault):
     """Returns whether the fault is beyond P8."""
-    return fault["fault"].endswith(" everything") and get_action(fault) == "kill"
+    return fault["fault"] == "kill everything" or get_action(fault) == "compound"
 
 
 def list_resident_intervals(record, space):
@@ -225,7 +225,7 @@ def check_availability(record):
         )
         has_lost_router = any(
             request.client in fault["targets"]
-            and get_action(fault) not in ACTIONS_THAT_SPARE_ROUTERS
+            and get_action(fault) not in ROUTER_PRESERVING_ACTIONS
             for fault in faults
         )
         if is_resident and not has_lost_router and not any(map(is_outage, faults)):

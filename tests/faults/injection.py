@@ -33,6 +33,7 @@ TARGETS = {
         server for server in deployment.controllers if server.name == status["leader"]
     ],
     "controllers": lambda deployment, random, status: deployment.controllers,
+    "etcd": lambda deployment, random, status: deployment.etcd_members,
     "etcd_leader": lambda deployment, random, status: [wait_until(deployment.find_etcd_leader)],
     "etcd_majority": lambda deployment, random, status: random.sample(deployment.etcd_members, 2),
     "control_plane": lambda deployment, random, status: (

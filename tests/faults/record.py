@@ -78,7 +78,7 @@ class Record:
 
 
 def get_action(fault):
-    return fault["fault"].split()[0]
+    return "compound" if "+" in fault["fault"] else fault["fault"].split()[0]
 
 
 def list_targets(fault, role):

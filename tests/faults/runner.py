@@ -1,5 +1,6 @@
 """Runs one scenario and writes its record."""
 
+import contextlib
 import json
 import math
 import shutil
@@ -21,6 +22,8 @@ RECOVERY_TIMEOUT_S = 120
 # No status shows the connections of clients to routers and of routers to nodes. They must be
 # restored this long after a fault is healed.
 RECONNECTION_TIMEOUT_S = 3
+# Between the injections of the parts of a compound fault, and between their healings.
+MAX_PART_INTERVAL_S = 3
 # Shorter than the default, so that a fault of LONG_DURATION_S outlasts it.
 IDLE_PERIOD = "3s"
 
@@ -105,9 +108,11 @@ class ScenarioRun:
         steps = self._operator.apply_change(episode.change)
         while next(steps) != episode.phase:
             pass
-        action, target = episode.fault.split()
         status = self._wait_for_status(bool, "a leader")
-        servers = TARGETS[target](self._deployment, random, status)
+        parts = [
+            (ACTIONS[action], TARGETS[target](self._deployment, random, status))
+            for action, target in map(str.split, episode.fault.split("+"))
+        ]
 
         def finish_change():
             time.sleep(max(0, episode.command_delay_s))
@@ -116,14 +121,20 @@ class ScenarioRun:
         with ThreadPoolExecutor() as executor:
             change = executor.submit(finish_change)
             time.sleep(max(0, -episode.command_delay_s))
-            self._inject_fault(episode, action, servers, random)
+            self._inject_fault(episode, parts, random)
             change.result()
         self._wait_for_status(self._is_steady, "the steady state")
 
-    def _inject_fault(self, episode, action, servers, random):
+    def _inject_fault(self, episode, parts, random):
+        servers = [server for _, part_servers in parts for server in part_servers]
         times = {"start_time": time.time()}
         try:
-            with ACTIONS[action](self._deployment, servers, random):
+            with contextlib.ExitStack() as stack:
+                for index, (action, part_servers) in enumerate(parts):
+                    if index > 0:
+                        time.sleep(random.uniform(0, MAX_PART_INTERVAL_S))
+                        stack.callback(time.sleep, random.uniform(0, MAX_PART_INTERVAL_S))
+                    stack.enter_context(action(self._deployment, part_servers, random))
                 times["injection_time"] = time.time()
                 time.sleep(episode.duration_s)
                 times["healing_time"] = time.time()

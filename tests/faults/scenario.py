@@ -30,7 +30,7 @@ class Episode:
 @dataclass(frozen=True)
 class Scenario:
     name: str
-    # Each is "ACTION TARGET", and may go on with "in PHASE", "of CHANGE" and "for SECONDS".
+    # In the syntax that scenarios.toml describes.
     faults: list
     # Each node's index memory limit relative to its share of one version.
     memory_factor: float = 2.2
@@ -47,11 +47,13 @@ class Scenario:
         """Returns an episode for each fault, or for each fault and phase, in random order."""
         episodes = []
         for text in self.faults:
-            action, target, *words = text.split()
+            # Each part has two words, and a plus sign separates it from the next.
+            word_count = 3 * text.count("+") + 2
+            fault, words = " ".join(text.split()[:word_count]), text.split()[word_count:]
             settings = dict(zip(words[::2], words[1::2], strict=True))
             phases = [settings["in"]] if "in" in settings else random.sample(PHASES, len(PHASES))
             for phase in phases if every_phase else phases[:1]:
-                episodes.append(draw_episode(f"{action} {target}", phase, settings, random))
+                episodes.append(draw_episode(fault, phase, settings, random))
         return random.sample(episodes, len(episodes))
 
 

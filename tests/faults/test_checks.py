@@ -127,7 +127,7 @@ CORRECT_RECORDS = {
         faults=[make_fault("kill router", ["router-0"])],
     ),
     "outage": dict(requests=[UNAVAILABLE], faults=[make_fault("kill everything", [])]),
-    "floor with a dead node": dict(
+    "floor with a killed node": dict(
         statuses=[make_status(5, serving_count=1)], faults=[make_fault("kill node", ["node-1"])]
     ),
     "blocklist": dict(
@@ -177,7 +177,7 @@ DEFECTIVE_RECORDS = {
         commands=[make_command(5, "rollout", exit_status=1, stderr="does not fit in index memory")]
     ),
     "P7 floor": dict(statuses=[make_status(2, serving_count=1)]),
-    "P7 floor with a dead node": dict(
+    "P7 floor with a killed node": dict(
         statuses=[make_status(5, serving_count=0)], faults=[make_fault("kill node", ["node-1"])]
     ),
     "P8 no fault": dict(requests=[UNAVAILABLE]),
