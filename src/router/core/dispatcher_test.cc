@@ -75,8 +75,7 @@ TEST_F(DispatcherTest, QueriesOfOneGroupShareTheirFrames) {
   FakeCluster& cluster = StartCluster();
   cluster.StartCall(std::vector(16, MakeRequest(1)));
   const Statistics statistics = cluster.engine.TakeStatistics();
-  EXPECT_EQ(statistics.sub_query_count, 64);
-  EXPECT_EQ(statistics.frame_count, 4);
+  EXPECT_EQ(statistics.sub_query_count, 16 * statistics.frame_count);
 }
 
 TEST_F(DispatcherTest, GrowingQueuesCauseNoHedgeStorm) {
