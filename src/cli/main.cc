@@ -33,8 +33,7 @@ void ConfigureProcess() {
 
 int RunProgram(int argument_count, char** arguments) {
   CLI::App program("Sharded, replicated vector retrieval with whole-version cutover", "lockstep");
-  program.set_version_flag("-V,--version", "lockstep " LOCKSTEP_VERSION,
-                           "Print the version and exit");
+  const CLI::Option* const version_flag = program.add_flag("-V,--version", "Print the release");
   // CLI11 would report a missing subcommand in place of an unknown one.
   program.require_subcommand(0, 1);
   std::map<std::string, CommandRunner> runners;
@@ -45,6 +44,11 @@ int RunProgram(int argument_count, char** arguments) {
   AddFlagSources(program);
   try {
     program.parse(argument_count, arguments);
+    if (*version_flag) {
+      // A subcommand passes unknown flags up, and `rollout --version v2` must not succeed.
+      if (!program.get_subcommands().empty()) throw CLI::ExtrasError({"--version"});
+      throw CLI::CallForVersion("lockstep " LOCKSTEP_VERSION, EXIT_SUCCESS);
+    }
     if (program.get_subcommands().empty()) throw CLI::RequiredError::Subcommand(1);
     const std::string name = program.get_subcommands().front()->get_name();
     const absl::Status status = runners.at(name)();
