@@ -18,20 +18,16 @@
 
 namespace lockstep::node {
 
-// A verified segment in memory. Immutable once it is in a catalog, apart from the
-// atomic members.
+// A verified segment in memory. Immutable once it is in a catalog, apart from `query_count`.
 struct Replica {
   std::span<const std::byte> bytes;
   const index::Segment* segment = nullptr;
   TimePoint load_time;
-  // The CPU time of one sample query at the batch size of a loaded node.
-  mutable std::atomic<double> cpu_seconds_per_query = 0;
-  mutable std::atomic<TimePoint> cost_measurement_time{};
   // Counted only while a fault is injected.
   mutable std::atomic<uint64_t> query_count = 0;
 };
 
-// A manifest with its sample queries. Immutable.
+// A manifest with its sample queries. Immutable, apart from the atomic members.
 struct LoadedVersion : cluster::LoadedManifest {
   internal::SampleSet samples;
   // Exhaustive plans of the sample queries that have expected answers.
@@ -39,6 +35,9 @@ struct LoadedVersion : cluster::LoadedManifest {
   // The plans of the first sample queries, at kWarmUpK.
   std::vector<index::QueryPlan> warm_up_plans;
   size_t max_warm_up_plan_bytes = 0;
+  // See ManifestReport.
+  mutable std::atomic<double> cpu_seconds_per_shard_query = 0;
+  mutable std::atomic<TimePoint> last_use_time = Clock::now();
 
   static constexpr uint32_t kWarmUpK = 300;
 

@@ -135,7 +135,7 @@ class Node {
     if (stopping_) return absl::UnavailableError("the node is stopping");
     if (!member_->IsInitialized()) return absl::UnavailableError("the node has not reached etcd");
     if (manager_.GetTable()->has_active() && !manager_.HasCaughtUp()) {
-      return absl::UnavailableError("the node is loading its replicas of the active version");
+      return absl::UnavailableError("the node is loading its replicas of the versions in use");
     }
     return absl::OkStatus();
   }

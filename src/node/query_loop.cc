@@ -116,6 +116,7 @@ void QueryLoop::HandleFrame(uint64_t session_id, Session& session, std::string_v
   if (frame.table_number() > table_number_) {
     dependencies_.on_newer_table(frame.table_number(), session.peer_address);
   }
+  ++session.frame_count;
   dependencies_.statistics.RecordReceived(frame.queries_size());
   const TimePoint now = Clock::now();
   for (internal::SubQuery& query : *frame.mutable_queries()) {
@@ -141,10 +142,14 @@ void QueryLoop::StartTask(uint64_t session_id, Session& session, internal::SubQu
   task->query.Swap(&query);
   task->loop_index = loop_index_;
   task->session_id = session_id;
+  task->reply_group = 0;
   PrepareTask(*task, catalog, now);
   if (task->IsFinished()) return FinishTask(std::move(task), now);
   session.tasks[task->query.request_id()] = task.get();
-  (IsShortSearch(*task) ? short_tasks_ : pool_tasks_).push_back(std::move(task));
+  if (!IsShortSearch(*task)) return pool_tasks_.push_back(std::move(task));
+  task->reply_group = session.frame_count;
+  ++session.unfinished_counts_by_group[task->reply_group];
+  short_tasks_.push_back(std::move(task));
 }
 
 void QueryLoop::RunPendingTasks() {
@@ -205,24 +210,26 @@ void QueryLoop::FinishTask(TaskPointer task, TimePoint now) {
   if (const auto found = sessions_.find(task->session_id); found != sessions_.end()) {
     Session& session = *found->second;
     session.tasks.erase(task->query.request_id());
-    if (task->cancelled) {
-      // The router has forgotten the request.
-    } else if (const Duration delay = dependencies_.faults.DrawReplyDelay(); delay > Duration()) {
-      SendDelayedReply(*task, delay);
-    } else {
-      internal::SubReply& reply = *session.reply_frame.add_replies();
-      FillReply(*task, reply);
-      session.reply_value_count += 1 + reply.ids_size() + reply.item_vector_size();
-      if (session.reply_value_count > kMaxReplyFrameValueCount) {
-        SendReplyFrame(session);
-      } else {
-        session.connection->RequestFlush();
-      }
-    }
+    if (!task->cancelled) AddReply(*task, session);
+    const auto group = session.unfinished_counts_by_group.find(task->reply_group);
+    const bool group_finished = task->reply_group == 0 || --group->second == 0;
+    if (group_finished && task->reply_group != 0) session.unfinished_counts_by_group.erase(group);
+    if (group_finished && !session.reply_frame.replies().empty())
+      session.connection->RequestFlush();
   }
   task->catalog.reset();
   const bool reusable = !task->query.has_filter() && task->query.exclude_ids().empty();
   if (reusable && free_tasks_.size() < kMaxFreeTaskCount) free_tasks_.push_back(std::move(task));
+}
+
+void QueryLoop::AddReply(const SearchTask& task, Session& session) {
+  if (const Duration delay = dependencies_.faults.DrawReplyDelay(); delay > Duration()) {
+    return SendDelayedReply(task, delay);
+  }
+  internal::SubReply& reply = *session.reply_frame.add_replies();
+  FillReply(task, reply);
+  session.reply_value_count += 1 + reply.ids_size() + reply.item_vector_size();
+  if (session.reply_value_count > kMaxReplyFrameValueCount) SendReplyFrame(session);
 }
 
 void QueryLoop::SendDelayedReply(const SearchTask& task, Duration delay) {

@@ -63,6 +63,10 @@ class QueryLoop {
     std::string peer_address;
     // The unfinished tasks by request id, for cancellation.
     absl::flat_hash_map<uint64_t, SearchTask*> tasks;
+    // The short searches of a request frame form a reply group, even if some of them run in the
+    // pool: a packet costs more than the wait for the last of them.
+    uint64_t frame_count = 0;
+    absl::flat_hash_map<uint64_t, uint32_t> unfinished_counts_by_group;
     internal::ReplyFrame reply_frame;
     size_t reply_value_count = 0;
   };
@@ -76,6 +80,7 @@ class QueryLoop {
   void SearchInline(std::span<TaskPointer> tasks);
   void SubmitToPool(TimePoint now);
   void FinishTask(TaskPointer task, TimePoint now);
+  void AddReply(const SearchTask& task, Session& session);
   void SendDelayedReply(const SearchTask& task, Duration delay);
   void SendReplyFrame(Session& session);
 

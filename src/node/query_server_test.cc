@@ -127,6 +127,14 @@ TEST_F(QueryServerTest, AppliesFilterExclusionsBlocklistAndMinimumScore) {
   version_.ExpectCorrectReply(query, client_.SendQuery(query), blocked_ids);
 }
 
+TEST_F(QueryServerTest, ShortSearchesOfOneFrameGetOneReplyFrame) {
+  internal::RequestFrame frame;
+  for (int i = 0; i < 1000; ++i) *frame.add_queries() = version_.MakeQuery(i, {0, 1});
+  frame.add_cancelled_request_ids(999);
+  client_.SendFrame(frame);
+  EXPECT_EQ(client_.ReceiveFrame()->replies_size(), 999);
+}
+
 TEST_F(QueryServerTest, NamesTheAbsentShards) {
   internal::SubQuery query = version_.MakeQuery(1, {0, 3});
   const internal::SubReply reply = client_.SendQuery(query);

@@ -51,7 +51,7 @@ std::string DescribeLoad(const LoadAction& action) {
 Reconciler::Reconciler(std::string node_name, uint64_t index_memory_limit_bytes)
     : node_name_(std::move(node_name)), limit_bytes_(index_memory_limit_bytes) {}
 
-ReconcileActions Reconciler::Reconcile(const internal::RoutingTable& table, TimePoint now) {
+ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& table, TimePoint now) {
   cluster_id_ = table.cluster_id();
   table_number_ = table.number();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
@@ -149,6 +149,26 @@ std::optional<TimePoint> Reconciler::GetNextRetryTime(TimePoint now) const {
     }
   }
   return earliest;
+}
+
+bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) const {
+  const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
+  if (entry == nullptr) return false;
+  uint64_t assigned_bytes = 0;
+  for (const LoadAction& candidate : ListCandidates(table, *entry)) {
+    // The candidates of the next version come last.
+    if (candidate.manifest.digest() == table.next().manifest().digest()) break;
+    assigned_bytes += candidate.segment.size_bytes();
+    const auto found = replicas_.find(candidate.segment.digest());
+    if (found == replicas_.end()) return true;
+    const Entry& replica = found->second;
+    const bool over_limit = !replica.reserved_bytes && assigned_bytes > limit_bytes_;
+    if (replica.state != internal::REPLICA_STATE_WARM &&
+        replica.state != internal::REPLICA_STATE_FAILED && !over_limit) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void Reconciler::FillReport(internal::NodeReport& report) const {

@@ -46,7 +46,7 @@ class Reconciler {
   Reconciler(std::string node_name, uint64_t index_memory_limit_bytes);
 
   // Unloads nothing if `table` has no entry for this node: its assignment is then unknown.
-  ReconcileActions Reconcile(const internal::RoutingTable& table, TimePoint now);
+  ReconcileActions ReconcileReplicas(const internal::RoutingTable& table, TimePoint now);
 
   // `state` is LOADING, WARMING or WARM. Ignored once the replica is unloading.
   void SetState(const std::string& digest, internal::ReplicaState state);
@@ -59,6 +59,10 @@ class Reconciler {
   // UNSPECIFIED for an unknown replica.
   internal::ReplicaState GetState(const std::string& digest) const;
   std::optional<TimePoint> GetNextRetryTime(TimePoint now) const;
+
+  // Returns whether a replica of the active or the previous version is still on its way. One that
+  // has failed, or that can never fit under the limit, is not.
+  bool IsLoadingVersionInUse(const internal::RoutingTable& table) const;
 
   // Sets the cluster id, the table number, the byte counts and the replicas.
   void FillReport(internal::NodeReport& report) const;

@@ -18,7 +18,7 @@ class ReconcilerTest : public testing::Test {
   }
 
   std::vector<std::string> StartLoads() {
-    const ReconcileActions actions = reconciler_.Reconcile(table_, now_);
+    const ReconcileActions actions = reconciler_.ReconcileReplicas(table_, now_);
     unloaded_digests_ = actions.unloaded_digests;
     std::vector<std::string> digests;
     digests.reserve(actions.loads.size());
@@ -126,6 +126,20 @@ TEST_F(ReconcilerTest, ContentErrorFailsUntilReassignmentOrRetry) {
   reconciler_.ReleaseReplica("b0", absl::DataLossError("checksum"), now_);
   now_ += Reconciler::kFailedRetryDelay;
   EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+}
+
+TEST_F(ReconcilerTest, LoadingCoversThePreviousVersionAndTransientErrors) {
+  *table_.mutable_previous() = MakeVersionEntry("p", {100, 400});
+  LoadAll({"a0"});
+  AssignSegments(table_, {"a0", "p0", "p1", "b0"});
+  EXPECT_THAT(StartLoads(), ElementsAre("p0", "b0"));
+  EXPECT_TRUE(reconciler_.IsLoadingVersionInUse(table_));
+  reconciler_.ReleaseReplica("p0", absl::UnavailableError("store down"), now_);
+  EXPECT_TRUE(reconciler_.IsLoadingVersionInUse(table_));
+  now_ += 1s;
+  EXPECT_THAT(StartLoads(), ElementsAre("p0"));
+  reconciler_.SetState("p0", internal::REPLICA_STATE_WARM);
+  EXPECT_FALSE(reconciler_.IsLoadingVersionInUse(table_));
 }
 
 TEST_F(ReconcilerTest, OnlyAnUnservedActiveSegmentIsSole) {

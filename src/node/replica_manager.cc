@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <cmath>
 
 #include "common/metrics.h"
 #include "common/process.h"
@@ -16,33 +17,19 @@ using namespace std::chrono_literals;
 constexpr Duration kManifestRetryDelay = 1s;
 // Also collects the files of loads that ended after the last table.
 constexpr Duration kTrimInterval = 30s;
+constexpr Duration kMaxReportedIdleTime = 1h;
 
-void AddManifestReports(const Catalog& catalog,
-                        std::span<const std::shared_ptr<const LoadedVersion>> versions,
-                        internal::NodeReport& report) {
-  for (const auto& version : versions) {
-    internal::ManifestReport& entry = *report.add_manifests();
-    entry.set_manifest_digest(version->digest);
-    const ServedVersion* served = catalog.FindVersion(version->digest);
-    if (served == nullptr) continue;
-    double cost_sum = 0;
-    size_t replica_count = 0;
-    for (const auto& replica : served->replicas) {
-      if (!replica) continue;
-      cost_sum += replica->cpu_seconds_per_query;
-      ++replica_count;
-    }
-    entry.set_cpu_seconds_per_shard_query(cost_sum / replica_count);
+internal::ManifestReport ReportManifest(const LoadedVersion& version,
+                                        const internal::RoutingTable& table, TimePoint now) {
+  internal::ManifestReport report;
+  report.set_manifest_digest(version.digest);
+  report.set_cpu_seconds_per_shard_query(version.cpu_seconds_per_shard_query);
+  if (version.digest == table.previous().manifest().digest()) {
+    const Duration idle_time =
+        std::clamp(now - version.last_use_time.load(), Duration(), kMaxReportedIdleTime);
+    report.set_idle_seconds(std::floor(ToSeconds(idle_time)));
   }
-}
-
-bool IsLoadingActiveVersion(const internal::RoutingTable& table,
-                            const internal::NodeReport& report) {
-  return std::ranges::any_of(report.replicas(), [&](const internal::ReplicaReport& replica) {
-    return replica.state() != internal::REPLICA_STATE_WARM && replica.error().empty() &&
-           std::ranges::count(table.active().segments(), replica.segment_digest(),
-                              &internal::SegmentEntry::digest) > 0;
-  });
+  return report;
 }
 
 void CountLoad(const std::string& outcome) {
@@ -113,7 +100,7 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
   ended_threads.swap(ended_threads_);
 
   const TimePoint now = Clock::now();
-  ReconcileActions actions = reconciler_.Reconcile(*table_, now);
+  ReconcileActions actions = reconciler_.ReconcileReplicas(*table_, now);
   for (const std::string& digest : actions.unloaded_digests) {
     warm_replicas_.erase(digest);
     if (const auto found = staging_threads_.find(digest); found != staging_threads_.end()) {
@@ -133,9 +120,10 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
 
   internal::NodeReport report;
   reconciler_.FillReport(report);
-  AddManifestReports(*catalog, versions, report);
+  for (const auto& version : versions)
+    *report.add_manifests() = ReportManifest(*version, *table_, now);
   report.set_fetched_segment_count(fetched_segment_count_);
-  caught_up_ = caught_up_ || (blocklist_ && !IsLoadingActiveVersion(*table_, report));
+  caught_up_ = caught_up_ || (blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_));
   return report;
 }
 

@@ -38,8 +38,7 @@ class ReplicaManager {
   // of that catalog.
   internal::NodeReport RunStep(TimePoint deadline, const std::stop_token& stop_token);
 
-  // Returns whether the node has, at least once, been done with all its replicas of the active
-  // version: each was warm or had met an error.
+  // Returns whether Reconciler::IsLoadingVersionInUse has been false at least once.
   bool HasCaughtUp() const;
 
  private:

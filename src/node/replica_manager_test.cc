@@ -111,6 +111,18 @@ TEST_F(ReplicaManagerTest, RefreshReusesResidentSegmentsAndItsBaseKeepsAnswering
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 }
 
+TEST_F(ReplicaManagerTest, SubQueryResetsTheIdleTimeOfThePreviousVersion) {
+  *table_.mutable_previous() = version_.PublishTo(*store_);
+  StartManager();
+  manager_->SetBlocklist(std::make_shared<cluster::Blocklist>());
+  AssignShards(table_.previous(), {0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  catalog_.GetCatalog()->versions[0].loaded->last_use_time = Clock::now() - 100s;
+  ASSERT_TRUE(RunUntil([&] { return report_.manifests(0).idle_seconds() >= 100; }));
+  version_.MakeTask(catalog_.GetCatalog(), version_.MakeQuery(1, {0}));
+  EXPECT_TRUE(RunUntil([&] { return report_.manifests(0).idle_seconds() < 100; }));
+}
+
 TEST_F(ReplicaManagerTest, RestartNeedsNoStore) {
   StageShards({0, 1});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));

@@ -6,12 +6,14 @@
 
 #include "common/process.h"
 #include "index/score.h"
+#include "version/manifest.h"
 
 namespace lockstep::node {
 namespace {
 
 constexpr size_t kRoundQueryCount = 4;
 constexpr size_t kCostQueryCount = 32;
+constexpr size_t kCostRoundCount = 3;
 constexpr size_t kMaxCostSegmentCount = 12;
 // A sub-query asks for about this many hits per shard at the warm-up k.
 constexpr uint32_t kHitsPerShard = 12;
@@ -52,6 +54,51 @@ std::pair<const LoadedVersion*, const Replica*> FindComparableReplica(const Cata
     }
   }
   return {};
+}
+
+// The segments on which the cost of a version is measured, largest first.
+struct CostSample {
+  const LoadedVersion* version = nullptr;
+  std::vector<const index::Segment*> segments;
+};
+
+// The first sample is that of `version`, whose `segment` is not in `catalog` yet.
+std::vector<CostSample> ChooseCostSamples(const LoadedVersion& version,
+                                          const index::Segment& segment, const Catalog& catalog) {
+  std::vector<CostSample> samples = {{&version, {&segment}}};
+  for (const ServedVersion& served : catalog.versions) {
+    CostSample& sample = served.loaded->digest == version.digest
+                             ? samples.front()
+                             : samples.emplace_back(CostSample{served.loaded.get()});
+    for (const auto& replica : served.replicas) {
+      if (replica) sample.segments.push_back(replica->segment);
+    }
+  }
+  // The segments of an ivf sub-query share its fixed cost, so their number must be equal.
+  size_t ivf_segment_count = kMaxCostSegmentCount;
+  for (const CostSample& sample : samples) {
+    if (sample.version->schema.type != index::IndexType::kIvf) continue;
+    ivf_segment_count = std::min(ivf_segment_count, sample.segments.size());
+  }
+  for (CostSample& sample : samples) {
+    std::ranges::sort(sample.segments, std::greater(), &index::Segment::GetRowCount);
+    sample.segments.resize(sample.version->schema.type == index::IndexType::kIvf ? ivf_segment_count
+                                                                                 : 1);
+  }
+  return samples;
+}
+
+// Returns the sample's size in shards of its version's average size. A search of a tiny segment is
+// mostly fixed cost, so a segment counts as a quarter of a shard at least.
+double CountAverageShards(const CostSample& sample) {
+  const internal::Manifest& manifest = sample.version->manifest;
+  const double average_row_count =
+      std::max<double>(1, version::GetRowCount(manifest)) / manifest.segments_size();
+  double shard_count = 0;
+  for (const index::Segment* segment : sample.segments) {
+    shard_count += std::max(0.25, segment->GetRowCount() / average_row_count);
+  }
+  return shard_count;
 }
 
 bool IsTrueHit(const index::Segment& segment, std::span<const float> query, const index::Hit& hit) {
@@ -136,36 +183,21 @@ WarmRound ReplicaProbe::MeasureRound(const Catalog& catalog) {
 }
 
 void ReplicaProbe::MeasureQueryCosts(const Catalog& catalog) {
-  MeasureQueryCost(version_, replica_, catalog);
-  const auto get_measurement_time = [](const std::shared_ptr<const Replica>& replica) {
-    return replica ? replica->cost_measurement_time.load() : TimePoint::max();
-  };
-  for (const ServedVersion& served : catalog.versions) {
-    if (served.loaded->digest == version_.digest) continue;
-    const auto& oldest = *std::ranges::min_element(served.replicas, {}, get_measurement_time);
-    MeasureQueryCost(*served.loaded, *oldest, catalog);
-  }
-}
-
-void ReplicaProbe::MeasureQueryCost(const LoadedVersion& version, const Replica& replica,
-                                    const Catalog& catalog) {
-  // The segments of an ivf sub-query share its set-up and its threshold.
-  std::vector<const index::Segment*> segments = {replica.segment};
-  const ServedVersion* served = catalog.FindVersion(version.digest);
-  if (served != nullptr && version.schema.type == index::IndexType::kIvf) {
-    for (const auto& other : served->replicas) {
-      if (other && other.get() != &replica && segments.size() < kMaxCostSegmentCount) {
-        segments.push_back(other->segment);
-      }
+  const std::vector<CostSample> samples = ChooseCostSamples(version_, *replica_.segment, catalog);
+  // The minimum leaves out interference, and the first batch's growth of the scratch memory.
+  std::vector<double> min_seconds(samples.size(), std::numeric_limits<double>::infinity());
+  for (size_t round = 0; round < kCostRoundCount; ++round) {
+    for (size_t i = 0; i < samples.size(); ++i) {
+      const BatchCost cost =
+          SearchSamples(*samples[i].version, samples[i].segments, kCostQueryCount, 1);
+      min_seconds[i] = std::min(min_seconds[i], cost.cpu_seconds);
     }
+    next_sample_index_ += kCostQueryCount;
   }
-  // The first batch also grows the searcher's scratch memory.
-  const double first_seconds = SearchSamples(version, segments, kCostQueryCount, 1).cpu_seconds;
-  next_sample_index_ += kCostQueryCount;
-  const double second_seconds = SearchSamples(version, segments, kCostQueryCount, 1).cpu_seconds;
-  replica.cpu_seconds_per_query =
-      std::min(first_seconds, second_seconds) / (kCostQueryCount * segments.size());
-  replica.cost_measurement_time = Clock::now();
+  for (size_t i = 0; i < samples.size(); ++i) {
+    samples[i].version->cpu_seconds_per_shard_query =
+        min_seconds[i] / kCostQueryCount / CountAverageShards(samples[i]);
+  }
 }
 
 ReplicaProbe::BatchCost ReplicaProbe::SearchSamples(const LoadedVersion& version,

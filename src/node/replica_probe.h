@@ -24,8 +24,8 @@ class ReplicaProbe {
   // one.
   WarmRound MeasureRound(const Catalog& catalog);
 
-  // Sets the replica's cpu_seconds_per_query. The capacity gate compares versions, so one replica
-  // of each other version in `catalog` is measured again under the same conditions.
+  // Sets cpu_seconds_per_shard_query of the replica's version. The capacity gate compares versions,
+  // so the others in `catalog` are measured again, interleaved and on as many segments.
   void MeasureQueryCosts(const Catalog& catalog);
 
  private:
@@ -37,8 +37,6 @@ class ReplicaProbe {
   BatchCost SearchSamples(const LoadedVersion& version,
                           std::span<const index::Segment* const> segments, size_t query_count,
                           double slowdown);
-  void MeasureQueryCost(const LoadedVersion& version, const Replica& replica,
-                        const Catalog& catalog);
   double MeasureSearchCost(const LoadedVersion& version, const Replica& replica);
   double MeasureScanCost(std::span<const std::byte> bytes, double slowdown);
 

@@ -47,8 +47,9 @@ class ReplicaStager {
     LOCKSTEP_RETURN_IF_ERROR(probe.CheckExpectedAnswers());
     events.on_warming();
     if (environment_.warm_up.gate_enabled) LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(probe));
+    const Duration start_cpu_time = GetThreadCpuTime();
     probe.MeasureQueryCosts(*environment_.catalog.GetCatalog());
-    return absl::OkStatus();
+    return PaceCpuTime(GetThreadCpuTime() - start_cpu_time);
   }
 
  private:
@@ -58,6 +59,10 @@ class ReplicaStager {
     return absl::CancelledError("the load was cancelled");
   }
 
+  absl::Status PaceCpuTime(Duration cpu_time, Duration min_pause = {}) const {
+    return PaceWork(ToSeconds(cpu_time) * StagingPacer::kBytesPerCpuSecond, min_pause);
+  }
+
   absl::Status WaitUntilWarm(ReplicaProbe& probe) const {
     const WarmUpOptions& options = environment_.warm_up;
     const TimePoint start_time = Clock::now();
@@ -65,7 +70,7 @@ class ReplicaStager {
     for (size_t round_count = 1;; ++round_count) {
       const Duration start_cpu_time = GetThreadCpuTime();
       gate.AddRound(probe.MeasureRound(*environment_.catalog.GetCatalog()));
-      const double cpu_seconds = ToSeconds(GetThreadCpuTime() - start_cpu_time);
+      const Duration cpu_time = GetThreadCpuTime() - start_cpu_time;
       const Duration elapsed = Clock::now() - start_time;
       if (gate.IsWarm()) {
         CountGateOutcome("passed");
@@ -89,8 +94,7 @@ class ReplicaStager {
                                                FormatDuration(options.timeout),
                                                gate.DescribeRatios()));
       }
-      LOCKSTEP_RETURN_IF_ERROR(PaceWork(cpu_seconds * StagingPacer::kBytesPerCpuSecond,
-                                        settled ? kColdRoundPause : Duration()));
+      LOCKSTEP_RETURN_IF_ERROR(PaceCpuTime(cpu_time, settled ? kColdRoundPause : Duration()));
     }
   }
 

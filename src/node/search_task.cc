@@ -13,6 +13,7 @@ constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
 // About 200 microseconds at the memory bandwidth of one core.
 constexpr uint64_t kShortScanBytes = 2 << 20;
 constexpr uint32_t kShortSearchLimit = 1000;
+constexpr Duration kUseTimeResolution = std::chrono::milliseconds(10);
 
 template <typename Value>
 std::span<const Value> MakeSpan(const google::protobuf::RepeatedField<Value>& values) {
@@ -51,6 +52,11 @@ internal::SubReplyCode ClassifyTask(const SearchTask& task) {
   if (query.has_lookup_id()) return internal::SUB_REPLY_CODE_OK;
   return IsSearchValid(query, task.version->loaded->schema) ? internal::SUB_REPLY_CODE_UNSPECIFIED
                                                             : internal::SUB_REPLY_CODE_INVALID;
+}
+
+// Writes rarely, because all query threads read this cache line.
+void RecordUse(const LoadedVersion& version, TimePoint now) {
+  if (now - version.last_use_time.load() > kUseTimeResolution) version.last_use_time = now;
 }
 
 void FillItemVector(const SearchTask& task, internal::SubReply& reply) {
@@ -104,6 +110,7 @@ void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimeP
   task.catalog = std::move(catalog);
   task.version =
       task.catalog->blocklist ? task.catalog->FindVersion(query.manifest_digest()) : nullptr;
+  if (task.version != nullptr) RecordUse(*task.version->loaded, now);
   task.code = ClassifyTask(task);
   if (!query.has_filter()) return;
   const v1::TagFilter& filter = query.filter();

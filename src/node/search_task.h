@@ -21,6 +21,8 @@ struct SearchTask {
   // Where the reply goes.
   uint32_t loop_index = 0;
   uint64_t session_id = 0;
+  // Tasks with the same nonzero group send their replies together.
+  uint64_t reply_group = 0;
   std::atomic<bool> cancelled = false;
 
   // Set by PrepareTask. `version` points into `catalog`.

@@ -70,7 +70,8 @@ std::vector<index::QueryPlan> PlanExhaustively(const index::QueryPlanner& planne
 
 absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
     const cluster::LoadedManifest& manifest, std::string_view sample_bytes) {
-  auto version = std::make_shared<LoadedVersion>(LoadedVersion{manifest});
+  auto version = std::make_shared<LoadedVersion>();
+  static_cast<cluster::LoadedManifest&>(*version) = manifest;
   if (!version->samples.ParseFromArray(sample_bytes.data(),
                                        static_cast<int>(sample_bytes.size()))) {
     return absl::DataLossError("the sample set does not parse");

@@ -49,7 +49,7 @@ void SimulatedNode::ApplyTable() {
   for (const internal::VersionEntry* version : node::ListAssignedVersions(*GetTable(), GetName())) {
     manifests_.insert(version->name());
   }
-  const node::ReconcileActions actions = reconciler_->Reconcile(*GetTable(), now);
+  const node::ReconcileActions actions = reconciler_->ReconcileReplicas(*GetTable(), now);
   for (const std::string& digest : actions.unloaded_digests) {
     // A load in progress notices its cancellation at its next step.
     if (!std::exchange(resident_.at(digest), false)) continue;

@@ -58,12 +58,12 @@ class AsioFrameConnection final : public FrameConnection,
   void SendFrame(const google::protobuf::MessageLite& message) override {
     if (closed_) return;
     if (GetBufferedBytes() > options_.max_output_bytes) {
-      return Fail(absl::ResourceExhaustedError(
+      return FailConnection(absl::ResourceExhaustedError(
           fmt::format("the peer has not read {} bytes of output", GetBufferedBytes())));
     }
     if (absl::Status status = AppendFrame(message, options_.max_frame_bytes, queued_output_);
         !status.ok()) {
-      return Fail(std::move(status));
+      return FailConnection(std::move(status));
     }
     ScheduleFlush();
   }
@@ -85,7 +85,7 @@ class AsioFrameConnection final : public FrameConnection,
 
   void Close() override {
     report_close_ = false;
-    Fail(absl::CancelledError());
+    FailConnection(absl::CancelledError());
   }
 
  private:
@@ -101,7 +101,8 @@ class AsioFrameConnection final : public FrameConnection,
     void operator()(const error_code& error, const Results&... results) {
       if (connection->closed_) return;
       if (!error) return next(results...);
-      connection->Fail(absl::UnavailableError(fmt::format("{}: {}", operation, error.message())));
+      connection->FailConnection(
+          absl::UnavailableError(fmt::format("{}: {}", operation, error.message())));
     }
   };
 
@@ -136,12 +137,12 @@ class AsioFrameConnection final : public FrameConnection,
 
   void FinishOpening() {
     open_ = true;
-    ReadMore();
+    StartRead();
     if (handlers_.on_open) handlers_.on_open();
-    Flush();
+    FlushOutput();
   }
 
-  void ReadMore() {
+  void StartRead() {
     const std::span<char> space = decoder_.PrepareRead();
     const auto buffer = asio::buffer(space.data(), space.size());
     auto handler =
@@ -154,8 +155,8 @@ class AsioFrameConnection final : public FrameConnection,
     decoder_.CommitRead(byte_count);
     while (!closed_) {
       const auto frame = decoder_.TakeFrame();
-      if (!frame.ok()) return Fail(frame.status());
-      if (!frame->has_value()) return ReadMore();
+      if (!frame.ok()) return FailConnection(frame.status());
+      if (!frame->has_value()) return StartRead();
       silent_tick_count_ = 0;
       handlers_.on_frame(**frame);
     }
@@ -166,10 +167,10 @@ class AsioFrameConnection final : public FrameConnection,
   // While the connection cannot write, the end of the handshake or of the write flushes.
   void ScheduleFlush() {
     if (!CanWrite() || std::exchange(flush_scheduled_, true)) return;
-    PostToLoop([this] { Flush(); });
+    PostToLoop([this] { FlushOutput(); });
   }
 
-  void Flush() {
+  void FlushOutput() {
     // Set during on_flush, so that its SendFrame schedules no second flush.
     flush_scheduled_ = true;
     if (CanWrite() && std::exchange(flush_requested_, false) && handlers_.on_flush) {
@@ -194,7 +195,7 @@ class AsioFrameConnection final : public FrameConnection,
     written_bytes_ = 0;
     writing_output_.clear();
     if (writing_output_.capacity() > kRetainedOutputBytes) writing_output_.shrink_to_fit();
-    Flush();
+    FlushOutput();
   }
 
   void ScheduleTick() {
@@ -205,7 +206,7 @@ class AsioFrameConnection final : public FrameConnection,
   void CheckSilence() {
     const int full_silent_tick_count = silent_tick_count_++;
     if (full_silent_tick_count >= kSilentTickLimit) {
-      return Fail(absl::DeadlineExceededError(
+      return FailConnection(absl::DeadlineExceededError(
           fmt::format("no frame arrived for {}", FormatDuration(options_.silence_timeout))));
     }
     if (is_client_ && open_ && full_silent_tick_count > 0) {
@@ -215,7 +216,7 @@ class AsioFrameConnection final : public FrameConnection,
     ScheduleTick();
   }
 
-  void Fail(absl::Status status) {
+  void FailConnection(absl::Status status) {
     if (std::exchange(closed_, true)) return;
     error_code ignored;
     std::ignore = socket_.close(ignored);
