@@ -11,7 +11,7 @@
 namespace lockstep::bench {
 namespace {
 
-constexpr double kCallsPerSecondPerClient = 8000;
+constexpr double kCallsPerSecondPerClient = 5000;
 constexpr Duration kConnectTimeout = std::chrono::milliseconds(500);
 // A progress line waits this long for the replies of its interval.
 constexpr Duration kProgressDelay = std::chrono::milliseconds(250);
@@ -108,6 +108,35 @@ void ReportProgress(const LoadOptions& options, const OutcomeCollector& collecto
   }
 }
 
+std::deque<Sender> ConnectSenders(const LoadOptions& options, const QuerySet& queries,
+                                  const std::function<void(const QueryOutcome&)>& on_outcome) {
+  const uint32_t client_count =
+      options.client_count > 0
+          ? options.client_count
+          : std::ceil(options.qps / options.batch_size / kCallsPerSecondPerClient);
+  std::deque<Sender> senders;
+  for (uint32_t index = 0; index < client_count; ++index) {
+    senders.emplace_back(options, queries, index, on_outcome).WaitForConnections();
+  }
+  return senders;
+}
+
+// Returns the duration of the load.
+Duration RunSenders(const LoadOptions& options, std::deque<Sender>& senders,
+                    const OutcomeCollector& collector, TimePoint start_time,
+                    const std::stop_token& stop_token) {
+  const double call_rate = options.qps / options.batch_size / senders.size();
+  std::vector<std::jthread> threads;
+  threads.reserve(senders.size());
+  for (Sender& sender : senders) {
+    threads.emplace_back([&] { sender.SendCalls(call_rate, start_time, stop_token); });
+  }
+  if (options.on_progress) ReportProgress(options, collector, start_time, stop_token);
+  threads.clear();
+  if (!stop_token.stop_requested()) return options.duration;
+  return std::clamp(Clock::now() - start_time, Duration::zero(), options.duration);
+}
+
 double GetUnixTime() { return ToSeconds(std::chrono::system_clock::now().time_since_epoch()); }
 
 }  // namespace
@@ -127,14 +156,7 @@ absl::StatusOr<RunResult> RunLoad(const LoadOptions& options, const QuerySet& qu
     if (request_log) request_log->WriteOutcome(outcome);
   };
 
-  const double call_rate = options.qps / options.batch_size;
-  const uint32_t client_count = options.client_count > 0
-                                    ? options.client_count
-                                    : std::ceil(call_rate / kCallsPerSecondPerClient);
-  std::deque<Sender> senders;
-  for (uint32_t index = 0; index < client_count; ++index) {
-    senders.emplace_back(options, queries, index, record_outcome).WaitForConnections();
-  }
+  std::deque<Sender> senders = ConnectSenders(options, queries, record_outcome);
 
   const double now = GetUnixTime();
   const double start_unix_time = options.start_time.value_or(now);
@@ -145,19 +167,7 @@ absl::StatusOr<RunResult> RunLoad(const LoadOptions& options, const QuerySet& qu
   const TimePoint start_time = Clock::now() + FromSeconds(start_unix_time - now);
   const Duration start_cpu_time = GetProcessCpuTime();
   collector.emplace(options, queries, start_time);
-  {
-    std::vector<std::jthread> threads;
-    threads.reserve(senders.size());
-    for (Sender& sender : senders) {
-      threads.emplace_back(
-          [&] { sender.SendCalls(call_rate / client_count, start_time, stop_token); });
-    }
-    if (options.on_progress) ReportProgress(options, *collector, start_time, stop_token);
-  }
-  const Duration duration =
-      stop_token.stop_requested()
-          ? std::clamp(Clock::now() - start_time, Duration::zero(), options.duration)
-          : options.duration;
+  const Duration duration = RunSenders(options, senders, *collector, start_time, stop_token);
   senders.clear();
 
   RunResult result = collector->GetResult();

@@ -25,7 +25,7 @@ struct LoadOptions {
   Duration timeout = std::chrono::seconds(1);
   // Above 1, each call is a BatchSearch of this many queries.
   uint32_t batch_size = 1;
-  // Each has its own thread and connections. 0 selects one per 8,000 calls per second.
+  // Each has its own thread and connections. 0 selects one per 5,000 calls per second.
   uint32_t client_count = 0;
   Duration window = std::chrono::seconds(5);
   Duration late_threshold = std::chrono::milliseconds(30);

@@ -100,7 +100,7 @@ void AddWorkloadFlags(CLI::App& command, BenchFlags& flags) {
   AddDurationFlag(command, "--burst-period", load.bursts.period, "The time from burst to burst");
   command.add_option("--seed", load.seed, "Give each load generator its own");
   command.add_option("--start-time", load.start_time, "Seconds since 1970; the default is now");
-  command.add_option("--clients", load.client_count, "0 selects one per 8,000 calls per second")
+  command.add_option("--clients", load.client_count, "0 selects one per 5,000 calls per second")
       ->check(CLI::Range(0, 1024));
   command.add_flag("--disable-hedging", flags.disable_hedging, "Do not hedge between routers");
   command.add_flag("--disable-min-epoch", flags.disable_min_epoch, "Do not set min_epoch");

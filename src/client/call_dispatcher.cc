@@ -9,9 +9,7 @@
 namespace lockstep::client {
 namespace {
 
-// Replies that have arrived are read before hedges start, up to this many, so that a pause of this
-// process does not look like a pause of the routers.
-constexpr int kMaxEventsBetweenHedges = 256;
+constexpr size_t kMaxCallsPerTurn = 64;
 // Twice the longest backoff of a channel.
 constexpr Duration kMaxConnectionWait = std::chrono::seconds(2);
 
@@ -67,56 +65,78 @@ void CallDispatcher::WaitForConnections(Duration timeout) {
 }
 
 void CallDispatcher::WakeEventLoop() {
-  if (std::exchange(wake_pending_, true)) return;
+  if (!is_sleeping_ || std::exchange(wake_pending_, true)) return;
   wake_alarm_.Set(&completion_queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), this);
 }
 
+// A completion queue reads its sockets only while it is empty. Each turn therefore drains it: else
+// a steady flow of new calls would starve the replies, and a pause of this process would look like
+// a pause of the routers.
 void CallDispatcher::RunEventLoop() {
   SetThreadName("search-client");
   const auto is_finished = [](const Attempt& attempt) { return attempt.call->finished; };
-  bool stopping = false;
-  int event_count = 0;
-  void* tag = nullptr;
-  bool succeeded = false;
-  while (!stopping || !std::ranges::all_of(attempts_, is_finished)) {
-    const bool has_event = completion_queue_.AsyncNext(&tag, &succeeded, GetNextHedgeTime()) ==
-                           grpc::CompletionQueue::GOT_EVENT;
-    if (has_event && tag == this) {
-      stopping = StartSubmittedCalls();
-    } else if (has_event) {
-      HandleAttemptResult(*static_cast<Attempt*>(tag));
+  while (true) {
+    for (UnaryCall& unary : TakeSubmittedCalls()) StartCall(std::move(unary));
+    while (HandleNextEvent(gpr_inf_past(GPR_CLOCK_MONOTONIC))) {
     }
-    if (!has_event || ++event_count == kMaxEventsBetweenHedges) {
-      event_count = 0;
-      StartDueHedges();
-    }
+    StartDueHedges();
+
+    std::unique_lock lock(mutex_);
+    if (!submitted_calls_.empty()) continue;
+    if (stopping_ && std::ranges::all_of(attempts_, is_finished)) break;
+    is_sleeping_ = true;
+    lock.unlock();
+    HandleNextEvent(GetNextHedgeTime());
   }
   for (Attempt& attempt : attempts_) attempt.context.TryCancel();
   completion_queue_.Shutdown();
-  while (completion_queue_.Next(&tag, &succeeded)) {
+  while (HandleNextEvent(gpr_inf_future(GPR_CLOCK_MONOTONIC))) {
   }
 }
 
-bool CallDispatcher::StartSubmittedCalls() {
-  std::unique_lock lock(mutex_);
-  std::vector<UnaryCall> unary_calls = std::exchange(submitted_calls_, {});
-  const bool stopping = stopping_;
-  wake_pending_ = false;
-  lock.unlock();
-
-  for (UnaryCall& unary : unary_calls) {
-    const TimePoint now = Clock::now();
-    const auto call = std::make_shared<Call>();
-    call->unary = std::move(unary);
-    call->info.send_time = now;
-    const size_t router = policy_.ChooseFirstRouter(now);
-    StartAttempt(call, router, AttemptKind::kNormal);
-    if (const std::optional<size_t> probed_router = policy_.ChooseProbeRouter(router, now)) {
-      StartAttempt(call, *probed_router, AttemptKind::kProbe);
-    }
-    hedge_candidates_.push_back({now, call});
+bool CallDispatcher::HandleNextEvent(gpr_timespec deadline) {
+  void* tag = nullptr;
+  bool succeeded = false;
+  if (completion_queue_.AsyncNext(&tag, &succeeded, deadline) != grpc::CompletionQueue::GOT_EVENT) {
+    return false;
   }
-  return stopping;
+  if (tag == this) {
+    const std::scoped_lock lock(mutex_);
+    wake_pending_ = is_sleeping_ = false;
+  } else {
+    HandleAttemptResult(*static_cast<Attempt*>(tag));
+  }
+  return true;
+}
+
+std::vector<UnaryCall> CallDispatcher::TakeSubmittedCalls() {
+  const std::scoped_lock lock(mutex_);
+  is_sleeping_ = false;
+  const auto end = submitted_calls_.begin() + std::min(submitted_calls_.size(), kMaxCallsPerTurn);
+  std::vector<UnaryCall> calls(std::make_move_iterator(submitted_calls_.begin()),
+                               std::make_move_iterator(end));
+  submitted_calls_.erase(submitted_calls_.begin(), end);
+  return calls;
+}
+
+void CallDispatcher::StartCall(UnaryCall unary) {
+  const TimePoint now = Clock::now();
+  // An overloaded client spends its time on calls that can still succeed.
+  if (now - unary.submit_time > (unary.deadline - unary.submit_time) / 2) {
+    grpc::ByteBuffer no_response;
+    return unary.on_result(
+        absl::DeadlineExceededError("the call waited half of its timeout in the client's queue"),
+        no_response, {.send_time = now});
+  }
+  const auto call = std::make_shared<Call>();
+  call->unary = std::move(unary);
+  call->info.send_time = now;
+  const size_t router = policy_.ChooseFirstRouter(now);
+  StartAttempt(call, router, AttemptKind::kNormal);
+  if (const std::optional<size_t> probed_router = policy_.ChooseProbeRouter(router, now)) {
+    StartAttempt(call, *probed_router, AttemptKind::kProbe);
+  }
+  hedge_candidates_.push_back({now, call});
 }
 
 void CallDispatcher::StartAttempt(const std::shared_ptr<Call>& call, size_t router,
@@ -170,8 +190,8 @@ void CallDispatcher::HandleAttemptResult(Attempt& attempt) {
   call->info.router = router;
   if (status.ok()) policy_.RecordCallLatency(now - call->info.send_time);
   std::exchange(call->unary.on_result, nullptr)(std::move(status), response, call->info);
-  for (Attempt* loser : call->running_attempts) {
-    if (loser->kind != AttemptKind::kProbe) loser->context.TryCancel();
+  for (Attempt* redundant_attempt : call->running_attempts) {
+    if (redundant_attempt->kind != AttemptKind::kProbe) redundant_attempt->context.TryCancel();
   }
 }
 

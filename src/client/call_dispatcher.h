@@ -32,6 +32,7 @@ struct UnaryCall {
   // "/package.Service/Method"; it must outlive the call.
   const std::string* method = nullptr;
   grpc::ByteBuffer request;
+  TimePoint submit_time;
   TimePoint deadline;
   // Runs once, on the dispatcher's thread.
   std::function<void(absl::Status, grpc::ByteBuffer&, const CallInfo&)> on_result;
@@ -70,8 +71,10 @@ class CallDispatcher {
 
   void RunEventLoop();
   void WakeEventLoop();
-  // Returns whether the destructor has started.
-  bool StartSubmittedCalls();
+  // Returns false if there was no event before `deadline`.
+  bool HandleNextEvent(gpr_timespec deadline);
+  std::vector<UnaryCall> TakeSubmittedCalls();
+  void StartCall(UnaryCall unary);
   void StartAttempt(const std::shared_ptr<Call>& call, size_t router, AttemptKind kind);
   void HandleAttemptResult(Attempt& attempt);
   // Returns whether the call has an attempt left after a transient failure.
@@ -89,8 +92,9 @@ class CallDispatcher {
   std::deque<HedgeCandidate> hedge_candidates_;
 
   std::mutex mutex_;
-  std::vector<UnaryCall> submitted_calls_;
+  std::deque<UnaryCall> submitted_calls_;
   grpc::Alarm wake_alarm_;
+  bool is_sleeping_ = false;
   bool wake_pending_ = false;
   bool stopping_ = false;
 

@@ -54,7 +54,8 @@ SearchClient::SearchClient(const SearchClientOptions& options)
 template <typename Request, typename Response>
 void SearchClient::StartCall(const std::string& method, const Request& request, Duration timeout,
                              uint64_t min_epoch, ReplyCallback<Response> callback) {
-  UnaryCall call{.method = &method, .deadline = Clock::now() + timeout + kReplyMargin};
+  const TimePoint now = Clock::now();
+  UnaryCall call{.method = &method, .submit_time = now, .deadline = now + timeout + kReplyMargin};
   bool owns_buffer = false;
   // Serialization fails only above 2 GiB. The router then refuses the empty request.
   grpc::SerializationTraits<Request>::Serialize(request, &call.request, &owns_buffer);

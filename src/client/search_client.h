@@ -37,7 +37,7 @@ using ReplyCallback = std::function<void(Reply<Response>)>;
 
 // Balances calls over the routers, hedges slow calls and fails over. A call ends within the
 // request's timeout_ms plus 50 ms. Thread-safe. A client uses one thread; use several clients for
-// more than about 10,000 calls per second. The destructor waits for the calls in progress.
+// more than about 5,000 calls per second. The destructor waits for the calls in progress.
 class SearchClient {
  public:
   explicit SearchClient(const SearchClientOptions& options);

@@ -128,6 +128,28 @@ TEST_F(SearchClientTest, SendsTheHighestEpochAndTheToken) {
   EXPECT_EQ(first_->min_epoch, 7);
 }
 
+TEST_F(SearchClientTest, BacklogOfCallsDoesNotStarveReplies) {
+  constexpr int kCallCount = 2000;
+  int reply_count = 0;
+  TimePoint first_reply_time;
+  TimePoint last_send_time;
+  {
+    SearchClient client(options_);
+    ASSERT_OK(client.Search(MakeRequest()));
+    // Submitting from a callback queues all calls before the client's thread starts any.
+    client.StartSearch(MakeRequest(), [&](const auto&) {
+      for (int call = 0; call < kCallCount; ++call) {
+        client.StartSearch(MakeRequest(), [&](const auto& reply) {
+          if (reply_count++ == 0) first_reply_time = Clock::now();
+          last_send_time = std::max(last_send_time, reply.info.send_time);
+        });
+      }
+    });
+  }
+  EXPECT_EQ(reply_count, kCallCount);
+  EXPECT_LT(first_reply_time, last_send_time);
+}
+
 TEST_F(SearchClientTest, DestructorWaitsForEveryCallback) {
   int answer_count = 0;
   {
