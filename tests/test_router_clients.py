@@ -5,6 +5,7 @@ import gzip
 import random
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
@@ -156,6 +157,28 @@ def test_client_may_cancel_thousands_of_calls(cluster):
             connection.sendall(make_call(stream_id, message) + cancellation)
         connection.sendall(make_frame(PING, 0, 0, bytes(8)))
         assert GOAWAY not in read_frame_types(connection, lambda frame_type, _: frame_type == PING)
+
+
+def test_cancelled_calls_do_not_fail_others_on_their_channel(cluster):
+    call = cluster.routers[0].get_channel().unary_unary(SEARCH_PATH)
+    request = make_request(QUERY, 1).SerializeToString()
+
+    def send_calls(_):
+        for _ in range(300):
+            call.future(request).cancel()
+            with contextlib.suppress(grpc.RpcError):
+                call(request, timeout=1e-4)
+            call(request, timeout=30)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(send_calls, range(4)))
+
+
+def test_reset_of_an_unopened_stream_is_ignored(cluster):
+    message = make_message(make_request(QUERY, 1).SerializeToString())
+    with connect(cluster) as connection:
+        connection.sendall(make_frame(RST_STREAM, 0, 1, bytes(4)) + make_call(3, message))
+        assert DATA in read_frame_types(connection, is_end_of_call)
 
 
 @pytest.mark.slow

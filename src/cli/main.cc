@@ -33,7 +33,8 @@ void ConfigureProcess() {
 
 int RunProgram(int argument_count, char** arguments) {
   CLI::App program("Sharded, replicated vector retrieval with whole-version cutover", "lockstep");
-  const CLI::Option* const version_flag = program.add_flag("-V,--version", "Print the release");
+  const CLI::Option* const version_flag =
+      program.add_flag("-V,--version")->description("Print the release");
   // CLI11 would report a missing subcommand in place of an unknown one.
   program.require_subcommand(0, 1);
   std::map<std::string, CommandRunner> runners;

@@ -188,9 +188,11 @@ Session::Session(std::shared_ptr<const MethodTable> methods, std::function<void(
 
 absl::Status Session::ReceiveBytes(std::string_view bytes, TimePoint now) {
   receive_time_ = now;
-  const ssize_t result = nghttp2_session_mem_recv(
-      session_.get(), reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
-  if (result < 0) return MakeProtocolError(result);
+  LOCKSTEP_RETURN_IF_ERROR(filter_.FilterBytes(bytes, [this](std::string_view kept) {
+    const ssize_t result = nghttp2_session_mem_recv(
+        session_.get(), reinterpret_cast<const uint8_t*>(kept.data()), kept.size());
+    return result < 0 ? MakeProtocolError(result) : absl::OkStatus();
+  }));
   if (nghttp2_session_want_write(session_.get()) != 0 || IsFinished()) on_output_();
   return absl::OkStatus();
 }

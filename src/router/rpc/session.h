@@ -16,6 +16,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/status.h"
 #include "common/time.h"
+#include "router/rpc/frame_filter.h"
 
 struct nghttp2_session;
 
@@ -120,6 +121,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   const std::shared_ptr<const MethodTable> methods_;
   const std::function<void()> on_output_;
+  FrameFilter filter_;
   absl::flat_hash_map<int32_t, Stream> streams_;
   // Summed over the streams.
   size_t input_bytes_ = 0;
