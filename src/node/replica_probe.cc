@@ -12,6 +12,7 @@ namespace lockstep::node {
 namespace {
 
 constexpr size_t kRoundQueryCount = 4;
+constexpr size_t kReplayQueryCount = 64;
 constexpr size_t kCostQueryCount = 32;
 constexpr size_t kCostRoundCount = 3;
 constexpr size_t kMaxCostSegmentCount = 12;
@@ -180,6 +181,12 @@ WarmRound ReplicaProbe::MeasureRound(const Catalog& catalog) {
   }
   next_sample_index_ += kRoundQueryCount;
   return round;
+}
+
+void ReplicaProbe::ReplaySamples() {
+  SearchSamples(version_, {&replica_.segment, 1}, kReplayQueryCount,
+                faults_.ChargeReplica(replica_, kReplayQueryCount, Clock::now()));
+  next_sample_index_ += kReplayQueryCount;
 }
 
 void ReplicaProbe::MeasureQueryCosts(const Catalog& catalog) {

@@ -24,6 +24,9 @@ class ReplicaProbe {
   // one.
   WarmRound MeasureRound(const Catalog& catalog);
 
+  // Replays a large batch without measuring it, for a replica that only work can warm.
+  void ReplaySamples();
+
   // Sets cpu_seconds_per_shard_query of the replica's version. The capacity gate compares versions,
   // so the others in `catalog` are measured again, interleaved and on as many segments.
   void MeasureQueryCosts(const Catalog& catalog);

@@ -37,7 +37,7 @@ class ReplicaStager {
         {.blob = segments[action_.shard].blob(),
          .peer_addresses = cluster::ChoosePeers(*environment_.get_table(), environment_.node_name,
                                                 action_.segment.digest()),
-         .on_chunk = [this](size_t chunk_bytes) { return PaceWork(chunk_bytes); }});
+         .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); }});
   }
 
   // Runs the canary and the warm gate, and measures the replica's cost.
@@ -49,18 +49,24 @@ class ReplicaStager {
     if (environment_.warm_up.gate_enabled) LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(probe));
     const Duration start_cpu_time = GetThreadCpuTime();
     probe.MeasureQueryCosts(*environment_.catalog.GetCatalog());
-    return PaceCpuTime(GetThreadCpuTime() - start_cpu_time);
+    return PaceWarmUp(start_cpu_time);
   }
 
  private:
-  absl::Status PaceWork(double byte_count, Duration min_pause = {}) const {
-    const Duration pause = environment_.pacer.ChargeBytes(byte_count, action_.repair, Clock::now());
-    if (SleepFor(std::max(pause, min_pause), stop_token_)) return absl::OkStatus();
-    return absl::CancelledError("the load was cancelled");
+  absl::Status PauseThread(Duration pause) const {
+    return SleepFor(pause, stop_token_) ? absl::OkStatus()
+                                        : absl::CancelledError("the load was cancelled");
   }
 
-  absl::Status PaceCpuTime(Duration cpu_time, Duration min_pause = {}) const {
-    return PaceWork(ToSeconds(cpu_time) * StagingPacer::kBytesPerCpuSecond, min_pause);
+  absl::Status PaceChunk(size_t chunk_bytes) const {
+    return PauseThread(environment_.pacer.ChargeBytes(chunk_bytes, action_.repair, Clock::now()));
+  }
+
+  // Charges the thread's CPU time since `start_cpu_time`.
+  absl::Status PaceWarmUp(Duration start_cpu_time, Duration min_pause = {}) const {
+    const Duration cpu_time = GetThreadCpuTime() - start_cpu_time;
+    return PauseThread(std::max(
+        min_pause, environment_.pacer.ChargeWarmUp(cpu_time, action_.repair, Clock::now())));
   }
 
   absl::Status WaitUntilWarm(ReplicaProbe& probe) const {
@@ -70,7 +76,6 @@ class ReplicaStager {
     for (size_t round_count = 1;; ++round_count) {
       const Duration start_cpu_time = GetThreadCpuTime();
       gate.AddRound(probe.MeasureRound(*environment_.catalog.GetCatalog()));
-      const Duration cpu_time = GetThreadCpuTime() - start_cpu_time;
       const Duration elapsed = Clock::now() - start_time;
       if (gate.IsWarm()) {
         CountGateOutcome("passed");
@@ -94,7 +99,8 @@ class ReplicaStager {
                                                FormatDuration(options.timeout),
                                                gate.DescribeRatios()));
       }
-      LOCKSTEP_RETURN_IF_ERROR(PaceCpuTime(cpu_time, settled ? kColdRoundPause : Duration()));
+      if (settled && gate.GetScanRatio() > WarmGate::kMaxCostRatio) probe.ReplaySamples();
+      LOCKSTEP_RETURN_IF_ERROR(PaceWarmUp(start_cpu_time, settled ? kColdRoundPause : Duration()));
     }
   }
 

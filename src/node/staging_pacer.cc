@@ -7,6 +7,7 @@ namespace lockstep::node {
 namespace {
 
 constexpr double kMinRateFactor = 0.25;
+constexpr double kLoadBytesPerCpuSecond = 1e9;
 constexpr double kRecoveryFactor = 1.25;
 // The mean number of sub-queries in progress per thread below which the node counts as idle.
 constexpr double kIdleConcurrency = 0.05;
@@ -30,7 +31,8 @@ void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
   const std::lock_guard lock(mutex_);
   const QueryTotals previous = std::exchange(totals_, totals);
   const double interval_seconds = ToSeconds(now - std::exchange(observation_time_, now));
-  const bool staging = std::exchange(charged_since_observation_, false) || paid_until_ > now;
+  const bool staging = std::exchange(charged_since_observation_, false) ||
+                       std::max(loads_paid_until_, warm_up_paid_until_) > now;
   const double latency_sum = ToSeconds(totals.latency_sum - previous.latency_sum);
   bool latency_raised = false;
   if (const uint64_t count = totals.answered_count - previous.answered_count; count > 0) {
@@ -48,11 +50,21 @@ void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
 }
 
 Duration StagingPacer::ChargeBytes(double byte_count, bool repair, TimePoint now) {
+  return ChargeBudget(loads_paid_until_, byte_count, repair, now);
+}
+
+Duration StagingPacer::ChargeWarmUp(Duration cpu_time, bool repair, TimePoint now) {
+  return ChargeBudget(warm_up_paid_until_, ToSeconds(cpu_time) * kLoadBytesPerCpuSecond, repair,
+                      now);
+}
+
+Duration StagingPacer::ChargeBudget(TimePoint& paid_until, double byte_count, bool repair,
+                                    TimePoint now) {
   const std::lock_guard lock(mutex_);
   const double rate = repair ? std::max(rate_, configured_rate_) : rate_;
   charged_since_observation_ = true;
-  paid_until_ = std::max(paid_until_, now - kBurstDuration) + FromSeconds(byte_count / rate);
-  return std::max(Duration(), paid_until_ - now);
+  paid_until = std::max(paid_until, now - kBurstDuration) + FromSeconds(byte_count / rate);
+  return std::max(Duration(), paid_until - now);
 }
 
 double StagingPacer::GetBytesPerSecond() const {

@@ -17,27 +17,31 @@ namespace lockstep::node {
 class StagingPacer {
  public:
   static constexpr double kIdleRateFactor = 8;
-  // Warm-up work is charged as the bytes that a load would process in the same CPU time.
-  static constexpr double kBytesPerCpuSecond = 1e9;
 
   StagingPacer(double bytes_per_second, uint32_t thread_count);
 
   // Call a few times a second.
   void ObserveQueries(const QueryTotals& totals, TimePoint now);
 
-  // Accounts for work that was just done, and returns how long its thread must now sleep.
+  // Both account for work that was just done, and return how long its thread must now sleep.
+  // Warm-up has a budget of its own, so that replicas that stay cold do not starve the fetches: the
+  // CPU time that a load at the current rate would take.
   Duration ChargeBytes(double byte_count, bool repair, TimePoint now);
+  Duration ChargeWarmUp(Duration cpu_time, bool repair, TimePoint now);
 
   double GetBytesPerSecond() const;
 
  private:
+  Duration ChargeBudget(TimePoint& paid_until, double byte_count, bool repair, TimePoint now);
+
   const double configured_rate_;
   const uint32_t thread_count_;
 
   mutable std::mutex mutex_;
   double rate_;
-  // The time at which all work so far would have finished at the permitted rate.
-  TimePoint paid_until_;
+  // The times at which all work so far would have finished at the permitted rate.
+  TimePoint loads_paid_until_;
+  TimePoint warm_up_paid_until_;
   bool charged_since_observation_ = false;
   QueryTotals totals_;
   TimePoint observation_time_;

@@ -39,6 +39,12 @@ TEST_F(StagingPacerTest, ThreadsShareOneRate) {
   EXPECT_EQ(pacer_.ChargeBytes(kRate, false, now_), 1980ms);
 }
 
+TEST_F(StagingPacerTest, WarmUpDoesNotDelayLoads) {
+  RunTicks(4, 1ms, false);
+  EXPECT_EQ(pacer_.ChargeWarmUp(1s, false, now_), 1000s - 20ms);
+  EXPECT_EQ(pacer_.ChargeBytes(kRate, false, now_), 980ms);
+}
+
 TEST_F(StagingPacerTest, RaisedLatencyBacksOffToTheMinimumAndRecovers) {
   RunTicks(4, 1ms, false);
   RunTicks(5, 4ms, true);
