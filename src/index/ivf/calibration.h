@@ -17,7 +17,8 @@ namespace lockstep::index {
 // Sample queries beyond this count are ignored.
 inline constexpr size_t kMaxCalibrationQueryCount = 3000;
 
-// Recall on the sample queries that neither training nor the choice of effort used.
+// Recall on the sample queries that neither training nor the fit of the effort used. If they miss
+// the gates, the effort is raised until they meet them.
 struct HeldOutRecall {
   uint32_t k = 0;
   uint32_t query_count = 0;
@@ -32,6 +33,7 @@ struct Calibration {
   HeldOutRecall recall;
   // The mean fraction of the catalog that a query scans at `recall.k`.
   double scanned_fraction = 0;
+  // On the held-out queries, at every calibrated k.
   bool meets_gates = false;
   // False if an exact index is the better choice: the gates need most of the catalog scanned, or
   // no effort meets them.

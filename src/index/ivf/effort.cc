@@ -78,8 +78,10 @@ Effort GeneralizeEffort(Effort effort) {
     effort.log_filter_density = kTypicalEffort.log_filter_density;
   }
   effort.log_tolerance = std::min(effort.log_tolerance, kTypicalEffort.log_tolerance);
+  // A wider spread reaches the same lists at a higher density.
+  const float ratio = kTypicalEffort.spread_factor / effort.spread_factor;
   effort.log_filter_density =
-      std::min(effort.log_filter_density, kTypicalEffort.log_filter_density);
+      std::min(effort.log_filter_density, kTypicalEffort.log_filter_density * ratio * ratio);
   return effort;
 }
 

@@ -223,7 +223,8 @@ std::vector<TrueHit> MergeShards(std::span<const QueryEvidence> shards) {
   hits.reserve(rows.size());
   for (const auto& [row, shard] : rows) {
     const auto rank = std::ranges::lower_bound(estimates, row.estimate, std::greater());
-    hits.push_back({row.list, shard, static_cast<uint32_t>(rank - estimates.begin())});
+    hits.push_back(
+        {row.list, shard, row.estimate, static_cast<uint32_t>(rank - estimates.begin())});
   }
   return hits;
 }

@@ -10,6 +10,7 @@
 
 #include "common/status.h"
 #include "index/ivf/quantizer.h"
+#include "index/ivf/selection.h"
 #include "index/types.h"
 
 namespace lockstep::index {
@@ -21,6 +22,7 @@ inline constexpr uint32_t kEvidenceRowCount = 2500;
 struct TrueHit {
   uint32_t list;
   uint32_t shard;
+  SortKey estimate;
   // The number of rows with a higher estimate; only a lower bound from kEvidenceRowCount on.
   uint32_t estimate_rank;
 };

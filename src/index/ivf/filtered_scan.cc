@@ -2,12 +2,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
-#include <numeric>
 
 #include "index/ivf/hit_model.h"
 #include "index/ivf/ivf_index.h"
-#include "index/ivf/ivf_planner.h"
 
 namespace lockstep::index {
 namespace {
@@ -15,10 +12,11 @@ namespace {
 constexpr size_t kWordBitCount = 64;
 constexpr size_t kBlockWordCount = 1024;
 constexpr size_t kPrefetchDistance = 16;
-constexpr float kFirstRoundLogFactor = 3;
+// The first round serves to find a threshold, so it scans only the denser lists.
+constexpr float kFirstRoundLogFactor = 2;
 constexpr double kHitCountGrowthFactor = 8;
-// With at most this many passing rows per segment, choosing cells costs more than it saves.
-constexpr size_t kMaxUnplannedRowCount = 512;
+// Ranking a candidate cell costs about as much as scanning this many rows.
+constexpr double kRowsPerCandidateCell = 8;
 
 }  // namespace
 
@@ -29,46 +27,44 @@ void FilteredScan::ScanRows(const SearchQuery& query, const Quantizer& quantizer
   scanner_ = &scanner;
   plan_ = &plan;
   const double selectivity = EvaluateFilter();
-  if (plan.mode == ScanMode::kExhaustive ||
-      remaining_row_count_ <= kMaxUnplannedRowCount * query.segments.size() ||
-      !ScanBestCells(selectivity)) {
-    ScanRemainingRows();
-  }
+  if (remaining_row_count_ == 0) return;
+  if (plan.mode == ScanMode::kExhaustive || !ScanBestCells(selectivity)) ScanRemainingRows();
 }
 
 bool FilteredScan::ScanBestCells(double selectivity) {
-  // The first round serves to find a threshold, so it scans only the densest lists.
-  Plan first_round = {.effort = plan_->effort, .query = plan_->query};
-  first_round.effort.log_tolerance =
-      std::min(plan_->effort.log_tolerance + kFirstRoundLogFactor, 0.0F);
-  // A limit below k includes a margin of rows that are unlikely to be hits.
-  const size_t required_count =
-      (query_->limit < plan_->effort.k ? kMinLimitUse : 1) * query_->limit + 1;
-  for (double hit_count = plan_->effort.k / selectivity; 2 * hit_count < quantizer_->GetRowCount();
-       hit_count *= kHitCountGrowthFactor) {
-    first_round.effort.k = hit_count;
-    first_round.effort.candidate_cell_count =
-        plan_->effort.candidate_cell_count * std::sqrt(hit_count / plan_->effort.k);
-    ChooseProbes(instruction_set_, *quantizer_, {&first_round, 1});
-    if (!ScanProbes(first_round.probes)) return false;
-    const std::span<const EstimatedRow> candidates = scanner_->SelectCandidates();
-    if (candidates.size() <= query_->limit) continue;
-    std::vector<SortKey> keys(candidates.size());
-    std::ranges::transform(candidates, keys.begin(), &EstimatedRow::key);
-    const float threshold = DecodeSortKey(FindThreshold(instruction_set_, keys, required_count, 0));
-    return ScanProbes(FindProbesAbove(threshold, 2 * first_round.effort.candidate_cell_count));
+  const Effort& effort = plan_->effort;
+  // `depth` is the number of the catalog's best rows per hit.
+  for (double depth = 1 / selectivity; 2 * depth * effort.k < quantizer_->GetRowCount();
+       depth *= kHitCountGrowthFactor) {
+    CellSearch search = {&plan_->query, static_cast<size_t>(depth * effort.candidate_cell_count)};
+    if (kRowsPerCandidateCell * search.cell_count > remaining_row_count_) return false;
+    quantizer_->GetCellRanker().SearchCells(instruction_set_, {&search, 1});
+    const auto scan_lists = [&](absl::FunctionRef<float(HitModel&)> fit_model) {
+      return ScanProbes(
+          SelectProbes(instruction_set_, *quantizer_, effort.spread_factor, search, fit_model));
+    };
+    const auto fit_to_depth = [&](HitModel& model) {
+      model.FitThreshold(depth * effort.k);
+      return effort.log_filter_density + kFirstRoundLogFactor;
+    };
+    if (!scan_lists(fit_to_depth)) return false;
+    const std::optional<float> threshold = FindHitThreshold();
+    if (!threshold.has_value()) continue;
+    return scan_lists([&](HitModel& model) {
+      model.SetThreshold(*threshold);
+      return effort.log_filter_density;
+    });
   }
   return false;
 }
 
-std::vector<Probe> FilteredScan::FindProbesAbove(float threshold, size_t cell_count) const {
-  CellSearch search = {&plan_->query, cell_count};
-  quantizer_->GetCellRanker().SearchCells(instruction_set_, {&search, 1});
-  return SelectProbes(instruction_set_, *quantizer_, plan_->effort.spread_factor, search,
-                      [&](HitModel& model) {
-                        model.SetThreshold(threshold);
-                        return plan_->effort.log_filter_density;
-                      });
+std::optional<float> FilteredScan::FindHitThreshold() {
+  const std::span<const EstimatedRow> candidates = scanner_->SelectCandidates();
+  if (candidates.size() <= query_->limit) return std::nullopt;
+  std::vector<SortKey> keys(candidates.size());
+  std::ranges::transform(candidates, keys.begin(), &EstimatedRow::key);
+  const size_t hit_count = (query_->limit < plan_->effort.k ? kMinLimitUse : 1) * query_->limit + 1;
+  return DecodeSortKey(FindThreshold(instruction_set_, keys, hit_count, 0));
 }
 
 double FilteredScan::EvaluateFilter() {
@@ -115,11 +111,6 @@ bool FilteredScan::ScanProbes(std::span<const Probe> probes) {
 }
 
 void FilteredScan::ScanRemainingRows() {
-  if (remaining_row_count_ == 0) return;
-  cells_.resize(quantizer_->GetCells().size());
-  std::iota(cells_.begin(), cells_.end(), 0);
-  quantizer_->GetCentroids().ComputeCellTerms(instruction_set_, plan_->query, cells_, cell_terms_);
-  const size_t code_size = GetCodeSizeBytes(quantizer_->GetProjection().rank);
   for (size_t segment = 0; segment < query_->segments.size(); ++segment) {
     const auto& index = query_->segments[segment]->GetIndex<IvfIndex>();
     const std::vector<uint64_t>& words = remaining_rows_[segment];
@@ -132,11 +123,23 @@ void FilteredScan::ScanRemainingRows() {
           __builtin_prefetch(&index.GetRowCells()[rows_.back()]);
         }
       }
-      for (const uint32_t row : rows_) {
-        scanner_->ScanRow(&index.GetCodes()[row * code_size],
-                          cell_terms_[index.GetRowCells()[row]]);
-      }
+      if (!rows_.empty()) ScanListedRows(index);
     }
+  }
+}
+
+void FilteredScan::ScanListedRows(const IvfIndex& index) {
+  // The rows of one cell are adjacent, and share the computation of its term.
+  const std::span<const uint16_t> row_cells = index.GetRowCells();
+  cells_.resize(rows_.size());
+  std::ranges::transform(rows_, cells_.begin(), [&](uint32_t row) { return row_cells[row]; });
+  cells_.erase(std::ranges::unique(cells_).begin(), cells_.end());
+  quantizer_->GetCentroids().ComputeCellTerms(instruction_set_, plan_->query, cells_, cell_terms_);
+  const size_t code_size = GetCodeSizeBytes(quantizer_->GetProjection().rank);
+  size_t i = 0;
+  for (const uint32_t row : rows_) {
+    i += row_cells[row] != cells_[i] ? 1 : 0;
+    scanner_->ScanRow(&index.GetCodes()[row * code_size], cell_terms_[i]);
   }
 }
 

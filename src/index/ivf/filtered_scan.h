@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "index/instruction_set.h"
@@ -27,10 +29,12 @@ class FilteredScan {
   double EvaluateFilter();
   // Returns false if it found too few passing rows at less cost than a scan of all.
   bool ScanBestCells(double selectivity);
-  std::vector<Probe> FindProbesAbove(float threshold, size_t cell_count) const;
+  // Returns the estimate of the last hit so far, if there are enough hits.
+  std::optional<float> FindHitThreshold();
   // Returns false if scanning the remaining rows would be cheaper.
   bool ScanProbes(std::span<const Probe> probes);
   void ScanRemainingRows();
+  void ScanListedRows(const IvfIndex& index);
 
   InstructionSet instruction_set_;
   const SearchQuery* query_ = nullptr;

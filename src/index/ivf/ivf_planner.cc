@@ -25,28 +25,26 @@ std::vector<Probe> ProbeFirstCells(const Quantizer& quantizer, std::span<const u
 
 }  // namespace
 
-std::vector<float> ChooseProbes(InstructionSet instruction_set, const Quantizer& quantizer,
-                                std::span<Plan> plans) {
+void ChooseProbes(InstructionSet instruction_set, const Quantizer& quantizer,
+                  std::span<Plan> plans) {
   std::vector<CellSearch> searches;
   for (const Plan& plan : plans) {
     if (plan.mode != ScanMode::kProbes) continue;
     searches.push_back({&plan.query, static_cast<size_t>(plan.effort.candidate_cell_count)});
   }
+  if (searches.empty()) return;
   quantizer.GetCellRanker().SearchCells(instruction_set, searches);
-  std::vector<float> log_densities(plans.size());
   auto search = searches.begin();
-  for (size_t i = 0; i < plans.size(); ++i) {
-    Plan& plan = plans[i];
+  for (Plan& plan : plans) {
     if (plan.mode != ScanMode::kProbes) continue;
-    plan.probes = SelectProbes(
-        instruction_set, quantizer, plan.effort.spread_factor, *search, [&](HitModel& model) {
-          model.FitThreshold(plan.effort.k);
-          return log_densities[i] = model.ChooseLogDensity(plan.effort.log_tolerance);
-        });
+    plan.probes = SelectProbes(instruction_set, quantizer, plan.effort.spread_factor, *search,
+                               [&](HitModel& model) {
+                                 model.FitThreshold(plan.effort.k);
+                                 return model.ChooseLogDensity(plan.effort.log_tolerance);
+                               });
     if (plan.probes.empty()) plan.probes = ProbeFirstCells(quantizer, search->cells, plan.effort.k);
     ++search;
   }
-  return log_densities;
 }
 
 absl::StatusOr<std::unique_ptr<IvfPlanner>> IvfPlanner::Create(

@@ -14,10 +14,9 @@
 
 namespace lockstep::index {
 
-// Sets the probes of the `plans` in mode kProbes from their queries and efforts. Returns, by plan,
-// the log2 of the lowest hit density that it scans.
-std::vector<float> ChooseProbes(InstructionSet instruction_set, const Quantizer& quantizer,
-                                std::span<Plan> plans);
+// Sets the probes of the `plans` in mode kProbes from their queries and efforts.
+void ChooseProbes(InstructionSet instruction_set, const Quantizer& quantizer,
+                  std::span<Plan> plans);
 
 class IvfPlanner final : public QueryPlanner {
  public:
