@@ -43,7 +43,11 @@ reader was therefore not tuned further.
 ## What is still wasteful
 
 When `ivf` cannot beat `exact`, that is known only after calibration, and the build then makes all
-segments a second time. The `ivf` blobs stay until garbage collection.
+segments a second time. The `ivf` blobs stay until garbage collection. For 100,000 Gaussian items
+and 1,000 queries, such a build took 13.4 CPU-s and left 177 MB, against 0.9 CPU-s and 71 MB for
+`--index exact` (medians of three, load average 78). The second pass is thus 7% of the time, and the
+rest is the measurement that decides, so it stays. The build cannot delete the `ivf` blobs itself: a
+version with a lower `--recall` may share them.
 
 ## Tag file
 

@@ -18,6 +18,16 @@ def test_cluster_serves_a_version_and_its_refresh_from_s3(s3_store, start_cluste
         check_answer(cluster.search(query, k=10), version, query, k=10)
 
 
+def test_processes_restarted_without_an_environment_still_use_s3(s3_store, start_cluster):
+    version = s3_store.build_version("v1", make_catalog())
+    cluster = start_cluster(store=s3_store)
+    for process in [*cluster.controllers, *cluster.nodes, *cluster.routers]:
+        process.restart()
+    cluster.run_command("rollout", "v1")
+    query = make_queries(1)[0]
+    check_answer(cluster.search(query, k=10), version, query, k=10)
+
+
 def test_published_version_is_never_replaced(s3_store):
     for _ in range(2):
         s3_store.build_version("v 1/é+%", make_catalog())
