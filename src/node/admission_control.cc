@@ -21,7 +21,7 @@ bool AdmissionControl::AdmitTask(size_t queued_count, size_t batch_size, Duratio
                                  TimePoint now) {
   if (queued_count >= kMaxQueuedCount) return false;
   const Duration delay = EstimateDelay(queued_count);
-  if (delay <= kTargetDelay || queued_count < batch_size * thread_count_) {
+  if (delay <= timeout / kTargetDelaysPerTimeout || queued_count < batch_size * thread_count_) {
     above_target_since_.reset();
     return true;
   }

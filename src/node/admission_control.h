@@ -7,14 +7,17 @@
 
 namespace lockstep::node {
 
-// Decides whether a sub-query may join the search queue. A burst, such as the backlog after a
-// stall, may queue up to its deadline. Once the queue has stayed above the target delay for a whole
-// interval, the node is overloaded and refuses whatever would wait longer than the target.
+// Decides whether a sub-query may join the search queue. A burst, such as the backlog after a stall
+// or after the loss of another node, may queue up to its deadline. Once the queue has stayed above
+// the target delay, a fraction of the sub-query's timeout, for a whole interval, the node is
+// overloaded and refuses whatever would wait longer than the target.
+//
+// A refusal wastes the query's other sub-queries, so routers shed first, at a lower latency.
 //
 // No I/O, no clock. Not thread-safe.
 class AdmissionControl {
  public:
-  static constexpr Duration kTargetDelay = std::chrono::milliseconds(10);
+  static constexpr int kTargetDelaysPerTimeout = 4;
   static constexpr Duration kOverloadInterval = std::chrono::milliseconds(500);
   static constexpr size_t kMaxQueuedCount = 16'384;
 

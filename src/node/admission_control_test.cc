@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Two threads at 1 ms per task: the target delay is a queue of 20.
+// Two threads at 1 ms per task: with a timeout of 1 s, the target delay is a queue of 500.
 class AdmissionControlTest : public testing::Test {
  protected:
   AdmissionControlTest() { admission_.RecordSearch(4, 4ms); }
@@ -27,18 +27,22 @@ TEST_F(AdmissionControlTest, BurstQueuesUpToItsDeadline) {
 }
 
 TEST_F(AdmissionControlTest, StandingQueueIsHeldAtTheTargetUntilTheOverloadEnds) {
-  EXPECT_TRUE(AdmitAt(0ms, 100));
-  EXPECT_FALSE(AdmitAt(500ms, 100));
-  EXPECT_TRUE(AdmitAt(600ms, 19));
-  EXPECT_FALSE(AdmitAt(601ms, 21));
-  EXPECT_TRUE(AdmitAt(700ms, 19));
-  EXPECT_TRUE(AdmitAt(1200ms, 100));
+  EXPECT_TRUE(AdmitAt(0ms, 600));
+  EXPECT_FALSE(AdmitAt(500ms, 600));
+  EXPECT_TRUE(AdmitAt(600ms, 490));
+  EXPECT_FALSE(AdmitAt(601ms, 510));
+  EXPECT_TRUE(AdmitAt(700ms, 490));
+  EXPECT_TRUE(AdmitAt(1200ms, 600));
+}
+
+TEST_F(AdmissionControlTest, StandingQueueWellWithinTheTimeoutIsNeverShed) {
+  for (Duration elapsed = 0s; elapsed < 10s; elapsed += 100ms) EXPECT_TRUE(AdmitAt(elapsed, 400));
 }
 
 TEST_F(AdmissionControlTest, FullBatchesAreAlwaysAdmitted) {
-  AdmitAt(0ms, 100, 32);
-  EXPECT_FALSE(AdmitAt(500ms, 64, 32));
-  EXPECT_TRUE(AdmitAt(500ms, 63, 32));
+  AdmitAt(0ms, 700, 320);
+  EXPECT_FALSE(AdmitAt(500ms, 640, 320));
+  EXPECT_TRUE(AdmitAt(500ms, 639, 320));
 }
 
 TEST_F(AdmissionControlTest, QueueIsBoundedBeforeAnyMeasurement) {
