@@ -23,7 +23,7 @@ run_ctest() {
 }
 
 run_pytest() {
-  /usr/bin/python3 -m pytest -n "$(((core_count + 3) / 4))" "$@"
+  /usr/bin/python3 -m pytest -n "$(((core_count + 1) / 2))" "$@"
 }
 
 run_unit() {
@@ -47,6 +47,8 @@ run_lint() {
 run_asan() {
   build_preset asan all
   run_ctest asan
+  LOCKSTEP_BINARY=build/asan/lockstep run_pytest -m 'not slow' \
+    tests/test_{search_api,router_clients,node_clients,filters,blocklist}.py
 }
 
 run_tsan() {
