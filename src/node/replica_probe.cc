@@ -29,14 +29,10 @@ rusage GetThreadUsage() {
   return usage;
 }
 
-// A serial hash of `window`. It prefetches `next_window`, so that the cache level that holds the
-// bytes matters little, while a page that is not mapped costs its fault in full.
-uint64_t ScanWindow(std::span<const std::byte> window, const std::byte* next_window,
-                    uint64_t hash) {
-  for (size_t offset = 0; offset < window.size(); ++offset) {
-    if (offset % kCacheLineBytes == 0) __builtin_prefetch(next_window + offset);
-    hash = (hash ^ std::to_integer<uint64_t>(window[offset])) * 0x100000001b3;
-  }
+// A serial hash, whose speed does not depend on the bytes.
+uint64_t ScanWindow(std::span<const std::byte> window, uint64_t hash) {
+  for (const std::byte value : window)
+    hash = (hash ^ std::to_integer<uint64_t>(value)) * 0x100000001b3;
   return hash;
 }
 
@@ -240,16 +236,20 @@ double ReplicaProbe::MeasureSearchCost(const LoadedVersion& version, const Repli
 double ReplicaProbe::MeasureScanCost(std::span<const std::byte> bytes, double slowdown) {
   const size_t window_bytes = std::min(bytes.size(), kScanWindowBytes);
   std::uniform_int_distribution<size_t> draw_index(0, bytes.size() / window_bytes - 1);
+  scan_windows_.resize(kScanBytes / window_bytes);
+  for (auto& window : scan_windows_) {
+    window = bytes.subspan(draw_index(random_) * window_bytes, window_bytes);
+    // A warm replica is larger than the caches too, so cache misses must not count. A prefetch does
+    // not fault, so a page that is not mapped still costs its fault in full.
+    for (size_t offset = 0; offset < window_bytes; offset += kCacheLineBytes) {
+      __builtin_prefetch(&window[offset]);
+    }
+  }
   const Duration start_time = GetThreadCpuTime();
   {
     const SlowdownScope scope(slowdown);
     uint64_t hash = 0;
-    const std::byte* window = bytes.data() + draw_index(random_) * window_bytes;
-    for (size_t i = 0; i < kScanBytes / window_bytes; ++i) {
-      const std::byte* next_window = bytes.data() + draw_index(random_) * window_bytes;
-      hash = ScanWindow({window, window_bytes}, next_window, hash);
-      window = next_window;
-    }
+    for (const auto& window : scan_windows_) hash = ScanWindow(window, hash);
     // Keeps the compiler from removing the scan.
     [[maybe_unused]] const volatile uint64_t result = hash;
   }

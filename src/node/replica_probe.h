@@ -48,6 +48,8 @@ class ReplicaProbe {
   const FaultInjector& faults_;
   index::Searcher searcher_;
   std::vector<std::byte> warm_bytes_;
+  // Reused, because an allocation could fault.
+  std::vector<std::span<const std::byte>> scan_windows_;
   std::minstd_rand random_{std::random_device()()};
   size_t next_sample_index_ = 0;
 };
