@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from google.protobuf import json_format
@@ -15,6 +16,8 @@ from harness.examples import list_examples, run_examples
 from harness.search import convert_response
 from lockstep.v1 import search_pb2
 
+# The path and the anchor of a Markdown link without a scheme.
+LINK_PATTERN = re.compile(r"\]\(([^):#\s]*)#?([^):\s]*)\)")
 PIP_FLAGS = ["--no-build-isolation", "--no-index", "--no-cache-dir"]
 
 
@@ -46,7 +49,7 @@ def test_pipeline_runs_on_the_release_archive_and_the_wheel(tmp_path, client_sou
     run_program(*pip_wheel, "--wheel-dir", distribution, client_source)
     client_directory = install_client(tmp_path / "venv", next(distribution.glob("*.whl")))
     shutil.rmtree(distribution)
-    run_examples("pipeline.md", tmp_path, [tmp_path / "opt/lockstep", client_directory])
+    run_examples("docs/pipeline.md", tmp_path, [tmp_path / "opt/lockstep", client_directory])
     shutil.rmtree(tmp_path / "opt")
 
 
@@ -60,12 +63,34 @@ def test_python_page_runs_on_an_install_from_a_git_url(tmp_path, client_source, 
     assert list((tmp_path / "venv").glob("lib/*/site-packages/lockstep/py.typed"))
 
     (tmp_path / "cluster").symlink_to(start_cluster().directory)
-    script = "\n".join(code for _, code in list_examples("python.md"))
+    script = "\n".join(code for _, code in list_examples("docs/python.md"))
     run_program(python, "-c", script, cwd=tmp_path, env={"PATH": str(BINARY.parent)})
 
 
 def test_security_page_runs(tmp_path):
-    run_examples("security.md", tmp_path, [BINARY.parent])
+    run_examples("docs/security.md", tmp_path, [BINARY.parent, Path(find_tool("grpcurl")).parent])
+
+
+def test_readme_serves_vectors(tmp_path):
+    run_examples("README.md", tmp_path, [BINARY.parent], heading="Serving your own vectors")
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def test_relative_links_resolve():
+    pages = list(REPOSITORY.glob("*.md"))
+    for directory in ["deploy", "docs", "experiments", "journal", "scripts", "tests"]:
+        pages += (REPOSITORY / directory).rglob("*.md")
+    broken_links = []
+    for page in pages:
+        for path, anchor in LINK_PATTERN.findall(page.read_text()):
+            target = page.parent / path if path else page
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{page.relative_to(REPOSITORY)}: {path}#{anchor}")
+    assert not broken_links, "\n".join(broken_links)
 
 
 def test_cli_page_names_every_command_and_only_existing_flags():

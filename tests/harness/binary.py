@@ -5,15 +5,21 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("LOCKSTEP_BINARY", REPOSITORY / "build/release/lockstep")).resolve()
 
 
 def find_tool(name):
-    """Returns the path of an executable in .tools/bin or on PATH."""
+    """Returns the path of an executable in .tools/bin or on PATH.
+
+    A missing one skips the test, or fails it if the variable CI is "true".
+    """
     path = shutil.which(name, path=f"{REPOSITORY / '.tools/bin'}:{os.environ['PATH']}")
     if path is None:
-        raise FileNotFoundError(f"{name} is not installed; scripts/test.sh installs it")
+        end_test = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        end_test(f"{name} is not installed; scripts/test.sh installs it if micromamba is on PATH")
     return path
 
 

@@ -13,28 +13,30 @@ from harness.binary import REPOSITORY, make_environment
 CODE_BLOCK = re.compile(r"^( *)```(sh|python)\n(.*?)^\1```", re.MULTILINE | re.DOTALL)
 
 
-def list_examples(page):
-    """Returns the language and the code of each sh and python block of docs/<page>."""
-    text = (REPOSITORY / "docs" / page).read_text()
+def list_examples(page, heading=None):
+    """Returns the language and the code of each sh and python block of a page or of one section."""
+    text = (REPOSITORY / page).read_text()
+    if heading is not None:
+        text = text.split(f"\n## {heading}\n")[1].split("\n## ")[0]
     return [(language, textwrap.dedent(code)) for _, language, code in CODE_BLOCK.findall(text)]
 
 
-def run_examples(page, directory, search_path, variables=None):
+def run_examples(page, directory, search_path, heading=None):
     """Runs the blocks in one shell in directory, each python block in its own python3.
 
     search_path lists the directories that precede PATH.
     """
     script = "".join(
         code if language == "sh" else f"python3 - <<'END'\n{code}END\n"
-        for language, code in list_examples(page)
+        for language, code in list_examples(page, heading)
     )
-    path = os.pathsep.join(map(str, [*search_path, REPOSITORY / ".tools/bin", os.environ["PATH"]]))
+    path = os.pathsep.join(map(str, [*search_path, os.environ["PATH"]]))
     log_path = directory / "examples.log"
     with log_path.open("w") as log:
         shell = subprocess.Popen(
             ["bash", "-euxo", "pipefail", "-c", script],
             cwd=directory,
-            env=make_environment({"PATH": path, "no_proxy": "*", **(variables or {})}),
+            env=make_environment({"PATH": path, "no_proxy": "*"}),
             stdout=log,
             stderr=log,
             start_new_session=True,
@@ -42,7 +44,7 @@ def run_examples(page, directory, search_path, variables=None):
     try:
         shell.wait(timeout=300)
     finally:
-        # After a failure the shell's process group still holds `lockstep up`.
+        # The shell's process group may still hold `lockstep up`.
         with contextlib.suppress(ProcessLookupError):
             os.killpg(shell.pid, signal.SIGKILL)
         shutil.rmtree(directory / "cluster/data", ignore_errors=True)
