@@ -40,7 +40,7 @@ def start_process(context: Context, role: str, command: list[str], **variables: 
     with context.get_output_path(f"{role}.log").open("a") as log:
         process = subprocess.Popen(
             command,
-            env=context.get_environment() | variables,
+            env={**context.get_environment(), **variables},
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
