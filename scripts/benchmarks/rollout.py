@@ -125,9 +125,9 @@ def measure_capacity(cluster: LocalCluster, store: Path) -> float:
         )
 
     qps = 500.0
-    while is_sustained(qps * 4):
-        qps *= 4
-    for factor in (2, 2**0.5, 2**0.25, 2**0.125, 2**0.0625):
+    while is_sustained(qps * 2):
+        qps *= 2
+    for factor in (2**0.5, 2**0.25, 2**0.125, 2**0.0625):
         if is_sustained(qps * factor):
             qps *= factor
     return qps

@@ -137,6 +137,8 @@ std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
   queue_.erase(std::remove(queue_.begin(), scan_end, nullptr), scan_end);
   queue_delay_.store(admission_.EstimateDelay(queue_.size()), std::memory_order_relaxed);
   if (batch->tasks.empty()) return abandoned_tasks;
+  batch_counter_.Increment();
+  task_counter_.Increment(batch->tasks.size());
 
   // Parts share no score threshold, so the split yields to the batches that are waiting.
   const size_t max_part_count = exact ? thread_count_ / (1 + queue_.size() / max_batch_size) : 1;

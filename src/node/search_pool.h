@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "common/metrics.h"
 #include "node/admission_control.h"
 #include "node/search_task.h"
 
@@ -52,6 +53,10 @@ class SearchPool {
   const FaultInjector& faults_;
   const Callback on_finished_;
   std::atomic<Duration> queue_delay_{};
+  prometheus::Counter& batch_counter_ =
+      GetCounter("lockstep_node_pool_batches_total", "Batches that the search pool ran.");
+  prometheus::Counter& task_counter_ = GetCounter("lockstep_node_pool_sub_queries_total",
+                                                  "Sub-queries in the search pool's batches.");
 
   std::mutex mutex_;
   std::condition_variable work_available_;
