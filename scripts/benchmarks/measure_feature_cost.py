@@ -21,7 +21,14 @@ UP_FLAGS = [
     *("--nodes=3", "--routers=1", "--controllers=1", "--etcd-members=1"),
     *("--node-flag=--threads=1", "--router-flag=--threads=1"),
 ]
-CONFIGURATIONS = ["baseline", "baseline again", "tags", "blocklist", "TLS and tokens"]
+CONFIGURATIONS = [
+    "baseline",
+    "baseline again",
+    "tags",
+    "1% blocked",
+    "1,000,000 blocked ids",
+    "TLS and tokens",
+]
 
 
 def create_credentials(directory: Path) -> tuple[list[str], list[str]]:
@@ -61,8 +68,11 @@ def main() -> None:
     arguments = parser.parse_args()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        blocklist = directory / "blocklist.txt"
-        blocklist.write_text("\n".join(map(str, build_catalog(directory, arguments.items))))
+        blocked_ids = build_catalog(directory, arguments.items)
+        blocklists = {
+            "1% blocked": blocked_ids[: arguments.items // 100],
+            "1,000,000 blocked ids": blocked_ids,
+        }
         load_flags = [f"--space={SPACE}", f"--queries={directory / 'queries.npy'}"]
         load_flags += [f"--qps={arguments.qps}", "--duration=5s"]
         clusters, bench_flags = [], []
@@ -75,8 +85,10 @@ def main() -> None:
             )
             version = "tagged" if name == "tags" else "plain"
             cluster.run_command("rollout", version, "--wait-for=complete", *client_flags)
-            if name == "blocklist":
-                cluster.run_command("blocklist", "add", "--file", blocklist)
+            if name in blocklists:
+                blocklist_file = directory / "blocklist.txt"
+                blocklist_file.write_text("\n".join(map(str, blocklists[name])))
+                cluster.run_command("blocklist", "add", "--file", blocklist_file)
             clusters.append(cluster)
             bench_flags.append(load_flags + client_flags)
         with ThreadPoolExecutor(len(clusters)) as executor:

@@ -3,13 +3,14 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/status.h"
-#include "index/types.h"
+#include "index/id_set.h"
 
 namespace lockstep::cluster {
 
@@ -19,8 +20,8 @@ struct Blocklist {
   // Empty for the empty blocklist of a table without one.
   std::string digest;
   std::vector<uint64_t> ids;
-  // The same ids.
-  index::IdSet id_set = index::IdSet(ids.begin(), ids.end());
+  // The same ids. Absent if there are none.
+  std::optional<index::IdSet> id_set;
 };
 
 // Returns the first 64 bits of a blocklist's digest, or 0 for an empty digest.

@@ -44,7 +44,7 @@ absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table,
     }
     LOCKSTEP_RETURN_IF_ERROR(blob.status());
     LOCKSTEP_ASSIGN_OR_RETURN(blocklist.ids, ParseBlockedIds(blob->buffer.GetStringView()));
-    blocklist.id_set = index::IdSet(blocklist.ids.begin(), blocklist.ids.end());
+    blocklist.id_set.emplace(blocklist.ids);
   }
   applied_digest_ = blocklist.digest;
   on_blocklist_(std::make_shared<const Blocklist>(std::move(blocklist)));

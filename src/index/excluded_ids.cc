@@ -1,5 +1,7 @@
 #include "index/excluded_ids.h"
 
+#include "index/id_set.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -18,18 +20,11 @@ uint32_t FindIds(std::span<const uint64_t> sorted_ids, std::span<const uint64_t>
   return found;
 }
 
-uint32_t FindIds(const IdSet& id_set, std::span<const uint64_t> ids) {
-  for (const uint64_t id : ids) id_set.prefetch(id);
-  uint32_t found = 0;
-  for (size_t i = 0; i < ids.size(); ++i) found |= uint32_t{id_set.contains(ids[i])} << i;
-  return found;
-}
-
 }  // namespace
 
 uint32_t FindExcludedIds(const SearchQuery& query, std::span<const uint64_t> ids) {
   return FindIds(query.exclude_ids, ids) |
-         (query.blocked_id_set != nullptr ? FindIds(*query.blocked_id_set, ids)
+         (query.blocked_id_set != nullptr ? query.blocked_id_set->FindIds(ids)
                                           : FindIds(query.blocked_ids, ids));
 }
 

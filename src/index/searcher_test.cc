@@ -13,6 +13,7 @@
 #include "common/metrics.h"
 #include "common/testing/assertions.h"
 #include "index/exact/segment_scanner.h"
+#include "index/id_set.h"
 #include "index/query_planner.h"
 #include "index/score.h"
 #include "index/testing/test_segment.h"
@@ -278,7 +279,7 @@ TEST_P(ExactSearchTest, OmitsExcludedAndBlockedIds) {
     std::iota(blocked_ids.begin(), blocked_ids.end(), first_blocked_id);
     ExpectExactResults(vectors, {.limit = 20, .exclude_ids = best_ids, .blocked_ids = blocked_ids});
   }
-  const IdSet id_set(best_ids.begin(), best_ids.end());
+  const IdSet id_set(best_ids);
   ExpectExactResults(vectors, {.limit = 20, .blocked_ids = best_ids, .blocked_id_set = &id_set});
 }
 

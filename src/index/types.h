@@ -9,7 +9,6 @@
 #include <string_view>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
 
 namespace lockstep::index {
@@ -17,7 +16,7 @@ namespace lockstep::index {
 inline constexpr uint32_t kMaxDimension = 4096;
 inline constexpr uint32_t kMaxK = 10'000;
 
-using IdSet = absl::flat_hash_set<uint64_t>;
+class IdSet;
 
 enum class Metric : uint8_t { kDot, kCosine, kL2 };
 enum class IndexType : uint8_t { kExact, kIvf };
@@ -84,7 +83,7 @@ struct SearchQuery {
   // Two ascending lists of ids to omit: the request's, and the cluster's blocklist.
   std::span<const uint64_t> exclude_ids;
   std::span<const uint64_t> blocked_ids;
-  // Optional: the same ids as blocked_ids. A long list is three times slower to search.
+  // Optional: the same ids as blocked_ids. A long list is much slower to search.
   const IdSet* blocked_id_set = nullptr;
 };
 

@@ -91,8 +91,8 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
                             .limit = query.limit(),
                             .filter = query.has_filter() ? &task.filter : nullptr,
                             .exclude_ids = MakeSpan(query.exclude_ids()),
-                            .blocked_ids = task.catalog->blocklist->ids,
-                            .blocked_id_set = &task.catalog->blocklist->id_set};
+                            .blocked_ids = task.catalog->blocklist->ids};
+  if (const auto& id_set = task.catalog->blocklist->id_set) search.blocked_id_set = &*id_set;
   if (query.has_minimum_score()) search.minimum_score = query.minimum_score();
   return search;
 }

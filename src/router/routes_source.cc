@@ -63,7 +63,7 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
 
 void RoutesSource::ApplyBlocklist(const std::shared_ptr<const cluster::Blocklist>& blocklist) {
   std::shared_ptr<const BlockedIds> ids;
-  if (!blocklist->ids.empty()) ids = {blocklist, &blocklist->id_set};
+  if (blocklist->id_set) ids = {blocklist, &blocklist->id_set->GetIds()};
   UpdateRoutes([&] {
     has_blocklist_ = true;
     blocked_ids_.swap(ids);

@@ -1,0 +1,30 @@
+#include "index/id_set.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace lockstep::index {
+namespace {
+
+TEST(IdSetTest, FindsExactlyItsIds) {
+  for (const uint64_t id_count : {0, 1, 5, 100'000}) {
+    for (const uint64_t stride : {uint64_t{1}, uint64_t{1} << 44}) {
+      std::vector<uint64_t> ids(id_count);
+      for (uint64_t index = 0; index < id_count; ++index) ids[index] = 2 * index * stride;
+      const IdSet id_set(ids);
+      std::vector<uint64_t> batch(32);
+      for (uint64_t first = 0; first < 2 * id_count + 64; first += batch.size()) {
+        uint32_t expected = 0;
+        for (uint64_t i = 0; i < batch.size(); ++i) {
+          batch[i] = (first + i) * stride;
+          expected |= uint32_t{i % 2 == 0 && first + i < 2 * id_count} << i;
+        }
+        ASSERT_EQ(id_set.FindIds(batch), expected) << id_count << " ids, stride " << stride;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::index
