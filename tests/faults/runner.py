@@ -54,12 +54,11 @@ def list_server_flags(scenario, steady_bytes):
             "repair_grace_period": scenario.repair_grace_period,
             "idle_period": IDLE_PERIOD,
         },
-        "router": {"threads": 2},
+        "router": {"threads": scenario.router_thread_count},
         "node": {
             "threads": 1,
             "index_memory_limit": int(scenario.memory_factor * steady_bytes),
-            # Makes staging last long enough for a fault to hit it.
-            "staging_rate": 4 * steady_bytes,
+            "staging_rate": scenario.staging_rate_factor * steady_bytes,
             "enable_fault_injection": True,
         },
     }

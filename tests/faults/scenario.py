@@ -34,7 +34,11 @@ class Scenario:
     faults: list
     # Each node's index memory limit relative to its share of one version.
     memory_factor: float = 2.2
+    # Each node's staging rate, in its shares of one version per second. The default makes staging
+    # last long enough for a fault to hit it.
+    staging_rate_factor: int = 4
     node_count: int = 6
+    router_thread_count: int = 2
     store: str = "directory"
     repair_grace_period: str = "2s"
     k: int = 50
