@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <limits>
 
 #include "index/excluded_ids.h"
@@ -40,10 +41,11 @@ std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> h
     // By rank: the hits of equal score that are already in `sorted`.
     std::array<uint16_t, kMaxCountedHitCount> tie_counts = {};
     CallVectorized(instruction_set, [&] {
-      using Scores = float __attribute__((ext_vector_type(kBlockSize), aligned(64)));
+      using Scores = float __attribute__((ext_vector_type(kBlockSize)));
       using Ranks = int32_t __attribute__((ext_vector_type(kBlockSize)));
       for (size_t first = 0; first < hits.size(); first += kBlockSize) {
-        const Scores block = *reinterpret_cast<const Scores*>(&scores[first]);
+        Scores block;
+        std::memcpy(&block, &scores[first], sizeof(block));
         Ranks negative_ranks = 0;
         for (size_t i = 0; i < hits.size(); ++i) negative_ranks += block < scores[i];
         const auto ranks = __builtin_bit_cast(std::array<int32_t, kBlockSize>, -negative_ranks);

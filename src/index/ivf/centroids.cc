@@ -47,14 +47,16 @@ void Centroids::ComputeCellTerms(InstructionSet instruction_set, const Projected
   }
   CallVectorized(instruction_set, [&, output = terms.data()] {
     using Bytes = int8_t __attribute__((ext_vector_type(kCacheLineSize)));
-    using Shorts = int16_t __attribute__((ext_vector_type(kCacheLineSize), aligned(64)));
+    using Shorts = int16_t __attribute__((ext_vector_type(kCacheLineSize)));
     using Integers = int32_t __attribute__((ext_vector_type(kCacheLineSize)));
     for (size_t i = 0; i < cells.size(); ++i) {
       __builtin_prefetch(GetRecord(cells[std::min(i + kPrefetchDistance, cells.size() - 1)]));
       int32_t product = 0;
       for (size_t j = 0; j < GetRecordSize(); j += kCacheLineSize) {
-        const Bytes codes = *reinterpret_cast<const Bytes*>(GetRecord(cells[i]) + j);
-        const Shorts query_codes = *reinterpret_cast<const Shorts*>(&factors[j]);
+        Bytes codes;
+        Shorts query_codes;
+        std::memcpy(&codes, GetRecord(cells[i]) + j, sizeof(codes));
+        std::memcpy(&query_codes, &factors[j], sizeof(query_codes));
         product += __builtin_reduce_add(__builtin_convertvector(codes, Integers) *
                                         __builtin_convertvector(query_codes, Integers));
       }

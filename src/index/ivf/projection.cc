@@ -21,7 +21,7 @@ template <size_t kWidth>
 [[gnu::always_inline]] inline void MultiplyColumns(std::span<const float> vector,
                                                    const float* matrix, size_t rank,
                                                    float* output) {
-  using Columns = float __attribute__((ext_vector_type(kWidth), aligned(sizeof(float))));
+  using Columns = float __attribute__((ext_vector_type(kWidth)));
   Columns sums = 0;
   for (size_t i = 0; i < vector.size(); ++i) {
     Columns row;
