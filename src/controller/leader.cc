@@ -144,7 +144,7 @@ absl::StatusOr<Leader::Step> Leader::BeginStep() {
     }
     table = std::move(first);
   }
-  Reports reports = SelectOwnReports(std::move(view.reports), table->cluster_id());
+  Reports reports = SelectValidReports(std::move(view.reports), *table);
   return Step{std::move(view),
               {std::move(table), std::move(reports), Clock::now(), GetWallTimeMs()}};
 }

@@ -23,7 +23,7 @@ void HealProcess(Process& process) {
 }  // namespace
 
 FaultInjector::FaultInjector(World& world, FaultMode mode)
-    : world_(world), mode_(mode), backup_(world.etcd.GetView().table) {
+    : world_(world), mode_(mode), backup_(world.etcd.GetView()) {
   ScheduleFault();
 }
 
@@ -45,7 +45,7 @@ void FaultInjector::InjectFault() {
   Scheduler& scheduler = world_.scheduler;
   const Duration duration = scheduler.DrawDuration(100ms, 25s);
   ++fault_count_;
-  if (scheduler.DrawChance(0.1)) backup_ = world_.etcd.GetView().table;
+  if (scheduler.DrawChance(0.1)) backup_ = world_.etcd.GetView();
   if (scheduler.DrawChance(0.15) && HasRecovered()) {
     RestoreEtcd();
   } else if (scheduler.DrawChance(0.1)) {
@@ -102,9 +102,10 @@ void FaultInjector::RestoreEtcd() {
   });
   if (!all_current) return;
   const bool has_backup = world_.scheduler.DrawChance(0.5);
-  world_.scheduler.TraceEvent("etcd is restored to table {}", has_backup ? backup_->number() : 0);
+  world_.scheduler.TraceEvent("etcd is restored to table {}",
+                              has_backup ? backup_.table->number() : 0);
   world_.checker.RecordRestore();
-  world_.etcd.RestoreBackup(has_backup ? backup_ : std::make_shared<internal::RoutingTable>());
+  world_.etcd.RestoreBackup(has_backup ? backup_ : controller::EtcdView());
 }
 
 bool FaultInjector::HasRecovered() const {

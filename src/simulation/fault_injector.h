@@ -37,7 +37,7 @@ class FaultInjector {
   uint64_t fault_count_ = 0;
   // When the last fault ends and every process has noticed.
   TimePoint recovery_time_;
-  cluster::TablePointer backup_;
+  controller::EtcdView backup_;
 };
 
 }  // namespace lockstep::simulation

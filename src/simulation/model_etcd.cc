@@ -68,10 +68,14 @@ void ModelEtcd::SetAvailable(bool available) {
   if (!std::exchange(available_, available) && available) RevokeAllLeases();
 }
 
-void ModelEtcd::RestoreBackup(cluster::TablePointer table) {
+void ModelEtcd::RestoreBackup(const controller::EtcdView& backup) {
   RevokeAllLeases();
   RecordChange();
-  view_.table = std::move(table);
+  const TimePoint deadline = scheduler_.GetTime() + kLeaseTimeToLive;
+  for (const auto& [name, report] : backup.reports.nodes) lease_deadlines_[name] = deadline;
+  for (const auto& [name, report] : backup.reports.routers) lease_deadlines_[name] = deadline;
+  view_.reports = backup.reports;
+  view_.table = backup.table;
   view_.table_revision = view_.revision;
 }
 

@@ -45,7 +45,8 @@ class ModelEtcd {
 
   // Every lease has expired when an outage ends.
   void SetAvailable(bool available);
-  void RestoreBackup(cluster::TablePointer table);
+  // The backup's reports return with their leases, which expire unless they are renewed.
+  void RestoreBackup(const controller::EtcdView& backup);
 
  private:
   struct Watcher {

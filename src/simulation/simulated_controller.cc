@@ -68,8 +68,9 @@ void SimulatedController::RunStep() {
   if (is_writing_ || view_->revision < written_revision_ || RecoverFromPeers()) return;
 
   const TimePoint now = GetScheduler().GetTime();
-  const controller::Snapshot snapshot{view_->table, view_->reports, now,
-                                      now.time_since_epoch() / 1ms};
+  const controller::Snapshot snapshot{view_->table,
+                                      controller::SelectValidReports(view_->reports, *view_->table),
+                                      now, now.time_since_epoch() / 1ms};
   if (calls_.empty()) return ApplyDecision(core_->ComputeDecision(snapshot), [] {});
   const AdminCall call = calls_.front();
   calls_.pop_front();

@@ -15,10 +15,15 @@ SimulatedNode::SimulatedNode(Scheduler& scheduler, ModelEtcd& etcd, const ModelS
                              Options options)
     : ModelMember(scheduler, etcd, options.name), store_(store), options_(std::move(options)) {}
 
-internal::ReplyFrame SimulatedNode::AnswerFrame(const internal::RequestFrame& frame) const {
+internal::ReplyFrame SimulatedNode::AnswerFrame(const internal::RequestFrame& frame) {
   internal::ReplyFrame reply;
   reply.set_table_number(GetTable()->number());
-  for (const internal::SubQuery& query : frame.queries()) *reply.add_replies() = AnswerQuery(query);
+  for (const internal::SubQuery& query : frame.queries()) {
+    *reply.add_replies() = AnswerQuery(query);
+    if (manifests_.contains(query.manifest_digest())) {
+      manifests_[query.manifest_digest()] = GetScheduler().GetTime();
+    }
+  }
   return reply;
 }
 
@@ -47,7 +52,7 @@ void SimulatedNode::StopRole() {
 void SimulatedNode::ApplyTable() {
   const TimePoint now = GetScheduler().GetTime();
   for (const internal::VersionEntry* version : node::ListAssignedVersions(*GetTable(), GetName())) {
-    manifests_.insert(version->name());
+    manifests_.try_emplace(version->name(), now);
   }
   const node::ReconcileActions actions = reconciler_->ReconcileReplicas(*GetTable(), now);
   for (const std::string& digest : actions.unloaded_digests) {
@@ -72,8 +77,11 @@ void SimulatedNode::WriteReport(ModelEtcd& etcd) {
   report.set_query_address(GetName());
   report.set_grpc_address(GetName());
   for (const internal::VersionEntry* version : cluster::ListVersions(*GetTable())) {
-    if (manifests_.contains(version->name()))
-      report.add_manifests()->set_manifest_digest(version->name());
+    const auto query_time = manifests_.find(version->name());
+    if (query_time == manifests_.end()) continue;
+    internal::ManifestReport& manifest = *report.add_manifests();
+    manifest.set_manifest_digest(version->name());
+    manifest.set_idle_seconds(ToSeconds(GetScheduler().GetTime() - query_time->second));
   }
   etcd.PutReport(*this, report);
 }

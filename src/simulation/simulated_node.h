@@ -27,7 +27,7 @@ class SimulatedNode final : public ModelMember {
 
   SimulatedNode(Scheduler& scheduler, ModelEtcd& etcd, const ModelStore& store, Options options);
 
-  internal::ReplyFrame AnswerFrame(const internal::RequestFrame& frame) const;
+  internal::ReplyFrame AnswerFrame(const internal::RequestFrame& frame);
 
   bool IsWarm(const std::string& digest) const;
   // Returns whether a crash has ever taken a warm replica of the segment.
@@ -50,7 +50,8 @@ class SimulatedNode final : public ModelMember {
   // The replicas that hold memory, and whether each is warm.
   std::map<std::string, bool> resident_;
   std::set<std::string> crashed_digests_;
-  std::set<std::string> manifests_;
+  // When each loaded manifest was last queried.
+  std::map<std::string, TimePoint> manifests_;
 };
 
 }  // namespace lockstep::simulation

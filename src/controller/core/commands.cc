@@ -12,6 +12,10 @@ namespace lockstep::controller {
 namespace {
 
 constexpr int kRolloutHistorySize = 32;
+// etcd's default request limit of 1.5 MiB, less the histories.
+constexpr uint64_t kMaxTableBytes = 1'500'000;
+// An assignment, or a segment of a version.
+constexpr uint64_t kTableBytesPerEntry = 90;
 // 100 years, so that adding it to a time cannot overflow.
 constexpr uint64_t kMaxRetainMs = 100ULL * 366 * 24 * 3'600'000;
 
@@ -59,11 +63,29 @@ absl::Status CheckContent(const Draft& draft, const Candidate& candidate, bool f
   return candidate.content_check;
 }
 
+// A table that etcd refuses would block repairs too. The estimate is for two versions of this size
+// with all their replicas, so that a version that is admitted can also be replaced.
+absl::Status CheckTableSize(const Draft& draft, const internal::VersionEntry& version) {
+  const uint64_t shard_count =
+      std::max(version.segments_size(), draft.table.active().segments_size());
+  const uint64_t replicas = draft.options.placement.replicas;
+  const uint64_t size_bytes = (shard_count * (3 + (2 * replicas)) * kTableBytesPerEntry) +
+                              (draft.table.nodes_size() * 2 * kTableBytesPerEntry);
+  if (size_bytes <= kMaxTableBytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("{} shards with {} replicas on {} nodes need a routing table of {}, and etcd "
+                  "accepts {}; build "
+                  "the version with fewer --shards",
+                  shard_count, replicas, draft.table.nodes_size(), FormatSize(size_bytes),
+                  FormatSize(kMaxTableBytes)));
+}
+
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.
 absl::StatusOr<v1::RolloutPlan> StageVersion(Draft& draft, const internal::VersionEntry& version) {
   v1::RolloutPlan plan;
   if (!IsSameVersion(version, draft.table.previous()) &&
       !IsSameVersion(version, draft.table.active())) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckTableSize(draft, version));
     RetirePreviousVersion(draft);
     *draft.table.mutable_next() = version;
     LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictRollout(ReadPlacement(draft)));

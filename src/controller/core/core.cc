@@ -102,6 +102,7 @@ std::optional<internal::RoutingTable> AdoptTable(const internal::RoutingTable& c
                                                  internal::RoutingTable found) {
   if (!IsAheadOfTable(current, found.cluster_id(), found.number())) return std::nullopt;
   found.set_number(std::max(found.number(), current.number()) + kAdoptionNumberGap);
+  found.mutable_controller()->set_adoption_table_number(found.number());
   return found;
 }
 

@@ -133,15 +133,38 @@ TEST_F(CoreTest, RetiresAfterTheRetentionAndOnlyWhenIdle) {
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
 }
 
-TEST_F(CoreTest, LossOfARouterIsNoEvidenceOfIdleness) {
-  GetRouter().fallback_idle_seconds = 0;
+TEST_F(CoreTest, KeepsAVersionThatOnlyRoutersWithoutALeaseUse) {
   RunRollout(second);
+  cluster.routers.clear();
+  cluster.GetNode(3).idle_seconds = 0;
   cluster.AdvanceTime(1h);
-  cluster.routers.erase("router-1");
-  cluster.AdvanceTime(9s);
   EXPECT_TRUE(GetTable().has_previous());
-  cluster.AdvanceTime(1s);
+  cluster.GetNode(3).idle_seconds = 10;
+  cluster.RunUntilStable();
   EXPECT_FALSE(GetTable().has_previous());
+}
+
+TEST_F(CoreTest, ActivationThatNoProcessHasReceivedIsNotReported) {
+  RunRollout(second, MakeHoldOptions());
+  ASSERT_OK(cluster.ApplyCommand(ReleaseHold));
+  cluster.routers.clear();
+  for (auto& [name, node] : cluster.nodes) node.live = false;
+  cluster.AdvanceTime(1h);
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_STAGED);
+  cluster.GetNode(0).live = true;
+  cluster.RunUntilStable();
+  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
+TEST_F(CoreTest, IgnoresNodeReportsFromBeforeAnAdoptedTable) {
+  const Reports& reports = cluster.GetSnapshot().reports;
+  EXPECT_THAT(SelectValidReports(reports, GetTable()).nodes, SizeIs(6));
+  EXPECT_THAT(SelectValidReports(reports, *AdoptTable({}, GetTable())).nodes, SizeIs(0));
+}
+
+TEST_F(CoreTest, RefusesAVersionWhoseTableEtcdWouldRefuse) {
+  EXPECT_THAT(cluster.BeginRollout(MakeCandidate("v2", "b", MakeEvenSizes(4096))),
+              HasError(StatusCode::kResourceExhausted, "fewer --shards"));
 }
 
 TEST_F(CoreTest, MaxRetainRetiresAVersionInUse) {

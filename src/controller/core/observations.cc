@@ -32,12 +32,6 @@ void Observations::RecordSnapshot(const internal::RoutingTable& table, const Rep
          now - std::next(table_times_.begin())->second > kTableTimeRetention) {
     table_times_.erase(table_times_.begin());
   }
-
-  const bool lost_router = std::ranges::any_of(
-      router_names_, [&](const std::string& name) { return !reports.routers.contains(name); });
-  if (lost_router || !router_loss_time_) router_loss_time_ = now;
-  router_names_.clear();
-  for (const auto& [name, report] : reports.routers) router_names_.insert(name);
 }
 
 Duration Observations::GetAbsence(const std::string& node_name, TimePoint now) const {
@@ -48,10 +42,6 @@ Duration Observations::GetAbsence(const std::string& node_name, TimePoint now) c
 Duration Observations::GetTableAge(uint64_t table_number, TimePoint now) const {
   const auto position = table_times_.lower_bound(table_number);
   return position == table_times_.end() ? Duration::zero() : now - position->second;
-}
-
-Duration Observations::GetRouterStability(TimePoint now) const {
-  return now - router_loss_time_.value_or(now);
 }
 
 }  // namespace lockstep::controller

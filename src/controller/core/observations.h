@@ -1,8 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
-#include <set>
 #include <string>
 
 #include "controller/core/snapshot.h"
@@ -19,14 +17,10 @@ class Observations {
   Duration GetAbsence(const std::string& node_name, TimePoint now) const;
   // Returns how long ago the leader first saw a table with this number or a higher one.
   Duration GetTableAge(uint64_t table_number, TimePoint now) const;
-  // Returns how long no router has lost its lease. What a missing router serves is unknown.
-  Duration GetRouterStability(TimePoint now) const;
 
  private:
   std::map<std::string, TimePoint> absent_since_;
   std::map<uint64_t, TimePoint> table_times_;
-  std::set<std::string> router_names_;
-  std::optional<TimePoint> router_loss_time_;
 };
 
 }  // namespace lockstep::controller

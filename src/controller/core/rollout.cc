@@ -145,6 +145,15 @@ std::string AdvanceStaging(Draft& draft, v1::Rollout& rollout, const std::string
   return "routers to confirm the epoch";
 }
 
+// With no router under a lease, the others learn the epoch from a node.
+bool HasReceivedActivation(const Draft& draft) {
+  const auto has_table = [&](const auto& entry) {
+    return entry.second->table_number() >= draft.GetState().activation_table_number();
+  };
+  return std::ranges::any_of(draft.reports.routers, has_table) ||
+         std::ranges::any_of(draft.reports.nodes, has_table);
+}
+
 // Applies the changes that alter which versions the planner sees. Returns what they wait for.
 std::string UpdateVersions(Draft& draft) {
   v1::Rollout* rollout = FindOpenRollout(draft);
@@ -160,6 +169,7 @@ std::string UpdateVersions(Draft& draft) {
     if (!routers.empty()) {
       return fmt::format("routers to confirm the epoch: {}", FormatNames(routers));
     }
+    if (!HasReceivedActivation(draft)) return "a router or a node to receive the epoch";
     rollout->set_phase(v1::ROLLOUT_PHASE_ACTIVE);
   }
   return draft.table.has_previous() && !IsFrozen(draft.table) ? ApplyRetention(draft) : "";

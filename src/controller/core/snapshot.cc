@@ -4,11 +4,14 @@
 
 namespace lockstep::controller {
 
-Reports SelectOwnReports(Reports reports, const std::string& cluster_id) {
+Reports SelectValidReports(Reports reports, const internal::RoutingTable& table) {
   const auto is_foreign = [&](const auto& entry) {
-    return !entry.second->cluster_id().empty() && entry.second->cluster_id() != cluster_id;
+    return !entry.second->cluster_id().empty() && entry.second->cluster_id() != table.cluster_id();
   };
-  std::erase_if(reports.nodes, is_foreign);
+  std::erase_if(reports.nodes, [&](const auto& entry) {
+    return is_foreign(entry) ||
+           entry.second->table_number() < table.controller().adoption_table_number();
+  });
   std::erase_if(reports.routers, is_foreign);
   return reports;
 }

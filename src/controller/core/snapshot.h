@@ -41,8 +41,9 @@ struct Snapshot {
   int64_t wall_time_ms = 0;
 };
 
-// Returns `reports` without the processes that hold the table of another cluster.
-Reports SelectOwnReports(Reports reports, const std::string& cluster_id);
+// Returns `reports` without those of another cluster's processes, and without the node reports that
+// may have come from a restored backup of etcd.
+Reports SelectValidReports(Reports reports, const internal::RoutingTable& table);
 
 // Returns null unless the node holds a lease and is not shutting down.
 const internal::NodeReport* FindLiveReport(const Reports& reports, const std::string& node_name);

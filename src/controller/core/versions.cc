@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/units.h"
+#include "controller/core/membership.h"
 
 namespace lockstep::controller {
 namespace {
@@ -112,12 +113,20 @@ bool IsPreviousVersionIdle(const Draft& draft) {
   if (draft.table.previous().space() == draft.table.active().space()) return true;
   const uint64_t activation_number = draft.GetState().activation_table_number();
   const Duration idle_period = draft.options.idle_period;
-  return draft.observations.GetRouterStability(draft.now) >= idle_period &&
+  const auto is_router_idle = [&](const auto& entry) {
+    return entry.second->table_number() >= activation_number &&
+           entry.second->fallback_idle_seconds() >= ToSeconds(idle_period);
+  };
+  // A router without a lease still sends queries, which only the nodes can report.
+  const auto is_node_idle = [&](const auto& entry) {
+    const internal::ManifestReport* manifest =
+        FindManifestReport(*entry.second, draft.table.previous());
+    return manifest == nullptr || manifest->idle_seconds() >= ToSeconds(idle_period);
+  };
+  return !IsFrozen(draft.table) && !draft.reports.nodes.empty() &&
          draft.observations.GetTableAge(activation_number, draft.now) >= idle_period &&
-         std::ranges::all_of(draft.reports.routers, [&](const auto& entry) {
-           return entry.second->table_number() >= activation_number &&
-                  entry.second->fallback_idle_seconds() >= ToSeconds(idle_period);
-         });
+         std::ranges::all_of(draft.reports.routers, is_router_idle) &&
+         std::ranges::all_of(draft.reports.nodes, is_node_idle);
 }
 
 std::string ApplyRetention(Draft& draft) {

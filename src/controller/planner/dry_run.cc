@@ -1,6 +1,8 @@
 #include "controller/planner/dry_run.h"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 
 #include "common/units.h"
 #include "controller/planner/planner.h"
@@ -98,11 +100,25 @@ class Prediction {
 absl::Status MakeRefusal(const Placement& placement, const Shortfall& shortfall,
                          std::string_view requirement) {
   uint32_t node_count = 0;
+  std::map<uint32_t, uint32_t> zone_sizes;
   uint64_t limit_bytes = 0;
   for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
     if (!placement.IsEligible(node)) continue;
     ++node_count;
+    ++zone_sizes[placement.GetNodes()[node].zone];
     limit_bytes += placement.GetNodes()[node].limit_bytes;
+  }
+  const uint32_t min_replicas = placement.GetPolicy().min_replicas;
+  const uint32_t usable_count = std::transform_reduce(
+      zone_sizes.begin(), zone_sizes.end(), 0U, std::plus(),
+      [&](const auto& zone) { return std::min(zone.second, placement.GetZoneCap(min_replicas)); });
+  if (usable_count < min_replicas) {
+    return absl::ResourceExhaustedError(
+        fmt::format("min_replicas={0} needs {0} nodes, in different zones where zones exist, but "
+                    "{1} nodes in {2} "
+                    "zones are available; start more nodes, or lower the controller's --replicas "
+                    "and --min-replicas",
+                    min_replicas, node_count, zone_sizes.size()));
   }
   return absl::ResourceExhaustedError(fmt::format(
       "the version does not fit in index memory: the shortfall is {} ({} bytes, {} "

@@ -174,6 +174,11 @@ TEST(PlannerTest, WaitsForASuspectNodeAndRefusesWithoutALostOne) {
               HasError(absl::StatusCode::kResourceExhausted, "11 available nodes of 12"));
 }
 
+TEST(PlannerTest, NamesTheNodeCountWhenThatIsTheCause) {
+  EXPECT_THAT(TestCluster(1).BeginRollout(MakeEvenVersion("v1")),
+              HasError(absl::StatusCode::kResourceExhausted, "needs 2 nodes"));
+}
+
 TEST(PlannerTest, RefusesAFirstVersionWhoseReplicasDoNotAllFit) {
   TestCluster cluster(3);
   for (auto& [name, node] : cluster.nodes) node.limit_bytes = 40 * kTestSegmentBytes;

@@ -161,6 +161,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());
+    manifest.set_idle_seconds(node.idle_seconds);
     manifest.set_cpu_seconds_per_shard_query(cpu_seconds_per_shard_query[version->name()]);
   }
   const internal::NodeEntry* entry = cluster::FindNode(GetTable(), name);

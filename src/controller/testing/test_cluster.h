@@ -17,6 +17,7 @@ struct TestNode {
   bool live = true;
   // The node finishes no load.
   bool stalled = false;
+  double idle_seconds = 1e9;
   std::set<std::string> warm_digests;
   uint64_t peak_bytes = 0;
   uint64_t load_count = 0;
