@@ -14,6 +14,9 @@ namespace {
 constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, kMaxCalibratedK};
 constexpr uint32_t kReportedK = 300;
 constexpr std::array kSpreadFactors = {0.65F, 0.8F, 1.0F, 1.25F, 1.6F, 2.2F};
+// Comparing the factors is half of the calibration time, and gains nothing on a small catalog.
+constexpr double kMinTunedRowCount = 25'000;
+constexpr float kSmallCatalogSpreadFactor = 1.25F;
 // The range of the log2 of the tolerance and of the filter density.
 constexpr float kMinExponent = -72;
 constexpr float kMaxExponent = -4;
@@ -135,6 +138,7 @@ class Calibrator {
   }
 
   float ChooseSpreadFactor() const {
+    if (quantizer_.GetRowCount() < kMinTunedRowCount) return kSmallCatalogSpreadFactor;
     std::vector<std::pair<double, float>> costs;
     for (const float factor : kSpreadFactors) {
       const RecallMeasurement measurement =

@@ -42,10 +42,11 @@ bool RecallMeasurement::MeetsGates(double target_recall, bool has_margin) const 
     double squared_error = 0;
     for (const double recall : recalls) squared_error += (recall - mean) * (recall - mean);
     mean_margin = kUnusedMissFraction * miss + 2.5 * std::sqrt(squared_error) / recalls.size();
-    // A few popular queries can be 1% of the traffic. For a small k the margin would cost a whole
-    // hit.
-    percentile_margin = std::max(kPercentileMarginFactor * miss - 1.0 / k, 0.0);
     failure_count = std::max(failure_count - 2 * std::sqrt(failure_count), 0.0);
+    // A few popular queries can be 1% of the traffic. For a small k a higher gate would cost a
+    // whole hit, so fewer queries may fail instead.
+    percentile_margin = std::max(kPercentileMarginFactor * miss - 1.0 / k, 0.0);
+    if (percentile_margin == 0) failure_count /= 2;
   }
   constexpr double kRoundingError = 1e-9;
   return mean - mean_margin + kRoundingError >= target_recall &&
