@@ -18,10 +18,10 @@ class Simulation:
         self.called_routers = []
         self.pool = RouterPool(list(self.behaviors), hedging, lambda: self.now)
 
-    def run_call(self):
+    def run_call(self, request=b""):
         """Returns the latency of one call."""
         start_time = self.now
-        operation = self.pool.call_routers("Search", b"", TIMEOUT_S)
+        operation = self.pool.call_routers("Search", request, TIMEOUT_S)
         pending_replies = []
         reply = None
         try:
@@ -95,6 +95,14 @@ def test_hedges_a_stalled_router_after_the_usual_latency():
     simulation.run_calls(40)
     simulation.behaviors["a"] = 100
     assert max(simulation.run_calls(20)) == pytest.approx(0.010)
+
+
+def test_large_request_is_not_hedged_after_the_latency_of_small_ones():
+    simulation = Simulation()
+    simulation.run_calls(40)
+    simulation.behaviors = {"a": 0.1, "b": 0.1}
+    simulation.run_call(bytes(100_000))
+    assert len(simulation.called_routers) == 41
 
 
 def test_survives_a_silent_router_without_hedging():

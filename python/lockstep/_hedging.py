@@ -27,8 +27,17 @@ SILENCE_FRACTION = 1 / 3
 PENALTY_S = 1.0
 
 
+# A method and the logarithm of the request's size. Large batches would always be hedged if they
+# shared their latencies with small ones.
+RequestClass = tuple[str, int]
+
+
+def _classify_request(method: str, request: bytes) -> RequestClass:
+    return method, len(request).bit_length()
+
+
 class LatencyWindow:
-    """The hedge delay for the recent latencies of one method. Not thread-safe."""
+    """The hedge delay for the recent latencies of one RequestClass. Not thread-safe."""
 
     def __init__(self) -> None:
         self.hedge_delay_s = float("inf")
@@ -57,14 +66,16 @@ class RouterPool:
         self._lock = threading.Lock()
         self._rotation = collections.deque(random.sample(addresses, len(addresses)))
         self._penalty_ends = dict.fromkeys(addresses, float("-inf"))
-        self._latencies: dict[str, LatencyWindow] = collections.defaultdict(LatencyWindow)
+        self._latencies: dict[RequestClass, LatencyWindow] = collections.defaultdict(LatencyWindow)
         self._hedge_tokens = MAX_HEDGE_TOKENS
 
     def call_routers(self, method: str, request: bytes, timeout_s: float) -> Operation[bytes]:
         """Returns the first response. Each router gets at most one attempt."""
         now = self._get_time()
         deadline = now + timeout_s
-        untried_addresses, hedge_delay_s = self._plan_attempts(method, now)
+        untried_addresses, hedge_delay_s = self._plan_attempts(
+            _classify_request(method, request), now
+        )
         silence_s = SILENCE_FRACTION * timeout_s
         start_times: dict[Call, float] = {}
         refusal: LockstepError | None = None
@@ -101,12 +112,14 @@ class RouterPool:
                 self._record_success(reply.call, start_times, now)
                 return reply.outcome
 
-    def _plan_attempts(self, method: str, now: float) -> tuple[list[str], float]:
+    def _plan_attempts(self, request_class: RequestClass, now: float) -> tuple[list[str], float]:
         with self._lock:
             self._rotation.rotate()
             self._hedge_tokens = min(MAX_HEDGE_TOKENS, self._hedge_tokens + HEDGE_BUDGET)
             order = sorted(self._rotation, key=lambda address: self._penalty_ends[address] > now)
-            return order, self._latencies[method].hedge_delay_s if self._hedging else float("inf")
+            return order, self._latencies[request_class].hedge_delay_s if self._hedging else float(
+                "inf"
+            )
 
     def _take_hedge_token(self) -> bool:
         with self._lock:
@@ -126,4 +139,5 @@ class RouterPool:
             if start_time < start_times[answered_call]:
                 self._penalize_router(call.address, now)
         with self._lock:
-            self._latencies[answered_call.method].add_latency(now - start_times[answered_call])
+            request_class = _classify_request(answered_call.method, answered_call.request)
+            self._latencies[request_class].add_latency(now - start_times[answered_call])
