@@ -37,6 +37,10 @@ void AddPolicyFlags(CLI::App& command, router::EngineOptions& options) {
                   "The additional shard searches that hedges may cause, as a fraction")
       ->check(CLI::Range(0.0, 2.0))
       ->capture_default_str();
+  command
+      .add_option("--hedge-quantile", options.hedge_quantile,
+                  "Hedge at this quantile of the sub-query latency, earlier than by default")
+      ->check(CLI::Range(0.5, 1.0));
   AddChoiceFlag(command, "--replica-policy", options.replica_policy,
                 {{"latency", ReplicaPolicy::kLatencyAndLoad},
                  {"outstanding", ReplicaPolicy::kLeastOutstanding},

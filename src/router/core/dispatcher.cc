@@ -28,12 +28,13 @@ Dispatcher::Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbo
       outbox_(outbox),
       statistics_(statistics),
       chooser_(options, monitor),
-      hedge_policy_(options.hedge_budget) {}
+      hedge_policy_(options.hedge_budget, options.hedge_quantile) {}
 
 // When all queues grow, the mean follows sooner than the percentile does. Without that bound, most
 // sub-queries would be hedged, and the hedges would lengthen the queues further.
 Duration Dispatcher::GetHedgeDelay() const {
-  return std::max(hedge_policy_.GetDelay(), FromSeconds(2 * monitor_.GetMeanLatency()));
+  const double mean_ratio = options_.hedge_quantile > 0 ? 1.1 : 2;
+  return std::max(hedge_policy_.GetDelay(), FromSeconds(mean_ratio * monitor_.GetMeanLatency()));
 }
 
 bool Dispatcher::DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now) {

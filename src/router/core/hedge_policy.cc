@@ -28,8 +28,8 @@ void HedgePolicy::RecordLatency(Duration latency, TimePoint now) {
   total_weight_ += 1;
   if (++sample_count_ % kUpdateSampleCount != 0) return;
 
-  delay_ = std::max(kMinDelay,
-                    std::min(FindQuantile(0.95) * 5 / 4, FindQuantile(0.5) * kMaxMedianRatio));
+  const Duration tail = quantile_ > 0 ? FindQuantile(quantile_) : FindQuantile(0.95) * 5 / 4;
+  delay_ = std::max(kMinDelay, std::min(tail, FindQuantile(0.5) * kMaxMedianRatio));
   const double elapsed_seconds = ToSeconds(now - std::exchange(update_time_, now));
   const auto decay =
       static_cast<float>(std::clamp(std::exp2(-elapsed_seconds), kMinDecay, kMaxDecay));

@@ -12,10 +12,10 @@ namespace lockstep::router {
 // counted in shards, because a hedge may split a sub-query. Not thread-safe.
 class HedgePolicy {
  public:
-  // `budget` is EngineOptions::hedge_budget.
-  explicit HedgePolicy(double budget) : budget_(budget) {}
+  // The arguments are EngineOptions::hedge_budget and hedge_quantile.
+  explicit HedgePolicy(double budget, double quantile = 0) : budget_(budget), quantile_(quantile) {}
 
-  // A little above the 95th percentile of the recent latencies.
+  // By default, a little above the 95th percentile of the recent latencies.
   Duration GetDelay() const { return delay_; }
 
   void RecordLatency(Duration latency, TimePoint now);
@@ -34,6 +34,7 @@ class HedgePolicy {
   Duration FindQuantile(double fraction) const;
 
   const double budget_;
+  const double quantile_;
   double tokens_ = kMaxTokens / 4;
   std::array<float, kBucketCount> bucket_weights_{};
   float total_weight_ = 0;

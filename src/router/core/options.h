@@ -41,6 +41,11 @@ struct EngineOptions {
   HedgingMode hedging = HedgingMode::kAdaptive;
   // The shards searched by hedges, as a fraction of the shards searched by first attempts.
   double hedge_budget = 0.08;
+  // Above 0, the hedge delay is this quantile of the sub-query latency, without the usual margins.
+  // It cuts p99 by a third where round trips, not searches, make up the latency. It is off because
+  // it hedges sub-queries that are not stragglers, which needs a larger budget and idle cores.
+  // See journal/peak-hour.md.
+  double hedge_quantile = 0;
   ReplicaPolicy replica_policy = ReplicaPolicy::kLatencyAndLoad;
   FanOut fan_out = FanOut::kFewestNodes;
   // A node is asked for its expected share of k plus this many standard deviations.
