@@ -1,0 +1,61 @@
+# Fault audit
+
+## Problem
+
+The promises in [docs/guarantees.md](../docs/guarantees.md) concern what clients see while several
+processes fail and versions change. The tests beside each module were written with its code and share
+its assumptions. The audit was written apart from the product, by a model that changed none of it: it
+records what clients and the operator send and receive, and judges only that record.
+
+## Design of the suite
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A network namespace per process, and nftables on a gateway | TCP proxies on loopback | Processes advertise their own addresses, and a proxy acknowledges the packets that a partition would drop. The price is that the suite needs root. |
+| `lockstep bench --request-log` as the client, checks afterwards in NumPy | Python clients that check as they go | It is the real client library, and the same recorder runs on hosts without Python packages. None of `bench`'s own checks is used. |
+| 1,000 distinct queries | Unique queries | Each true ranking is computed once, and repeats show whether replicas agree bit for bit. |
+| Six clients | One | A client with failover and `min_epoch` hides a stale router. Findings 1, 4 and 8 appeared only in the single-space clients. |
+| A query timeout of 3 s | The default of 1 s | The machine was shared, with load averages of 50 to 440 on 32 cores. 3 s is still below the lease, so a router that waits for an expiry fails. The suite asserts nothing else about latency. |
+| A 50-line preload library for clock steps | libfaketime | Not tried: 0.9.10 does not convert the absolute futex timeouts that Abseil uses. Real steps were made on separate machines. |
+
+## Findings
+
+No run returned a mixed, incomplete or wrongly scored answer. Every finding concerns availability, the
+blocklist, memory or what a command reports.
+
+| | Promise | Found by | What happened | Fix |
+|---|---|---|---|---|
+| 1 | P8 | Reading, then `cut_from_etcd routers in retained` | A router without a lease counted as idle, so the previous version was retired while in use: about 150 failed queries per episode. | Nodes report each manifest's idle time too. |
+| 2 | P9 | `split control_plane`, seed 11 | A rollout sent just after the partition healed was refused for good: "does not fit on 0 available nodes". | It is accepted, and waits, if it fits with the suspect nodes. |
+| 3 | P5, P9 | `empty_disk control_plane` | The status went from epoch 2 to 0 and back, because the leader answered before any node had returned. | A leader without a table first waits for nodes. |
+| 4 | P8 | Reading, then `split router in staging` | A cut-off router refused the new space at once, and clients took that as final: about 130 failed queries per episode. | Clients try the other routers. A router confirms its table with a node before it refuses a space. |
+| 5 | Blocklist | `split control_plane`, seed 11 | `blocklist add` succeeded silently while no server had the change: all of zero routers had confirmed. | It warns if no router holds a lease, or one has vanished. |
+| 6 | P7 | `test_peak_resident_set_follows_the_limit` | Fetches from peers added 60 to 150 MB to a node with 54 MB segments, against 10 to 18 MB from the store: gRPC buffered what the paced reader had not consumed. | The receive window is bounded. With a limit of 137 MB, the peak growth fell from 170-185 MB to 153-165 MB. |
+| 7 | P5, P8 | Separate machines | With host names in `/etc/hosts` and no DNS server, every new gRPC channel waited for c-ares beyond the 3 s timeout of a call. Commands failed, and fetches of tables and segments from peers would always have timed out. | gRPC uses the system resolver. |
+| 8 | P8 | `split control_plane in activating`, seed 12 | `activate` reported active although no process had the table; 226 queries in the new space failed. | A router or a node must have received the epoch first. |
+| 9 | P7, P8 | `old_disk control_plane`, seed 13 | An etcd backup also holds the nodes' old reports. The leader took them as evidence, and made every replica unroutable for about 100 ms in 3 of 6 restores. | Node reports from before the adopted table are ignored. |
+| 10 | Blocklist | Reading | A paused leader could append an old removal after a later, acknowledged addition. | It checks its leadership after reading the record, so create-if-absent fences the append. |
+| 11 | P10 | Reading | A label was compared only with the active version, so a mislabelled version in the previous space passed. | It is also compared with the rollback target. |
+| 12 | Blocklist | Reading the defaults | A new cluster on an old store only warned that it did not apply the old blocklist. | It refuses the first rollout without `--recover-cluster-id` or `--ignore-other-blocklists`. `up` sets the latter. |
+| 13 | P8 | Reading | A node's `/readyz` ignored the previous version and loads that were being retried, so a rolling restart could stop a shard's last replica. The suite's small segments load too fast to show it. | It waits for both. |
+| 14 | P8 | `pause router` just after the other's restart | While one router hung, the client never retried the other, which had failed in its reconnection backoff. | It retries. |
+
+Findings 1, 5 and 8 share a cause: a condition over "every router that holds a lease" is true when
+there is none.
+
+The etcd, S3 and gRPC code was read for transaction limits, retries of ambiguous writes, compaction,
+paging and keepalive. Findings 6 and 7 are the only mismatches; both are gRPC defaults.
+
+## Errors in the suite
+
+| Symptom | Cause | Replacement |
+|---|---|---|
+| The client of a single router failed for up to 1.9 s after that router had "recovered". | Neither the status nor `/readyz` shows connections, so faults could also overlap. | A fault of routers or nodes ends no sooner than 3 s after it is healed. Clients that know two routers are never exempt. The change was checked apart from its author. |
+| A rollout stayed at "replicas to drain" after an etcd restore. The first guess was a leaked pin in the node. | `etcdctl endpoint hashkv` showed diverged members: their disks had been copied at different moments, which Raft does not tolerate. | All servers are paused during the copy. |
+| A controller aborted after a clock step. | The preload library passed a negative timeout to the kernel. | It clamps at zero. |
+| Servers exited with `Resource temporarily unavailable` in two runs at the same second. | Other test runs on the machine had used up its 32,768 process ids. Each server has about 69 threads there, 48 of them gRPC's. | None. The scenarios run as a pytest step of their own. |
+| The operator gave up on separate machines, at 1.4x memory with a node lost. | That refusal is specified. | The operator retries, and `check_refusals` allows the refusal only while nodes have failed. |
+
+## Runs
+
+To be completed with the final runs.
