@@ -21,8 +21,10 @@ void AppendSample(const std::vector<std::string>& addresses, std::vector<std::st
 
 std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const Reports& reports) {
   std::vector<std::string> routers;
+  routers.reserve(reports.routers.size());
   for (const auto& [name, report] : reports.routers) routers.push_back(report->peer_address());
   std::vector<std::string> nodes;
+  nodes.reserve(reports.nodes.size());
   for (const auto& [name, report] : reports.nodes) nodes.push_back(report->grpc_address());
   for (const internal::NodeEntry& node : table.nodes()) {
     if (!reports.nodes.contains(node.name())) nodes.push_back(node.grpc_address());

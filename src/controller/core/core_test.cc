@@ -26,144 +26,144 @@ v1::RolloutOptions MakeHoldOptions() {
 class CoreTest : public testing::Test {
  protected:
   CoreTest() {
-    EXPECT_OK(cluster.CompleteRollout(first));
-    cluster.RationMemory(3);
+    EXPECT_OK(cluster_.CompleteRollout(first_));
+    cluster_.RationMemory(3);
   }
 
   void RunRollout(const Candidate& candidate, const v1::RolloutOptions& options = {}) {
-    ASSERT_OK(cluster.BeginRollout(candidate, options));
-    cluster.RunUntilStable();
+    ASSERT_OK(cluster_.BeginRollout(candidate, options));
+    cluster_.RunUntilStable();
   }
   void RunCommand(const CommandFunction& command) {
-    ASSERT_OK(cluster.ApplyCommand(command));
-    cluster.RunUntilStable();
+    ASSERT_OK(cluster_.ApplyCommand(command));
+    cluster_.RunUntilStable();
   }
-  v1::RolloutPhase GetPhase() const { return cluster.GetRollout().phase(); }
-  const internal::RoutingTable& GetTable() const { return cluster.GetTable(); }
-  TestRouter& GetRouter() { return cluster.routers.at("router-1"); }
+  v1::RolloutPhase GetPhase() const { return cluster_.GetRollout().phase(); }
+  const internal::RoutingTable& GetTable() const { return cluster_.GetTable(); }
+  TestRouter& GetRouter() { return cluster_.routers.at("router-1"); }
 
-  const Candidate first = MakeVersion("v1", "a");
-  const Candidate second = MakeVersion("v2", "b");
-  TestCluster cluster{6};
+  const Candidate first_ = MakeVersion("v1", "a");
+  const Candidate second_ = MakeVersion("v2", "b");
+  TestCluster cluster_{6};
 };
 
 TEST_F(CoreTest, WritesNothingWhileNothingChanges) {
-  cluster.AdvanceTime(48h);
-  cluster.ReplaceLeader();
-  cluster.AdvanceTime(1h);
-  EXPECT_EQ(cluster.write_count, 0);
+  cluster_.AdvanceTime(48h);
+  cluster_.ReplaceLeader();
+  cluster_.AdvanceTime(1h);
+  EXPECT_EQ(cluster_.write_count, 0);
 }
 
 TEST_F(CoreTest, HoldStopsAtStagedUntilActivate) {
-  RunRollout(second, MakeHoldOptions());
+  RunRollout(second_, MakeHoldOptions());
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_STAGED);
   EXPECT_EQ(GetTable().epoch(), 1);
-  EXPECT_THAT(cluster.BeginRollout(MakeVersion("v3", "c")), HasError(StatusCode::kAborted, "v2"));
-  EXPECT_THAT(cluster.ApplyCommand(StartRollback), HasError(StatusCode::kAborted, "v2"));
+  EXPECT_THAT(cluster_.BeginRollout(MakeVersion("v3", "c")), HasError(StatusCode::kAborted, "v2"));
+  EXPECT_THAT(cluster_.ApplyCommand(StartRollback), HasError(StatusCode::kAborted, "v2"));
   RunCommand(ReleaseHold);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
   EXPECT_EQ(GetTable().active().activation_epoch(), 2);
   EXPECT_EQ(GetTable().previous().activation_epoch(), 1);
-  EXPECT_THAT(cluster.ApplyCommand(AbortRollout),
+  EXPECT_THAT(cluster_.ApplyCommand(AbortRollout),
               HasError(StatusCode::kFailedPrecondition, "rollback"));
 }
 
 TEST_F(CoreTest, RepeatedRolloutJoinsTheOneInProgress) {
-  const absl::StatusOr<uint64_t> rollout_id = cluster.BeginRollout(second, MakeHoldOptions());
-  cluster.RunUntilStable();
-  EXPECT_EQ(cluster.BeginRollout(second), rollout_id);
+  const absl::StatusOr<uint64_t> rollout_id = cluster_.BeginRollout(second_, MakeHoldOptions());
+  cluster_.RunUntilStable();
+  EXPECT_EQ(cluster_.BeginRollout(second_), rollout_id);
   EXPECT_EQ(GetTable().epoch(), 2);
 }
 
 TEST_F(CoreTest, ActivationWaitsForReplicasThatRestartedAfterStaging) {
-  RunRollout(second, MakeHoldOptions());
-  cluster.GetNode(0).warm_digests.clear();
-  cluster.GetNode(0).stalled = true;
+  RunRollout(second_, MakeHoldOptions());
+  cluster_.GetNode(0).warm_digests.clear();
+  cluster_.GetNode(0).stalled = true;
   RunCommand(ReleaseHold);
   EXPECT_EQ(GetTable().epoch(), 1);
   for (const auto& assignment : cluster::FindNode(GetTable(), "node-0")->assignments()) {
     EXPECT_FALSE(assignment.routable());
   }
-  cluster.GetNode(0).stalled = false;
-  cluster.RunUntilStable();
+  cluster_.GetNode(0).stalled = false;
+  cluster_.RunUntilStable();
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
 
 TEST_F(CoreTest, ActivationWaitsForPreparedRouters) {
   GetRouter().prepares_versions = false;
-  RunRollout(second);
+  RunRollout(second_);
   EXPECT_EQ(GetTable().epoch(), 1);
-  EXPECT_THAT(cluster.GetRollout().waiting_for(), HasSubstr("router-1"));
+  EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("router-1"));
 }
 
 TEST_F(CoreTest, RouterThatDoesNotConfirmLosesItsLeaseBeforeActiveIsReported) {
-  RunRollout(second, MakeHoldOptions());
+  RunRollout(second_, MakeHoldOptions());
   GetRouter().stalled = true;
   RunCommand(ReleaseHold);
-  cluster.AdvanceTime(4s);
+  cluster_.AdvanceTime(4s);
   EXPECT_EQ(GetTable().epoch(), 2);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_STAGED);
-  cluster.AdvanceTime(1s);
-  EXPECT_FALSE(cluster.routers.contains("router-1"));
+  cluster_.AdvanceTime(1s);
+  EXPECT_FALSE(cluster_.routers.contains("router-1"));
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
 
 TEST_F(CoreTest, UnloadWaitsForPinnedQueriesUntilTheDrainTimeout) {
-  RunRollout(second);
+  RunRollout(second_);
   GetRouter().has_pinned_queries = true;
   RunCommand(RetireNow);
-  EXPECT_THAT(cluster.GetNode(0).warm_digests, SizeIs(12));
-  EXPECT_EQ(cluster.GetRollout().waiting_for(), "replicas to drain");
-  cluster.AdvanceTime(CoreOptions().drain_timeout);
-  EXPECT_THAT(cluster.GetNode(0).warm_digests, SizeIs(6));
+  EXPECT_THAT(cluster_.GetNode(0).warm_digests, SizeIs(12));
+  EXPECT_EQ(cluster_.GetRollout().waiting_for(), "replicas to drain");
+  cluster_.AdvanceTime(CoreOptions().drain_timeout);
+  EXPECT_THAT(cluster_.GetNode(0).warm_digests, SizeIs(6));
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
 }
 
 TEST_F(CoreTest, RetiresAfterTheRetentionAndOnlyWhenIdle) {
-  RunRollout(second);
-  cluster.AdvanceTime(119s);
+  RunRollout(second_);
+  cluster_.AdvanceTime(119s);
   EXPECT_TRUE(GetTable().has_previous());
   GetRouter().fallback_idle_seconds = 9;
-  cluster.AdvanceTime(24h);
+  cluster_.AdvanceTime(24h);
   EXPECT_TRUE(GetTable().has_previous());
-  EXPECT_THAT(cluster.BeginRollout(MakeVersion("v3", "c")),
+  EXPECT_THAT(cluster_.BeginRollout(MakeVersion("v3", "c")),
               HasError(StatusCode::kAborted, "in use"));
   GetRouter().fallback_idle_seconds = 10;
-  cluster.RunUntilStable();
+  cluster_.RunUntilStable();
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
 }
 
 TEST_F(CoreTest, KeepsAVersionThatOnlyRoutersWithoutALeaseUse) {
-  RunRollout(second);
-  cluster.routers.clear();
-  cluster.GetNode(3).idle_seconds = 0;
-  cluster.AdvanceTime(1h);
+  RunRollout(second_);
+  cluster_.routers.clear();
+  cluster_.GetNode(3).idle_seconds = 0;
+  cluster_.AdvanceTime(1h);
   EXPECT_TRUE(GetTable().has_previous());
-  cluster.GetNode(3).idle_seconds = 10;
-  cluster.RunUntilStable();
+  cluster_.GetNode(3).idle_seconds = 10;
+  cluster_.RunUntilStable();
   EXPECT_FALSE(GetTable().has_previous());
 }
 
 TEST_F(CoreTest, ActivationThatNoProcessHasReceivedIsNotReported) {
-  RunRollout(second, MakeHoldOptions());
-  ASSERT_OK(cluster.ApplyCommand(ReleaseHold));
-  cluster.routers.clear();
-  for (auto& [name, node] : cluster.nodes) node.live = false;
-  cluster.AdvanceTime(1h);
+  RunRollout(second_, MakeHoldOptions());
+  ASSERT_OK(cluster_.ApplyCommand(ReleaseHold));
+  cluster_.routers.clear();
+  for (auto& [name, node] : cluster_.nodes) node.live = false;
+  cluster_.AdvanceTime(1h);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_STAGED);
-  cluster.GetNode(0).live = true;
-  cluster.RunUntilStable();
+  cluster_.GetNode(0).live = true;
+  cluster_.RunUntilStable();
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
 
 TEST_F(CoreTest, IgnoresNodeReportsFromBeforeAnAdoptedTable) {
-  const Reports& reports = cluster.GetSnapshot().reports;
+  const Reports& reports = cluster_.GetSnapshot().reports;
   EXPECT_THAT(SelectValidReports(reports, GetTable()).nodes, SizeIs(6));
   EXPECT_THAT(SelectValidReports(reports, *AdoptTable({}, GetTable())).nodes, SizeIs(0));
 }
 
 TEST_F(CoreTest, RefusesAVersionWhoseTableEtcdWouldRefuse) {
-  EXPECT_THAT(cluster.BeginRollout(MakeCandidate("v2", "b", MakeEvenSizes(4096))),
+  EXPECT_THAT(cluster_.BeginRollout(MakeCandidate("v2", "b", MakeEvenSizes(4096))),
               HasError(StatusCode::kResourceExhausted, "fewer --shards"));
 }
 
@@ -171,8 +171,8 @@ TEST_F(CoreTest, MaxRetainRetiresAVersionInUse) {
   v1::RolloutOptions options;
   options.set_max_retain_ms(5000);
   GetRouter().fallback_idle_seconds = 0;
-  RunRollout(second, options);
-  cluster.AdvanceTime(5s);
+  RunRollout(second_, options);
+  cluster_.AdvanceTime(5s);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
 }
 
@@ -181,81 +181,81 @@ TEST_F(CoreTest, NewRolloutEndsTheRetentionAndNeverHoldsThreeVersions) {
   RunRollout(MakeVersion("v3", "a"));
   EXPECT_EQ(GetTable().previous().name(), "v2");
   EXPECT_EQ(GetTable().controller().rollouts(1).phase(), v1::ROLLOUT_PHASE_COMPLETE);
-  EXPECT_LT(cluster.GetNode(0).peak_bytes, 13 * kTestSegmentBytes);
+  EXPECT_LT(cluster_.GetNode(0).peak_bytes, 13 * kTestSegmentBytes);
 }
 
 TEST_F(CoreTest, RollbackOfAResidentVersionIsOneWriteAndKeepsTheWithdrawnSpace) {
-  RunRollout(second);
-  cluster.write_count = 0;
-  ASSERT_OK(cluster.ApplyCommand(StartRollback));
-  EXPECT_EQ(cluster.write_count, 1);
+  RunRollout(second_);
+  cluster_.write_count = 0;
+  ASSERT_OK(cluster_.ApplyCommand(StartRollback));
+  EXPECT_EQ(cluster_.write_count, 1);
   EXPECT_EQ(GetTable().epoch(), 3);
   EXPECT_EQ(GetTable().active().name(), "v1");
-  cluster.AdvanceTime(24h);
+  cluster_.AdvanceTime(24h);
   EXPECT_EQ(GetTable().previous().name(), "v2");
-  EXPECT_TRUE(cluster.GetStatus().history(2).rollback());
+  EXPECT_TRUE(cluster_.GetStatus().history(2).rollback());
 }
 
 TEST_F(CoreTest, RollbackOfARetiredVersionReturnsToTheSameNodes) {
-  const auto holders = cluster.ListHolders(first.version);
-  ASSERT_OK(cluster.CompleteRollout(MakeCandidate("v2", "b", MakeSkewedSizes(12, 1.3, 7))));
+  const auto holders = cluster_.ListHolders(first_.version);
+  ASSERT_OK(cluster_.CompleteRollout(MakeCandidate("v2", "b", MakeSkewedSizes(12, 1.3, 7))));
   RunCommand(StartRollback);
   EXPECT_EQ(GetTable().active().name(), "v1");
-  EXPECT_EQ(cluster.ListHolders(first.version), holders);
+  EXPECT_EQ(cluster_.ListHolders(first_.version), holders);
 }
 
 TEST_F(CoreTest, AbortRestoresTheReplicaCount) {
-  cluster.RationMemory(1.4);
-  RunRollout(second, MakeHoldOptions());
-  EXPECT_EQ(cluster.fewest_active_replicas, 2);
+  cluster_.RationMemory(1.4);
+  RunRollout(second_, MakeHoldOptions());
+  EXPECT_EQ(cluster_.fewest_active_replicas, 2);
   RunCommand(AbortRollout);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ABORTED);
-  EXPECT_THAT(cluster.ListHolders(first.version), Each(SizeIs(3)));
-  EXPECT_THAT(cluster.ListHolders(second.version), Each(SizeIs(0)));
+  EXPECT_THAT(cluster_.ListHolders(first_.version), Each(SizeIs(3)));
+  EXPECT_THAT(cluster_.ListHolders(second_.version), Each(SizeIs(0)));
 }
 
 TEST_F(CoreTest, FailedReplicaRejectsEachRolloutAndLeavesTheActiveVersion) {
-  cluster.corrupt_digests = {"v2/7", "v3/0"};
-  RunRollout(second);
-  EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("shard 7 failed"));
+  cluster_.corrupt_digests = {"v2/7", "v3/0"};
+  RunRollout(second_);
+  EXPECT_THAT(cluster_.GetRollout().reason(), HasSubstr("shard 7 failed"));
   RunRollout(MakeVersion("v3", "c"));
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_REJECTED);
   EXPECT_EQ(GetTable().epoch(), 1);
-  EXPECT_EQ(cluster.fewest_active_replicas, 3);
-  EXPECT_THAT(cluster.GetNode(0).warm_digests, SizeIs(6));
+  EXPECT_EQ(cluster_.fewest_active_replicas, 3);
+  EXPECT_THAT(cluster_.GetNode(0).warm_digests, SizeIs(6));
 }
 
 TEST_F(CoreTest, ForceOverridesAStaleBaseButNotAWrongSpace) {
   v1::RolloutOptions force;
   force.set_force(true);
-  Candidate refresh = MakeRefresh("r1", second, {0});
+  Candidate refresh = MakeRefresh("r1", second_, {0});
   RunRollout(refresh);
-  EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("not the active version"));
+  EXPECT_THAT(cluster_.GetRollout().reason(), HasSubstr("not the active version"));
   refresh.content_check = absl::FailedPreconditionError("the vectors differ");
   RunRollout(refresh, force);
-  EXPECT_EQ(cluster.GetRollout().reason(), "the vectors differ");
+  EXPECT_EQ(cluster_.GetRollout().reason(), "the vectors differ");
   refresh.content_check = absl::OkStatus();
   RunRollout(refresh, force);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
 
 TEST_F(CoreTest, CapacityGateUsesThePeakOfTheLast24Hours) {
-  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-4}, {"v2", 1e-3}};
+  cluster_.cpu_seconds_per_shard_query = {{"v1", 1e-4}, {"v2", 1e-3}};
   GetRouter().query_qps = 1000;
-  cluster.RunUntilStable();
+  cluster_.RunUntilStable();
   GetRouter().query_qps = 0;
-  cluster.AdvanceTime(23h);
-  RunRollout(second);
-  EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("peak of 1000 QPS"));
-  cluster.AdvanceTime(2h);
-  RunRollout(second);
+  cluster_.AdvanceTime(23h);
+  RunRollout(second_);
+  EXPECT_THAT(cluster_.GetRollout().reason(), HasSubstr("peak of 1000 QPS"));
+  cluster_.AdvanceTime(2h);
+  RunRollout(second_);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
 
 TEST_F(CoreTest, CapacityGatePassesAnEqualCostAndAForcedRollout) {
-  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1.2e-3}, {"v3", 1}};
+  cluster_.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1.2e-3}, {"v3", 1}};
   GetRouter().query_qps = 1e6;
-  EXPECT_OK(cluster.CompleteRollout(second));
+  EXPECT_OK(cluster_.CompleteRollout(second_));
   v1::RolloutOptions force;
   force.set_force(true);
   RunRollout(MakeVersion("v3", "c"), force);
@@ -263,52 +263,52 @@ TEST_F(CoreTest, CapacityGatePassesAnEqualCostAndAForcedRollout) {
 }
 
 TEST_F(CoreTest, NodesMissingInTwoZonesStopActivation) {
-  RunRollout(second, MakeHoldOptions());
-  cluster.GetNode(0).live = cluster.GetNode(4).live = false;
+  RunRollout(second_, MakeHoldOptions());
+  cluster_.GetNode(0).live = cluster_.GetNode(4).live = false;
   RunCommand(ReleaseHold);
-  cluster.AdvanceTime(1h);
+  cluster_.AdvanceTime(1h);
   EXPECT_EQ(GetTable().epoch(), 1);
-  EXPECT_THAT(cluster.GetRollout().waiting_for(), HasSubstr("node-0, node-4"));
+  EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("node-0, node-4"));
   RunCommand([](Draft& draft) { return RemoveNode(draft, "node-0"); });
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
 
 TEST_F(CoreTest, ExpiryOfEveryLeaseUnloadsNothing) {
-  RunRollout(second);
-  const uint64_t load_count = cluster.CountLoads();
-  cluster.routers.clear();
-  for (auto& [name, node] : cluster.nodes) node.live = false;
-  cluster.AdvanceTime(1h);
+  RunRollout(second_);
+  const uint64_t load_count = cluster_.CountLoads();
+  cluster_.routers.clear();
+  for (auto& [name, node] : cluster_.nodes) node.live = false;
+  cluster_.AdvanceTime(1h);
   EXPECT_TRUE(GetTable().has_previous());
   for (const internal::NodeEntry& node : GetTable().nodes()) {
     EXPECT_TRUE(node.suspect());
     EXPECT_EQ(std::ranges::count_if(node.assignments(), &internal::Assignment::routable), 12);
   }
-  for (auto& [name, node] : cluster.nodes) {
+  for (auto& [name, node] : cluster_.nodes) {
     node.live = true;
-    cluster.RunStep();
+    cluster_.RunStep();
   }
-  cluster.RunUntilStable();
-  EXPECT_EQ(cluster.CountLoads(), load_count);
+  cluster_.RunUntilStable();
+  EXPECT_EQ(cluster_.CountLoads(), load_count);
 }
 
 TEST_F(CoreTest, RetryOfACommandActsOnce) {
-  RunRollout(second);
+  RunRollout(second_);
   v1::CommandHeader header;
   header.set_request_id("rollback");
   header.set_expected_epoch(2);
-  const absl::StatusOr<uint64_t> rollout_id = cluster.ApplyCommand(StartRollback, header);
-  cluster.ReplaceLeader();
-  cluster.RunUntilStable();
-  EXPECT_EQ(cluster.ApplyCommand(StartRollback, header), rollout_id);
+  const absl::StatusOr<uint64_t> rollout_id = cluster_.ApplyCommand(StartRollback, header);
+  cluster_.ReplaceLeader();
+  cluster_.RunUntilStable();
+  EXPECT_EQ(cluster_.ApplyCommand(StartRollback, header), rollout_id);
   header.set_request_id("another");
-  EXPECT_THAT(cluster.ApplyCommand(StartRollback, header),
+  EXPECT_THAT(cluster_.ApplyCommand(StartRollback, header),
               HasError(StatusCode::kAborted, "epoch 3"));
   EXPECT_EQ(GetTable().epoch(), 3);
 }
 
 TEST_F(CoreTest, RolloutOfTheActiveVersionStartsNoEpoch) {
-  RunRollout(first);
+  RunRollout(first_);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
   EXPECT_EQ(GetTable().epoch(), 1);
 }
@@ -316,7 +316,7 @@ TEST_F(CoreTest, RolloutOfTheActiveVersionStartsNoEpoch) {
 TEST_F(CoreTest, TableSizeIsBoundedOverManyCutovers) {
   size_t size_bytes = 0;
   for (int round = 200; round < 500; ++round) {
-    ASSERT_OK(cluster.CompleteRollout(MakeVersion(std::to_string(round), "a")));
+    ASSERT_OK(cluster_.CompleteRollout(MakeVersion(std::to_string(round), "a")));
     if (round == 350) size_bytes = GetTable().ByteSizeLong();
   }
   EXPECT_LT(GetTable().ByteSizeLong(), size_bytes * 1.05);

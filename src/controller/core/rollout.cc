@@ -58,14 +58,17 @@ std::string FindRejection(const Draft& draft, const v1::Rollout& rollout) {
   return std::string(CheckCapacity(draft).message());
 }
 
+std::string DescribeFreeze(const internal::RoutingTable& table) {
+  if (!IsFrozen(table)) return "";
+  return fmt::format("nodes in more than one zone to return or be removed: {}",
+                     FormatNames(ListMissingNodes(table)));
+}
+
 // Returns what the planner waits for, or nothing if it has settled.
 std::string DescribePlan(const Draft& draft, const PlanResult& plan, const Progress& progress) {
-  const std::vector<std::string> missing_nodes = ListMissingNodes(draft.table);
-  if (IsFrozen(draft.table)) {
-    return fmt::format("nodes in more than one zone to return or be removed: {}",
-                       FormatNames(missing_nodes));
-  }
+  if (IsFrozen(draft.table)) return DescribeFreeze(draft.table);
   if (plan.shortfall.replica_count > 0) {
+    const std::vector<std::string> missing_nodes = ListMissingNodes(draft.table);
     return fmt::format("{} of index memory for {} replicas{}{}",
                        FormatSize(plan.shortfall.size_bytes), plan.shortfall.replica_count,
                        missing_nodes.empty() ? "" : ", or the return of ",
@@ -117,11 +120,11 @@ std::string DescribeUnpreparedRouters(const Draft& draft, const internal::Versio
 // Returns what keeps the rollout's version from being activated now.
 std::string FindStagingObstacle(const Draft& draft, const std::string& plan_obstacle) {
   const uint32_t min_replicas = draft.options.placement.min_replicas;
+  if (!plan_obstacle.empty()) return plan_obstacle;
   if (draft.table.has_next()) {
-    if (!plan_obstacle.empty()) return plan_obstacle;
     return DescribeMissingReplicas(draft, draft.table.next(), min_replicas);
   }
-  if (IsFrozen(draft.table)) return plan_obstacle;
+
   // A return to the resident version does not wait for a floor that the active one lacks too.
   const uint32_t active_count =
       std::ranges::min(CountServingReplicas(draft.table, draft.reports, draft.table.active()));
@@ -164,7 +167,8 @@ std::string UpdateVersions(Draft& draft) {
     return "";
   }
   if (rollout != nullptr && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE) {
-    if (rollout->epoch() == 0) return "";
+    // A return to the resident version precedes planning, so that repair protects the right one.
+    if (rollout->epoch() == 0) return AdvanceStaging(draft, *rollout, DescribeFreeze(draft.table));
     const std::vector<std::string> routers = ListUnconfirmedRouters(draft.table, draft.reports);
     if (!routers.empty()) {
       return fmt::format("routers to confirm the epoch: {}", FormatNames(routers));

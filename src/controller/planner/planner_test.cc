@@ -123,9 +123,9 @@ TEST(PlannerTest, TwelveNodesFitRepeatedlyAtOnePointFourTimesSteadyMemory) {
 TEST(PlannerTest, NineFoldSkewFitsAtOnePointFourTimesSteadyMemory) {
   std::vector<uint64_t> two_sizes(kShardCount, kTestSegmentBytes);
   std::fill_n(two_sizes.begin(), 6, 9 * kTestSegmentBytes);
-  std::vector<uint64_t> linear_sizes;
+  std::vector<uint64_t> linear_sizes(kShardCount);
   for (uint32_t shard = 0; shard < kShardCount; ++shard) {
-    linear_sizes.push_back(kTestSegmentBytes * (1 + (shard % 9)));
+    linear_sizes[shard] = kTestSegmentBytes * (1 + (shard % 9));
   }
   for (const auto& sizes : {MakeSkewedSizes(kShardCount, 9), two_sizes, linear_sizes}) {
     TestCluster cluster = StartCluster(12, 1.4, MakeCandidate("v1", "a", sizes));
