@@ -33,7 +33,9 @@ run_unit() {
 
 run_cluster() {
   build_preset release lockstep
-  run_pytest
+  # Run together, the two groups can exceed the kernel's default limit of 32,768 threads.
+  run_pytest --ignore=tests/faults/test_scenarios.py
+  run_pytest tests/faults/test_scenarios.py
   if [[ -x .tools/bin/conda-python ]]; then
     conda-python -m pytest tests/test_python_*.py
   fi
