@@ -12,7 +12,7 @@ as few as 1,000 samples. Segments stream through the builder, and a refresh must
   rows in 137 cells; the model scans 5,300 to 5,600 rows in about 62 cells with the margins. Cells cost as much as
   rows here, and the same model serves filters.
 - **Evidence instead of searches.** Per segment and query, the build stores the true best rows with their
-  lists and estimates. Calibration then runs the real planner and counts, which takes 10 to 35 CPU
+  lists and estimates. Calibration then runs the real planner and counts, which takes 6 to 35 CPU
   seconds at any catalog size.
 - **No adaptive stop in the node.** A node's own threshold would be more informative, but recall would
   then depend on how the router groups the shards, which calibration cannot know.
