@@ -52,8 +52,12 @@ bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replic
   if (node.health != NodeHealth::kLive) return false;
   const bool replaced = placement.CountHeld(segment) >= placement.GetTargetCount();
   if (replica.status != ReplicaStatus::kWarm) {
+    const auto is_held = [&](const Replica& other) { return placement.IsHeld(other); };
+    const bool has_floor = placement.CountTowardsFloor(segment, is_held) >=
+                           placement.GetProtectedCount(segment, Priority::kPreviousFloor);
     // A node that restarted with a lower limit would wait for free memory forever.
-    return replica.leaving || node.draining || !placement.HasFreeBytes(replica.node, 0) ||
+    return ((replica.leaving || node.draining) && has_floor) ||
+           !placement.HasFreeBytes(replica.node, 0) ||
            (replica.status == ReplicaStatus::kFailed && replaced);
   }
   return (replica.leaving || (node.draining && replaced)) &&
