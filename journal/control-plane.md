@@ -1,0 +1,50 @@
+# Control-plane state and recovery
+
+## Problem
+
+Epochs must never decrease or repeat, acknowledged commands must survive, and the blocklist cannot be
+recomputed. etcd may be restored from an old backup, or lost.
+
+## One message
+
+The whole state is one numbered table at one key, written by a transaction that is conditional on the
+leader key and on the table's revision. Separate keys per node were rejected without being built:
+a transaction has at most 128 operations, and recovery would have to merge keys from many processes.
+With one message, recovery is "adopt the newest copy", and a command, its request id and its
+consequences are one write.
+
+The price is fan-out. With 1,000 nodes and 480 shards the table has 400 kB, and an activation reaches the
+last of 16 routers after a median of 87 ms and at worst 116 ms; with 12 nodes, 14 ms and 19 ms. Staged
+replicas become routable once per wave, so a rollout takes 7 to 18 writes at any size. Most of the table
+is repeated hexadecimal digests. Compressing it, or sending activations straight to the routers, are the
+next steps; neither was tried.
+
+An activation raises the table number to the epoch times 10^9. Otherwise a leader on a restored etcd
+could write past the number of a process that holds a later epoch, and never notice it.
+
+## What the store adds
+
+Nodes and routers cover every loss of etcd. The store covers the loss of all disks: it has each
+activation's table, and numbered blocklist records. A single pointer object was rejected, because a
+deposed leader could overwrite it; creating record n+1 only if it is absent is a compare-and-swap.
+The table copy is written after the activation, so that a store outage cannot block a rollback.
+
+Records are kept per cluster id. Inheriting them would give a new test cluster another cluster's epoch;
+ignoring them would serve blocked items after a total loss. The first version only warned. A new
+cluster now refuses its first rollout until the operator chooses.
+
+## Wrong guesses
+
+The fault suite and code review found these.
+
+| Guess | What happened | Now |
+|---|---|---|
+| Routers with a lease can tell that the previous version is idle | A router cut off from etcd kept using it, and it was retired | Nodes must report it idle too |
+| "All routers with a lease have confirmed" implies that the epoch is out | With every lease revoked, `activate` succeeded and no process had the table | One router or node must report it |
+| Reports in etcd are current | A backup restores old reports with their leases; every replica was unroutable for 100 ms | Node reports from before the adopted table are ignored |
+| An empty etcd is a new cluster | `status` showed epoch 0, and `blocklist list` nothing, until a node registered | The leader waits for a node |
+| Leadership need only be checked at the start of a blocklist edit | A stalled leader could edit its successor's record | It is checked again after the read |
+| The grace period runs from each node's disappearance | After a long outage, a unit test saw 17 needless loads onto the first nodes to return | It restarts while nodes return from a wide outage |
+
+Validation was planned as a durable phase. It runs inside the `StartRollout` call instead: nothing
+needs resuming, because the client repeats the call with the same request id.
