@@ -7,7 +7,7 @@ from typing import Any
 
 Settings = dict[str, Any]
 
-ROLES = ("store", "etcd", "controller", "router", "node", "build", "load")
+ROLES = ("store", "etcd", "controller", "router", "node", "build", "load", "operator")
 PROVISIONED_ROLES = ("etcd", "controller", "router", "node")
 # Each role of each host has its own ports, so that hosts can share an address.
 MAIN_PORT, HTTP_PORT, INTERNAL_PORT = range(3)

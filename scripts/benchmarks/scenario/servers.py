@@ -164,7 +164,7 @@ def start_cluster(context: Context) -> None:
 
 
 def activate_initial_version(context: Context) -> None:
-    if context.get_rank("load") != 0:
+    if context.get_rank("operator") != 0:
         return
 
     def is_cluster_complete() -> bool:

@@ -149,9 +149,9 @@ class Timeline:
             servers.inject_faults(context)
         if "load" in context.host.roles:
             tasks.append(self.send_load)
-        if context.get_rank("load") == 0:
+        if context.get_rank("operator") == 0:
             tasks.append(self.sample_status)
-        if self.schedule["enabled"] and context.get_rank("load") == 0:
+        if self.schedule["enabled"] and context.get_rank("operator") == 0:
             tasks.append(self.roll_out_versions)
         if self.schedule["enabled"] and context.get_rank("node") == 0:
             tasks.append(self.fail_node)
