@@ -22,7 +22,7 @@ SIDES = ["lockstep-ivf", "faiss", "faiss-sharded", "redis", "lockstep-exact", "f
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--directory", type=Path, required=True)
+    parser.add_argument("--directory", type=lambda text: Path(text).resolve(), required=True)
     parser.add_argument("--items", type=int, default=4_800_000)
     parser.add_argument("--sides", nargs="+", choices=SIDES, default=SIDES)
     parser.add_argument("--runs", type=int, default=3)
