@@ -97,14 +97,14 @@ class Testbed:
             "node_us": 1e6 * used["node_cpu"] / query_count,
         }
 
-    def find_capacity(self) -> float:
-        """Returns the highest rate, within 3%, at which queues do not grow."""
+    def find_capacity(self, figure: str, limit_ms: float, *flags: str) -> float:
+        """Returns the highest rate, within 3%, with no error and a figure of at most limit_ms."""
         self.restart_routers()
         low, high = 0.0, self.arguments.max_qps
         while high - low > 0.03 * high:
             qps = (low + high) / 2
-            report = self.run_bench(qps, 3, "--burst-factor=1")
-            is_sustained = report["error_count"] == 0 and report["p50_ms"] <= 20
+            report = self.run_bench(qps, 3, *flags)
+            is_sustained = report["error_count"] == 0 and report[figure] <= limit_ms
             low, high = (qps, high) if is_sustained else (low, qps)
         print(f"capacity: {low:.0f} QPS")
         return low
@@ -163,15 +163,15 @@ def measure_stragglers(arguments: argparse.Namespace, node_count: int) -> None:
 def measure_failure(testbed: Testbed, qps: float, fault: str, policy: str) -> Figures:
     node = testbed.processes["node-0"]
     slow_faults = {"slowdown": 5 * testbed.faults["slowdown"]}
-    inject_fault = {
+    injectors: dict[str, Callable[[], object]] = {
         "none": lambda: None,
         "kill": partial(os.kill, node["pid"], signal.SIGKILL),
         "pause": partial(os.kill, node["pid"], signal.SIGSTOP),
         "slow": partial(request_http, node, "/v1/faults", slow_faults),
-    }[fault]
+    }
     testbed.restart_routers(f"--replica-policy={policy}")
     testbed.run_bench(qps, 1)
-    threading.Timer(2, inject_fault).start()
+    threading.Timer(2, injectors[fault]).start()
     report = testbed.run_bench(qps, 10)
     if fault in ("kill", "pause"):
         testbed.restart_process("node-0")
@@ -219,13 +219,15 @@ def measure_overload(testbed: Testbed, capacity: float, flag: str) -> Figures:
 def measure_near_capacity(arguments: argparse.Namespace, scenario: str) -> None:
     with start_testbed(arguments) as testbed:
         testbed.inject_faults(slowdown=arguments.slowdown)
-        capacity = testbed.find_capacity()
         variants: dict[str, Callable[[], Figures]] = {}
         if scenario == "overload":
+            # The rate at which queues begin to grow, so that twice as much is a real overload.
+            capacity = testbed.find_capacity("p50_ms", 20, "--burst-factor=1")
             for latency in ("250ms", "20ms"):
                 flag = f"--overload-latency={latency}"
                 variants[latency] = partial(measure_overload, testbed, capacity, flag)
         else:
+            capacity = testbed.find_capacity("p99_ms", 30)
             cases = [(fault, "latency") for fault in ("none", "kill", "pause", "slow")]
             for case in [*cases, ("slow", "outstanding"), ("slow", "random")]:
                 variants[" ".join(case)] = partial(measure_failure, testbed, 0.6 * capacity, *case)

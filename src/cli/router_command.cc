@@ -62,7 +62,7 @@ void AddPolicyFlags(CLI::App& command, router::EngineOptions& options) {
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
   AddDurationFlag(command, "--overload-latency", options.overload_latency,
-                  "Under overload, shed requests to keep the latency near this value")
+                  "Under overload, shed the requests whose latency would exceed this")
       ->default_str("a quarter of the request's timeout");
 }
 

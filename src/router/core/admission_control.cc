@@ -8,8 +8,8 @@ namespace lockstep::router {
 namespace {
 
 constexpr Duration kInterval = std::chrono::milliseconds(50);
-// Measurements older than this are ignored.
 constexpr Duration kMaxMeasurementAge = std::chrono::seconds(1);
+constexpr Duration kOverloadHoldTime = std::chrono::milliseconds(500);
 constexpr double kThroughputSmoothingSeconds = 0.25;
 // These queries are always admitted, and keep the measurements current.
 constexpr double kMinInFlightCount = 4;
@@ -18,34 +18,43 @@ constexpr size_t kMaxInFlightCount = 20'000;
 
 }  // namespace
 
-void AdmissionControl::RecordCompletion(Duration queue_delay, TimePoint now) {
-  ++interval_completion_count_;
-  interval_minimum_delay_ = std::min(interval_minimum_delay_, queue_delay);
-  if (now - interval_start_ < kInterval) return;
+void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint now) {
+  ++interval_.query_count;
+  interval_.queue_delay_sum += query.queue_delay;
+  if (query.succeeded) {
+    ++interval_.success_count;
+    interval_.service_time_sum += query.latency - query.queue_delay;
+  }
+  if (now - interval_.start < kInterval) return;
 
-  const double seconds = ToSeconds(now - interval_start_);
-  const double rate = static_cast<double>(interval_completion_count_) / seconds;
-  completions_per_second_ +=
-      (rate - completions_per_second_) * seconds / (seconds + kThroughputSmoothingSeconds);
-  standing_delay_ = std::exchange(interval_minimum_delay_, Duration::max());
-  interval_completion_count_ = 0;
-  interval_start_ = now;
+  const double seconds = ToSeconds(now - interval_.start);
+  const double rate = static_cast<double>(interval_.success_count) / seconds;
+  successes_per_second_ +=
+      (rate - successes_per_second_) * seconds / (seconds + kThroughputSmoothingSeconds);
+  queue_delay_ = interval_.queue_delay_sum / interval_.query_count;
+  service_time_ = interval_.service_time_sum / std::max<int64_t>(1, interval_.success_count);
+  interval_ = {.start = now};
 }
 
 absl::Status AdmissionControl::AdmitCall(size_t in_flight_count, Duration timeout, TimePoint now) {
-  const Duration target = std::min(overload_latency_, timeout / 4);
-  const bool has_standing_queue =
-      standing_delay_ > target / 2 && now - interval_start_ < kMaxMeasurementAge;
-  const double limit = std::max(kMinInFlightCount, completions_per_second_ * ToSeconds(target));
+  const Duration target = std::min(overload_latency_, timeout / 4) / (IsOverloaded(now) ? 2 : 1);
+  const bool has_long_queues =
+      queue_delay_ > target / 2 && now - interval_.start < kMaxMeasurementAge;
+  // A draining queue looks like service time, so that counts only while queues are short. The limit
+  // is then above the current load, and grows with the throughput.
+  const Duration latency =
+      has_long_queues ? target : 2 * (target + std::max(service_time_, Duration::zero()));
+  const bool is_limited = has_long_queues || IsOverloaded(now);
+  const double limit = std::max(kMinInFlightCount, successes_per_second_ * ToSeconds(latency));
   if (in_flight_count < kMaxInFlightCount &&
-      (!has_standing_queue || static_cast<double>(in_flight_count) < limit)) {
+      (!is_limited || static_cast<double>(in_flight_count) < limit)) {
     return absl::OkStatus();
   }
-  overload_end_ = now + 2 * kInterval;
+  if (has_long_queues) overload_end_ = now + kOverloadHoldTime;
   return absl::ResourceExhaustedError(
       fmt::format("the cluster is overloaded: {} queries are in flight on this router thread, and "
-                  "each waits {} in queues",
-                  in_flight_count, FormatDuration(standing_delay_)));
+                  "the mean queue delay is {}",
+                  in_flight_count, FormatDuration(queue_delay_)));
 }
 
 }  // namespace lockstep::router

@@ -8,13 +8,21 @@
 
 namespace lockstep::router {
 
-// Refuses calls that would only lengthen a queue. A call is shed if both of these hold:
+struct CompletedQuery {
+  bool succeeded = false;
+  Duration latency{};
+  // The part of `latency` that the query waited in the router and in its busiest node.
+  Duration queue_delay{};
+};
+
+// Refuses calls that would only lengthen a queue. By Little's law, the throughput and a target for
+// the queue delay give a limit on the queries in flight. That limit reacts to each admission at
+// once, so the nodes stay busy.
 //
-//  - The queue is standing: every query of the last interval waited for half the latency target.
-//    A burst, one slow node or an expensive query does not produce that.
-//  - By Little's law, the queries in flight need more than the target at the current throughput.
-//    This reacts at once to each admission, so the nodes stay busy and the limit does not
-//    oscillate.
+// The limit applies from the time that the mean queue delay is half the target, which one slow node
+// or an expensive query does not cause, until no call has been shed for a while. In that period the
+// target is halved: a node with a longer queue would refuse sub-queries, and so waste the work of
+// the query's other nodes. See journal/admission-control.md.
 //
 // Not thread-safe.
 class AdmissionControl {
@@ -22,23 +30,30 @@ class AdmissionControl {
   // `overload_latency` is EngineOptions::overload_latency.
   explicit AdmissionControl(Duration overload_latency) : overload_latency_(overload_latency) {}
 
-  // `queue_delay` is the longest time that a successful query waited in the router or in a node.
-  void RecordCompletion(Duration queue_delay, TimePoint now);
+  void RecordCompletion(const CompletedQuery& query, TimePoint now);
 
   // Fails with RESOURCE_EXHAUSTED.
   absl::Status AdmitCall(size_t in_flight_count, Duration timeout, TimePoint now);
 
-  // Returns whether a call was shed recently.
+  // Returns whether long queues have caused shedding recently.
   bool IsOverloaded(TimePoint now) const { return now < overload_end_; }
 
  private:
+  struct Interval {
+    TimePoint start;
+    int64_t query_count = 0;
+    int64_t success_count = 0;
+    Duration queue_delay_sum{};
+    // Of the successful queries.
+    Duration service_time_sum{};
+  };
+
   const Duration overload_latency_;
-  TimePoint interval_start_;
-  uint64_t interval_completion_count_ = 0;
-  Duration interval_minimum_delay_ = Duration::max();
-  // Of the last finished interval.
-  Duration standing_delay_{};
-  double completions_per_second_ = 0;
+  Interval interval_;
+  // Means over the last finished interval.
+  Duration queue_delay_{};
+  Duration service_time_{};
+  double successes_per_second_ = 0;
   TimePoint overload_end_;
 };
 

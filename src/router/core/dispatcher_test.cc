@@ -190,6 +190,22 @@ TEST_F(DispatcherTest, ShedsOverloadAndRecovers) {
   EXPECT_EQ(GetLateFraction(RunLoad(0.5 * kCapacityQps, 1s)), 0);
 }
 
+TEST_F(DispatcherTest, ShedsBeforeTheNodesRefuseEvenWithoutHistory) {
+  FakeCluster& cluster = StartCluster();
+  for (FakeNode& node : cluster.nodes) node.max_queue_delay = 250ms;
+  cluster.ScheduleEvent(1s, [&] { cluster.engine.TakeStatistics(); });
+  const Results results = RunLoad(5 * kCapacityQps, 4s);
+  EXPECT_GT(results.size() - CountFailures(results), 0.85 * kCapacityQps * 4);
+  EXPECT_EQ(cluster.engine.TakeStatistics().node_overloaded_count, 0);
+}
+
+TEST_F(DispatcherTest, SheddingEndsAlthoughQueriesTakeLongerThanTheTarget) {
+  StartCluster({.overload_latency = 2ms});
+  EXPECT_GT(CountFailures(RunLoad(2 * kCapacityQps, 1s)), 0);
+  RunLoad(0.2 * kCapacityQps, 2s);
+  EXPECT_EQ(CountFailures(RunLoad(0.2 * kCapacityQps, 1s)), 0);
+}
+
 TEST_F(DispatcherTest, DoesNotShedExpensiveQueriesOrABurst) {
   FakeCluster& cluster = StartCluster();
   Results burst(600);

@@ -198,9 +198,10 @@ void Engine::RunDueWork(TimePoint now) {
 void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   PinnedCall& pinned = *outcome.call;
   ++pinned.finished_count;
+  // A query waits for one turn of the event loop as a request, and for one as a reply.
+  admission_.RecordCompletion(
+      {outcome.status.ok(), outcome.latency, outcome.queue_delay + 2 * work_duration_}, now);
   if (outcome.status.ok()) {
-    // A query waits for one turn of the event loop as a request, and for one as a reply.
-    admission_.RecordCompletion(outcome.queue_delay + 2 * work_duration_, now);
     if (pinned.finished_count < pinned.call.batch.requests_size()) return StartQueries(pinned, now);
     return FinishCall(pinned, outcome.status, now);
   }

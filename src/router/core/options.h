@@ -50,7 +50,7 @@ struct EngineOptions {
   FanOut fan_out = FanOut::kFewestNodes;
   // A node is asked for its expected share of k plus this many standard deviations.
   double truncation_margin = 3;
-  // Admission control keeps the latency under overload near the lesser of this value and a quarter
+  // Admission control sheds calls whose latency would exceed the lesser of this value and a quarter
   // of the request's timeout.
   Duration overload_latency = Duration::max();
   // The longest time for which a busy thread gathers calls and replies into one group.

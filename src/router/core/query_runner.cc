@@ -104,8 +104,8 @@ void QueryRunner::HandleReplies(NodeIndex node, const internal::ReplyFrame& fram
     const std::optional<AttemptReference> taken = dispatcher_.TakeAttempt(node, reply.request_id());
     if (!taken) continue;
     Query& query = *taken->query;
+    query.queue_delay = std::max(query.queue_delay, queue_delay);
     if (reply.code() == internal::SUB_REPLY_CODE_OK && IsValidReply(query, taken->index, reply)) {
-      query.queue_delay = std::max(query.queue_delay, queue_delay);
       AcceptReply(query, taken->index, reply, now);
     } else {
       RejectReply(query, taken->index, reply, now);
@@ -283,8 +283,8 @@ void QueryRunner::CancelAttempts(Query& query, TimePoint now) {
 }
 
 void QueryRunner::FinishQuery(Query& query, absl::Status status, TimePoint now) {
-  outcomes_.push_back(
-      {query.task.call, query.task.request_index, std::move(status), query.queue_delay});
+  outcomes_.push_back({query.task.call, query.task.request_index, std::move(status),
+                       now - query.task.start_time, query.queue_delay});
   ReleaseQuery(query, now);
 }
 

@@ -15,6 +15,7 @@ struct QueryOutcome {
   int request_index = 0;
   // With OK, the task's response has been written.
   absl::Status status;
+  Duration latency{};
   // The longest queue delay that a node reported with a reply.
   Duration queue_delay{};
 };

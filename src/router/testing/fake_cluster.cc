@@ -143,11 +143,19 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
   for (const internal::SubQuery& query : frame.queries()) {
     state.received_queries.push_back(query);
     const Duration queue_delay = std::max(state.busy_until, now_) - now_;
-    state.busy_until =
-        now_ + queue_delay + state.shard_time * (kOverheadShardCount + query.shards_size());
+    const bool is_refused = queue_delay > state.max_queue_delay;
+    if (!is_refused) {
+      state.busy_until =
+          now_ + queue_delay + state.shard_time * (kOverheadShardCount + query.shards_size());
+    }
     internal::ReplyFrame reply;
     reply.set_queue_delay_microseconds(queue_delay / std::chrono::microseconds(1));
     *reply.add_replies() = SearchShards(query);
+    if (is_refused) {
+      reply.mutable_replies(0)->set_code(internal::SUB_REPLY_CODE_OVERLOADED);
+      SendReply(node, reply);
+      continue;
+    }
     if (state.edit_reply) state.edit_reply(query, *reply.mutable_replies(0));
     const bool is_straggler = std::bernoulli_distribution(state.straggler_probability)(random);
     ScheduleEvent(state.busy_until - now_ + (is_straggler ? kStragglerDelay : Duration::zero()),

@@ -19,6 +19,8 @@ struct FakeNode {
   // Sub-queries are served one at a time, in order of arrival. Each takes this time for each
   // of its shards and for kOverheadShardCount more.
   Duration shard_time = std::chrono::microseconds(10);
+  // A sub-query that would wait longer is refused.
+  Duration max_queue_delay = Duration::max();
   double straggler_probability = 0;
   // Changes each reply before it is sent. Optional.
   std::function<void(const internal::SubQuery&, internal::SubReply&)> edit_reply;
