@@ -187,7 +187,8 @@ void ReplicaProbe::ReplaySamples() {
 
 void ReplicaProbe::MeasureQueryCosts(const Catalog& catalog) {
   const std::vector<CostSample> samples = ChooseCostSamples(version_, *replica_.segment, catalog);
-  // The minimum leaves out interference, and the first batch's growth of the scratch memory.
+  // The rounds repeat one batch, because live traffic keeps only the serving version in the caches.
+  // The minimum leaves out the first round's cache misses, and interference.
   std::vector<double> min_seconds(samples.size(), std::numeric_limits<double>::infinity());
   for (size_t round = 0; round < kCostRoundCount; ++round) {
     for (size_t i = 0; i < samples.size(); ++i) {
@@ -195,7 +196,6 @@ void ReplicaProbe::MeasureQueryCosts(const Catalog& catalog) {
           SearchSamples(*samples[i].version, samples[i].segments, kCostQueryCount, 1);
       min_seconds[i] = std::min(min_seconds[i], cost.cpu_seconds);
     }
-    next_sample_index_ += kCostQueryCount;
   }
   for (size_t i = 0; i < samples.size(); ++i) {
     samples[i].version->cpu_seconds_per_shard_query =
