@@ -1,7 +1,6 @@
 """Faiss in process: batched, on one thread, with its settings tuned on the measured queries."""
 
 import json
-import os
 import time
 from collections.abc import Callable
 from functools import partial
@@ -11,12 +10,12 @@ from typing import Any
 import faiss
 import numpy as np
 from peer_dataset import SHARD_COUNT, SHARD_K, Array, Dataset, K, Measurement, select_top
+from threadpoolctl import threadpool_limits
 
 UNSHARDED_LAYOUTS = ["IVF16384,PQ128x4fs,Refine(SQfp16)", "IVF8192,PQ64x4fs,Refine(SQfp16)"]
 SHARDED_LAYOUT = "IVF1024,PQ64x4fs,Refine(SQ8)"
 REFINE_FACTORS = [1.3, 2, 3, 4]
 MAX_NPROBE = 512
-CORE_COUNT = len(os.sched_getaffinity(0))
 
 Search = Callable[[Array], Array]
 
@@ -27,7 +26,6 @@ def describe_version() -> str:
 
 def load_or_build_index(path: Path, layout: str, vectors: Array) -> Any:
     if not path.exists():
-        faiss.omp_set_num_threads(CORE_COUNT)
         index = faiss.index_factory(vectors.shape[1], layout, faiss.METRIC_INNER_PRODUCT)
         index.train(vectors[: 40 * faiss.extract_index_ivf(index).nlist])
         index.add(vectors)
@@ -36,10 +34,11 @@ def load_or_build_index(path: Path, layout: str, vectors: Array) -> Any:
 
 
 def measure_cpu_microseconds(search: Search, queries: Array) -> float:
-    faiss.omp_set_num_threads(1)
-    start = time.thread_time()
-    search(queries)
-    return (time.thread_time() - start) / len(queries) * 1e6
+    # The limit covers OpenMP and the BLAS library, which has threads of its own.
+    with threadpool_limits(1):
+        start = time.thread_time()
+        search(queries)
+        return (time.thread_time() - start) / len(queries) * 1e6
 
 
 def search_indexes(indexes: list[Any], nprobe: int, refine_factor: float, queries: Array) -> Array:
@@ -58,7 +57,6 @@ def search_indexes(indexes: list[Any], nprobe: int, refine_factor: float, querie
 
 def find_lowest_nprobe(dataset: Dataset, indexes: list[Any], refine_factor: float) -> int | None:
     """Returns, to within 3%, the lowest nprobe that is at recall."""
-    faiss.omp_set_num_threads(CORE_COUNT)
     low, high = 8, MAX_NPROBE
     while high - low > max(1, low // 32):
         nprobe = round((low * high) ** 0.5)
@@ -117,7 +115,6 @@ def prepare_flat(dataset: Dataset) -> Callable[[], Measurement]:
     index = faiss.IndexFlatIP(dataset.vectors.shape[1])
     index.add(dataset.vectors)
     stream = dataset.draw_query_stream(1024)
-    faiss.omp_set_num_threads(CORE_COUNT)
     recall = dataset.measure_recall(index.search(dataset.recall_queries, K)[1])
 
     def measure_flat() -> Measurement:

@@ -47,7 +47,7 @@ def prepare_lockstep(
         }
         recall = report["recall"]
         settings = (
-            f"{qps} QPS, {report['error_count']} failed, p99 {report['p99_ms']:.1f} ms, "
+            f"{qps} QPS, errors {report['errors_by_code']}, p99 {report['p99_ms']:.1f} ms, "
             f"worst shard {recall['worst_shard']:.3f}, "
             f"nodes {costs['node']:.0f} us, routers {costs['router']:.0f} us"
         )
