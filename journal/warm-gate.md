@@ -58,7 +58,8 @@ capacity gate.
 - One later run at 15,500 QPS was still rejected, and its reason was not recorded. If it was the
   capacity gate, the likely bias is the one above: live traffic keeps the serving version in the caches.
   The three batches now repeat the same queries, so that both versions are measured from the caches.
-  That run was not repeated.
+  One rollout after that change (1M items, 22,800 QPS after a capacity search) was accepted with no
+  failed query. It does not prove the cause, because the data and the machine differed.
 
 ## Result
 
