@@ -58,4 +58,32 @@ paging and keepalive. Findings 6 and 7 are the only mismatches; both are gRPC de
 
 ## Runs
 
-To be completed with the final runs.
+All on one shared 32-core machine unless stated. Each run is one cluster; a failed run is one with a
+finding or an error listed above.
+
+| Code | Form | Runs (failed) | Faults | Epochs | Requests |
+|---|---|---|---|---|---|
+| Before the last fix | Short and long, seeds 1 to 14 | 79 (22) | 1,190 | 1,217 | 6,756,459 |
+| After the last fix | Long, seeds 13 and 15, the scenarios of the control plane, the regressions and overlapping faults | 8 (0) | 164 | 148 | 490,608 |
+
+Seed 13 had shown findings 1, 8 and 9, and passed after the fixes.
+
+One run of `high_load` (7,200 queries a second, 2.5 million requests) failed P8 with 89,000 shed or
+late queries and no wrong answer. The machine's load average was about 140, and most failures came
+outside any fault, so the cluster lacked the capacity that P8 presumes.
+
+### Separate machines
+
+19 virtual machines: 12 nodes at 1.4x memory in three zones, two routers, three hosts with etcd and a
+controller, and MinIO, with one core each, and the clients' host. Partitions dropped real packets, and a power
+loss discarded unsynced writes.
+
+| Run | Faults | Epochs | Requests | Result |
+|---|---|---|---|---|
+| 1 | Power loss of a node; a full and a one-way partition of a node | 22 | 128,353 | No violation; ended early by the operator's error above |
+| 2 | A zone isolated, split, paused and powered off; a router paused, and cut from etcd one way; the control plane paused, and cut off fully and one way; power loss of etcd's majority, of the store and of everything; clock steps of 5 minutes in both directions | 30 | 357,240 | No violation. The slowest answer to the client of both spaces took 54 ms. |
+
+Both preceded the fixes of findings 1, 8 and 9. On a further host, a whole cluster with a directory
+store lost power seven times, within a second after a build, a rollout, a blocklist addition, a second
+build, a held rollout, an activation with a blocklist removal, and a rollback. Each result was present
+afterwards.

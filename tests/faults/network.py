@@ -9,6 +9,11 @@ SUBNET = "10.200.0"
 GATEWAY_ADDRESS = f"{SUBNET}.254"
 
 
+def can_create_namespaces():
+    """False for other users than root, and for root in an unprivileged container."""
+    return subprocess.run(["unshare", "--net", "--mount", "true"]).returncode == 0
+
+
 class Host:
     """A network and a mount namespace, which exist until close or the exit of this process."""
 

@@ -44,7 +44,7 @@ def run_scenario(scenario, seed, directory, every_phase=False):
             )
             ScenarioRun(scenario, seed, directory, deployment, dataset).run_episodes(every_phase)
     finally:
-        shutil.rmtree(directory / "data")
+        shutil.rmtree(directory / "data", ignore_errors=True)
         shutil.rmtree(directory / "store")
 
 

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from faults.network import can_create_namespaces
 from faults.report import check_directory, format_violations, summarize_record
 from faults.runner import run_scenario
 from faults.scenario import read_scenarios
@@ -13,9 +14,10 @@ SCENARIOS = {name: entry for name, entry in read_scenarios().items() if not entr
 
 
 @pytest.mark.slow
-@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_promises_hold(name, tmp_path):
+    if not can_create_namespaces():
+        (pytest.fail if os.environ.get("CI") else pytest.skip)("cannot create network namespaces")
     print(f"seed {SEED}; the record and the logs are in {tmp_path}")
     run_scenario(SCENARIOS[name], SEED, tmp_path)
     record, violations = check_directory(tmp_path)
