@@ -1,0 +1,64 @@
+# The cluster simulation
+
+## Problem
+
+A fault test on real processes takes seconds and sees one interleaving. The rollout protocol has races
+between tables, reports, leases and elections that need thousands.
+
+## Design
+
+`src/simulation` runs the real `controller::Core`, `node::Reconciler`, `router::Engine` and
+`router::ReportBuilder` on one seeded event queue. etcd, the membership protocol, the leader's loop, loads
+and searches are models, so a bug in `Leader`, `Member` or the blocklist is outside its reach; the cluster
+tests cover those. Processes crash, lose disks, pause and lose etcd; watch events and frames are delayed
+and reordered; writes arrive after their timeout; etcd stops and is restored. An operator sends random
+commands, each twice.
+
+Half of the seeds inject one fault at a time, and then no query may fail. The others overlap faults, and
+only safety is checked. Each run ends by healing the cluster and requiring another complete rollout.
+
+```sh
+build/release/simulation_test --first-seed 1 --seed-count 4200   # about 0.2 s per seed
+build/release/simulation_test --large --gtest_filter='*Thousand*'  # 1,000 nodes, 480 shards: 3 minutes
+```
+
+Seeds 1 to 4,200 gave 167 simulated hours, 47,515 activations, 124,537 faults and 8.1 million checked
+answers, with no violated promise. Two of them (1575 and 3241; 12 nodes, 9x skew) failed because the final
+rollout was refused for memory. The 1,000-node run passed with 4 activations and 2 faults.
+
+## Bugs that it found
+
+| Bug | First seed |
+|---|---|
+| With two zones, a partial wave left both floor replicas of a shard in one zone | 48 |
+| Replicas of a retired version counted as 0 bytes while unloading was suspended, so assignments exceeded a limit | 95 |
+| Restoring the active version's zone spread evicted the previous version's floor | 112 |
+| One write repaired the active version at the expense of the previous one, and rolled back to that one | 221 |
+| A draining node that restarted dropped replicas that the floor still needed | 1191 |
+
+## Planted bugs
+
+Each was one changed line, run alone against seeds 1 to 40.
+
+| Planted bug | Seeds that failed | First report |
+|---|---|---|
+| Unload without the routers' confirmation | 40 | P8: unloaded while a router routes to it |
+| Report `active` without confirmation | 22 | P5: query at an older epoch |
+| Activate with two zones missing | 4 | P8 |
+| Ignore request ids | 4 | P9: a retry acted again |
+| Never adopt a newer table | 25 | P9: no progress |
+| A failed replica does not reject the rollout | 10 | P9: no progress |
+| The node ignores its limit | 31 | Index bytes above the limit |
+| Model etcd ignores the table's revision | 37 | P5: the number decreased |
+| The model node searches another version | 38 | P1: not the top k |
+| A loading replica covers an eviction | 0; seed 3 after the model changed | P7: one replica left |
+| Trust a report older than the assignment | 0; seed 95 | P6: routable while cold |
+| Trust reports from an etcd backup | First at seed 27 | P7: one replica left |
+
+Wrong guess: seed 221 first appeared to detect a planted bug, and it failed without it too. A detection
+counts only if the same seed passes on the unchanged code.
+
+The simulation missed three bugs that the fault suite found on real processes
+([control plane](control-plane.md)). Its backups held no reports, which is now modelled. It still does not
+check that a version is idle when it is retired, or that some process holds a reported activation; unit
+tests do.
