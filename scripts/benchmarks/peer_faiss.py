@@ -115,7 +115,9 @@ def prepare_flat(dataset: Dataset) -> Callable[[], Measurement]:
     index = faiss.IndexFlatIP(dataset.vectors.shape[1])
     index.add(dataset.vectors)
     stream = dataset.draw_query_stream(1024)
-    recall = dataset.measure_recall(index.search(dataset.recall_queries, K)[1])
+    # OpenMP's spinning threads would starve those of the BLAS library.
+    with threadpool_limits(1, "openmp"):
+        recall = dataset.measure_recall(index.search(dataset.recall_queries, K)[1])
 
     def measure_flat() -> Measurement:
         cost = measure_cpu_microseconds(lambda queries: index.search(queries, K)[1], stream)

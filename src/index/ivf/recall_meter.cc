@@ -15,8 +15,8 @@ namespace {
 
 constexpr size_t kBatchSize = 16;
 // Margins, as parts of the mean miss that the target allows.
-constexpr double kUnusedMissFraction = 0.06;
-constexpr double kPercentileMarginFactor = 0.5;
+constexpr double kUnusedMissFraction = 0.16;
+constexpr double kPercentileMarginFactor = 0.9;
 // The recall of a shard with fewer true hits is noise.
 constexpr size_t kMinShardHitCount = 200;
 
