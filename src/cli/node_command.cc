@@ -25,6 +25,8 @@ CommandRunner ConfigureNode(CLI::App& command) {
   AddSizeFlag(command, "--staging-rate", options->staging_bytes_per_second,
               "Bytes per second to load under query load; 8 times that when idle, and down to a "
               "quarter while query latency is raised");
+  AddDurationFlag(command, "--unload-jitter", options->unload_jitter,
+                  "Free replicas after a random delay up to this, so nodes do not free together");
   AddDurationFlag(command, "--warm-timeout", options->warm_up.timeout,
                   "A replica that has not passed the warm gate after this long fails");
   command.add_flag_callback(

@@ -1,0 +1,51 @@
+# Hedging and failover in the C++ client
+
+## Problem
+
+A router can be killed, paused or cut off, and the hop to it can stall for 100 to 200 ms. No query may
+fail for it, and the extra attempts must not add to an overload.
+
+## Decision
+
+- A call goes to the router with the fewest outstanding calls.
+- It is hedged after the 98th percentile of call latency, tracked by stochastic approximation. Hedges
+  and retries of shed calls share a budget of 5% of the calls.
+- A router that has been silent for one hedge delay is suspect. Leaving it is outside the budget,
+  since one paused router of two holds far more than 5% of the calls.
+- A suspect router gets a copy of one real call every 100 ms, and returns to use when it answers.
+  Sending it the only attempt would put each probe into the tail, and `GetEpoch` as a probe would
+  readmit a router that cannot reach its nodes.
+- Each client has one thread with its own completion queue, so call state needs no lock.
+
+## Measurements
+
+`lockstep bench --qps 1000 --duration 4s` against two routers on one shared machine, with 48,000 items.
+Three alternating runs each; the ranges are in milliseconds. Other jobs cause the spread of p99.
+
+| One router is | Hedging: p99 | p99.9 | Failed | `--disable-hedging`: p99 | p99.9 | Failed |
+|---|---|---|---|---|---|---|
+| Healthy | 2.5 to 5.1 | 3.7 to 9.6 | 0 | 2.9 to 13 | 3.8 to 23 | 0 |
+| Stopped for 150 ms each second | 2.0 to 5.2 | 4.8 to 7.3 | 0 | 2.2 to 5.4 | 153 to 156 | 0 |
+| Stopped for 2 s | 2.6 to 8.1 | 5.9 to 15 | 0 | 2.1 to 7.8 | 2.8 to 17 | 3 to 5 |
+
+Choosing by outstanding calls alone keeps a stall out of p99; hedging saves the few calls that were
+already there. At peak load, hedges were 2.1% of the calls. The alternatives to the probe and to the
+98th percentile were not measured.
+
+## What failed
+
+- **The event loop starved its own replies.** The first loop handled one completion-queue event at a
+  time, and a submission woke it through the same queue. gRPC polls its sockets only when the queue
+  is empty, so once starting a batch took longer than the next arrival, no reply was ever read again:
+  at 10,000 calls per second per client, `bench` fell to 0 QPS against an idle cluster. The loop now
+  starts at most 64 calls and then drains the queue. The first guess was a slow load host.
+- **`FAILED_PRECONDITION` was treated as final.** The fault suite cut one router off before a rollout.
+  It refused the new space at once, which also cancelled the healthy router's attempt: 130 queries
+  failed in 6 s. That code and `NOT_FOUND` now try the other routers.
+- **Reconnection backoff hid a restarted router.** Its channel failed attempts at once for up to 1 s,
+  while the other router was stopping or paused. Such a router now gets an attempt that waits for the
+  connection.
+- **Cancelled hedges closed connections.** gRPC can reset a stream whose headers it never sent, which
+  nghttp2 treats as a protocol error. The router now ignores that frame.
+- **Client hedges do little for node stragglers.** A query that meets one is already being hedged by
+  its router, which is one round trip closer.

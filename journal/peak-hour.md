@@ -1,0 +1,50 @@
+# Peak hour on separate machines
+
+## Problem
+
+Serve 45M items at 80,000 QPS on at most 96 cores, with p99 within 30 ms in every window, through a
+refresh, a rollout and a node failure. The outcome is a miss on latency; see
+[the results](../docs/benchmarks/peak-hour.md). Each row below is one run of 7 to 400 s on noisy hosts,
+and most of the whole-timeline figures are from one load generator.
+
+## Steps
+
+| Layout (hosts x cores) and change | p50 / p99 in ms | Finding |
+|---|---|---|
+| 12 x 6 nodes, 3 x 8 routers, steady | 98 / 436 | Nodes used 14 of 72 cores. The routers' tunnels were saturated. |
+| A router on each node host | 25 / 72 | 168,000 frames per second, of 2.6 sub-queries each. The round trip to a host rose from 3 to between 5 and 25 ms. At 20,000 QPS: 7 / 26. |
+| 9 x 4 nodes, 14 x 4 routers, `--batch-interval 2ms` with a shared replica choice | 11 / 27 | Packets, not bytes or searches, were the cost. Layout and batching changed together. |
+| The same while staging | 15 / 45 | |
+| The same at two replicas with a node down | 30 / 120 | 5.3 sub-queries per query; nodes 83% busy. Nodes shed at a fixed 10 ms of queueing, which failed queries; they now shed relative to the timeout. |
+| CUBIC in place of the hosts' BBR, while staging | 13 / 33 | Not a controlled comparison. |
+| 9 x 6 nodes, 14 x 3 routers, default hedge delay, 2.5 ms interval | 15 / 50 | The default delay is at least twice the mean, and the mean is mostly a fixed round trip. |
+| 6 x 8 nodes, 12 x 4 routers, hedging at p92 | 12 / 33 | 18 / 46 with a node down. Chosen. |
+| The same, hedging at p80 with a budget of 30% | 15 / 33 | More hedges cost what they gain. |
+| The same, tied requests | 24 / 65 | Twice the traffic. |
+| The same, hedging at p90, 1.5 ms interval | 12 / 29 | Became `--hedge-quantile 0.9`. |
+| 9 x 8 nodes, 12 x 8 routers (168 cores) | 11 / 32 | Cores are not the limit. |
+
+`--hedge-quantile` is not the default: it was measured only on this network, with a budget of 20%.
+
+## Stalls after unloading
+
+Windows of 200 to 600 ms began 2 s after each table that drained replicas. The first guess was the
+routers loading the next quantizer. The delay of 2 s is that of Linux's free page reporting, and a
+script that freed 1.5 GB of huge pages on an idle host reproduced it: `munmap` took 10 ms, and the host's
+network then stalled for 55 to 146 ms every 2 s. All nodes free at the same moment, so the stalls
+coincide and hedges cannot avoid them. `--unload-jitter` gives each node a random delay.
+
+Not tried: reusing an unloaded replica's memory for the next load, which would free nothing during a
+rollout, and unloading one zone at a time.
+
+## Wrong guesses
+
+- The design gave most cores to the nodes. A query costs as much in the router, half of it in planning,
+  and the network costs nearly as much as both.
+- The design had 12 nodes. Six halve the fan-out, and with it the packets and the stragglers per query.
+- A sweep showed p99 near 21 ms and seemed to settle the target. It ran on fresh nodes without the
+  delayed replies.
+- Sampling the status on a load generator's host seemed harmless. That generator had a worse p99 than
+  the others in both clusters, so the scenario has a separate `operator` host.
+- Repair was expected to run at the staging rate. The returning node loaded 50 MB/s at a setting of
+  128 MiB/s, and its reload is more than half of the rollout's time.
