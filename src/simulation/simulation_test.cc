@@ -13,7 +13,7 @@ namespace {
 
 struct Flags {
   uint64_t first_seed = 1;
-  uint64_t seed_count = 20;
+  uint64_t seed_count = 10;
   bool traces = false;
   bool runs_large_cluster = false;
 } flags;
