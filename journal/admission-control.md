@@ -1,0 +1,33 @@
+# Admission control in the router
+
+## Problem
+
+At twice the capacity, goodput must stay at 90%. An expensive query, a large batch or one slow node
+must not cause shedding. A fixed concurrency limit cannot do both, because queries differ in cost by
+orders of magnitude.
+
+## What was tried
+
+All designs limit the queries in flight to throughput x target (Little's law), and differ in when the
+limit applies.
+
+1. **While the minimum queue delay of successful queries is high**, as in CoDel. It passed in virtual
+   time. On an idle 32-core machine at twice 21,875 QPS (one run each), goodput was 96.6% with
+   `--overload-latency=20ms` (recovery 0.25 s), but **6.5%** with the default of 250 ms (102,491
+   timeouts, recovery 1.5 s). A smaller reproduction showed that the router admitted nearly everything
+   while nodes refused 57,000 sub-queries. The nodes' own limit was also 250 ms, and the queries that
+   succeeded were those that had met short queues. The wrong guess was a test model whose nodes never
+   refuse.
+2. **The mean instead of the minimum, and half the target while shedding.** Steady at about twice the
+   goodput, with no refusal by a node. At four times it oscillated: shedding emptied the queues, the
+   limit lapsed, and the next burst was admitted whole.
+3. **Holding the peak delay for a second.** The same oscillation, with a longer period. When almost no
+   query succeeded, there was no measurement at all.
+4. **Chosen: failed queries count too, and the limit stays until shedding has stopped for 500 ms.** With
+   short queues the limit is twice the need and does not renew that period; without this rule, a light
+   load whose queries take longer than the target was shed forever. At five to ten times the goodput,
+   every 500 ms window had 220 to 620 answers and no query timed out, where design 3 had windows with
+   none. Nodes still refused up to 28% of the sub-queries at the highest rate.
+
+Designs 2 to 4 ran on a machine with a load average near 100, so only their stability is comparable.
+The goodput of design 4 on an idle machine is unmeasured: `scripts/benchmarks/tail_latency.py overload`.

@@ -1,0 +1,35 @@
+# Replica choice
+
+## Problem
+
+A query should touch few nodes, load them evenly and avoid a slow one, at a cost that does not grow with
+the cluster.
+
+## The cover
+
+Capacity as a fraction of the ideal, in the queueing model of `experiments/replica_layout`:
+
+| Design | Steady | One dead | Two replicas | Two replicas, one dead |
+|---|---|---|---|---|
+| Greedy by coverage, with prices within 1.5x treated as equal | 1.01 | 0.88 | 0.89 | 0.67 |
+| Cost per shard plus an overhead; each shard to the cheapest chosen node | 1.00 | 0.85 | 0.88 | 0.77 |
+| Also the better of two covers, and outstanding work counted in shards (chosen) | 1.00 | 0.89 | 0.90 | 0.78 |
+
+In the first design, a node with a shard's only live replica was chosen by every query and then took all
+its shards. The second cover alone lowers the steady fan-out from 4.4 to 4.1 nodes; four covers gave
+4.0.
+
+## The price
+
+Percent of queries over 30 ms in virtual time (`experiments/replica_choice`):
+
+| Policy | No fault, 85% load | Killed, 60% | Killed, 68% | Paused, 60% | 5x slower, 60% |
+|---|---|---|---|---|---|
+| Latency x outstanding work | 0 | 0 | 0 | 0 | 0 |
+| Outstanding work | 0 | 0 | 0 | 0 | 0 |
+| Random | 0 | 0.01 | 53.9 | 0.36 | 4.47 |
+
+On a real cluster with one node 5x slower (`tail_latency.py failures`, one run each), p50 was 6.6, 7.2
+and 8.2 ms in that order, and the worst window's p99 was 43, 36 and 37 ms. One run cannot rank the tails.
+Latency stays in the price because it gives the best median and fewer sub-queries with a slow node (4.9
+against 5.1 per query in the model); the evidence against outstanding work alone is weak.
