@@ -53,3 +53,19 @@ SIFT, up to 2.5x in cost), so calibration chooses it.
 
 Filtered queries cost 0.3 to 3 ms against 0.1 ms, because every node plans for itself and evaluates the
 filter on whole segments. Tag statistics in the router would let it plan broad, uncorrelated filters once.
+
+## Margins under skewed traffic
+
+The first margins were 6% of the allowed miss for the mean and half of it for the first percentile.
+They held on uniform held-out queries (0.959 and 0.85). Through the whole service, under Zipf traffic
+with perturbed queries, four samples of about 900 answers came close to the gates, because a few
+queries make up much of a sample. The margins are now 16% and 0.9.
+
+| Margins | Served mean | Served first percentile | Service CPU µs per query |
+|---|---|---|---|
+| 6%, 0.5 | 0.952 to 0.958 | 0.803 to 0.833 | 147 to 165 |
+| 16%, 0.9 | 0.960 to 0.962 | 0.853 to 0.873 | 187 to 196 |
+
+The two rows were measured at different times on a shared machine, so the cost of the change alone is
+not known; the difference is an upper estimate. A missed recall gate is a broken promise, and the
+service still takes less than half of Faiss's CPU time.
