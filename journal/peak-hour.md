@@ -34,8 +34,14 @@ script that freed 1.5 GB of huge pages on an idle host reproduced it: `munmap` t
 network then stalled for 55 to 146 ms every 2 s. All nodes free at the same moment, so the stalls
 coincide and hedges cannot avoid them. `--unload-jitter` gives each node a random delay.
 
+With 4 s of jitter, the worst windows after the three unloads fell from 203, 320 and 605 ms to 43, 93 and
+219 ms. That is one run each, on partly different hosts. The last unload frees 8 GiB per node, and its
+stalls outlast the jitter. The same run shed 3,864 queries in its first window, where routers reported
+queueing of up to 906 ms within 0.1 s of the first query. That is undiagnosed; a stale or cold estimate
+of the queue delay after an idle period is the first thing to check.
+
 Not tried: reusing an unloaded replica's memory for the next load, which would free nothing during a
-rollout, and unloading one zone at a time.
+rollout, freeing in small steps, and unloading one zone at a time.
 
 ## Wrong guesses
 
