@@ -65,12 +65,15 @@ finding or an error listed above.
 |---|---|---|---|---|---|
 | Before the last fix | Short and long, seeds 1 to 14 | 79 (22) | 1,190 | 1,217 | 6,756,459 |
 | After the last fix | Long, seeds 13 and 15, the scenarios of the control plane, the regressions and overlapping faults | 8 (0) | 164 | 148 | 490,608 |
+| Commit 6c0f9e7 | Long, seed 16: `node_failures`, `node_disks`, `zone_failures`, `store_outages`, `restarts_and_clocks`, `rationed_memory`, `ivf` | 7 (0) | 169 | 168 | 482,634 |
 
-Seed 13 had shown findings 1, 8 and 9, and passed after the fixes.
+Seed 13 had shown findings 1, 8 and 9, and passed after the fixes. The long form of the other
+scenarios was not repeated after the last fix.
 
 One run of `high_load` (7,200 queries a second, 2.5 million requests) failed P8 with 89,000 shed or
 late queries and no wrong answer. The machine's load average was about 140, and most failures came
-outside any fault, so the cluster lacked the capacity that P8 presumes.
+outside any fault, so the cluster lacked the capacity that P8 presumes. The scenario has not been run
+again, and so has never passed.
 
 ### Separate machines
 
@@ -82,8 +85,11 @@ loss discarded unsynced writes.
 |---|---|---|---|---|
 | 1 | Power loss of a node; a full and a one-way partition of a node | 22 | 128,353 | No violation; ended early by the operator's error above |
 | 2 | A zone isolated, split, paused and powered off; a router paused, and cut from etcd one way; the control plane paused, and cut off fully and one way; power loss of etcd's majority, of the store and of everything; clock steps of 5 minutes in both directions | 30 | 357,240 | No violation. The slowest answer to the client of both spaces took 54 ms. |
+| 3 | A zone split, paused and powered off; the control plane cut off and powered off; both routers cut from etcd one way | 8 | 69,780 | No violation. The slowest answer took 27 ms. |
 
-Both preceded the fixes of findings 1, 8 and 9. On a further host, a whole cluster with a directory
+Runs 1 and 2 preceded the fixes of findings 1, 8 and 9; run 3 used commit 6c0f9e7.
+
+During run 1, on a further host, a whole cluster with a directory
 store lost power seven times, within a second after a build, a rollout, a blocklist addition, a second
 build, a held rollout, an activation with a blocklist removal, and a rollback. Each result was present
 afterwards.
