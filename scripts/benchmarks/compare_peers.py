@@ -1,7 +1,7 @@
 """Measures CPU per top-300 query of Lockstep, Faiss and Redis vector sets on the same data.
 
-The sides run in turn, several times. Needs the Python modules faiss, redis and threadpoolctl, and redis-server 8
-on PATH. Data and indexes are kept in --directory for the next run.
+The sides run in turn, several times. Needs the Python modules faiss, redis and threadpoolctl,
+and redis-server 8 on PATH. Data and indexes are kept in --directory for the next run.
 """
 
 import argparse
