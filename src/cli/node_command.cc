@@ -25,8 +25,8 @@ CommandRunner ConfigureNode(CLI::App& command) {
   AddSizeFlag(command, "--staging-rate", options->staging_bytes_per_second,
               "Bytes per second to load under query load; 8 times that when idle, and down to a "
               "quarter while query latency is raised");
-  AddDurationFlag(command, "--unload-jitter", options->unload_jitter,
-                  "Free replicas after a random delay up to this, so nodes do not free together");
+  AddSizeFlag(command, "--release-rate", options->release_bytes_per_second,
+              "Bytes per second of unloaded replicas to unmap, unless a load reuses them");
   AddDurationFlag(command, "--warm-timeout", options->warm_up.timeout,
                   "A replica that has not passed the warm gate after this long fails");
   command.add_flag_callback(
@@ -36,8 +36,11 @@ CommandRunner ConfigureNode(CLI::App& command) {
                    "Serve POST /v1/faults, which delays replies and slows searches");
   return [options] {
     LOCKSTEP_RETURN_IF_ERROR(CompleteServerOptions(options->server));
-    if (options->staging_bytes_per_second == 0) {
-      return absl::InvalidArgumentError("--staging-rate is 0, but must be positive");
+    for (const auto& [name, rate] :
+         {std::pair("--staging-rate", options->staging_bytes_per_second),
+          std::pair("--release-rate", options->release_bytes_per_second)}) {
+      if (rate == 0)
+        return absl::InvalidArgumentError(fmt::format("{} is 0, but must be positive", name));
     }
     return node::RunNode(*options, GetShutdownToken());
   };

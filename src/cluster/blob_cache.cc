@@ -27,6 +27,7 @@ absl::Status ReadCachedFile(const File& file, BlobReceiver& receiver) {
   for (uint64_t offset = 0; offset < size_bytes; offset += chunk.size()) {
     chunk.resize(std::min<uint64_t>(store::kMaxChunkBytes, size_bytes - offset));
     LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(offset, std::as_writable_bytes(std::span(chunk))));
+    file.DropCachedPages(offset + chunk.size());
     LOCKSTEP_RETURN_IF_ERROR(receiver.ReceiveChunk(chunk));
   }
   // The modification time orders the files for TrimCache.
@@ -44,7 +45,7 @@ BlobCache::BlobCache(fs::path directory, store::Store& store, Security security)
 absl::StatusOr<LoadedBlob> BlobCache::LoadBlob(const BlobRequest& request) {
   const std::string& digest = request.blob.digest();
   if (!IsDigest(digest)) return absl::DataLossError(fmt::format("invalid digest {:?}", digest));
-  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(request.blob.size_bytes()));
+  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, request.allocate_buffer(request.blob.size_bytes()));
 
   if (const absl::StatusOr<File> file = OpenCachedBlob(digest); file.ok()) {
     BlobReceiver receiver(request, buffer.GetBytes(), /*cache_path=*/std::nullopt);

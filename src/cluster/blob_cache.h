@@ -27,6 +27,9 @@ struct BlobRequest {
   // Called after each chunk of up to 1 MiB is read from any source. It may sleep to limit the rate;
   // an error cancels the load. Optional.
   std::function<absl::Status(size_t chunk_bytes)> on_chunk;
+  // Supplies the memory, all of which the load overwrites.
+  std::function<absl::StatusOr<PageBuffer>(size_t size_bytes)> allocate_buffer =
+      PageBuffer::Allocate;
 };
 
 struct LoadedBlob {
@@ -37,7 +40,8 @@ struct LoadedBlob {
 
 // Loads content-addressed blobs from the disk cache, a peer or the store. Whatever the source, the
 // returned memory itself has been checked against the digest. A full or failing disk only makes
-// the cache miss. Thread-safe.
+// the cache miss. Cached files do not stay in the page cache, where they would double the memory
+// that a load touches and later frees. Thread-safe.
 class BlobCache {
  public:
   // `store` must outlive the cache.

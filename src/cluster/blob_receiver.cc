@@ -22,6 +22,8 @@ absl::Status BlobReceiver::ReceiveChunk(std::string_view chunk) {
   digester_.AddBytes({destination, chunk.size()});
   offset_ += chunk.size();
   if (cache_file_) AbandonCacheFileOnError(cache_file_->AppendBytes(chunk));
+  constexpr uint64_t kDropIntervalBytes = 2 << 20;
+  if (cache_file_ && offset_ % kDropIntervalBytes < chunk.size()) cache_file_->DropCachedPages();
   if (request_.on_chunk) cancellation_ = request_.on_chunk(chunk.size());
   return cancellation_;
 }
@@ -49,6 +51,7 @@ void BlobReceiver::DiscardBytes() {
 void BlobReceiver::CommitCacheFile() {
   if (!cache_file_) return;
   const absl::Status status = cache_file_->CommitIfAbsent();
+  cache_file_->DropCachedPages();
   if (!absl::IsAlreadyExists(status)) AbandonCacheFileOnError(status);
 }
 

@@ -27,6 +27,7 @@ absl::Status SendBlob(const File& file, uint64_t offset, const PeerService::Chun
     chunk.mutable_data()->resize(std::min(kChunkBytes, size_bytes - offset));
     LOCKSTEP_RETURN_IF_ERROR(
         file.ReadAt(offset, std::as_writable_bytes(std::span(*chunk.mutable_data()))));
+    file.DropCachedPages(offset + chunk.data().size());
     if (!writer.Write(chunk)) return absl::CancelledError("the peer closed the stream");
     sent_bytes.Increment(static_cast<double>(chunk.data().size()));
     if (on_chunk) on_chunk(chunk.data().size());

@@ -87,6 +87,10 @@ absl::Status File::SyncToDisk() const {
   return fsync(descriptor_) == 0 ? absl::OkStatus() : MakeFileError("sync", path_);
 }
 
+void File::DropCachedPages(uint64_t size_bytes) const {
+  posix_fadvise(descriptor_, 0, size_bytes, POSIX_FADV_DONTNEED);
+}
+
 absl::StatusOr<AtomicFile> AtomicFile::Create(const std::filesystem::path& path) {
   LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(GetParent(path)));
   const std::filesystem::path temporary_path =

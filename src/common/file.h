@@ -29,6 +29,9 @@ class File {
   absl::Status ReadAt(uint64_t offset, std::span<std::byte> output) const;
   absl::Status WriteAt(uint64_t offset, std::string_view bytes) const;
   absl::Status SyncToDisk() const;
+  // Removes the clean pages of the first `size_bytes`, or with 0 of the whole file, from the page
+  // cache.
+  void DropCachedPages(uint64_t size_bytes = 0) const;
 
  private:
   File(int descriptor, std::filesystem::path path);
@@ -50,6 +53,7 @@ class AtomicFile {
 
   absl::Status AppendBytes(std::string_view bytes);
   uint64_t GetSize() const { return size_bytes_; }
+  void DropCachedPages() const { file_.DropCachedPages(); }
   // Both make the content and the name durable. CommitIfAbsent fails with ALREADY_EXISTS.
   absl::Status CommitReplacing();
   absl::Status CommitIfAbsent();

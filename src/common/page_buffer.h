@@ -9,10 +9,13 @@
 
 namespace lockstep {
 
-// Zero-filled, page-aligned memory that is backed by transparent huge pages and returns to the
-// operating system on destruction. Thread-compatible.
+inline constexpr size_t kHugePageBytes = 2 << 20;
+
+// Page-aligned memory that is backed by transparent huge pages and returns to the operating system
+// on destruction. Thread-compatible.
 class PageBuffer {
  public:
+  // The memory is zero-filled. A buffer of at least kHugePageBytes is aligned to that size.
   static absl::StatusOr<PageBuffer> Allocate(size_t size_bytes);
 
   PageBuffer() = default;
@@ -28,6 +31,12 @@ class PageBuffer {
   std::string_view GetStringView() const {
     return {reinterpret_cast<const char*>(bytes_.data()), bytes_.size()};
   }
+
+  // Removes and returns the first kHugePageBytes, which the buffer must have.
+  PageBuffer TakeFirstHugePage();
+  // Moves the physical memory of `source` to `offset`, a multiple of kHugePageBytes, without a
+  // copy. After an error, the buffer must only be destroyed.
+  absl::Status ReplacePages(size_t offset, PageBuffer source);
 
  private:
   std::span<std::byte> bytes_;

@@ -26,13 +26,13 @@ class AdmissionControl {
   // One thread was busy for `duration` with `task_count` tasks, or with a share of more tasks.
   void RecordSearch(double task_count, Duration duration);
 
-  Duration EstimateDelay(size_t queued_count) const;
-
   // A queue shorter than `batch_size` per thread always admits, because full batches are what makes
   // an overloaded node efficient.
   bool AdmitTask(size_t queued_count, size_t batch_size, Duration timeout, TimePoint now);
 
  private:
+  Duration EstimateDelay(size_t queued_count) const;
+
   size_t thread_count_;
   // Exponentially decayed sums.
   double task_count_ = 0;

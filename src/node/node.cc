@@ -34,7 +34,7 @@ class Node {
         pacer_(options.staging_bytes_per_second, options.thread_count),
         manager_({.node_name = options.server.name,
                   .index_memory_limit_bytes = options.index_memory_limit_bytes,
-                  .unload_jitter = options.unload_jitter,
+                  .release_bytes_per_second = options.release_bytes_per_second,
                   .warm_up = options.warm_up},
                  blob_cache_, pacer_, faults_, catalog_),
         blocklist_follower_(blob_cache_, options.server.name,

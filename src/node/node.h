@@ -24,10 +24,8 @@ struct NodeOptions {
   Duration inline_time_slice = kDefaultInlineTimeSlice;
   // See StagingPacer.
   uint64_t staging_bytes_per_second = 128 << 20;
-  // The longest random delay before a node frees replicas. It keeps a shard's nodes from stalling
-  // together under a hypervisor that stalls a guest to reclaim free pages; turn it on there. It is
-  // off because it delays each wave of a rollout. See journal/peak-hour.md.
-  Duration unload_jitter{};
+  // See PagePool.
+  uint64_t release_bytes_per_second = kDefaultReleaseRate;
   WarmUpOptions warm_up;
   // Serves POST /v1/faults. Off because the route can slow the node down at will; turn it on for
   // tests and drills. See journal/warm-gate.md for what it is used to show.

@@ -6,7 +6,6 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
-#include "absl/random/random.h"
 #include "common/metrics.h"
 #include "common/process.h"
 
@@ -44,13 +43,14 @@ void CountLoad(const std::string& outcome) {
 ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::BlobCache& blob_cache,
                                StagingPacer& pacer, const FaultInjector& faults,
                                CatalogHolder& catalog)
-    : unload_jitter_(options.unload_jitter),
+    : page_pool_(options.release_bytes_per_second),
       catalog_(catalog),
       versions_(blob_cache, options.node_name),
       environment_{.node_name = options.node_name,
                    .warm_up = options.warm_up,
                    .blob_cache = blob_cache,
                    .versions = versions_,
+                   .page_pool = page_pool_,
                    .pacer = pacer,
                    .faults = faults,
                    .catalog = catalog,
@@ -177,18 +177,11 @@ std::shared_ptr<const Replica> ReplicaManager::ShareReplica(const std::string& d
   return {
       replica, [this, digest, owned = std::move(owned)](const Replica*) mutable {
         boost::asio::post(unmapper_, [this, digest, owned = std::move(owned)]() mutable {
-          WaitForUnloadJitter();
-          owned.reset();
+          owned->segment.reset();
+          page_pool_.RecycleBuffer(std::move(owned->buffer));
           ApplyChange([&] { reconciler_.ReleaseReplica(digest, absl::OkStatus(), Clock::now()); });
         });
       }};
-}
-
-void ReplicaManager::WaitForUnloadJitter() {
-  if (Clock::now() - last_unload_time_ > unload_jitter_) {
-    SleepFor(FromSeconds(absl::Uniform(absl::BitGen(), 0.0, ToSeconds(unload_jitter_))), {});
-  }
-  last_unload_time_ = Clock::now();
 }
 
 void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {

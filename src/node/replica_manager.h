@@ -15,7 +15,7 @@ namespace lockstep::node {
 struct ReplicaManagerOptions {
   std::string node_name;
   uint64_t index_memory_limit_bytes = 0;
-  Duration unload_jitter{};
+  uint64_t release_bytes_per_second = kDefaultReleaseRate;
   WarmUpOptions warm_up;
 };
 
@@ -49,14 +49,11 @@ class ReplicaManager {
   // The last copy of the result passes the memory to `unmapper_`, so that no query pays to free it.
   std::shared_ptr<const Replica> ShareReplica(const std::string& digest,
                                               std::unique_ptr<OwnedReplica> owned);
-  // Runs on `unmapper_`. Replicas that are unloaded together share one delay.
-  void WaitForUnloadJitter();
   void RunCacheThread(const std::stop_token& stop_token);
   // Returns whether all manifests that the node needs are loaded.
   bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention);
 
-  const Duration unload_jitter_;
-  TimePoint last_unload_time_;
+  PagePool page_pool_;
   CatalogHolder& catalog_;
   VersionCache versions_;
   const ReplicaEnvironment environment_;

@@ -37,7 +37,8 @@ class ReplicaStager {
         {.blob = segments[action_.shard].blob(),
          .peer_addresses = cluster::ChoosePeers(*environment_.get_table(), environment_.node_name,
                                                 action_.segment.digest()),
-         .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); }});
+         .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); },
+         .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool)});
   }
 
   // Runs the canary and the warm gate, and measures the replica's cost.

@@ -8,6 +8,7 @@
 #include "cluster/blob_cache.h"
 #include "node/catalog.h"
 #include "node/fault_injector.h"
+#include "node/page_pool.h"
 #include "node/reconciler.h"
 #include "node/staging_pacer.h"
 #include "node/version_cache.h"
@@ -30,6 +31,7 @@ struct ReplicaEnvironment {
   WarmUpOptions warm_up;
   cluster::BlobCache& blob_cache;
   VersionCache& versions;
+  PagePool& page_pool;
   StagingPacer& pacer;
   const FaultInjector& faults;
   const CatalogHolder& catalog;

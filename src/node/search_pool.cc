@@ -86,10 +86,16 @@ void SearchPool::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now) {
         task->code = internal::SUB_REPLY_CODE_OVERLOADED;
       }
     }
-    queue_delay_.store(admission_.EstimateDelay(queue_.size()), std::memory_order_relaxed);
+    UpdateQueueDelay(now);
   }
   std::erase(tasks, nullptr);
   work_available_.notify_one();
+}
+
+// Measured, because an estimate from a few slow searches would make the routers shed queries.
+void SearchPool::UpdateQueueDelay(TimePoint now) {
+  const TimePoint oldest_time = queue_.empty() ? now : std::min(now, queue_.front()->receive_time);
+  queue_delay_.store(now - oldest_time, std::memory_order_relaxed);
 }
 
 void SearchPool::RunThread() {
@@ -135,7 +141,7 @@ std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
     (FinishIfAbandoned(*task, now) ? abandoned_tasks : batch->tasks).push_back(std::move(task));
   }
   queue_.erase(std::remove(queue_.begin(), scan_end, nullptr), scan_end);
-  queue_delay_.store(admission_.EstimateDelay(queue_.size()), std::memory_order_relaxed);
+  UpdateQueueDelay(now);
   if (batch->tasks.empty()) return abandoned_tasks;
   batch_counter_.Increment();
   task_counter_.Increment(batch->tasks.size());

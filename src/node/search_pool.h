@@ -33,7 +33,7 @@ class SearchPool {
   // Takes the admitted tasks out of `tasks`. Those that remain are finished as OVERLOADED.
   void SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now);
 
-  // The expected wait of a task that is submitted now.
+  // The age of the oldest queued task when the queue last changed.
   Duration GetQueueDelay() const { return queue_delay_.load(std::memory_order_relaxed); }
 
  private:
@@ -44,6 +44,8 @@ class SearchPool {
     std::vector<bool> shard_mask;
   };
 
+  // Requires `mutex_`.
+  void UpdateQueueDelay(TimePoint now);
   void RunThread();
   // Requires `mutex_`. Moves a batch from `queue_` to `parts_`, and returns the abandoned tasks.
   std::vector<TaskPointer> FormBatch(TimePoint now);

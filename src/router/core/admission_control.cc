@@ -1,6 +1,7 @@
 #include "router/core/admission_control.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/units.h"
 
@@ -19,9 +20,17 @@ constexpr size_t kMaxInFlightCount = 20'000;
 }  // namespace
 
 void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint now) {
+  // An idle period says nothing about the throughput that the cluster can reach.
+  if (now - interval_.start > kMaxMeasurementAge) {
+    interval_ = {.start = now};
+    queue_delay_ = last_queue_delay_ = {};
+    measured_seconds_ = 0;
+  }
   ++interval_.query_count;
   interval_.queue_delay_sum += query.queue_delay;
-  if (query.succeeded) {
+  // Nodes that refuse keep the queries in flight below the limit, although few of them succeed.
+  if (query.code == absl::StatusCode::kResourceExhausted) overload_end_ = now + kOverloadHoldTime;
+  if (query.code == absl::StatusCode::kOk) {
     ++interval_.success_count;
     interval_.service_time_sum += query.latency - query.queue_delay;
   }
@@ -29,9 +38,10 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint n
 
   const double seconds = ToSeconds(now - interval_.start);
   const double rate = static_cast<double>(interval_.success_count) / seconds;
-  successes_per_second_ +=
-      (rate - successes_per_second_) * seconds / (seconds + kThroughputSmoothingSeconds);
-  queue_delay_ = interval_.queue_delay_sum / interval_.query_count;
+  measured_seconds_ = std::min(measured_seconds_, kThroughputSmoothingSeconds) + seconds;
+  successes_per_second_ += (rate - successes_per_second_) * seconds / measured_seconds_;
+  const Duration mean_delay = interval_.queue_delay_sum / interval_.query_count;
+  queue_delay_ = std::min(mean_delay, std::exchange(last_queue_delay_, mean_delay));
   service_time_ = interval_.service_time_sum / std::max<int64_t>(1, interval_.success_count);
   interval_ = {.start = now};
 }

@@ -9,7 +9,7 @@
 namespace lockstep::router {
 
 struct CompletedQuery {
-  bool succeeded = false;
+  absl::StatusCode code = absl::StatusCode::kOk;
   Duration latency{};
   // The part of `latency` that the query waited in the router and in its busiest node.
   Duration queue_delay{};
@@ -20,9 +20,9 @@ struct CompletedQuery {
 // once, so the nodes stay busy.
 //
 // The limit applies from the time that the mean queue delay is half the target, which one slow node
-// or an expensive query does not cause, until no call has been shed for a while. In that period the
-// target is halved: a node with a longer queue would refuse sub-queries, and so waste the work of
-// the query's other nodes. See journal/admission-control.md.
+// or an expensive query does not cause, until no call has been shed, here or by all replicas of a
+// shard, for a while. In that period the target is halved: a node with a longer queue would refuse
+// sub-queries, and so waste the work of the query's other nodes. See journal/admission-control.md.
 //
 // Not thread-safe.
 class AdmissionControl {
@@ -50,10 +50,14 @@ class AdmissionControl {
 
   const Duration overload_latency_;
   Interval interval_;
-  // Means over the last finished interval.
+  // The lesser mean of the last two intervals: the backlog of a stall fills only one.
   Duration queue_delay_{};
+  // Means over the last finished interval.
+  Duration last_queue_delay_{};
   Duration service_time_{};
+  // A moving average over `measured_seconds_`.
   double successes_per_second_ = 0;
+  double measured_seconds_ = 0;
   TimePoint overload_end_;
 };
 

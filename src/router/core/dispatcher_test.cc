@@ -206,6 +206,14 @@ TEST_F(DispatcherTest, SheddingEndsAlthoughQueriesTakeLongerThanTheTarget) {
   EXPECT_EQ(CountFailures(RunLoad(0.2 * kCapacityQps, 1s)), 0);
 }
 
+TEST_F(DispatcherTest, DoesNotShedABacklogAfterAnIdlePeriod) {
+  FakeCluster& cluster = StartCluster();
+  RunLoad(0.2, 60s);
+  RunLoad(0.5 * kCapacityQps, 10ms);
+  for (FakeNode& node : cluster.nodes) node.busy_until += 170ms;
+  EXPECT_EQ(CountFailures(RunLoad(0.5 * kCapacityQps, 2s)), 0);
+}
+
 TEST_F(DispatcherTest, DoesNotShedExpensiveQueriesOrABurst) {
   FakeCluster& cluster = StartCluster();
   Results burst(600);

@@ -200,7 +200,7 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   ++pinned.finished_count;
   // A query waits for one turn of the event loop as a request, and for one as a reply.
   admission_.RecordCompletion(
-      {outcome.status.ok(), outcome.latency, outcome.queue_delay + 2 * work_duration_}, now);
+      {outcome.status.code(), outcome.latency, outcome.queue_delay + 2 * work_duration_}, now);
   if (outcome.status.ok()) {
     if (pinned.finished_count < pinned.call.batch.requests_size()) return StartQueries(pinned, now);
     return FinishCall(pinned, outcome.status, now);

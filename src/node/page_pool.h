@@ -1,0 +1,46 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "common/metrics.h"
+#include "common/page_buffer.h"
+
+namespace lockstep::node {
+
+inline constexpr uint64_t kDefaultReleaseRate = 8 << 20;
+
+// Passes the memory of unloaded replicas to the next loads, and unmaps the rest at a limited rate.
+// On a virtual machine, the hypervisor stalls the network while it takes freed pages back, and a
+// core while it supplies new ones. See journal/replica-memory.md.
+//
+// An allocation takes as much from the pool as it needs, so the pool never raises the peak memory.
+// Thread-safe.
+class PagePool {
+ public:
+  explicit PagePool(uint64_t release_bytes_per_second);
+
+  // The content is unspecified, and may change until it is overwritten.
+  absl::StatusOr<PageBuffer> AllocateBuffer(size_t size_bytes);
+  // The kernel may reclaim the memory at once if it needs it.
+  void RecycleBuffer(PageBuffer buffer);
+
+  uint64_t GetSpareBytes() const;
+
+ private:
+  // Returns an empty buffer if the pool is empty.
+  PageBuffer TakePage();
+  void RunReleaseThread(uint64_t bytes_per_second, const std::stop_token& stop_token);
+
+  prometheus::Gauge& spare_gauge_ = GetGauge(
+      "lockstep_node_spare_bytes", "Memory of unloaded replicas that awaits reuse or release.");
+  mutable std::mutex mutex_;
+  std::condition_variable_any pages_available_;
+  // One huge page each.
+  std::deque<PageBuffer> pages_;
+  std::jthread release_thread_;
+};
+
+}  // namespace lockstep::node
