@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 #include <sched.h>
-#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -84,7 +84,21 @@ void SetThreadName(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
 }
 
-void LowerThreadPriority() { setpriority(PRIO_PROCESS, gettid(), 10); }
+void LowerThreadPriority() {
+  // The argument of sched_setattr(2), which the C library does not declare.
+  const struct SchedulingAttributes {
+    uint32_t size_bytes = sizeof(SchedulingAttributes);
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = 10;
+    uint32_t priority = 0;
+    // Since Linux 6.12, how long the thread keeps its core after another one wakes.
+    uint64_t slice_nanoseconds = 100'000;
+    uint64_t deadline_nanoseconds = 0;
+    uint64_t period_nanoseconds = 0;
+  } attributes;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 std::stop_token GetShutdownToken() {
   // Never destroyed, because its thread runs until a signal arrives.
