@@ -29,5 +29,15 @@ limit applies.
    every 500 ms window had 220 to 620 answers and no query timed out, where design 3 had windows with
    none. Nodes still refused up to 28% of the sub-queries at the highest rate.
 
+5. **Three corrections to design 4.** A peak-hour run shed 3,864 queries as its load began.
+   - Nodes reported the queue length times the mean search time, which one slow first batch made 906 ms
+     after 0.1 s. They now report the age of their oldest sub-query.
+   - The router averaged its throughput over the idle time before, so its limit was 4 queries. It now
+     starts a new average after an idle second, and needs two intervals of long queues. A backlog of
+     170 ms after an idle minute had shed 65 queries in virtual time with the new average alone.
+   - The correct average exposed a collapse that the low one had hidden. Once nodes refuse, they keep
+     the queries in flight just under the router's limit, and for a second 1% succeeded. A query that
+     all replicas of a shard refuse now starts the shedding.
+
 Designs 2 to 4 ran on a machine with a load average near 100, so only their stability is comparable.
-The goodput of design 4 on an idle machine is unmeasured: `scripts/benchmarks/tail_latency.py overload`.
+[The benchmark](../docs/benchmarks/tail-latency.md#overload) has the figures of design 5.

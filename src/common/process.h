@@ -20,7 +20,7 @@ Duration GetProcessCpuTime();
 
 // Names the calling thread in profiles; Linux keeps 15 characters.
 void SetThreadName(const std::string& name);
-// Lowers the calling thread's CPU priority below that of the query threads.
+// Lowers the calling thread's CPU priority below that of the query threads, which then preempt it.
 void LowerThreadPriority();
 
 // Returns a token that SIGTERM and SIGINT stop, and from then on those signals no longer end the
