@@ -14,6 +14,10 @@ namespace lockstep::index {
 
 inline constexpr size_t kIdBatchSize = 32;
 
+inline bool HasExclusions(const SearchQuery& query) {
+  return !query.exclude_ids.empty() || !query.blocked_ids.empty();
+}
+
 // Returns a mask with bit i set if `query` excludes `ids[i]`. The at most kIdBatchSize lookups
 // advance together, so that their cache misses overlap.
 uint32_t FindExcludedIds(const SearchQuery& query, std::span<const uint64_t> ids);
@@ -23,7 +27,7 @@ uint32_t FindExcludedIds(const SearchQuery& query, std::span<const uint64_t> ids
 template <typename Element, typename GetId>
 void EraseExcludedIds(const SearchQuery& query, std::vector<Element>& elements, size_t begin,
                       GetId get_id) {
-  if (query.exclude_ids.empty() && query.blocked_ids.empty()) return;
+  if (!HasExclusions(query)) return;
   size_t kept_count = begin;
   for (; begin < elements.size(); begin += kIdBatchSize) {
     const size_t count = std::min(kIdBatchSize, elements.size() - begin);

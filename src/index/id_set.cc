@@ -1,5 +1,6 @@
 #include "index/id_set.h"
 
+#include <atomic>
 #include <bit>
 
 namespace lockstep::index {
@@ -19,9 +20,17 @@ uint64_t GetFilterBits(uint64_t hash) {
   return get_bit(14) | get_bit(20) | get_bit(26);
 }
 
+uint32_t AllocateSerialNumber() {
+  static std::atomic<uint32_t> last_number = 0;
+  const uint32_t number = ++last_number;
+  LOCKSTEP_CHECK(number != 0);
+  return number;
+}
+
 }  // namespace
 
-IdSet::IdSet(std::span<const uint64_t> ids) : ids_(ids.begin(), ids.end()) {
+IdSet::IdSet(std::span<const uint64_t> ids)
+    : serial_number_(AllocateSerialNumber()), ids_(ids.begin(), ids.end()) {
   const size_t word_count = std::bit_ceil(ids.size() / kIdsPerWord);
   filter_memory_ = PageBuffer::Allocate(word_count * sizeof(uint64_t)).value();
   filter_words_ = {reinterpret_cast<uint64_t*>(filter_memory_.GetBytes().data()), word_count};

@@ -18,10 +18,13 @@ class IdSet {
   uint32_t FindIds(std::span<const uint64_t> ids) const;
 
   const absl::flat_hash_set<uint64_t>& GetIds() const { return ids_; }
+  // Positive, and unique among the sets of this process.
+  uint32_t GetSerialNumber() const { return serial_number_; }
 
  private:
   uint64_t& GetFilterWord(uint64_t hash) const;
 
+  uint32_t serial_number_;
   absl::flat_hash_set<uint64_t> ids_;
   PageBuffer filter_memory_;
   // The size is a power of two.

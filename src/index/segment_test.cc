@@ -125,6 +125,8 @@ TEST(SegmentTest, NamesEachInconsistency) {
       {SectionKind::kTagEntries, 0, 100, "name of tag 0 ends"},
       {SectionKind::kTagEntries, 8, 1, "rows of tag 0 end"},
       {SectionKind::kTagEntries, 32, 1, "rows of tag 1 end"},
+      {SectionKind::kTagEntries, 20, 71, "tag 0 has 71 of 70 rows"},
+      {SectionKind::kTagBitmaps, 12, 1, "tag 0 has a bit beyond the row count 70"},
       {SectionKind::kTagNames, 0, 'z', "not in ascending order"},
       {SectionKind::kTagRows, 0, 70, "a tag lists row 70"},
       {SectionKind::kExactCenter, 4, kNanHighBits, "center has the value nan"},

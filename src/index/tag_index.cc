@@ -4,6 +4,8 @@
 #include <bit>
 #include <map>
 
+#include "index/instruction_set.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -114,10 +116,18 @@ absl::Status TagIndex::ValidateEntry(size_t index) const {
   if (index > 0 && GetName(entries_[index - 1]) >= GetName(entry)) {
     return MakeDataLoss("the name of tag {} is not in ascending order", index);
   }
-  if (UsesBitmap(entry.row_count, row_count_)
-          ? !IsRangeInside(entry.data_offset, GetWordCount(row_count_), bitmaps_.size())
-          : !IsRangeInside(entry.data_offset, entry.row_count, rows_.size())) {
+  if (entry.row_count > row_count_) {
+    return MakeDataLoss("tag {} has {} of {} rows", index, entry.row_count, row_count_);
+  }
+  const bool uses_bitmap = UsesBitmap(entry.row_count, row_count_);
+  if (uses_bitmap ? !IsRangeInside(entry.data_offset, GetWordCount(row_count_), bitmaps_.size())
+                  : !IsRangeInside(entry.data_offset, entry.row_count, rows_.size())) {
     return MakeDataLoss("the rows of tag {} end after their section", index);
+  }
+  if (uses_bitmap && row_count_ % 64 != 0 &&
+      bitmaps_[entry.data_offset + row_count_ / 64] >> (row_count_ % 64) != 0) {
+    return MakeDataLoss("the bitmap of tag {} has a bit beyond the row count {}", index,
+                        row_count_);
   }
   return absl::OkStatus();
 }
@@ -126,40 +136,85 @@ std::string_view TagIndex::GetName(const Entry& entry) const {
   return {names_.data() + entry.name_offset, entry.name_size};
 }
 
-void TagIndex::AddTaggedRows(std::string_view name, std::span<uint64_t> bitmap) const {
-  const auto entry = std::ranges::lower_bound(
-      entries_, name, {}, [this](const Entry& candidate) { return GetName(candidate); });
-  if (entry == entries_.end() || GetName(*entry) != name) return;
-  if (UsesBitmap(entry->row_count, row_count_)) {
-    std::ranges::transform(bitmap, bitmaps_.subspan(entry->data_offset, bitmap.size()),
-                           bitmap.begin(), std::bit_or());
-  } else {
-    SetBits(rows_.subspan(entry->data_offset, entry->row_count), bitmap);
+const TagIndex::Entry* TagIndex::FindEntry(std::string_view name, size_t& next_index) const {
+  const auto get_name = [this](const Entry& entry) { return GetName(entry); };
+  std::span<const Entry> range = entries_;
+  if (next_index > 0 && GetName(entries_[next_index - 1]) < name) {
+    range = range.subspan(next_index);
+    size_t step = 1;
+    for (; step < range.size() && GetName(range[step - 1]) < name; step *= 2) {
+      range = range.subspan(step);
+    }
+    range = range.first(std::min(step, range.size()));
   }
+  const auto entry = std::ranges::lower_bound(range, name, {}, get_name);
+  const bool is_found = entry != range.end() && GetName(*entry) == name;
+  next_index = std::to_address(entry) - entries_.data() + (is_found ? 1 : 0);
+  return is_found ? &*entry : nullptr;
+}
+
+std::optional<PassingRows> TagIndex::FindStoredBitmap(std::span<const std::string> names) const {
+  size_t next_index = 0;
+  const Entry* const entry = names.size() == 1 ? FindEntry(names.front(), next_index) : nullptr;
+  if (entry == nullptr || !UsesBitmap(entry->row_count, row_count_)) return std::nullopt;
+  return PassingRows{bitmaps_.subspan(entry->data_offset, GetWordCount(row_count_)),
+                     entry->row_count};
+}
+
+std::span<const uint64_t> TagIndex::FindTaggedRows(std::span<const std::string> names,
+                                                   std::span<uint64_t> scratch) const {
+  if (const auto stored = FindStoredBitmap(names)) return stored->bitmap;
+  std::ranges::fill(scratch, 0);
+  size_t next_index = 0;
+  for (const std::string& name : names) {
+    const Entry* const entry = FindEntry(name, next_index);
+    if (entry == nullptr) continue;
+    if (UsesBitmap(entry->row_count, row_count_)) {
+      std::ranges::transform(scratch, bitmaps_.subspan(entry->data_offset, scratch.size()),
+                             scratch.begin(), std::bit_or());
+    } else {
+      SetBits(rows_.subspan(entry->data_offset, entry->row_count), scratch);
+    }
+  }
+  return scratch;
 }
 
 size_t TagIndex::EvaluateFilter(const TagFilter& filter, std::vector<uint64_t>& bitmap) const {
   // The second half is scratch memory for the rows that have a tag of one condition.
   const size_t word_count = GetWordCount(row_count_);
-  bitmap.assign(2 * word_count, ~uint64_t{0});
+  bitmap.resize(2 * word_count);
   const std::span<uint64_t> passing = std::span(bitmap).first(word_count);
-  const std::span<uint64_t> tagged = std::span(bitmap).last(word_count);
+  std::ranges::fill(passing, ~uint64_t{0});
+  if (row_count_ % 64 != 0) passing.back() = (uint64_t{1} << (row_count_ % 64)) - 1;
+  size_t passing_count = row_count_;
   const auto apply_condition = [&](std::span<const std::string> names, bool must_be_tagged) {
-    if (names.empty()) return;
-    std::ranges::fill(tagged, 0);
-    for (const std::string& name : names) AddTaggedRows(name, tagged);
+    if (names.empty() || passing_count == 0) return;
+    const auto tagged = FindTaggedRows(names, std::span(bitmap).last(word_count));
     const uint64_t inversion = must_be_tagged ? 0 : ~uint64_t{0};
-    for (size_t i = 0; i < word_count; ++i) passing[i] &= tagged[i] ^ inversion;
+    passing_count = CallVectorized(GetInstructionSet(), [=] {
+      size_t count = 0;
+      for (size_t i = 0; i < word_count; ++i) {
+        passing[i] &= tagged[i] ^ inversion;
+        count += std::popcount(passing[i]);
+      }
+      return count;
+    });
   };
   for (const std::string& name : filter.all_of) apply_condition({&name, 1}, true);
   apply_condition(filter.any_of, true);
   apply_condition(filter.none_of, false);
-
   bitmap.resize(word_count);
-  if (row_count_ % 64 != 0) bitmap.back() &= (uint64_t{1} << (row_count_ % 64)) - 1;
-  size_t passing_count = 0;
-  for (const uint64_t word : bitmap) passing_count += std::popcount(word);
   return passing_count;
+}
+
+PassingRows TagIndex::FindPassingRows(const TagFilter& filter,
+                                      std::vector<uint64_t>& scratch) const {
+  if (filter.none_of.empty() && filter.all_of.size() + filter.any_of.size() == 1) {
+    const auto stored = FindStoredBitmap(filter.all_of.empty() ? filter.any_of : filter.all_of);
+    if (stored.has_value()) return *stored;
+  }
+  const size_t row_count = EvaluateFilter(filter, scratch);
+  return {scratch, row_count};
 }
 
 }  // namespace lockstep::index

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -33,6 +34,12 @@ inline bool HasConditions(const TagFilter* filter) {
          !(filter->all_of.empty() && filter->any_of.empty() && filter->none_of.empty());
 }
 
+struct PassingRows {
+  // One word per 64 rows, with bit r % 64 of word r / 64 set if row r passes.
+  std::span<const uint64_t> bitmap;
+  size_t row_count = 0;
+};
+
 // A view of the tag sections of a segment. Thread-safe.
 class TagIndex {
  public:
@@ -47,15 +54,23 @@ class TagIndex {
 
   static absl::StatusOr<TagIndex> Open(const SegmentFile& file);
 
-  // Makes `bitmap` one word per 64 rows, with bit r % 64 of word r / 64 set if row r passes
-  // `filter`. Returns the number of such rows.
+  // Makes `bitmap` that of the rows that pass `filter` (see PassingRows), and returns their number.
+  // Many tags are found faster if they are in ascending order.
   size_t EvaluateFilter(const TagFilter& filter, std::vector<uint64_t>& bitmap) const;
+  // As EvaluateFilter, but returns a stored bitmap instead of `scratch` if one is the result.
+  PassingRows FindPassingRows(const TagFilter& filter, std::vector<uint64_t>& scratch) const;
 
  private:
   absl::Status ValidateEntry(size_t index) const;
   std::string_view GetName(const Entry& entry) const;
-  // Sets in `bitmap` the bits of the rows that have the tag `name`.
-  void AddTaggedRows(std::string_view name, std::span<uint64_t> bitmap) const;
+  // Returns null if no row has the tag. Searches from `next_index` on with growing steps, unless
+  // `name` comes earlier, and updates it.
+  const Entry* FindEntry(std::string_view name, size_t& next_index) const;
+  // Returns the stored bitmap of the rows that have a tag of `names`, or nothing if there is none.
+  std::optional<PassingRows> FindStoredBitmap(std::span<const std::string> names) const;
+  // Returns the bitmap of the rows that have a tag of `names`: a stored one, or `scratch`.
+  std::span<const uint64_t> FindTaggedRows(std::span<const std::string> names,
+                                           std::span<uint64_t> scratch) const;
 
   size_t row_count_ = 0;
   std::span<const Entry> entries_;

@@ -117,6 +117,9 @@ void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimeP
   task.filter = {.all_of = {filter.all_of().begin(), filter.all_of().end()},
                  .any_of = {filter.any_of().begin(), filter.any_of().end()},
                  .none_of = {filter.none_of().begin(), filter.none_of().end()}};
+  // Every segment looks up each tag, which is faster in this order.
+  std::ranges::sort(task.filter.any_of);
+  std::ranges::sort(task.filter.none_of);
 }
 
 bool FinishIfAbandoned(SearchTask& task, TimePoint now) {

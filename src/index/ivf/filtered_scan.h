@@ -8,6 +8,7 @@
 #include "index/instruction_set.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/row_scanner.h"
+#include "index/tag_index.h"
 #include "index/types.h"
 
 namespace lockstep::index {
@@ -25,15 +26,31 @@ class FilteredScan {
                 RowScanner& scanner);
 
  private:
+  // Up to 64 consecutive rows of one cell.
+  struct RowRun {
+    // Bit i is set if row `first_row` + i passes.
+    uint64_t passing_bits;
+    uint32_t first_row;
+    float cell_term;
+  };
+
+  // The lists of a cell from `first_band` up to, but not including, `end_band`.
+  struct BandRange {
+    uint32_t first_band;
+    uint32_t end_band;
+  };
+
   // Returns the fraction of the rows that pass.
   double EvaluateFilter();
   // Returns false if it found too few passing rows at less cost than a scan of all.
   bool ScanBestCells(double selectivity);
   // Returns the estimate of the last hit so far, if there are enough hits.
   std::optional<float> FindHitThreshold();
-  // Returns false if scanning the remaining rows would be cheaper.
+  // Returns false if scanning all passing rows would be cheaper.
   bool ScanProbes(std::span<const Probe> probes);
-  void ScanRemainingRows();
+  // Returns the passing rows of `band_ranges_` in one segment.
+  std::span<const RowRun> FindPassingRuns(const IvfIndex& index, std::span<const uint64_t> bitmap);
+  void ScanAllPassingRows();
   void ScanListedRows(const IvfIndex& index);
 
   InstructionSet instruction_set_;
@@ -44,9 +61,14 @@ class FilteredScan {
   std::vector<uint32_t> cells_;
   std::vector<uint32_t> rows_;
   std::vector<float> cell_terms_;
-  // By segment, a bitmap of the passing rows that have not been scanned.
-  std::vector<std::vector<uint64_t>> remaining_rows_;
-  size_t remaining_row_count_ = 0;
+  std::vector<BandRange> band_ranges_;
+  std::vector<RowRun> runs_;
+  // By cell.
+  std::vector<uint8_t> scanned_band_counts_;
+  // Both by segment.
+  std::vector<std::span<const uint64_t>> passing_bitmaps_;
+  std::vector<std::vector<uint64_t>> scratch_bitmaps_;
+  size_t passing_row_count_ = 0;
 };
 
 }  // namespace lockstep::index

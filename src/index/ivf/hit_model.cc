@@ -203,13 +203,22 @@ std::vector<Probe> HitModel::GetProbes(float log_density) const {
 std::vector<Probe> SelectProbes(InstructionSet instruction_set, const Quantizer& quantizer,
                                 float spread_factor, CellSearch& search,
                                 absl::FunctionRef<float(HitModel&)> fit_model) {
+  std::optional<HitModel> model;
+  return SelectProbes(instruction_set, quantizer, spread_factor, search, model, fit_model);
+}
+
+std::vector<Probe> SelectProbes(InstructionSet instruction_set, const Quantizer& quantizer,
+                                float spread_factor, CellSearch& search,
+                                std::optional<HitModel>& model,
+                                absl::FunctionRef<float(HitModel&)> fit_model) {
   while (true) {
-    HitModel model(instruction_set, quantizer, search, spread_factor);
-    std::vector<Probe> probes = model.GetProbes(fit_model(model));
+    if (!model.has_value()) model.emplace(instruction_set, quantizer, search, spread_factor);
+    std::vector<Probe> probes = model->GetProbes(fit_model(*model));
     if (search.cell_count >= quantizer.GetCells().size() ||
         probes.size() <= kMaxProbedFraction * search.cells.size()) {
       return probes;
     }
+    model.reset();
     search.cell_count *= kCandidateGrowthFactor;
     quantizer.GetCellRanker().SearchCells(instruction_set, {&search, 1});
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
@@ -62,6 +63,11 @@ class HitModel {
 // they are too few. `fit_model` sets a model's threshold and returns the log2 of the density.
 std::vector<Probe> SelectProbes(InstructionSet instruction_set, const Quantizer& quantizer,
                                 float spread_factor, CellSearch& search,
+                                absl::FunctionRef<float(HitModel&)> fit_model);
+// For several selections from one `search`. `model` is empty, or what the previous one left in it.
+std::vector<Probe> SelectProbes(InstructionSet instruction_set, const Quantizer& quantizer,
+                                float spread_factor, CellSearch& search,
+                                std::optional<HitModel>& model,
                                 absl::FunctionRef<float(HitModel&)> fit_model);
 
 }  // namespace lockstep::index

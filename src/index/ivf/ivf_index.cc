@@ -122,6 +122,7 @@ absl::StatusOr<std::unique_ptr<IvfIndex>> IvfIndex::Open(const SegmentFile& file
                         cell_count);
   }
   index->directory_.emplace(hash, offsets, band_count);
+  index->blocked_rows_ = BlockedRowCache(row_count);
   return index;
 }
 

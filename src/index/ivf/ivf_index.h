@@ -8,6 +8,7 @@
 #include <span>
 
 #include "common/status.h"
+#include "index/ivf/blocked_row_cache.h"
 #include "index/ivf/list_directory.h"
 #include "index/ivf/quantizer.h"
 #include "index/segment_builder.h"
@@ -35,6 +36,7 @@ class IvfIndex final : public SegmentIndex {
   std::span<const uint16_t> GetRowCells() const { return row_cells_; }
   // GetCodeSizeBytes(rank) per row.
   std::span<const uint8_t> GetCodes() const { return codes_; }
+  const BlockedRowCache& GetBlockedRows() const { return blocked_rows_; }
 
  private:
   // The content of a section.
@@ -55,6 +57,7 @@ class IvfIndex final : public SegmentIndex {
   std::span<const uint16_t> row_cells_;
   std::span<const uint8_t> codes_;
   std::optional<DirectoryColumn> directory_;
+  BlockedRowCache blocked_rows_;
 };
 
 }  // namespace lockstep::index

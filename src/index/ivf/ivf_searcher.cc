@@ -11,8 +11,10 @@ namespace {
 
 // For a k this small, shares vary too much to predict.
 constexpr uint32_t kMinSharedK = 10;
-// A plan keeps its recall if exclusions remove at most this fraction of the best rows.
-constexpr double kMaxExcludedFraction = 0.3;
+// A plan's mean recall falls by about a tenth of the fraction of the best rows that exclusions
+// remove, so calibration's margin covers this fraction (journal/interface-costs.md).
+constexpr double kMaxExcludedFraction = 0.08;
+constexpr double kUsualBlockedFraction = 0.025;
 
 absl::Status ValidateSegments(std::span<const Segment* const> segments,
                               const Quantizer* quantizer) {
@@ -61,26 +63,29 @@ std::optional<SearchResult> IvfSearcher::SearchProbes(const SearchQuery& query,
           ? std::max(query.limit, std::min(k, kMinSharedK))
           : std::clamp(k * share, kMinLimitUse * query.limit, 1.0 * query.limit);
   const size_t required_count = GetCandidateCount(query.limit, hit_count, plan_.effort);
-  // Excluded ids are likely to be among the best rows, and blocked ids are spread evenly.
-  const double blocked_count =
-      required_count * (query.blocked_ids.size() / quantizer.GetRowCount());
-  const size_t spare_count =
-      std::min(query.exclude_ids.size() + (query.blocked_ids.empty() ? 0 : 2 + 2 * blocked_count),
-               kMaxExcludedFraction * required_count);
-  scanner_.StartQuery(quantizer, plan_.query, query.segments, required_count + spare_count,
-                      nullptr);
-  scanner_.ScanProbes(plan_.probes);
-  // Rescoring has loaded the ids, so this is the cheapest time to look them up.
-  SearchResult result = RescoreCandidates(query, quantizer);
-  const size_t rescored_count = result.hits.size();
-  EraseExcludedIds(query, result.hits, 0, [](const Hit& hit) { return hit.id; });
-  if (rescored_count - result.hits.size() > spare_count) return std::nullopt;
-  return result;
+  // Spare candidates replace excluded ones. A request's ids are likely to be among the best rows,
+  // and blocked ids are not, so a blocklist gets the full number only in a second scan.
+  const size_t max_spare_count =
+      std::min<size_t>(query.exclude_ids.size() + query.blocked_ids.size(),
+                       2 + kMaxExcludedFraction * required_count);
+  size_t spare_count = std::min<size_t>(
+      query.exclude_ids.size() + 1 + kUsualBlockedFraction * required_count, max_spare_count);
+  while (true) {
+    scanner_.StartQuery(quantizer, plan_.query, query.segments, required_count + spare_count,
+                        nullptr);
+    scanner_.ScanProbes(plan_.probes);
+    const auto candidates = HasExclusions(query)
+                                ? scanner_.SelectAllowedCandidates(query, required_count)
+                                : scanner_.SelectCandidates();
+    scanned_row_count_ += scanner_.GetScannedRowCount();
+    if (candidates.has_value()) return RescoreCandidates(query, quantizer, *candidates);
+    if (spare_count == max_spare_count) return std::nullopt;
+    spare_count = max_spare_count;
+  }
 }
 
 SearchResult IvfSearcher::SearchFilteredRows(const SearchQuery& query, const Quantizer& quantizer) {
   plan_.effort = GeneralizeEffort(plan_.effort);
-  const bool has_exclusions = !query.exclude_ids.empty() || !query.blocked_ids.empty();
   // Calibration measured the rescore factor on the best rows of the catalog. Other rows have closer
   // scores, most of all those that follow the excluded best rows.
   const double hit_count =
@@ -88,18 +93,19 @@ SearchResult IvfSearcher::SearchFilteredRows(const SearchQuery& query, const Qua
       kMinSharedK;
   const size_t candidate_count = GetCandidateCount(query.limit, hit_count, plan_.effort);
   scanner_.StartQuery(quantizer, plan_.query, query.segments, candidate_count,
-                      has_exclusions ? &query : nullptr);
+                      HasExclusions(query) ? &query : nullptr);
   filtered_scan_.ScanRows(query, quantizer, plan_, scanner_);
-  return RescoreCandidates(query, quantizer);
+  const std::span<const EstimatedRow> candidates = scanner_.SelectCandidates();
+  scanned_row_count_ += scanner_.GetScannedRowCount();
+  return RescoreCandidates(query, quantizer, candidates);
 }
 
-SearchResult IvfSearcher::RescoreCandidates(const SearchQuery& query, const Quantizer& quantizer) {
-  const std::span<const EstimatedRow> candidates = scanner_.SelectCandidates();
+SearchResult IvfSearcher::RescoreCandidates(const SearchQuery& query, const Quantizer& quantizer,
+                                            std::span<const EstimatedRow> candidates) {
   rows_.resize(candidates.size());
   std::ranges::transform(candidates, rows_.begin(), [](const EstimatedRow& candidate) {
     return GetRowReference(*candidate.segment, candidate.row);
   });
-  scanned_row_count_ += scanner_.GetScannedRowCount();
   const SearchQuery unlimited = {.vector = query.vector,
                                  .limit = static_cast<uint32_t>(rows_.size()),
                                  .minimum_score = query.minimum_score};

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/status.h"
@@ -30,7 +31,8 @@ class IvfSearcher {
   // remove so many candidates that the plan's probes are too few.
   std::optional<SearchResult> SearchProbes(const SearchQuery& query, const Quantizer& quantizer);
   SearchResult SearchFilteredRows(const SearchQuery& query, const Quantizer& quantizer);
-  SearchResult RescoreCandidates(const SearchQuery& query, const Quantizer& quantizer);
+  SearchResult RescoreCandidates(const SearchQuery& query, const Quantizer& quantizer,
+                                 std::span<const EstimatedRow> candidates);
 
   InstructionSet instruction_set_;
   Plan plan_;

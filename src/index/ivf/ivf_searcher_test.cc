@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/testing/assertions.h"
+#include "index/id_set.h"
 #include "index/ivf/ivf_planner.h"
 #include "index/score.h"
 #include "index/searcher.h"
@@ -142,6 +143,43 @@ TEST_P(IvfSearchTest, HoldsRecallWhenTheBestItemsAreExcludedOrBlocked) {
               0.8)
         << omitted_count;
   }
+}
+
+// The blocked fractions need one scan, a second one with more spare candidates, and a filtered
+// scan.
+TEST_P(IvfSearchTest, FillsTheLimitAndHoldsRecallAsTheBlocklistChanges) {
+  const TagFilter filter = {.all_of = {"random-2"}};
+  for (const uint64_t period : {97, 20, 7, 3, 89}) {
+    std::vector<uint64_t> ids;
+    for (uint64_t id = 0; id < 2 * kItemCount; id += period) ids.push_back(id);
+    const IdSet id_set(ids);
+    for (const TagFilter* used_filter : {static_cast<const TagFilter*>(nullptr), &filter}) {
+      SearchQuery query = {.limit = 100, .filter = used_filter, .blocked_ids = ids};
+      for (const TestItem& item : MakeClusteredItems(10, kDimension, 3)) {
+        query.vector = item.vector;
+        query.blocked_id_set = nullptr;
+        const std::vector<Hit> expected = SearchCatalog(GetCatalog(), query).hits;
+        query.blocked_id_set = &id_set;
+        const SearchResult result = SearchCatalog(GetCatalog(), query);
+        EXPECT_EQ(result.hits, expected) << "period " << period;
+        EXPECT_EQ(result.hits.size(), query.limit) << "period " << period;
+        EXPECT_TRUE(result.truncated) << "period " << period;
+        for (const Hit& hit : result.hits) EXPECT_NE(hit.id % period, 0) << "period " << period;
+      }
+      EXPECT_GE(MeasureMeanRecall(GetCatalog(), query, 30), 0.94) << "period " << period;
+    }
+  }
+}
+
+// The best cells hold too few allowed rows, so the search starts again and scans all.
+TEST_P(IvfSearchTest, ReturnsEachRowOnceWhenNearlyAllAreBlocked) {
+  std::vector<uint64_t> ids(kItemCount - 20);
+  std::iota(ids.begin(), ids.end(), 20);
+  const IdSet id_set(ids);
+  const SearchQuery query = {
+      .vector = vector_, .limit = 30, .blocked_ids = ids, .blocked_id_set = &id_set};
+  EXPECT_EQ(SearchCatalog(GetCatalog(), query).hits,
+            SearchByBruteForce(GetParam(), GetCatalog().items, query).hits);
 }
 
 TEST_P(IvfSearchTest, OmitsHitsBelowTheMinimumScore) {

@@ -1,6 +1,7 @@
 #include "index/ivf/row_scanner.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "index/excluded_ids.h"
@@ -13,6 +14,12 @@ namespace {
 constexpr uint32_t kRunLength = 8;
 
 size_t GetSlack(size_t candidate_count) { return candidate_count / 32; }
+
+uint64_t GetId(const EstimatedRow& row) { return row.segment->GetIds()[row.row]; }
+
+const BlockedRowCache& GetBlockedRows(const EstimatedRow& row) {
+  return row.segment->GetIndex<IvfIndex>().GetBlockedRows();
+}
 
 }  // namespace
 
@@ -32,8 +39,12 @@ void RowScanner::StartQuery(const Quantizer& quantizer, const ProjectedQuery& qu
   candidate_count_ = candidate_count;
   exclusions_ = exclusions;
   kernel_query_.AssignVector(quantizer.GetProjection().metric, query.vector);
-  queued_count_ = 0;
   scanned_row_count_ = 0;
+  DiscardCandidates();
+}
+
+void RowScanner::DiscardCandidates() {
+  queued_count_ = 0;
   threshold_ = kLowestKey;
   candidates_.clear();
 }
@@ -125,10 +136,50 @@ void RowScanner::AddCandidates(std::span<const uint32_t> indexes) {
     candidate.row = (code - codes.data()) / kernel_query_.code_size_bytes;
     candidate.key = keys_[indexes[i]];
   }
-  if (exclusions_ == nullptr) return;
-  EraseExcludedIds(*exclusions_, candidates_, old_count, [](const EstimatedRow& candidate) {
-    return candidate.segment->GetIds()[candidate.row];
-  });
+  if (exclusions_ != nullptr) EraseExcludedCandidates(*exclusions_, old_count);
+}
+
+void RowScanner::EraseExcludedCandidates(const SearchQuery& exclusions, size_t begin) {
+  SearchQuery id_lists = exclusions;
+  if (exclusions.blocked_id_set != nullptr) {
+    EraseBlockedCandidates(*exclusions.blocked_id_set, begin);
+    id_lists.blocked_ids = {};
+    id_lists.blocked_id_set = nullptr;
+  }
+  EraseExcludedIds(id_lists, candidates_, begin, GetId);
+}
+
+void RowScanner::EraseBlockedCandidates(const IdSet& blocked_ids, size_t begin) {
+  using RowState = BlockedRowCache::RowState;
+  const std::span<EstimatedRow> candidates = std::span(candidates_).subspan(begin);
+  for (const EstimatedRow& candidate : candidates) {
+    GetBlockedRows(candidate).PrefetchRow(candidate.row);
+  }
+  // A null segment marks a candidate for erasure.
+  uncached_candidates_.clear();
+  for (EstimatedRow& candidate : candidates) {
+    const RowState state = GetBlockedRows(candidate).GetState(candidate.row, blocked_ids);
+    if (state == RowState::kBlocked) {
+      candidate.segment = nullptr;
+    } else if (state == RowState::kUnknown) {
+      __builtin_prefetch(&candidate.segment->GetIds()[candidate.row]);
+      uncached_candidates_.push_back(&candidate);
+    }
+  }
+  for (size_t first = 0; first < uncached_candidates_.size(); first += kIdBatchSize) {
+    const size_t count = std::min(kIdBatchSize, uncached_candidates_.size() - first);
+    std::array<uint64_t, kIdBatchSize> ids;
+    for (size_t i = 0; i < count; ++i) ids[i] = GetId(*uncached_candidates_[first + i]);
+    const uint32_t blocked_mask = blocked_ids.FindIds({ids.data(), count});
+    for (size_t i = 0; i < count; ++i) {
+      EstimatedRow& candidate = *uncached_candidates_[first + i];
+      const bool is_blocked = ((blocked_mask >> i) & 1) != 0;
+      GetBlockedRows(candidate).StoreState(candidate.row, blocked_ids, is_blocked);
+      if (is_blocked) candidate.segment = nullptr;
+    }
+  }
+  const auto erased = std::ranges::remove(candidates, nullptr, &EstimatedRow::segment);
+  candidates_.resize(candidates_.size() - erased.size());
 }
 
 void RowScanner::ShrinkCandidates() {
@@ -155,6 +206,15 @@ void RowScanner::ShrinkCandidates() {
 std::span<EstimatedRow> RowScanner::SelectCandidates() {
   EstimateQueuedRows();
   ShrinkCandidates();
+  return candidates_;
+}
+
+std::optional<std::span<EstimatedRow>> RowScanner::SelectAllowedCandidates(
+    const SearchQuery& exclusions, size_t count) {
+  const size_t selected_count = SelectCandidates().size();
+  const size_t spare_count = std::max(selected_count, candidate_count_) - count;
+  EraseExcludedCandidates(exclusions, 0);
+  if (selected_count - candidates_.size() > spare_count) return std::nullopt;
   return candidates_;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -31,7 +32,10 @@ class RowScanner {
                   std::span<const Segment* const> segments, size_t candidate_count,
                   const SearchQuery* exclusions);
 
-  // A row may be scanned once per query.
+  // Forgets the rows scanned so far, but for their count.
+  void DiscardCandidates();
+
+  // A row may be scanned once per query, or again after DiscardCandidates.
   void ScanProbes(std::span<const Probe> probes);
   void ScanRow(const uint8_t* code, float cell_term) {
     codes_[queued_count_] = code;
@@ -42,6 +46,10 @@ class RowScanner {
   // Returns the `candidate_count` best rows so far and perhaps a few more, in the order of the
   // scan. The result is valid until the next call of any function.
   std::span<EstimatedRow> SelectCandidates();
+  // As SelectCandidates, but drops the rows that `exclusions` excludes. Returns nothing if they are
+  // more than the selection has room for beyond `count`, which is at most `candidate_count`.
+  std::optional<std::span<EstimatedRow>> SelectAllowedCandidates(const SearchQuery& exclusions,
+                                                                 size_t count);
   uint64_t GetScannedRowCount() const { return scanned_row_count_; }
 
  private:
@@ -50,6 +58,8 @@ class RowScanner {
   void QueueLists(std::span<const Probe> probes, const IvfIndex& index, const IvfIndex& next_index);
   void EstimateQueuedRows();
   void AddCandidates(std::span<const uint32_t> indexes);
+  void EraseExcludedCandidates(const SearchQuery& exclusions, size_t begin);
+  void EraseBlockedCandidates(const IdSet& blocked_ids, size_t begin);
   void ShrinkCandidates();
 
   InstructionSet instruction_set_;
@@ -72,6 +82,7 @@ class RowScanner {
   SortKey threshold_ = kLowestKey;
   std::vector<EstimatedRow> candidates_;
   std::vector<SortKey> candidate_keys_;
+  std::vector<EstimatedRow*> uncached_candidates_;
 };
 
 }  // namespace lockstep::index

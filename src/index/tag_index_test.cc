@@ -1,0 +1,57 @@
+#include "index/tag_index.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "index/testing/test_segment.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr size_t kRowCount = 1000;
+
+bool PassesFilter(const TestItem& item, const TagFilter& filter) {
+  const auto has_tag = [&](const std::string& tag) {
+    return std::ranges::find(item.tags, tag) != item.tags.end();
+  };
+  return std::ranges::all_of(filter.all_of, has_tag) &&
+         (filter.any_of.empty() || std::ranges::any_of(filter.any_of, has_tag)) &&
+         std::ranges::none_of(filter.none_of, has_tag);
+}
+
+TEST(TagIndexTest, FindsThePassingRowsOfRandomFilters) {
+  // Each row has a tag below 10, which is stored as a bitmap, and an even one that is not.
+  std::vector<TestItem> items = MakeGaussianItems(kRowCount, 1, 1);
+  for (TestItem& item : items) {
+    item.tags = {std::to_string(item.id % 7), std::to_string(10 + 2 * (item.id % 200))};
+  }
+  const TestSegment shard = BuildTestSegment({.dimension = 1}, items);
+  std::vector<uint64_t> scratch;
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw_tags = [&](size_t max_count) {
+      std::vector<std::string> tags(random() % 2 == 0 ? 0 : 1 + random() % max_count);
+      for (std::string& tag : tags) tag = std::to_string(random() % (random() % 4 == 0 ? 10 : 999));
+      if (random() % 2 == 0) std::ranges::sort(tags);
+      return tags;
+    };
+    const size_t max_count = seed % 2 == 0 ? 1 : 100;
+    const TagFilter filter = {draw_tags(1), draw_tags(max_count), draw_tags(max_count / 20 + 1)};
+    std::vector<uint64_t> expected((kRowCount + 63) / 64);
+    size_t expected_count = 0;
+    for (size_t row = 0; row < kRowCount; ++row) {
+      if (!PassesFilter(items[shard.segment->GetIds()[row]], filter)) continue;
+      expected[row / 64] |= uint64_t{1} << (row % 64);
+      ++expected_count;
+    }
+    const PassingRows passing = shard.segment->GetTags().FindPassingRows(filter, scratch);
+    ASSERT_EQ(std::vector(passing.bitmap.begin(), passing.bitmap.end()), expected)
+        << "seed " << seed;
+    ASSERT_EQ(passing.row_count, expected_count) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::index
