@@ -173,7 +173,8 @@ absl::StatusOr<Catalog> BuildCatalog(const CatalogOptions& options) {
 }
 
 std::vector<std::vector<index::Hit>> FindTrueHits(const Catalog& catalog, size_t query_count,
-                                                  uint32_t k, const index::TagFilter* filter) {
+                                                  uint32_t k, const index::TagFilter* filter,
+                                                  std::span<const uint64_t> blocked_ids) {
   std::vector<std::vector<index::Hit>> hits(query_count);
   std::mutex mutex;
   tbb::parallel_for(size_t{0}, catalog.segments.size(), [&](size_t shard) {
@@ -196,7 +197,10 @@ std::vector<std::vector<index::Hit>> FindTrueHits(const Catalog& catalog, size_t
     std::vector<index::SearchQuery> queries(query_count);
     std::unique_lock lock(mutex);
     for (size_t i = 0; i < query_count; ++i) {
-      queries[i] = {.segments = segments, .vector = catalog.GetTestQueries().GetRow(i), .limit = k};
+      queries[i] = {.segments = segments,
+                    .vector = catalog.GetTestQueries().GetRow(i),
+                    .limit = k,
+                    .blocked_ids = blocked_ids};
       if (hits[i].size() == k) queries[i].minimum_score = hits[i].back().score;
     }
     lock.unlock();

@@ -50,7 +50,8 @@ absl::StatusOr<Catalog> BuildCatalog(const CatalogOptions& options);
 
 // Returns the true best `k` hits of the first `query_count` test queries.
 std::vector<std::vector<index::Hit>> FindTrueHits(const Catalog& catalog, size_t query_count,
-                                                  uint32_t k, const index::TagFilter* filter);
+                                                  uint32_t k, const index::TagFilter* filter,
+                                                  std::span<const uint64_t> blocked_ids = {});
 
 using index::GetValue;
 

@@ -1,6 +1,7 @@
 // Builds an ivf version in memory, and prints recall and CPU time per query on one thread. Queries
 // are split into sub-queries and merged as a router does it. docs/benchmarks/index.md has results.
 
+#include <fmt/ranges.h>
 #include <oneapi/tbb/global_control.h>
 
 #include <CLI/CLI.hpp>
@@ -8,9 +9,10 @@
 #include <cmath>
 #include <ctime>
 #include <numeric>
-#include <unordered_set>
+#include <random>
 
 #include "catalog.h"
+#include "index/id_set.h"
 #include "index/query_planner.h"
 #include "index/searcher.h"
 
@@ -24,7 +26,28 @@ struct RunOptions {
   size_t batch_size = 4;
   size_t recall_query_count = 2000;
   size_t repeat_count = 1;
+  std::vector<size_t> blocked_row_counts;
 };
+
+struct Blocklist {
+  std::vector<uint64_t> ids;
+  index::IdSet id_set;
+};
+
+// Returns a list of the maximum size that holds `blocked_row_count` random rows of the catalog.
+Blocklist MakeBlocklist(const Catalog& catalog, size_t blocked_row_count) {
+  constexpr size_t kIdCount = 1'000'000;
+  std::vector<uint64_t> ids;
+  for (const auto& segment : catalog.segments) {
+    ids.insert(ids.end(), segment->GetIds().begin(), segment->GetIds().end());
+  }
+  uint64_t absent_id = std::ranges::max(ids);
+  std::ranges::shuffle(ids, std::mt19937_64(blocked_row_count));
+  ids.resize(std::min(ids.size(), blocked_row_count));
+  while (ids.size() < kIdCount) ids.push_back(++absent_id);
+  std::ranges::sort(ids);
+  return {ids, index::IdSet(ids)};
+}
 
 struct Costs {
   double plan_seconds = 0;
@@ -54,16 +77,16 @@ class Benchmark {
     }
   }
 
-  void PrintRows(const std::string& tag, size_t query_count) {
-    const index::TagFilter filter = {.all_of = {tag}};
-    const index::TagFilter* const used_filter = tag.empty() ? nullptr : &filter;
+  void PrintRows(const std::vector<std::string>& tags, size_t query_count) {
+    const index::TagFilter filter = {.all_of = tags};
+    const index::TagFilter* const used_filter = tags.empty() ? nullptr : &filter;
     const auto true_hits =
         FindTrueHits(catalog_, std::min(query_count, options_.recall_query_count),
                      std::ranges::max(options_.ks), used_filter);
     for (size_t repeat = 0; repeat < options_.repeat_count; ++repeat) {
       for (const uint32_t k : options_.ks) {
         for (const float multiplier : options_.effort_multipliers) {
-          fmt::print("| {} | {} | {} ", tag, k, multiplier);
+          fmt::print("| {} | {} | {} ", fmt::join(tags, " and "), k, multiplier);
           PrintRow({.k = k, .filter = used_filter, .effort_multiplier = multiplier}, query_count,
                    true_hits);
         }
@@ -71,7 +94,50 @@ class Benchmark {
     }
   }
 
+  // Prints the recall with the blocklist, and then its cost for the first queries after it has
+  // changed, for later ones, and for queries whose candidates have all been looked up before.
+  void PrintBlocklistRows(size_t blocked_row_count, size_t query_count) {
+    const index::PlanRequest request = {.k = options_.ks.front()};
+    Blocklist blocklist = MakeBlocklist(catalog_, blocked_row_count);
+    blocklist_ = &blocklist;
+    fmt::print("| {} blocked | {} | 1 ", blocked_row_count, request.k);
+    PrintRow(request, query_count,
+             FindTrueHits(catalog_, std::min(query_count, options_.recall_query_count), request.k,
+                          nullptr, blocklist.ids));
+    for (size_t repeat = 0; repeat < options_.repeat_count; ++repeat) {
+      blocklist = MakeBlocklist(catalog_, blocked_row_count);
+      PrintBlocklistCost("first queries", blocklist, request, std::min<size_t>(query_count, 1000));
+      PrintBlocklistCost("later queries", blocklist, request, query_count);
+      PrintBlocklistCost("repeated queries", blocklist, request, query_count);
+    }
+    blocklist_ = nullptr;
+  }
+
  private:
+  // Short blocks of queries with and without the blocklist alternate, so that other work on the
+  // machine slows both alike. A second pass swaps them.
+  void PrintBlocklistCost(std::string_view label, const Blocklist& blocklist,
+                          index::PlanRequest request, size_t query_count) {
+    constexpr size_t kBlockSize = 100;
+    std::vector<index::QueryPlan> plans;
+    for (size_t i = 0; i < query_count; ++i) {
+      request.vector = catalog_.GetTestQueries().GetRow(i);
+      plans.push_back(planner_->PlanQueries({&request, 1}).front());
+    }
+    std::array<Costs, 2> costs;
+    for (const size_t pass : {0, 1}) {
+      for (size_t i = 0; i < query_count; ++i) {
+        const size_t side = (i / kBlockSize + pass) % 2;
+        blocklist_ = side == 1 ? &blocklist : nullptr;
+        request.vector = catalog_.GetTestQueries().GetRow(i);
+        SearchNodes(request, plans[i].bytes, costs[side]);
+      }
+    }
+    fmt::print("{}: search {:.1f} us without the blocklist, {:+.1f} us with it\n", label,
+               1e6 * costs[0].search_seconds / query_count,
+               1e6 * (costs[1].search_seconds - costs[0].search_seconds) / query_count);
+  }
+
   void PrintRow(const index::PlanRequest& request, size_t query_count,
                 std::span<const std::vector<index::Hit>> true_hits) {
     // All planning comes first, because routers and nodes do not share caches.
@@ -134,6 +200,9 @@ class Benchmark {
                          .plan = plan,
                          .limit = limit,
                          .filter = request.filter});
+      if (blocklist_ == nullptr) continue;
+      queries.back().blocked_ids = blocklist_->ids;
+      queries.back().blocked_id_set = &blocklist_->id_set;
     }
     std::vector<index::SearchResult> results = Search(queries, costs);
     const auto merge_results = [&] {
@@ -162,6 +231,7 @@ class Benchmark {
   const RunOptions& options_;
   std::unique_ptr<index::QueryPlanner> planner_;
   std::vector<std::vector<const index::Segment*>> nodes_;
+  const Blocklist* blocklist_ = nullptr;
   index::Searcher searcher_;
 };
 
@@ -177,6 +247,9 @@ int RunBenchmark(int argument_count, char** arguments) {
   app.add_option("--shards", catalog_options.shard_count);
   app.add_flag("--skewed", catalog_options.is_skewed, "Shard by category");
   app.add_flag("--filters", catalog_options.has_tags, "Also measure tag filters");
+  app.add_option("--blocked-rows", options.blocked_row_counts,
+                 "Also measure blocklists of 1,000,000 ids with this many in the catalog")
+      ->delimiter(',');
   app.add_option("--calibration-queries", catalog_options.calibration_query_count);
   app.add_option("--queries", catalog_options.test_query_count);
   app.add_option("--recall", catalog_options.target_recall);
@@ -194,14 +267,18 @@ int RunBenchmark(int argument_count, char** arguments) {
       "| Filter | k | Effort | Mean recall | First percentile | Rows scanned | Plan bytes "
       "| Second rounds | Plan us | Search us |\n");
   Benchmark benchmark(catalog, options);
-  benchmark.PrintRows("", catalog_options.test_query_count);
+  benchmark.PrintRows({}, catalog_options.test_query_count);
+  for (const size_t count : options.blocked_row_counts) {
+    benchmark.PrintBlocklistRows(count, catalog_options.test_query_count);
+  }
   if (!catalog_options.has_tags) return 0;
+  const size_t query_count = std::min(catalog_options.test_query_count, 500U);
   for (const std::string_view kind : {"random", "correlated"}) {
     for (const int period : kTagPeriods) {
-      benchmark.PrintRows(fmt::format("{}-{}", kind, period),
-                          std::min(catalog_options.test_query_count, 500U));
+      benchmark.PrintRows({fmt::format("{}-{}", kind, period)}, query_count);
     }
   }
+  benchmark.PrintRows({"random-2", "correlated-2"}, query_count);
   return 0;
 }
 
