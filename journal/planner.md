@@ -47,6 +47,20 @@ The last change followed a first rollout that reported 143 of 144 replicas warm 
 which suggested an immediate rebalancing move: rounding errors add up, so that nodes with 11 and 12
 segments could tie.
 
+## A livelock that looked like a shortfall
+
+Simulation seeds 1575 and 3241 ended with a refusal for memory, in one case of 14 replicas while every old
+shard still had three. The first guess, that the solver chose moves that could not start, was wrong:
+discarding such targets changed nothing. A trace of the dry run showed that it never settled and stopped
+at its limit of 200 steps.
+
+To reach the floor, the solver evicted a third replica of the *next* version, and then, filling spare
+memory with extras, gave that replica another node. `StartWave` saw a move that fits in free memory,
+and started it as a whole wave. The next wave was solved anew and moved it back.
+
+A segment that loses a replica in a target now gets no extra in that target. Of 3,600 random rollouts
+(12 nodes, 9x skew, limits of 1.4x to 1.65x), one was refused before the change and none after it.
+
 ## Decisions about failures
 
 - If the next version cannot reach its floor, the planner trims nothing more. Trimming further would

@@ -24,8 +24,8 @@ build/release/simulation_test --large --gtest_filter='*Thousand*'  # 1,000 nodes
 
 Seeds 1 to 4,200 gave 167 simulated hours, 47,515 activations, 124,537 faults and 8.1 million checked
 answers, with no violated promise. Two of them (1575 and 3241; 12 nodes, 9x skew) failed because the final
-rollout was refused for memory. That is open: a shortfall of 14 replicas in seed 1575 suggests a false
-refusal. Discarding targets whose moves cannot start changed neither seed. The 1,000-node run passed with 4 activations and 2 faults.
+rollout was refused for memory: a livelock of [the planner](planner.md#a-livelock-that-looked-like-a-shortfall),
+since fixed. The 1,000-node run passed with 4 activations and 2 faults.
 
 ## Bugs that it found
 
@@ -36,6 +36,7 @@ refusal. Discarding targets whose moves cannot start changed neither seed. The 1
 | Restoring the active version's zone spread evicted the previous version's floor | 112 |
 | One write repaired the active version at the expense of the previous one, and rolled back to that one | 221 |
 | A draining node that restarted dropped replicas that the floor still needed | 1191 |
+| Staging moved an extra replica back and forth, and the dry run reported that as a shortfall | 1575 |
 
 ## Planted bugs
 

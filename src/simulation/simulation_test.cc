@@ -39,6 +39,11 @@ TEST(SimulationTest, KeepsThePromises) {
   EXPECT_GT(total.fault_count, 0);
 }
 
+// In these scenarios, staging evicts an extra replica of the next version to reach the floor.
+TEST(SimulationTest, RollsOutSkewedShardsThatDisplaceTheirOwnExtras) {
+  for (const uint64_t seed : {1575, 3241}) EXPECT_OK(RunSimulation(DrawScenario(seed))) << seed;
+}
+
 TEST(SimulationTest, EqualSeedsGiveEqualRuns) {
   const absl::StatusOr<Outcome> first = RunSimulation(DrawScenario(1));
   const absl::StatusOr<Outcome> second = RunSimulation(DrawScenario(1));

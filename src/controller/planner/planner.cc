@@ -120,7 +120,7 @@ struct StagingTarget {
 };
 
 StagingTarget SolveStaging(const Placement& placement) {
-  const std::vector<SegmentIndex> changed = SelectSegments(placement, [&](SegmentIndex segment) {
+  std::vector<SegmentIndex> changed = SelectSegments(placement, [&](SegmentIndex segment) {
     return placement.IsGoal(segment) && !placement.IsInUse(segment);
   });
   if (Solver solver(placement);
@@ -138,6 +138,11 @@ StagingTarget SolveStaging(const Placement& placement) {
       const Shortfall shortfall = PlaceStagedFloor(solver, depth);
       if (shortfall.replica_count == 0) {
         solver.RestoreEvictedReplicas();
+        // An evicted extra that got another node would be a move. A move keeps its source until
+        // the next wave, which is solved anew and can move the replica back.
+        std::erase_if(changed, [&](SegmentIndex segment) {
+          return solver.GetTarget().CountHeld(segment) < placement.CountHeld(segment);
+        });
         PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict);
         return {solver.GetTarget(), {}};
       }

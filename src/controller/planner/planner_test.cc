@@ -139,6 +139,18 @@ TEST(PlannerTest, NineFoldSkewFitsAtOnePointFourTimesSteadyMemory) {
   }
 }
 
+// The sixth rollout evicts an extra replica of the next version to reach the floor.
+TEST(PlannerTest, StagingDoesNotMoveAnEvictedExtraReplica) {
+  constexpr uint64_t kSeed = 207;
+  TestCluster cluster =
+      StartCluster(12, 1.55, MakeCandidate("v1", "a", MakeSkewedSizes(24, 9, kSeed)));
+  for (uint64_t round = 1; round <= 6; ++round) {
+    const std::vector<uint64_t> sizes = MakeSkewedSizes(24, 9, (7 * kSeed) + round);
+    ASSERT_OK(cluster.CompleteRollout(MakeCandidate(fmt::format("w{}", round), "b", sizes)));
+    ExpectReplicasInDistinctZones(cluster);
+  }
+}
+
 TEST(PlannerTest, SingleReplicaNodesNeedTwiceTheMemoryOrSpareNodes) {
   TestCluster doubled = StartCluster(144, 2);
   EXPECT_OK(doubled.CompleteRollout(MakeEvenVersion("v2", 1)));
