@@ -33,6 +33,11 @@ Records are kept per cluster id. Inheriting them would give a new test cluster a
 ignoring them would serve blocked items after a total loss. The first version only warned. A new
 cluster now refuses its first rollout until the operator chooses.
 
+`up` first chose "ignore" on the operator's behalf, so that a new directory on an old store served items that
+had been taken down. A refusal would be safe but would stop every second `up` of a development store. It now
+copies the union of the other clusters' lists, without their epochs, as its own record 1. The union can block
+an id that a later cluster had unblocked; that error is visible in `blocklist list` and harms nobody.
+
 ## Wrong guesses
 
 The fault suite and code review found these.

@@ -36,7 +36,7 @@ blocklist, memory or what a command reports.
 | 9 | P7, P8 | `old_disk control_plane`, seed 13 | An etcd backup also holds the nodes' old reports. The leader took them as evidence, and made every replica unroutable for about 100 ms in 3 of 6 restores. | Node reports from before the adopted table are ignored. |
 | 10 | Blocklist | Reading | A paused leader could append an old removal after a later, acknowledged addition. | It checks its leadership after reading the record, so create-if-absent fences the append. |
 | 11 | P10 | Reading | A label was compared only with the active version, so a mislabelled version in the previous space passed. | It is also compared with the rollback target. |
-| 12 | Blocklist | Reading the defaults | A new cluster on an old store only warned that it did not apply the old blocklist. | It refuses the first rollout without `--recover-cluster-id` or `--ignore-other-blocklists`. `up` sets the latter. |
+| 12 | Blocklist | Reading the defaults | A new cluster on an old store only warned that it did not apply the old blocklist. | It refuses the first rollout without `--recover-cluster-id` or `--ignore-other-blocklists`. `up` set the latter, which still served the items; it now inherits the list. |
 | 13 | P8 | Reading | A node's `/readyz` ignored the previous version and loads that were being retried, so a rolling restart could stop a shard's last replica. The suite's small segments load too fast to show it. | It waits for both. |
 | 14 | P8 | `pause router` just after the other's restart | While one router hung, the client never retried the other, which had failed in its reconnection backoff. | It retries. |
 

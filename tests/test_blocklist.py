@@ -70,6 +70,41 @@ def test_survives_a_kill_of_every_process_and_the_loss_of_etcd(cluster, version)
     check_routers(cluster, version, blocked_ids)
 
 
+def test_new_cluster_inherits_the_blocklists_in_its_store(cluster, version, start_cluster):
+    best_ids = cluster.search(QUERY, 20).ids
+    cluster.run_command("blocklist", "add", *best_ids[:10])
+    cluster.stop()
+    unrestricted = start_cluster(controller_flag=["--ignore-other-blocklists"])
+    unrestricted.run_command("rollout", "v1")
+    check_routers(unrestricted, version, [])
+    unrestricted.run_command("blocklist", "add", *best_ids[5:])
+    unrestricted.stop()
+
+    successor = start_cluster()
+    successor.run_command("rollout", "v1")
+    check_routers(successor, version, best_ids)
+    assert list_blocked_ids(successor) == sorted(best_ids)
+
+
+def test_removal_of_inherited_ids_survives_a_restart(cluster, start_cluster):
+    cluster.run_command("blocklist", "add", 1, 2)
+    successor = start_cluster()
+    successor.run_command("blocklist", "remove", 1, 2)
+    successor.controllers[0].restart()
+    assert list_blocked_ids(successor) == []
+    assert list_blocked_ids(cluster) == [1, 2]
+
+
+def test_unreadable_inherited_blocklist_refuses_the_rollout(cluster, store, start_cluster):
+    files = set(store.path.rglob("*"))
+    cluster.run_command("blocklist", "add", 1)
+    cluster.stop()
+    [blob] = [path for path in set(store.path.glob("blobs/**/*")) - files if path.is_file()]
+    blob.unlink()
+    error = start_cluster().run_command("rollout", "v1", expected_status=1).stderr
+    assert "cannot inherit the blocklist" in error
+
+
 def test_holds_a_million_ids_from_a_crlf_file(cluster, version, tmp_path):
     blocked_ids = np.random.default_rng(0).integers(2**40, 2**64, 1_000_000, dtype=np.uint64)
     blocked_ids[:2800] = np.arange(2800)

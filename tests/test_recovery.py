@@ -87,7 +87,7 @@ def test_store_restores_a_cluster_that_lost_every_disk(start_active_cluster):
     cluster_id = advance_to_epoch_2(cluster)
     for process in cluster.processes.values():
         process.erase_data()
-    cluster.controllers[0].argv.remove("--ignore-other-blocklists")
+    cluster.controllers[0].argv.remove("--inherit-other-blocklists")
     for role in ["etcd", "controller", "node", "router"]:
         for process in cluster.list_processes(role):
             process.restart()

@@ -34,9 +34,11 @@ CommandRunner ConfigureController(CLI::App& command) {
   command.add_option(
       "--recover-cluster-id", options->archive.recovered_cluster_id,
       "After the loss of etcd and of every disk, continue this cluster from the store");
-
+  command.add_flag("--inherit-other-blocklists", options->archive.inherits_other_blocklists,
+                   "Start a new cluster with the ids that other clusters in the store block");
   command.add_flag("--ignore-other-blocklists", options->archive.ignores_other_blocklists,
-                   "Let a new cluster start although the store holds another cluster's blocklist");
+                   "Let a new cluster serve the ids that other clusters in the store block; "
+                   "overrides --inherit-other-blocklists");
 
   return [options, &policy, min_replicas]() -> absl::Status {
     if (min_replicas->empty()) policy.min_replicas = std::min(policy.min_replicas, policy.replicas);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "cluster/blocklist.h"
 #include "common/process.h"
@@ -64,8 +65,9 @@ absl::Status Archive::RecoverState() {
   const std::scoped_lock lock(update_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(table));
   const std::pair key(state->term, table.cluster_id());
-  if (table.number() == 0 || key == recovered_term_and_cluster_) return absl::OkStatus();
+  if (key == recovered_term_and_cluster_) return absl::OkStatus();
 
   const bool continues_other = table.epoch() == 0 && !options_.recovered_cluster_id.empty();
   internal::RoutingTable saved;
@@ -81,6 +83,9 @@ absl::Status Archive::RecoverState() {
   }
   if (status.ok()) LOCKSTEP_RETURN_IF_ERROR(leader_.OfferTable(std::move(saved)));
   LOCKSTEP_RETURN_IF_ERROR(RecoverBlocklist());
+  if (options_.inherits_other_blocklists && !options_.ignores_other_blocklists) {
+    LOCKSTEP_RETURN_IF_ERROR(InheritBlocklists());
+  }
   recovered_term_and_cluster_ = key;
   return absl::OkStatus();
 }
@@ -90,37 +95,18 @@ absl::StatusOr<uint64_t> Archive::UpdateBlocklist(const v1::UpdateBlocklistReque
   const std::scoped_lock lock(update_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
-  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(table));
   if (FindAppliedCommand(table, request.header().request_id()) != nullptr) {
     return table.blocklist().size_bytes() / sizeof(uint64_t);
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(table, request.header()));
-  LOCKSTEP_ASSIGN_OR_RETURN(internal::BlocklistRecord record, ReadBlocklistRecord(table));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::BlocklistRecord record, ReadBlocklistRecord(table));
   // A deposed leader must not edit its successor's record. From here on, the sequence number
   // fences.
   LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
   LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ReadIds(record));
   ids = EditIds(std::move(ids), request);
-  if (ids.size() > cluster::kMaxBlockedIdCount) {
-    return absl::ResourceExhaustedError(
-        fmt::format("the blocklist would have {} ids; the limit is {}", ids.size(),
-                    cluster::kMaxBlockedIdCount));
-  }
-  record.set_sequence(record.sequence() + 1);
-  record.clear_blob();
-  if (!ids.empty()) {
-    const auto blob = store::PutBlob(store_, cluster::SerializeBlockedIds(ids));
-    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(blob.status()));
-    *record.mutable_blob() = *blob;
-  }
-  const absl::Status status =
-      OpenBlocklistLog(store_, table.cluster_id()).AppendRecord(record.sequence(), record);
-  if (absl::IsAlreadyExists(status)) {
-    return absl::UnavailableError("another controller has changed the blocklist");
-  }
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
-  LOCKSTEP_RETURN_IF_ERROR(
-      CommitBlocklist(leader_, table.cluster_id(), request.header().request_id(), record));
+  LOCKSTEP_RETURN_IF_ERROR(WriteBlocklist(table.cluster_id(), request.header().request_id(),
+                                          record.sequence() + 1, ids));
   return ids.size();
 }
 
@@ -129,7 +115,6 @@ absl::StatusOr<std::vector<uint64_t>> Archive::ListBlockedIds() {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   internal::BlocklistRecord record;
   const internal::RoutingTable& table = *state->snapshot.table;
-  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(table));
   if (table.has_blocklist()) *record.mutable_blob() = table.blocklist();
   return ReadIds(record);
 }
@@ -137,25 +122,18 @@ absl::StatusOr<std::vector<uint64_t>> Archive::ListBlockedIds() {
 absl::Status Archive::CheckOtherBlocklists() {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
-  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(table));
-  if (table.epoch() > 0 || options_.ignores_other_blocklists) return absl::OkStatus();
-  const auto objects = store_.ListObjects(std::string(store::kControlPrefix));
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
-  for (const store::ObjectInfo& object : *objects) {
-    const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();
-    const std::string cluster_id = directory.parent_path().filename();
-    if (directory.filename() != "blocklist" || cluster_id == table.cluster_id()) continue;
-    internal::BlocklistRecord record;
-    LOCKSTEP_RETURN_IF_ERROR(
-        MapStoreError(OpenBlocklistLog(store_, cluster_id).ReadLatest(record)));
-    if (!record.has_blob()) continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "this cluster is new, and the store holds the blocklist of cluster {0}; restart the "
-        "controllers with --recover-cluster-id {0} to continue that cluster, or with "
-        "--ignore-other-blocklists to serve the items that it blocks",
-        cluster_id));
+  if (table.epoch() > 0 || options_.inherits_other_blocklists ||
+      options_.ignores_other_blocklists) {
+    return absl::OkStatus();
   }
-  return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto records, ReadOtherBlocklists(table.cluster_id()));
+  if (records.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "this cluster is new, and the store holds the blocklist of cluster {0}; restart the "
+      "controllers with --recover-cluster-id {0} to continue that cluster, with "
+      "--inherit-other-blocklists to block the same items, or with --ignore-other-blocklists to "
+      "serve them",
+      records.begin()->first));
 }
 
 absl::Status Archive::GetStoreStatus() const {
@@ -172,7 +150,7 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const absl::StatusOr<LeaderStatePointer> state =
         leader_.WaitForState(kPollInterval, has_new_epoch);
-    if (!state.ok()) {
+    if (!state.ok() || !CheckClusterExists(*(*state)->snapshot.table).ok()) {
       SleepFor(kPollInterval, stop_token);
       continue;
     }
@@ -204,6 +182,66 @@ absl::Status Archive::RecoverBlocklist() {
   if (record.sequence() == table.controller().blocklist_sequence()) return absl::OkStatus();
   return CommitBlocklist(leader_, table.cluster_id(),
                          fmt::format("recover-blocklist-{}", record.sequence()), record);
+}
+
+absl::Status Archive::InheritBlocklists() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const internal::RoutingTable& table = *state->snapshot.table;
+  if (table.epoch() > 0 || table.controller().blocklist_sequence() > 0) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto records, ReadOtherBlocklists(table.cluster_id()));
+  if (records.empty()) return absl::OkStatus();
+  std::set<uint64_t> inherited_ids;
+  for (const auto& [cluster_id, record] : records) {
+    const absl::StatusOr<std::vector<uint64_t>> ids = ReadIds(record);
+    LOCKSTEP_RETURN_IF_ERROR(
+        AddContext(ids.status(), fmt::format("cannot inherit the blocklist of cluster {0} (to "
+                                             "discard it, delete {1}{0}/ from the store)",
+                                             cluster_id, store::kControlPrefix)));
+    inherited_ids.insert(ids->begin(), ids->end());
+  }
+  spdlog::warn("inheriting {} blocked ids from {} other clusters in the store",
+               inherited_ids.size(), records.size());
+  return WriteBlocklist(table.cluster_id(), "inherit-blocklists", 1,
+                        {inherited_ids.begin(), inherited_ids.end()});
+}
+
+absl::Status Archive::WriteBlocklist(const std::string& cluster_id, const std::string& request_id,
+                                     uint64_t sequence, const std::vector<uint64_t>& ids) {
+  if (ids.size() > cluster::kMaxBlockedIdCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the blocklist would have {} ids; the limit is {}", ids.size(),
+                    cluster::kMaxBlockedIdCount));
+  }
+  internal::BlocklistRecord record;
+  record.set_sequence(sequence);
+  if (!ids.empty()) {
+    const auto blob = store::PutBlob(store_, cluster::SerializeBlockedIds(ids));
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(blob.status()));
+    *record.mutable_blob() = *blob;
+  }
+  const absl::Status status = OpenBlocklistLog(store_, cluster_id).AppendRecord(sequence, record);
+  if (absl::IsAlreadyExists(status)) {
+    return absl::UnavailableError("another controller has changed the blocklist");
+  }
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
+  return CommitBlocklist(leader_, cluster_id, request_id, record);
+}
+
+absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> Archive::ReadOtherBlocklists(
+    const std::string& cluster_id) {
+  const auto objects = store_.ListObjects(std::string(store::kControlPrefix));
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
+  std::map<std::string, internal::BlocklistRecord> records;
+  for (const store::ObjectInfo& object : *objects) {
+    const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();
+    const std::string other_id = directory.parent_path().filename();
+    if (directory.filename() != "blocklist" || other_id == cluster_id || records.contains(other_id))
+      continue;
+    LOCKSTEP_RETURN_IF_ERROR(
+        MapStoreError(OpenBlocklistLog(store_, other_id).ReadLatest(records[other_id])));
+  }
+  std::erase_if(records, [](const auto& entry) { return !entry.second.has_blob(); });
+  return records;
 }
 
 // The store is ahead of the table after an interrupted update, and behind it after a restore.

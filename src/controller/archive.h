@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -13,6 +14,9 @@ namespace lockstep::controller {
 struct ArchiveOptions {
   // Unless this is empty, a cluster that has never activated a version continues this one.
   std::string recovered_cluster_id;
+  // A new cluster starts with the union of the other clusters' blocklists.
+  bool inherits_other_blocklists = false;
+  // A new cluster starts with an empty blocklist. Overrides inherits_other_blocklists.
   bool ignores_other_blocklists = false;
 };
 
@@ -24,7 +28,8 @@ class Archive {
   // `leader` and `store` must outlive the archive.
   Archive(Leader& leader, store::Store& store, ArchiveOptions options);
 
-  // Applies what the store has and the table lacks. Reads the store once per term.
+  // Applies what the store has and the table lacks. Reads the store once per term. Fails with
+  // UNAVAILABLE until the cluster exists.
   absl::Status RecoverState();
 
   // Returns the number of blocked ids once the change is durable in the store and in etcd.
@@ -32,7 +37,8 @@ class Archive {
   absl::StatusOr<std::vector<uint64_t>> ListBlockedIds();
 
   // Fails if this is a new cluster on a store in which another one has blocked items, because that
-  // is what a cluster looks like after it has lost every disk.
+  // is what a cluster looks like after it has lost every disk. Passes if the options say what to do
+  // with those items.
   absl::Status CheckOtherBlocklists();
 
   // Returns the error of the last background save or recovery.
@@ -42,7 +48,14 @@ class Archive {
   void RunLoop(const std::stop_token& stop_token);
   absl::Status SaveTable(const internal::RoutingTable& table);
   absl::Status RecoverBlocklist();
+  absl::Status InheritBlocklists();
 
+  // Makes `ids` the blocklist with the number `sequence`, first in the store and then in etcd.
+  absl::Status WriteBlocklist(const std::string& cluster_id, const std::string& request_id,
+                              uint64_t sequence, const std::vector<uint64_t>& ids);
+  // Returns, by cluster id, the current records that block any id, except that of `cluster_id`.
+  absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlocklists(
+      const std::string& cluster_id);
   absl::StatusOr<internal::BlocklistRecord> ReadBlocklistRecord(
       const internal::RoutingTable& table);
   absl::StatusOr<std::vector<uint64_t>> ReadIds(const internal::BlocklistRecord& record);

@@ -85,8 +85,8 @@ Arguments ListRoleFlags(const ClusterOptions& options, const MachineResources& m
             FormatFlag("min-replicas", options.min_replica_count != 0
                                            ? options.min_replica_count
                                            : std::min(2U, options.replica_count)),
-            // A new directory is a new cluster by intent.
-            "--ignore-other-blocklists"};
+            // A new directory is a new cluster by intent, but a takedown still applies.
+            "--inherit-other-blocklists"};
   }
   if (spec.role == Role::kRouter) {
     return {FormatFlag("peer-port", internal_port),

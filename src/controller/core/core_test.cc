@@ -322,6 +322,23 @@ TEST_F(CoreTest, TableSizeIsBoundedOverManyCutovers) {
   EXPECT_LT(GetTable().ByteSizeLong(), size_bytes * 1.05);
 }
 
+TEST(FirstActivationTest, WaitsForTheRoutersToApplyTheBlocklist) {
+  TestCluster cluster(3);
+  internal::BlocklistRecord record;
+  record.set_sequence(1);
+  record.mutable_blob()->set_digest("blocklist");
+  ASSERT_OK(cluster.ApplyCommand([&](Draft& draft) {
+    ApplyBlocklist(draft, record);
+    return 0;
+  }));
+  ASSERT_OK(cluster.BeginRollout(MakeVersion("v1", "a")));
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetTable().epoch(), 0);
+  for (auto& [name, router] : cluster.routers) router.report.set_blocklist_digest("blocklist");
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetTable().epoch(), 1);
+}
+
 TEST(AdoptTableTest, AdoptsOnlyATableThatProvesLostWrites) {
   const auto make_table = [](const std::string& cluster_id, uint64_t epoch, uint64_t write_count) {
     internal::RoutingTable table;

@@ -109,7 +109,11 @@ std::string DescribeMissingReplicas(const Draft& draft, const internal::VersionE
 std::string DescribeUnpreparedRouters(const Draft& draft, const internal::VersionEntry& version) {
   std::vector<std::string> names;
   for (const auto& [name, router] : draft.reports.routers) {
-    if (std::ranges::count(router->prepared_manifest_digests(), version.manifest().digest()) == 0) {
+    // An inherited blocklist must apply to the first query.
+    const bool lacks_blocklist =
+        draft.table.epoch() == 0 && router->blocklist_digest() != draft.table.blocklist().digest();
+    if (lacks_blocklist ||
+        std::ranges::count(router->prepared_manifest_digests(), version.manifest().digest()) == 0) {
       names.push_back(name);
     }
   }
