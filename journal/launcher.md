@@ -34,10 +34,22 @@ With 144 nodes and three etcd members, on 32 shared cores at a load average near
 6.3 s, a rollout of one million SIFT descriptors complete after 7.0 s, stopped after 1.5 s. All 200 top-300
 answers equalled a float64 brute-force search in ids and scores, 698 tied scores included.
 
-The first version refused to resume if one etcd member had lost its directory, because started with the others
-it could vote under its old id from an empty log. `up` now removes that member and adds it again. `argv` keeps
-etcd's default `--initial-cluster-state=new`, because `existing` would make a restart impossible after all
-members have lost their data. etcd itself refuses such a restart of one member while it can reach a peer.
+## An etcd member without its log
+
+The first version refused to resume if one etcd member had lost its directory. The second had `up` remove and
+add that member, but left `argv` and the systemd unit to etcd's own checks. Both were wrong guesses:
+
+| Arguments of the empty member | etcd 3.4 |
+|---|---|
+| `--initial-cluster-state=new` | Refuses only if it reaches a peer while starting. Otherwise it derives its old id from the arguments. |
+| `--initial-cluster-state=existing`, the unit's supposedly safe default | Takes its old id from any peer. In a test it elected a stale member while the only member with an acknowledged write was down. |
+
+A marker file cannot tell a first start from a lost disk, because it is lost too, and a flag for the first
+start is left in place by mistake and prevents a restart from `argv` after the loss of all members. So
+`lockstep etcd` asks the others. Without a log it serves its state on the peer port, and starts only when a
+quorum has given it a new id, or when every member reports that it has no log. A second state, `ready`,
+keeps a member from starting etcd before the others have seen it empty. The price: a first start needs all
+members, not a majority.
 
 ## Wrong first choices in the admin commands
 

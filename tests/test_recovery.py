@@ -1,9 +1,10 @@
 """The procedures of docs/recovery.md."""
 
+import re
 import shutil
 
 import pytest
-from harness import BackgroundLoad, make_catalog, make_queries, wait_until
+from harness import REPOSITORY, BackgroundLoad, make_catalog, make_queries, run_lockstep, wait_until
 from harness.etcd import get_flag, restore_etcd_member, run_etcdctl
 from harness.replicas import has_replica_count
 
@@ -45,24 +46,83 @@ def start_active_cluster(store, start_cluster):
     return start
 
 
+def get_member_ids(member):
+    rows = [line.split(", ") for line in run_etcdctl(member, "member", "list").stdout.splitlines()]
+    return {row[2]: row[0] for row in rows}
+
+
 def test_member_that_lost_its_disk_is_replaced(start_active_cluster):
     cluster = start_active_cluster(etcd_members=3, controllers=2)
     lost, survivor, third = cluster.etcd_members
+    old_id = get_member_ids(survivor)[lost.name]
     with BackgroundLoad(cluster, QUERIES) as load:
         lost.erase_data()
         cluster_id = advance_to_epoch_2(cluster)
-        members = run_etcdctl(survivor, "member", "list").stdout.splitlines()
-        member_id = next(line.split(",")[0] for line in members if f" {lost.name}," in line)
-        peer_urls = get_flag(lost, "listen-peer-urls").replace("listen-", "")
-        # etcd refuses a change of membership until its members have been connected for 5 s.
-        for change in [["remove", member_id], ["add", lost.name, peer_urls]]:
-            wait_until(
-                lambda c=change: run_etcdctl(survivor, "member", *c, check=False).returncode == 0
-            )
-        lost.restart("--initial-cluster-state=existing")
+        lost.restart()
+        assert get_member_ids(lost)[lost.name] != old_id
         third.kill()
         check_continuation(cluster, cluster_id)
     assert load.check_answers() <= {"v1", "v2"}
+
+
+@pytest.mark.parametrize("initial_state", ["new", "existing"])
+def test_member_that_lost_its_disk_does_not_elect_a_stale_member(start_cluster, initial_state):
+    lost, current, stale = start_cluster(etcd_members=3).etcd_members
+    stale.kill()
+    wait_until(lambda: run_etcdctl(current, "put", "key", "value", check=False).returncode == 0)
+    lost.erase_data()
+    current.kill()
+    # etcd's own check of "new" needs a running peer, and "existing" needs one to start at all.
+    if initial_state == "existing":
+        stale.restart(wait_until_ready=False)
+        wait_until(lambda: stale.read_log().count("serving peer traffic") == 2, "the peer port")
+    lost.restart(f"--initial-cluster-state={initial_state}", wait_until_ready=False)
+    wait_until(lambda: "has no etcd log" in lost.read_log(), "the first warning")
+    if initial_state == "new":
+        stale.restart(wait_until_ready=False)
+    wait_until(lambda: lost.read_log().count("has no etcd log") >= 3, "several election timeouts")
+    assert not stale.is_ready()
+
+    current.restart()
+    wait_until(lost.is_ready, "the replacement")
+    assert run_etcdctl(lost, "get", "key").stdout.split() == ["key", "value"]
+
+
+def test_systemd_unit_starts_and_replaces_members_configured_by_variables(start_cluster):
+    unit = (REPOSITORY / "deploy/systemd/lockstep-etcd.service").read_text()
+    _, *arguments = re.search(r"^ExecStart=(.*)", unit, re.MULTILINE)[1].split()
+    cluster = start_cluster(etcd_members=3)
+    names = ["name", "initial-cluster", "initial-advertise-peer-urls", "advertise-client-urls"]
+    names += [f"listen-{kind}-urls" for kind in ["peer", "client", "metrics"]]
+    for member in cluster.etcd_members:
+        member.erase_data()
+        variables = [
+            f"ETCD_{name.upper().replace('-', '_')}={get_flag(member, name).partition('=')[2]}"
+            for name in names
+        ]
+        variables.append("ETCD_INITIAL_CLUSTER_STATE=new")
+        data_flag = get_flag(member, "data-dir")
+        member.argv = ["/usr/bin/env", *variables, member.argv[0], *arguments, data_flag]
+    start_members(cluster)
+    lost = cluster.etcd_members[0]
+    old_id = get_member_ids(lost)[lost.name]
+    lost.erase_data()
+    lost.restart()
+    assert get_member_ids(lost)[lost.name] != old_id
+
+
+@pytest.mark.parametrize(
+    ("flag", "message"),
+    [
+        ("--data-dir=", "--data-dir=VALUE"),
+        ("--name=b", "including b"),
+        ("--listen-peer-urls=2380", "must be one URL"),
+    ],
+)
+def test_etcd_command_names_an_invalid_setting(tmp_path, flag, message):
+    flags = ["--name=a", f"--data-dir={tmp_path}", "--listen-peer-urls=http://127.0.0.1:0"]
+    flags += ["--initial-cluster=a=http://127.0.0.1:0", flag]
+    assert message in run_lockstep("etcd", "--", *flags, expected_status=1).stderr
 
 
 @pytest.mark.parametrize("backup", ["old", "none"])

@@ -1,7 +1,6 @@
 #include "launcher/cluster_directory.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -31,15 +30,13 @@ absl::Status ResolvePaths(ClusterOptions& options) {
   }
   if (options.lockstep_binary.empty()) options.lockstep_binary = "/proc/self/exe";
   LOCKSTEP_ASSIGN_OR_RETURN(options.lockstep_binary, ResolvePath(options.lockstep_binary));
-  if (options.etcd_binary.empty()) {
-    options.etcd_binary = options.lockstep_binary.parent_path() / "libexec" / "etcd";
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(options.etcd_binary, ResolvePath(options.etcd_binary));
-  if (access(options.etcd_binary.c_str(), X_OK) != 0) {
-    return MakeErrnoStatus(
-        fmt::format("cannot execute --etcd-binary {}", options.etcd_binary.string()));
-  }
+  LOCKSTEP_ASSIGN_OR_RETURN(options.etcd_binary,
+                            FindEtcdBinary(options.etcd_binary, options.lockstep_binary));
   return absl::OkStatus();
+}
+
+bool HasEtcdData(const ProcessSpec& spec) {
+  return spec.role == Role::kEtcd && HasEtcdLog(spec.data_directory);
 }
 
 // LockDirectory reports busy, but a cluster's directory does not become free by waiting.
@@ -69,6 +66,10 @@ absl::Status CheckEtcdCanResume(const ClusterDirectory& cluster, const SavedClus
     return absl::FailedPreconditionError(
         fmt::format("only {} of {} etcd members have their data, which is no quorum; {}",
                     intact_count, options.etcd_member_count, remedy));
+  }
+  for (const ProcessSpec& spec : cluster.specs) {
+    if (spec.role != Role::kEtcd || HasEtcdData(spec)) continue;
+    spdlog::warn("{} has lost its data and joins etcd as a new member", spec.name);
   }
   return absl::OkStatus();
 }

@@ -31,6 +31,10 @@ std::string GetAddress(const ProcessSpec& spec, uint16_t port_offset) {
   return FormatAddress({.port = static_cast<uint16_t>(spec.first_port + port_offset)});
 }
 
+std::string GetEtcdPeerUrl(const ProcessSpec& member, const SecretPaths& secrets) {
+  return FormatUrl(GetAddress(member, kInternalPortOffset), secrets);
+}
+
 uint32_t DivideRoundingUp(uint32_t dividend, uint32_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
@@ -47,7 +51,10 @@ Arguments MakeEtcdArgv(const ClusterOptions& options, const SecretPaths& secrets
     members.push_back(fmt::format("{}={}", member.name, GetEtcdPeerUrl(member, secrets)));
   }
   Arguments argv = {
-      options.etcd_binary.string(),
+      options.lockstep_binary.string(),
+      "etcd",
+      FormatFlag("etcd-binary", options.etcd_binary.string()),
+      "--",
       FormatFlag("name", spec.name),
       FormatFlag("data-dir", spec.data_directory.string()),
       FormatFlag("listen-client-urls", FormatUrl(spec.grpc_address, secrets)),
@@ -144,10 +151,6 @@ Arguments MakeServerArgv(const ClusterOptions& options, const SecretPaths& secre
 
 std::string FormatUrl(const std::string& address, const SecretPaths& secrets) {
   return (secrets.certificate.empty() ? "http://" : "https://") + address;
-}
-
-std::string GetEtcdPeerUrl(const ProcessSpec& member, const SecretPaths& secrets) {
-  return FormatUrl(GetAddress(member, kInternalPortOffset), secrets);
 }
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options) {

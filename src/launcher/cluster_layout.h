@@ -21,7 +21,6 @@ struct MachineResources {
 
 // Returns "http://<address>", or "https://<address>" if the cluster uses TLS.
 std::string FormatUrl(const std::string& address, const SecretPaths& secrets);
-std::string GetEtcdPeerUrl(const ProcessSpec& member, const SecretPaths& secrets);
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options);
 

@@ -1,18 +1,33 @@
+// Starts an etcd member so that it never votes from an empty log.
+//
+// etcd derives a member's id from its arguments, or takes it from a peer. With either value of
+// --initial-cluster-state, a member that lost its disk can therefore return under its old id, and
+// elect a leader that lacks committed writes.
+
 #pragma once
 
+#include <filesystem>
+#include <string>
+#include <vector>
+
 #include "common/status.h"
-#include "launcher/process_spec.h"
-#include "launcher/secrets.h"
 
 namespace lockstep::launcher {
 
-// Returns whether `spec` is an etcd member that has a log on disk.
-bool HasEtcdData(const ProcessSpec& spec);
+// Returns whether `data_directory` holds the log of an etcd member.
+bool HasEtcdLog(const std::filesystem::path& data_directory);
 
-// Asks `running_member` to remove `lost_member` and to add it again under a new id, so that the
-// votes that it has forgotten do not count. Safe to repeat. Fails with UNAVAILABLE until the
-// running members have been connected for 5 s.
-absl::Status ReplaceEtcdMember(const ProcessSpec& lost_member, const ProcessSpec& running_member,
-                               const SecretPaths& secrets);
+// Returns the absolute path of `etcd_binary` or, if that is empty, of libexec/etcd beside
+// `lockstep_binary`. Fails unless the file is executable.
+absl::StatusOr<std::filesystem::path> FindEtcdBinary(const std::filesystem::path& etcd_binary,
+                                                     const std::filesystem::path& lockstep_binary);
+
+// Replaces this process by etcd with `arguments`, and returns only on an error. A member without a
+// log first waits until one of these holds:
+// - A quorum has removed it and added it under a new id. It then joins that cluster.
+// - Every other member waits here too. Together they start a new cluster.
+// The settings are read from --NAME=VALUE in `arguments`, or else from etcd's ETCD_* variables.
+absl::Status ExecuteEtcdMember(const std::filesystem::path& etcd_binary,
+                               std::vector<std::string> arguments);
 
 }  // namespace lockstep::launcher

@@ -22,6 +22,8 @@ absl::StatusOr<std::string> SendHttpRequest(const std::string& url, const Secret
   std::string response;
   curl_easy_setopt(request.get(), CURLOPT_URL, url.c_str());
   curl_easy_setopt(request.get(), CURLOPT_NOPROXY, "*");
+  // etcd's peer port treats HTTP/2 as gRPC.
+  curl_easy_setopt(request.get(), CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(request.get(), CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(request.get(), CURLOPT_TIMEOUT_MS, kRequestTimeoutMs);
   curl_easy_setopt(request.get(), CURLOPT_WRITEFUNCTION, AppendToResponse);
@@ -37,8 +39,9 @@ absl::StatusOr<std::string> SendHttpRequest(const std::string& url, const Secret
   curl_easy_getinfo(request.get(), CURLINFO_RESPONSE_CODE, &status_code);
   if (result == CURLE_OK && status_code == 200) return response;
   if (result == CURLE_PEER_FAILED_VERIFICATION) {
-    return absl::InvalidArgumentError(
-        fmt::format("{}: --tls-certificate is not valid for 127.0.0.1 under --tls-ca", url));
+    return absl::InvalidArgumentError(fmt::format(
+        "{}: the server's certificate is not valid for that host under the certificate authority",
+        url));
   }
   return absl::UnavailableError(
       fmt::format("{}: {}", url, result == CURLE_OK ? response : curl_easy_strerror(result)));

@@ -12,7 +12,6 @@
 #include "common/units.h"
 #include "launcher/child_process.h"
 #include "launcher/cluster_directory.h"
-#include "launcher/etcd_membership.h"
 #include "launcher/readiness.h"
 
 namespace lockstep::launcher {
@@ -74,26 +73,12 @@ class RunningCluster : public LocalCluster {
 
   // Starts etcd first, because a process that finds it unreachable backs off.
   absl::Status StartProcesses(const std::stop_token& stop_token) {
-    const bool resumes_etcd = std::ranges::any_of(directory_->specs, HasEtcdData);
     std::vector<const ProcessSpec*> members;
-    std::vector<const ProcessSpec*> lost_members;
     std::vector<const ProcessSpec*> servers;
     for (const ProcessSpec& spec : directory_->specs) {
-      if (spec.role != Role::kEtcd) {
-        servers.push_back(&spec);
-      } else {
-        (resumes_etcd && !HasEtcdData(spec) ? lost_members : members).push_back(&spec);
-      }
+      (spec.role == Role::kEtcd ? members : servers).push_back(&spec);
     }
     LOCKSTEP_RETURN_IF_ERROR(StartAndWait(members, stop_token));
-    for (const ProcessSpec* member : lost_members) {
-      spdlog::warn("{} has lost its data and joins etcd as a new member", member->name);
-      LOCKSTEP_RETURN_IF_ERROR(WaitUntilOk(stop_token, [&] {
-        return ReplaceEtcdMember(*member, *members.front(), directory_->secrets);
-      }));
-      LOCKSTEP_RETURN_IF_ERROR(
-          StartAndWait({member}, stop_token, {"--initial-cluster-state=existing"}));
-    }
     return StartAndWait(servers, stop_token);
   }
 
@@ -140,12 +125,9 @@ class RunningCluster : public LocalCluster {
   }
 
   absl::Status StartAndWait(const std::vector<const ProcessSpec*>& specs,
-                            const std::stop_token& stop_token,
-                            const std::vector<std::string>& first_start_flags = {}) {
+                            const std::stop_token& stop_token) {
     for (const ProcessSpec* spec : specs) {
-      std::vector<std::string> argv = spec->argv;
-      argv.insert(argv.end(), first_start_flags.begin(), first_start_flags.end());
-      LOCKSTEP_ASSIGN_OR_RETURN(auto process, ChildProcess::Start(argv, spec->log_path));
+      LOCKSTEP_ASSIGN_OR_RETURN(auto process, ChildProcess::Start(spec->argv, spec->log_path));
       children_.push_back({spec, std::move(process)});
     }
     for (const ProcessSpec* spec : specs) {
