@@ -60,6 +60,11 @@ capacity gate.
   The three batches now repeat the same queries, so that both versions are measured from the caches.
   One rollout after that change (1M items, 22,800 QPS after a capacity search) was accepted with no
   failed query. It does not prove the cause, because the data and the machine differed.
+- The controller had two faults of its own, which a model test reproduced. It divided the median cost of the
+  new version, at first that of one or two canary nodes, by the median of the active version over all nodes,
+  so a slow canary node rejected an equal version. And one report sufficed. Each node's own ratio now counts,
+  and a majority must exceed 1.5x: of all nodes, or, once the version could be activated, of those that
+  measured it. The price is that an expensive version is rejected after the second wave, not the canary.
 
 ## Result
 

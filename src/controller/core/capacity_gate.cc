@@ -16,18 +16,58 @@ constexpr double kMaxUtilization = 0.9;
 // version did serve the peak, so only a version that is clearly more expensive can fail the gate.
 constexpr double kMinCostRatio = 1.5;
 
-// Returns the median over the nodes, or 0 if no node has measured it.
-double GetCpuSecondsPerQuery(const Reports& reports, const internal::VersionEntry& version) {
-  std::vector<double> costs;
-  for (const auto& [name, report] : reports.nodes) {
-    const internal::ManifestReport* manifest = FindManifestReport(*report, version);
-    if (manifest != nullptr && manifest->cpu_seconds_per_shard_query() > 0) {
-      costs.push_back(manifest->cpu_seconds_per_shard_query());
-    }
+// Returns 0 if the node has not measured it.
+double GetCpuSecondsPerQuery(const internal::NodeReport& report,
+                             const internal::VersionEntry& version) {
+  const internal::ManifestReport* manifest = FindManifestReport(report, version);
+  return manifest == nullptr ? 0
+                             : manifest->cpu_seconds_per_shard_query() * version.segments_size();
+}
+
+// Returns 0 for no values, and the lower middle one of an even number.
+double ComputeMedian(std::vector<double> values) {
+  if (values.empty()) return 0;
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+// One element for each node that has measured the next version.
+struct CostSamples {
+  std::vector<double> next_costs;
+  // The cost of the next version over that of the active one.
+  std::vector<double> ratios;
+};
+
+// A node measures its versions together, so its speed and its load cancel in its own ratio. Only a
+// node without the active version is compared with the others.
+CostSamples CollectCostSamples(const Draft& draft) {
+  std::vector<double> active_costs;
+  for (const auto& [name, report] : draft.reports.nodes) {
+    active_costs.push_back(GetCpuSecondsPerQuery(*report, draft.table.active()));
   }
-  if (costs.empty()) return 0;
-  std::ranges::sort(costs);
-  return costs[(costs.size() - 1) / 2] * version.segments_size();
+  std::erase(active_costs, 0);
+  if (active_costs.empty()) return {};
+  const double median_active_cost = ComputeMedian(std::move(active_costs));
+  CostSamples samples;
+  for (const auto& [name, report] : draft.reports.nodes) {
+    const double next_cost = GetCpuSecondsPerQuery(*report, draft.table.next());
+    if (next_cost == 0) continue;
+    const double active_cost = GetCpuSecondsPerQuery(*report, draft.table.active());
+    samples.next_costs.push_back(next_cost);
+    samples.ratios.push_back(next_cost / (active_cost > 0 ? active_cost : median_active_cost));
+  }
+  return samples;
+}
+
+// Before the version can be activated, only a majority of all nodes decides, because the nodes that
+// have yet to measure cannot change that outcome.
+bool IsClearlyMoreExpensive(const Draft& draft, const std::vector<double>& ratios) {
+  const size_t expensive_count =
+      std::ranges::count_if(ratios, [](double ratio) { return ratio >= kMinCostRatio; });
+  if (2 * expensive_count <= ratios.size()) return false;
+  return 2 * expensive_count > draft.reports.nodes.size() ||
+         std::ranges::min(CountServingReplicas(draft.table, draft.reports, draft.table.next())) >=
+             draft.options.placement.min_replicas;
 }
 
 }  // namespace
@@ -54,9 +94,9 @@ double GetPeakQps(const internal::ControllerState& state, int64_t wall_time_ms) 
 }
 
 absl::Status CheckCapacity(const Draft& draft) {
-  const double next_cost = GetCpuSecondsPerQuery(draft.reports, draft.table.next());
-  const double active_cost = GetCpuSecondsPerQuery(draft.reports, draft.table.active());
-  if (active_cost == 0 || next_cost < active_cost * kMinCostRatio) return absl::OkStatus();
+  const CostSamples samples = CollectCostSamples(draft);
+  if (!IsClearlyMoreExpensive(draft, samples.ratios)) return absl::OkStatus();
+  const double next_cost = ComputeMedian(samples.next_costs);
   uint32_t thread_count = 0;
   for (const auto& [name, report] : draft.reports.nodes) {
     thread_count += report->search_thread_count();
@@ -67,8 +107,8 @@ absl::Status CheckCapacity(const Draft& draft) {
       "capacity gate: a query costs {:.2f} ms of CPU ({:.1f}x the active version), so the 24-hour "
       "peak of {:.0f} QPS needs {:.1f} search threads, and the nodes have {}; add nodes or use "
       "--force",
-      next_cost * 1e3, next_cost / active_cost, peak_qps, peak_qps * next_cost / kMaxUtilization,
-      thread_count));
+      next_cost * 1e3, ComputeMedian(samples.ratios), peak_qps,
+      peak_qps * next_cost / kMaxUtilization, thread_count));
 }
 
 }  // namespace lockstep::controller

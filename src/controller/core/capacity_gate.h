@@ -12,7 +12,7 @@ void RecordPeakLoad(Draft& draft);
 
 double GetPeakQps(const internal::ControllerState& state, int64_t wall_time_ms);
 
-// Requires a next version. Passes while its cost has not been measured.
+// Requires a next version. Passes while too few nodes have measured its cost.
 absl::Status CheckCapacity(const Draft& draft);
 
 }  // namespace lockstep::controller

@@ -1,5 +1,7 @@
 #include "controller/core/core.h"
 
+#include <bit>
+
 #include "common/testing/assertions.h"
 #include "controller/core/versions.h"
 #include "controller/testing/test_cluster.h"
@@ -260,6 +262,52 @@ TEST_F(CoreTest, CapacityGatePassesAnEqualCostAndAForcedRollout) {
   force.set_force(true);
   RunRollout(MakeVersion("v3", "c"), force);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
+// Rolls out a version after an overload of six nodes. Bit i of `node_mask` gives node i the
+// `cost_factors`. Returns the phase in which the rollout settles.
+v1::RolloutPhase RollOutAfterOverload(uint32_t node_mask,
+                                      const std::map<std::string, double>& cost_factors) {
+  TestCluster cluster(6);
+  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1e-3}};
+  for (uint32_t index = 0; index < 6; ++index) {
+    if ((node_mask >> index) % 2 == 1) cluster.GetNode(index).cost_factors = cost_factors;
+  }
+  cluster.routers.at("router-0").query_qps = 1e6;
+  EXPECT_OK(cluster.CompleteRollout(MakeVersion("v1", "a")));
+  cluster.routers.at("router-0").query_qps = 100;
+  EXPECT_OK(cluster.BeginRollout(MakeVersion("v2", "b")));
+  cluster.RunUntilStable();
+  return cluster.GetRollout().phase();
+}
+
+TEST(CapacityGateTest, PassesAVersionThatCostsNoMoreWhicheverNodesAreSlow) {
+  for (uint32_t node_mask = 0; node_mask < 64; ++node_mask) {
+    for (const double next_factor : {5.0, 2.5}) {
+      EXPECT_EQ(RollOutAfterOverload(node_mask, {{"v1", 5}, {"v2", next_factor}}),
+                v1::ROLLOUT_PHASE_ACTIVE)
+          << "node_mask " << node_mask;
+    }
+  }
+}
+
+TEST(CapacityGateTest, RejectsOnlyIfMostNodesMeasureAHigherCost) {
+  for (uint32_t node_mask = 0; node_mask < 64; ++node_mask) {
+    EXPECT_EQ(RollOutAfterOverload(node_mask, {{"v2", 5}}),
+              std::popcount(node_mask) > 3 ? v1::ROLLOUT_PHASE_REJECTED : v1::ROLLOUT_PHASE_ACTIVE)
+        << "node_mask " << node_mask;
+  }
+}
+
+TEST(CapacityGateTest, RejectsAVersionOnAMinorityOfNodesThatLackTheActiveOne) {
+  TestCluster cluster(24);
+  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1e-2}};
+  cluster.routers.at("router-0").query_qps = 1e6;
+  ASSERT_OK(cluster.CompleteRollout(MakeCandidate("v1", "a", MakeEvenSizes(2))));
+  ASSERT_OK(cluster.BeginRollout(MakeCandidate("v2", "b", MakeEvenSizes(2))));
+  cluster.RunUntilStable();
+  EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("10.0x the active version"));
+  EXPECT_EQ(cluster.GetTable().epoch(), 1);
 }
 
 TEST_F(CoreTest, NodesMissingInTwoZonesStopActivation) {

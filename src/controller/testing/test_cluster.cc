@@ -162,7 +162,15 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());
     manifest.set_idle_seconds(node.idle_seconds);
-    manifest.set_cpu_seconds_per_shard_query(cpu_seconds_per_shard_query[version->name()]);
+    const auto is_warm = [&](const internal::SegmentEntry& segment) {
+      return node.warm_digests.contains(segment.digest());
+    };
+    if (!cpu_seconds_per_shard_query.contains(version->name()) ||
+        std::ranges::none_of(version->segments(), is_warm)) {
+      continue;
+    }
+    const double factor = node.cost_factors.try_emplace(version->name(), 1).first->second;
+    manifest.set_cpu_seconds_per_shard_query(factor * cpu_seconds_per_shard_query[version->name()]);
   }
   const internal::NodeEntry* entry = cluster::FindNode(GetTable(), name);
   if (entry == nullptr) return report;

@@ -18,6 +18,8 @@ struct TestNode {
   // The node finishes no load.
   bool stalled = false;
   double idle_seconds = 1e9;
+  // By version name: multiplies TestCluster::cpu_seconds_per_shard_query. The default is 1.
+  std::map<std::string, double> cost_factors;
   std::set<std::string> warm_digests;
   uint64_t peak_bytes = 0;
   uint64_t load_count = 0;
@@ -75,7 +77,7 @@ class TestCluster {
   std::map<std::string, TestNode> nodes;
   std::map<std::string, TestRouter> routers{{"router-0", {}}, {"router-1", {}}};
   std::set<std::string> corrupt_digests;
-  // By manifest digest.
+  // By version name. A node reports it once it has a warm replica of the version.
   std::map<std::string, double> cpu_seconds_per_shard_query;
 
   // Statistics.
