@@ -5,7 +5,7 @@ import math
 import time
 import uuid
 from collections.abc import Callable, Sequence
-from typing import Literal, TypeVar
+from typing import Literal, TypeVar, get_args
 
 import numpy as np
 from google.protobuf.message import Message
@@ -33,14 +33,10 @@ SUMMARY_REQUEST = admin_pb2.GetStatusRequest(omit_replicas=True)
 
 Phase = Literal["staged", "active", "complete"]
 PHASES = {
-    "staged": admin_pb2.ROLLOUT_PHASE_STAGED,
-    "active": admin_pb2.ROLLOUT_PHASE_ACTIVE,
-    "complete": admin_pb2.ROLLOUT_PHASE_COMPLETE,
+    name.removeprefix("ROLLOUT_PHASE_").lower(): number
+    for name, number in admin_pb2.RolloutPhase.items()
 }
-FAILED_PHASES = {
-    admin_pb2.ROLLOUT_PHASE_REJECTED: "rejected",
-    admin_pb2.ROLLOUT_PHASE_ABORTED: "aborted",
-}
+FAILED_PHASES = {PHASES[name]: name for name in ("rejected", "aborted")}
 
 ProgressCallback = Callable[[Rollout], object]
 Response = TypeVar("Response", bound=Message)
@@ -137,8 +133,8 @@ def _call_once(address: str, method: str, request: Message, timeout_s: float) ->
 
 
 def _check_phase(phase: str) -> None:
-    if phase not in PHASES:
-        raise ValueError(f"the phase is {phase!r}; expected one of {list(PHASES)}")
+    if phase not in get_args(Phase):
+        raise ValueError(f"the phase is {phase!r}; expected one of {list(get_args(Phase))}")
 
 
 def get_status(session: AdminSession, *, omit_replicas: bool = False) -> Operation[ClusterStatus]:

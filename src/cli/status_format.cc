@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "absl/time/time.h"
-#include "client/admin_client.h"
 #include "common/units.h"
+#include "net/enum_names.h"
 
 namespace lockstep::cli {
 namespace {
@@ -42,7 +42,7 @@ nlohmann::ordered_json ConvertValue(const Message& message, const FieldDescripto
     case FieldDescriptor::CPPTYPE_STRING:
       return LOCKSTEP_GET_VALUE(String);
     case FieldDescriptor::CPPTYPE_ENUM:
-      return client::GetEnumName(*LOCKSTEP_GET_VALUE(Enum));
+      return GetEnumName(*LOCKSTEP_GET_VALUE(Enum));
     case FieldDescriptor::CPPTYPE_MESSAGE:
       return ConvertToJson(LOCKSTEP_GET_VALUE(Message));
   }
@@ -86,9 +86,7 @@ std::string SummarizeReplicas(const v1::NodeStatus& node) {
   }
   std::vector<std::string> groups;
   for (const auto& [key, count] : counts) {
-    const auto* const state = v1::ReplicaState_descriptor()->FindValueByNumber(key.second);
-    groups.push_back(fmt::format("{} {} {}", count, key.first,
-                                 state != nullptr ? client::GetEnumName(*state) : "unknown"));
+    groups.push_back(fmt::format("{} {} {}", count, key.first, GetEnumName(key.second)));
   }
   return groups.empty() ? "none" : fmt::to_string(fmt::join(groups, ", "));
 }
@@ -150,8 +148,7 @@ nlohmann::ordered_json ConvertToJson(const Message& message) {
 }
 
 std::string FormatRollout(const v1::Rollout& rollout) {
-  std::string text =
-      fmt::format("{}: {}", rollout.version(), client::GetPhaseName(rollout.phase()));
+  std::string text = fmt::format("{}: {}", rollout.version(), GetEnumName(rollout.phase()));
   if (rollout.epoch() != 0) text += fmt::format(", epoch {}", rollout.epoch());
   if (rollout.planned_replica_count() != 0) {
     text += fmt::format(", {} of {} replicas warm", rollout.warm_replica_count(),

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "absl/random/random.h"
-#include "absl/strings/ascii.h"
 #include "common/process.h"
 #include "common/units.h"
+#include "net/enum_names.h"
 #include "net/grpc.h"
 
 namespace lockstep::client {
@@ -185,7 +185,7 @@ absl::StatusOr<v1::Rollout> AdminClient::WaitForRollout(uint64_t rollout_id, v1:
         rollout.phase() == v1::ROLLOUT_PHASE_ABORTED) {
       return absl::FailedPreconditionError(
           fmt::format("the rollout of version '{}' was {}: {}", rollout.version(),
-                      GetPhaseName(rollout.phase()), rollout.reason()));
+                      GetEnumName(rollout.phase()), rollout.reason()));
     }
     if (Clock::now() >= deadline) return rollout;
     if (on_progress) on_progress(rollout);
@@ -228,15 +228,6 @@ absl::StatusOr<v1::ListBlocklistResponse> AdminClient::ListBlocklist() {
 
 absl::StatusOr<v1::ListReferencesResponse> AdminClient::ListReferences() {
   return SendCommand(&Stub::ListReferences, v1::ListReferencesRequest());
-}
-
-std::string GetEnumName(const google::protobuf::EnumValueDescriptor& value) {
-  return absl::AsciiStrToLower(value.name().substr(value.name().rfind('_') + 1));
-}
-
-std::string GetPhaseName(v1::RolloutPhase phase) {
-  const auto* const value = v1::RolloutPhase_descriptor()->FindValueByNumber(phase);
-  return value != nullptr ? GetEnumName(*value) : "unknown";
 }
 
 }  // namespace lockstep::client

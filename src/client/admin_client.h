@@ -88,8 +88,4 @@ class AdminClient {
   std::optional<size_t> leader_index_;
 };
 
-// Returns the lowercase name of an enum value without its type's prefix, such as "staging".
-std::string GetEnumName(const google::protobuf::EnumValueDescriptor& value);
-std::string GetPhaseName(v1::RolloutPhase phase);
-
 }  // namespace lockstep::client

@@ -4,21 +4,16 @@
 
 #include <algorithm>
 
-#include "absl/strings/ascii.h"
 #include "cluster/table.h"
 #include "common/metrics.h"
+#include "net/enum_names.h"
 
 namespace lockstep::controller {
 namespace {
 
-std::string GetPhaseName(v1::RolloutPhase phase) {
-  return absl::AsciiStrToLower(
-      v1::RolloutPhase_Name(phase).substr(std::string_view("ROLLOUT_PHASE_").size()));
-}
-
 prometheus::Counter& GetPhaseCounter(v1::RolloutPhase phase) {
   return GetCounter("lockstep_controller_rollout_transitions_total",
-                    "Rollouts that entered a phase.", {{"phase", GetPhaseName(phase)}});
+                    "Rollouts that entered a phase.", {{"phase", GetEnumName(phase)}});
 }
 
 void RecordRolloutChanges(const internal::ControllerState& before,
@@ -27,7 +22,7 @@ void RecordRolloutChanges(const internal::ControllerState& before,
     const auto earlier = std::ranges::find(before.rollouts(), rollout.id(), &v1::Rollout::id);
     if (earlier != before.rollouts().end() && earlier->phase() == rollout.phase()) continue;
     spdlog::info("rollout {} of version {:?}: {} {}", rollout.id(), rollout.version(),
-                 GetPhaseName(rollout.phase()), rollout.reason());
+                 GetEnumName(rollout.phase()), rollout.reason());
     GetPhaseCounter(rollout.phase()).Increment();
   }
 }
@@ -88,7 +83,7 @@ void ExportStatus(const v1::ClusterStatus& status) {
   for (int number = v1::ROLLOUT_PHASE_VALIDATING; number <= v1::RolloutPhase_MAX; ++number) {
     const auto phase = static_cast<v1::RolloutPhase>(number);
     SetGauge("rollout_phase", "1 for the phase of the latest rollout.",
-             status.rollout().phase() == phase ? 1 : 0, {{"phase", GetPhaseName(phase)}});
+             status.rollout().phase() == phase ? 1 : 0, {{"phase", GetEnumName(phase)}});
     // An alert on an increase needs the series to exist beforehand.
     GetPhaseCounter(phase);
   }
