@@ -131,6 +131,38 @@ def test_flag_precedes_variable_which_precedes_config_file(tmp_path):
     assert "from-flag" in get_error("--cluster=from-flag", environment=variables)
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        'cluster = "a #1"',
+        "\ufeffcluster = 'a #1' # the first\n",
+        '# it\'s old\r[status]\rcluster = "a #1"\r',
+        '[ status ] # only this command\n; it\'s INI\ncluster = "a #1"\n',
+        'cluster = [ # one\n  # "b",\n  "a #1", # [two]\n]\n',
+    ],
+)
+def test_config_file_may_have_comments_and_any_line_ends(tmp_path, text):
+    (tmp_path / "config").write_bytes(text.encode())
+    (tmp_path / "a #1").write_text("not JSON")
+    error = run_lockstep("status", "--config=config", cwd=tmp_path, expected_status=1).stderr
+    assert "a #1" in error and "No such file" not in error
+
+
+@pytest.mark.parametrize(
+    ("line", "cause"),
+    [
+        ('cluster = \u00a0"a"', "non-ASCII"),
+        ("cluster = \u201ca\u201d", "non-ASCII"),
+        ('cluster = "a', "quote is not closed"),
+        ('cluster = ["a",\n[node]', "array is not closed"),
+    ],
+)
+def test_malformed_config_line_is_named(tmp_path, line, cause):
+    (tmp_path / "config").write_bytes(f"# comment\n{line}\n".encode())
+    error = run_lockstep("status", "--config=config", cwd=tmp_path, expected_status=2).stderr
+    assert "line 2" in error and cause in error
+
+
 def test_unknown_config_key_exits_with_2(tmp_path):
     (tmp_path / "config").write_text("clutser = cluster.json\n")
     result = run_lockstep("status", "--config=config", cwd=tmp_path, expected_status=2)

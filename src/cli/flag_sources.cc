@@ -5,9 +5,13 @@
 #include <algorithm>
 #include <cstdlib>
 #include <set>
+#include <sstream>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 
 namespace lockstep::cli {
 namespace {
@@ -29,15 +33,73 @@ void BindVariables(CLI::App& command, std::set<std::string>& flag_names) {
   }
 }
 
+// Returns `line` up to its comment. Fails for text that CLI11 would silently make part of a value.
+std::string RemoveComment(const std::string& line, int line_number) {
+  std::string content;
+  for (size_t index = 0; index < line.size() && line[index] != '#'; ++index) {
+    const auto make_error = [&](const char* cause) {
+      return CLI::ConfigError(fmt::format("--config: line {}: {}: {:?}", line_number, cause, line));
+    };
+    const char previous = content.empty() ? ' ' : content.back();
+    const bool starts_token = absl::StrContains(" \t=[,", previous);
+    if (starts_token && line[index] == ';') break;
+    if (starts_token && (line[index] == '"' || line[index] == '\'')) {
+      const size_t end = line.find(line[index], index + 1);
+      if (end == std::string::npos) throw make_error("a quote is not closed");
+      content += line.substr(index, end + 1 - index);
+      index = end;
+    } else if (const std::string_view rest = std::string_view(line).substr(index);
+               rest.starts_with("\u00a0") || rest.starts_with("\u201c") ||
+               rest.starts_with("\u2018")) {
+      throw make_error("replace the non-ASCII space or quotes by ASCII ones");
+    } else {
+      content += line[index];
+    }
+  }
+  return std::string(absl::StripAsciiWhitespace(content));
+}
+
+// Returns one line for each key and section, without comments. CLI11 2.1 cuts a quoted value at #,
+// and misreads comments after a section or inside an array.
+std::string NormalizeConfig(std::istream& input) {
+  const std::string text(std::istreambuf_iterator<char>(input), {});
+  const std::string lines =
+      absl::StrReplaceAll(absl::StripPrefix(text, "\xEF\xBB\xBF"), {{"\r\n", "\n"}, {"\r", "\n"}});
+  std::string result;
+  int line_number = 0;
+  int open_array_line_number = 0;
+  for (const absl::string_view raw_line : absl::StrSplit(lines, '\n')) {
+    std::string line = RemoveComment(std::string(raw_line), ++line_number);
+    if (open_array_line_number == 0) {
+      if (line.starts_with('[')) std::erase(line, ' ');
+      const std::pair<std::string, std::string> entry =
+          absl::StrSplit(line, absl::MaxSplits('=', 1));
+      const absl::string_view value = absl::StripAsciiWhitespace(entry.second);
+      if (absl::StartsWith(value, "[")) open_array_line_number = line_number;
+    } else if (line.starts_with('[')) {
+      break;
+    }
+    if (line.ends_with(']')) open_array_line_number = 0;
+    result += line + (open_array_line_number == 0 ? "\n" : "");
+  }
+  if (open_array_line_number == 0) return result;
+  throw CLI::ConfigError(
+      fmt::format("--config: line {}: the array is not closed", open_array_line_number));
+}
+
 // Reads TOML or INI. A key outside any section applies to every command that has that flag, so one
 // file can serve all commands. A key in a [command] section takes precedence.
 class SharedConfig final : public CLI::ConfigTOML {
  public:
   SharedConfig(const CLI::App& program, std::set<std::string> flag_names)
-      : program_(program), flag_names_(std::move(flag_names)) {}
+      : program_(program), flag_names_(std::move(flag_names)) {
+    // NormalizeConfig removes the comments.
+    comment('\0');
+  }
 
   std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
-    std::vector<CLI::ConfigItem> items = CLI::ConfigTOML::from_config(input);
+    std::istringstream normalized(NormalizeConfig(input));
+    std::vector<CLI::ConfigItem> items = CLI::ConfigTOML::from_config(normalized);
     // CLI11 keeps the first value that a flag gets.
     std::ranges::stable_partition(items, [](const auto& item) { return !item.parents.empty(); });
     std::vector<CLI::ConfigItem> applicable_items;
