@@ -18,7 +18,7 @@ of each part.
 | Option | For | Against |
 |---|---|---|
 | One etcd key per assignment, plus keys for the epoch and the rollout | Small writes; a node watches only its own keys | A wave of 144 assignments passes etcd's limit of 128 operations per transaction, so readers can see half a wave. No single process holds the whole state, so an etcd restored from a backup cannot be repaired from the survivors. |
-| **One numbered message at one key** | Every change is one compare-and-swap. Every node and router holds a full copy, so recovery is "adopt the newest copy", and any peer can hand it over. Nothing can be reordered. | Each change sends the whole table to every process: about 20 KB for 144 replicas and 250 KB for 1,000 nodes. etcd's 1.5 MiB request limit bounds the cluster: the first estimate was 15,000 replicas, but the finished table, with three versions and the controller's state, fits about 1,800 shards at 3 replicas. |
+| **One numbered message at one key** | Every change is one compare-and-swap. Every node and router holds a full copy, so recovery is "adopt the newest copy", and any peer can hand it over. Nothing can be reordered. | Each change sends the whole table to every process: about 20 KB for 144 replicas and 250 KB for 1,000 nodes. etcd's 1.5 MiB request limit bounds the cluster: the first estimate was 15,000 replicas, but the finished table, with three versions and the controller's state, fits about 1,800 shards at 3 replicas on a few nodes. `build` stops at 1,500, which still fits on 1,500 nodes (1.16 MB measured). |
 | Own consensus in the controllers | No etcd | A second consensus implementation to get right |
 
 The single message won: it removes the reordering failures by construction, and its cost appears only

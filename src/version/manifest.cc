@@ -8,6 +8,9 @@
 namespace lockstep::version {
 namespace {
 
+// The limit of the format, which stored versions may have reached.
+constexpr uint32_t kMaxStoredShardCount = 4096;
+
 constexpr uint64_t kMaxBlobBytes = uint64_t{1} << 40;
 
 absl::Status ValidateBlob(std::string_view field, const internal::BlobReference& blob) {
@@ -79,7 +82,7 @@ absl::Status ValidateManifestHeader(const internal::Manifest& manifest) {
   LOCKSTEP_RETURN_IF_ERROR(index::ParseMetric(manifest.metric()).status());
   LOCKSTEP_RETURN_IF_ERROR(index::ParseIndexType(manifest.index_type()).status());
   LOCKSTEP_RETURN_IF_ERROR(ValidateRange("dimension", manifest.dimension(), index::kMaxDimension));
-  return ValidateRange("the shard count", manifest.segments_size(), kMaxShardCount);
+  return ValidateRange("the shard count", manifest.segments_size(), kMaxStoredShardCount);
 }
 
 index::Schema GetSchema(const internal::Manifest& manifest) {

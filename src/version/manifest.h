@@ -15,7 +15,9 @@
 namespace lockstep::version {
 
 inline constexpr uint32_t kManifestFormatVersion = 1;
-inline constexpr uint32_t kMaxShardCount = 4096;
+// The most shards of a new version. With 3 replicas on up to 1,500 nodes, its routing table fits in
+// one etcd request.
+inline constexpr uint32_t kMaxShardCount = 1500;
 inline constexpr uint64_t kMaxManifestBytes = 16 << 20;
 inline constexpr std::string_view kVersionPrefix = "versions/";
 

@@ -69,15 +69,15 @@ absl::Status CheckTableSize(const Draft& draft, const internal::VersionEntry& ve
   const uint64_t shard_count =
       std::max(version.segments_size(), draft.table.active().segments_size());
   const uint64_t replicas = draft.options.placement.replicas;
-  const uint64_t size_bytes = (shard_count * (3 + (2 * replicas)) * kTableBytesPerEntry) +
-                              (draft.table.nodes_size() * 2 * kTableBytesPerEntry);
-  if (size_bytes <= kMaxTableBytes) return absl::OkStatus();
-  return absl::ResourceExhaustedError(
-      fmt::format("{} shards with {} replicas on {} nodes need a routing table of {}, and etcd "
-                  "accepts {}; build "
-                  "the version with fewer --shards",
-                  shard_count, replicas, draft.table.nodes_size(), FormatSize(size_bytes),
-                  FormatSize(kMaxTableBytes)));
+  const uint64_t node_bytes = draft.table.nodes_size() * 2 * kTableBytesPerEntry;
+  const uint64_t shard_bytes = (3 + (2 * replicas)) * kTableBytesPerEntry;
+  const uint64_t max_shard_count =
+      (kMaxTableBytes - std::min(node_bytes, kMaxTableBytes)) / shard_bytes;
+  if (shard_count <= max_shard_count) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "with {} replicas on {} nodes, etcd accepts a routing table of at most {} shards, not {}; "
+      "build the version with fewer --shards, or lower --replicas",
+      replicas, draft.table.nodes_size(), max_shard_count, shard_count));
 }
 
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.

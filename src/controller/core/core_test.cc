@@ -2,9 +2,11 @@
 
 #include <bit>
 
+#include "common/digest.h"
 #include "common/testing/assertions.h"
 #include "controller/core/versions.h"
 #include "controller/testing/test_cluster.h"
+#include "version/manifest.h"
 
 namespace lockstep::controller {
 namespace {
@@ -368,6 +370,22 @@ TEST_F(CoreTest, TableSizeIsBoundedOverManyCutovers) {
     if (round == 350) size_bytes = GetTable().ByteSizeLong();
   }
   EXPECT_LT(GetTable().ByteSizeLong(), size_bytes * 1.05);
+}
+
+TEST(TableSizeTest, VersionsWithTheBuildersMaximumOfShardsFitOnTheDocumentedNodeCount) {
+  constexpr size_t kEtcdRequestLimitBytes = 1536 << 10;
+  TestCluster cluster(1500);
+  for (const std::string name : {"v1", "v2", "v3"}) {
+    Candidate candidate =
+        MakeCandidate(name, "a", std::vector<uint64_t>(version::kMaxShardCount, 1 << 30));
+    for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
+      segment.set_digest(ComputeDigest(segment.digest()));
+    }
+    ASSERT_OK(cluster.BeginRollout(candidate));
+    cluster.RunUntilStable();
+    ASSERT_EQ(cluster.GetTable().active().name(), name);
+  }
+  EXPECT_LT(cluster.largest_table_bytes, kEtcdRequestLimitBytes);
 }
 
 TEST(FirstActivationTest, WaitsForTheRoutersToApplyTheBlocklist) {

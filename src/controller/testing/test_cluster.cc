@@ -211,6 +211,7 @@ bool TestCluster::CommitDecision(Decision decision) {
   LOCKSTEP_CHECK(decision.table->number() > GetTable().number());
   snapshot_.table = std::make_shared<internal::RoutingTable>(*std::move(decision.table));
   ++write_count;
+  largest_table_bytes = std::max(largest_table_bytes, GetTable().ByteSizeLong());
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
     for (const internal::SegmentEntry& segment : version->segments()) {
       segment_sizes_[segment.digest()] = segment.size_bytes();

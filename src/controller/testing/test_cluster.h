@@ -82,6 +82,7 @@ class TestCluster {
 
   // Statistics.
   uint64_t write_count = 0;
+  size_t largest_table_bytes = 0;
   uint32_t fewest_active_replicas = UINT32_MAX;
   Duration slowest_decision{};
 
