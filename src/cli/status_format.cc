@@ -85,6 +85,7 @@ std::string SummarizeReplicas(const v1::NodeStatus& node) {
     ++counts[{replica.version(), replica.state()}];
   }
   std::vector<std::string> groups;
+  groups.reserve(counts.size());
   for (const auto& [key, count] : counts) {
     groups.push_back(fmt::format("{} {} {}", count, key.first, GetEnumName(key.second)));
   }

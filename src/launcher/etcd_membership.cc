@@ -47,9 +47,10 @@ struct MemberSettings {
 // Returns the value of etcd's flag `name`, or an empty string.
 std::string FindSetting(const std::vector<std::string>& arguments, const std::string& name) {
   const std::string prefix = fmt::format("--{}=", name);
-  for (auto argument = arguments.rbegin(); argument != arguments.rend(); ++argument) {
-    if (argument->starts_with(prefix)) return argument->substr(prefix.size());
-  }
+  const auto last =
+      std::find_if(arguments.rbegin(), arguments.rend(),
+                   [&](const std::string& argument) { return argument.starts_with(prefix); });
+  if (last != arguments.rend()) return last->substr(prefix.size());
   const std::string variable = absl::AsciiStrToUpper(absl::StrReplaceAll(name, {{"-", "_"}}));
   const char* value = std::getenv(("ETCD_" + variable).c_str());
   return value != nullptr ? value : "";
@@ -211,9 +212,9 @@ bool HasEtcdLog(const fs::path& data_directory) {
 
 absl::StatusOr<fs::path> FindEtcdBinary(const fs::path& etcd_binary,
                                         const fs::path& lockstep_binary) {
-  const fs::path path = etcd_binary.empty()
-                            ? fs::weakly_canonical(lockstep_binary).parent_path() / "libexec/etcd"
-                            : fs::absolute(etcd_binary);
+  fs::path path = etcd_binary.empty()
+                      ? fs::weakly_canonical(lockstep_binary).parent_path() / "libexec/etcd"
+                      : fs::absolute(etcd_binary);
   if (access(path.c_str(), X_OK) == 0) return path;
   return MakeErrnoStatus(fmt::format("cannot execute --etcd-binary {}", path.string()));
 }

@@ -42,6 +42,7 @@ struct CostSamples {
 // node without the active version is compared with the others.
 CostSamples CollectCostSamples(const Draft& draft) {
   std::vector<double> active_costs;
+  active_costs.reserve(draft.reports.nodes.size());
   for (const auto& [name, report] : draft.reports.nodes) {
     active_costs.push_back(GetCpuSecondsPerQuery(*report, draft.table.active()));
   }
