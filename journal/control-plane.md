@@ -22,6 +22,23 @@ next steps; neither was tried.
 An activation raises the table number to the epoch times 10^9. Otherwise a leader on a restored etcd
 could write past the number of a process that holds a later epoch, and never notice it.
 
+## Growth over cutovers
+
+After 200 cutovers etcd's database had grown from 1.3 to 7.5 MB, and the controller's resident set from 48 to
+59 MB. A run of 600 showed that neither is a leak.
+
+| Cutovers | 8 | 80 | 200 | 400 | 600 |
+|---|---|---|---|---|---|
+| etcd database, compacted every 5 s (MB) | 1.4 | 5.7 | 10.2 | 10.9 | 12.1 |
+| The same, also compacted every 32 tables | 1.6 | 2.1 | 2.3 | 2.3 | |
+| Controller (MB) | 44.2 | 55.2 | 58.5 | 55.9 | 57.1 |
+| The same with `MALLOC_CONF=tcache:false,dirty_decay_ms:0` | 38.0 | 38.2 | 38.4 | | |
+
+The database held 10 s of writes, so its size followed the highest rate of cutovers. Compaction by table count
+removes that dependence. The controller's growth is jemalloc's caches in its 72 threads. `dirty_decay_ms:0`
+alone left 10 of the 12 MB, and `tcache:false` alone 3. The setting is per executable, and routers and nodes
+share this one, so the caches stay. The test compares cutovers 200 and 400.
+
 ## What the store adds
 
 Nodes and routers cover every loss of etcd. The store covers the loss of all disks: it has each

@@ -9,6 +9,13 @@ from harness import BackgroundLoad, make_catalog, make_queries, wait_until
 
 VERSION_COUNT = 4
 SPACES = [f"model-{index}" for index in range(VERSION_COUNT)]
+# The routing table grows until it lists this many commands.
+TABLE_HISTORY_LENGTH = 128
+# Over 200 later cutovers: 20 kB and 5 kB per cutover.
+ALLOWED_STEADY_GROWTH = {
+    ("resident_bytes", "controller-0"): 4 << 20,
+    ("etcd_bytes", "etcd-0"): 1 << 20,
+}
 
 
 def count_fetched_segments(cluster):
@@ -49,14 +56,14 @@ def measure_resources(cluster):
     return figures
 
 
-@pytest.mark.parametrize("cutover_count", [24, pytest.param(200, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("cutover_count", [24, pytest.param(400, marks=pytest.mark.slow)])
 def test_resources_are_flat_over_cutovers(store, start_cluster, cutover_count):
     for seed, space in enumerate(SPACES):
         store.build_version(space, make_catalog(item_count=40_000, seed=seed, space=space))
     cluster = start_cluster(controller_flag=["--idle-period=0s"])
     cluster.run_command("rollout", SPACES[0])
     # A leak of one version per cutover would be 100 MB in the short form.
-    allowed_growth = {"threads": 8, "descriptors": 8, "disk_bytes": 0, "etcd_bytes": 16 << 20}
+    allowed_growth = {"threads": 8, "descriptors": 8, "disk_bytes": 0, "etcd_bytes": 3 << 20}
     # AddressSanitizer keeps freed memory in quarantine.
     if "asan" not in cluster.nodes[0].argv[0]:
         allowed_growth["resident_bytes"] = 16 << 20
@@ -76,9 +83,17 @@ def test_resources_are_flat_over_cutovers(store, start_cluster, cutover_count):
     with BackgroundLoad(cluster, dict.fromkeys(SPACES, make_queries(20)), interval_s=0.05) as load:
         run_cutovers(range(1, 2 * VERSION_COUNT + 1))
         baseline = measure_resources(cluster)
-        run_cutovers(range(2 * VERSION_COUNT + 1, cutover_count + 1))
+        run_cutovers(range(2 * VERSION_COUNT + 1, cutover_count // 2 + 1))
+        halfway = measure_resources(cluster)
+        run_cutovers(range(cutover_count // 2 + 1, cutover_count + 1))
+        final = measure_resources(cluster)
     assert load.check_answers() == set(SPACES)
+    print("before:", baseline, "halfway:", halfway, "final:", final, sep="\n")
     try:
         wait_until(lambda: not list_grown_resources(), "flat resources", timeout_s=10)
     finally:
-        print("before:", baseline, "after:", measure_resources(cluster), sep="\n")
+        print("idle:", measure_resources(cluster))
+    if cutover_count // 2 > TABLE_HISTORY_LENGTH:
+        for key, allowed_bytes in ALLOWED_STEADY_GROWTH.items():
+            if key[0] in allowed_growth:
+                assert final[key] - halfway[key] <= allowed_bytes, key

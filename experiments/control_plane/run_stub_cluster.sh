@@ -32,5 +32,5 @@ for index in 0 1 2 3; do
     --first-node $((index * node_count / 4)) >"$directory/nodes-$index.log" &
   pids+=($!)
 done
-timeout 240 "$build/stub_cluster" "${flags[@]}" --nodes "$node_count" --shards "$shard_count" | tail -n 8
+timeout 240 "$build/stub_cluster" "${flags[@]}" --nodes "$node_count" --shards "$shard_count" | tail -n 10
 echo "expired node leases: $(cat "$directory"/nodes-*.log | grep -c 'has expired' || true)"

@@ -167,6 +167,12 @@ void PrintTimes(std::string_view label, std::vector<Duration> times) {
 
 void MeasureActivations(Flags flags) {
   flags.server.name = "controller";
+  // With a leader, each join would send a table to every node, which takes minutes on a few cores.
+  cluster::EtcdClient etcd(flags.server.etcd_endpoints, flags.server.security);
+  while (etcd.ListPrefix(cluster::kNodeKeyPrefix).value_or(cluster::EtcdListing()).entries.size() <
+         flags.node_count) {
+    std::this_thread::sleep_for(200ms);
+  }
   controller::Leader leader(flags.server, {});
   std::deque<StubMember> routers;
   for (uint32_t index = 0; index < flags.router_count; ++index)
@@ -185,13 +191,21 @@ void MeasureActivations(Flags flags) {
     });
     fmt::print("rollout of {}: {:.2f} s\n", name, ToSeconds(Clock::now() - start_time));
   }
+  std::vector<Duration> start_times;
+  std::vector<Duration> first_switch_times;
   std::vector<Duration> switch_times;
   std::vector<Duration> command_times;
   for (uint32_t round = 0; round < flags.rollback_count; ++round) {
     std::this_thread::sleep_for(3s);
     const TimePoint start_time = Clock::now();
-    RunCommand(leader, controller::StartRollback);
+    RunCommand(leader, [&](controller::Draft& draft) {
+      start_times.push_back(Clock::now() - start_time);
+      return controller::StartRollback(draft);
+    });
     command_times.push_back(Clock::now() - start_time);
+    first_switch_times.push_back(
+        std::ranges::min_element(routers, {}, &StubMember::GetEpochTime)->GetEpochTime() -
+        start_time);
     switch_times.push_back(
         std::ranges::max_element(routers, {}, &StubMember::GetEpochTime)->GetEpochTime() -
         start_time);
@@ -201,6 +215,8 @@ void MeasureActivations(Flags flags) {
                snapshot.table->ByteSizeLong() / 1000);
     return true;
   });
+  PrintTimes("command to its draft", start_times);
+  PrintTimes("command to the first router", first_switch_times);
   PrintTimes("command to the last router", switch_times);
   PrintTimes("command to active", command_times);
 }
@@ -220,6 +236,7 @@ int main(int argc, char** argv) {
   const CLI::Option* first_node = command.add_option(
       "--first-node", flags.first_node, "Run nodes from this index on, and nothing else");
   CLI11_PARSE(command, argc, argv);
+  setlinebuf(stdout);
   spdlog::set_level(spdlog::level::warn);
   first_node->empty() ? lockstep::MeasureActivations(flags) : lockstep::RunNodes(flags);
 }

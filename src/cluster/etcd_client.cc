@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
 #include <thread>
 
 #include "absl/random/random.h"
@@ -20,6 +21,7 @@ constexpr Duration kCallTimeout = 1s;
 constexpr Duration kProgressInterval = 500ms;
 constexpr Duration kWatchSilenceTimeout = 2s;
 constexpr Duration kRelistDelay = 100ms;
+constexpr Duration kFailbackInterval = 10s;
 
 // Makes a member that has lost its leader fail the call, and end a watch, instead of waiting.
 void RequireLeader(grpc::ClientContext& context) { context.AddMetadata("hasleader", "true"); }
@@ -92,10 +94,14 @@ struct EtcdClient::Endpoint {
   etcd::Watch::Stub watches{channel};
 };
 
-EtcdClient::EtcdClient(const std::vector<std::string>& endpoints, const Security& security)
-    : preferred_index_(absl::Uniform<size_t>(absl::BitGen(), 0, endpoints.size())) {
+EtcdClient::EtcdClient(const std::vector<std::string>& endpoints, const Security& security,
+                       EtcdPriority priority)
+    : preferred_index_(priority == EtcdPriority::kHigh || endpoints.size() < 2
+                           ? 0
+                           : absl::Uniform<size_t>(absl::BitGen(), 1, endpoints.size())),
+      current_index_(preferred_index_) {
   LOCKSTEP_CHECK(!endpoints.empty());
-  for (const std::string& address : endpoints) {
+  for (const std::string& address : std::multiset(endpoints.begin(), endpoints.end())) {
     endpoints_.push_back(std::make_unique<Endpoint>(address, CreateChannel(address, security)));
   }
 }
@@ -104,7 +110,7 @@ EtcdClient::~EtcdClient() = default;
 
 template <typename Call>
 absl::Status EtcdClient::CallAnyMember(const Call& call) {
-  const size_t first_index = preferred_index_;
+  const size_t first_index = current_index_;
   std::vector<std::string> errors;
   for (size_t attempt = 0; attempt < endpoints_.size(); ++attempt) {
     const size_t index = (first_index + attempt) % endpoints_.size();
@@ -113,7 +119,7 @@ absl::Status EtcdClient::CallAnyMember(const Call& call) {
     RequireLeader(context);
     const grpc::Status status = call(*endpoints_[index], context);
     if (IsDecided(status)) {
-      preferred_index_ = index;
+      current_index_ = index;
       return AddContext(FromGrpcStatus(status), "etcd");
     }
     errors.push_back(fmt::format("{}: {}", endpoints_[index]->address, status.error_message()));
@@ -210,6 +216,16 @@ absl::Status EtcdClient::CompactHistory(int64_t revision) {
   return absl::IsOutOfRange(status) ? absl::OkStatus() : status;
 }
 
+bool EtcdClient::IsPreferredMemberAvailable() {
+  grpc::ClientContext context;
+  PrepareCall(context, kCallTimeout);
+  RequireLeader(context);
+  etcd::RangeRequest request;
+  request.set_key("absent");
+  etcd::RangeResponse response;
+  return endpoints_[preferred_index_]->keys.Range(&context, request, &response).ok();
+}
+
 void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& stop_token,
                              const std::function<void(EtcdListing)>& on_listing,
                              const std::function<void(EtcdEntry)>& on_change) {
@@ -222,7 +238,20 @@ void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& s
     if (!listing.ok()) continue;
     const int64_t start_revision = listing->revision + 1;
     on_listing(*std::move(listing));
-    FollowChanges(endpoints_[preferred_index_]->watches, prefix, start_revision, stop_token,
+    const size_t index = current_index_;
+    std::stop_source end_of_watch;
+    const std::stop_callback end_on_stop(stop_token, [&] { end_of_watch.request_stop(); });
+    const auto fail_back = [&](const std::stop_token& failback_token) {
+      while (SleepFor(kFailbackInterval, failback_token)) {
+        if (!IsPreferredMemberAvailable()) continue;
+        current_index_ = preferred_index_;
+        end_of_watch.request_stop();
+        return;
+      }
+    };
+    const std::jthread failback =
+        index == preferred_index_ ? std::jthread() : std::jthread(fail_back);
+    FollowChanges(endpoints_[index]->watches, prefix, start_revision, end_of_watch.get_token(),
                   on_change);
   } while (SleepFor(kRelistDelay, stop_token));
 }

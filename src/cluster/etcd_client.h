@@ -36,11 +36,22 @@ struct EtcdCondition {
   int64_t revision = 0;
 };
 
+// etcd sends each table to its watchers in no particular order, which takes about 100 ms for 1,000
+// nodes. So one member, the first by address, serves only the processes that an activation waits
+// for (journal/control-plane.md).
+enum class EtcdPriority : uint8_t {
+  // Prefers the first member. For controllers and routers.
+  kHigh,
+  // Prefers one of the others. For nodes.
+  kLow,
+};
+
 // A client of etcd's v3 gRPC API. Reads are linearizable. Each call has a timeout and tries the
 // members in turn, so after any error a write may or may not have been applied. Thread-safe.
 class EtcdClient {
  public:
-  EtcdClient(const std::vector<std::string>& endpoints, const Security& security);
+  EtcdClient(const std::vector<std::string>& endpoints, const Security& security,
+             EtcdPriority priority = EtcdPriority::kHigh);
   ~EtcdClient();
 
   absl::StatusOr<EtcdListing> ListPrefix(const std::string& prefix);
@@ -61,7 +72,8 @@ class EtcdClient {
 
   // Calls `on_listing` with all keys under `prefix`, then `on_change` for each later change, in
   // order and on the calling thread. After any break of the stream it lists again. Returns when
-  // `stop_token` is stopped.
+  // `stop_token` is stopped. After a failover, it returns the client to its preferred member once
+  // that answers again.
   void WatchPrefix(const std::string& prefix, const std::stop_token& stop_token,
                    const std::function<void(EtcdListing)>& on_listing,
                    const std::function<void(EtcdEntry)>& on_change);
@@ -72,8 +84,13 @@ class EtcdClient {
   template <typename Call>
   absl::Status CallAnyMember(const Call& call);
 
+  // Returns whether the member answers a linearizable read.
+  bool IsPreferredMemberAvailable();
+
   std::vector<std::unique_ptr<Endpoint>> endpoints_;
-  std::atomic<size_t> preferred_index_;
+  const size_t preferred_index_;
+  // The member that answered last.
+  std::atomic<size_t> current_index_;
 };
 
 }  // namespace lockstep::cluster

@@ -26,7 +26,8 @@ class EtcdMember final : public Member {
  public:
   explicit EtcdMember(MemberOptions options)
       : options_(std::move(options)),
-        etcd_(options_.server.etcd_endpoints, options_.server.security),
+        etcd_(options_.server.etcd_endpoints, options_.server.security,
+              options_.key_prefix == kRouterKeyPrefix ? EtcdPriority::kHigh : EtcdPriority::kLow),
         saver_([this](const TablePointer& table, const std::stop_token& stop_token) {
           SaveIfNewer(table);
           SleepFor(kSaveInterval, stop_token);

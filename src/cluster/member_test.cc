@@ -27,19 +27,24 @@ internal::RoutingTable MakeTable(uint64_t epoch) {
   return table;
 }
 
+std::unique_ptr<launcher::ChildProcess> StartEtcdProcess(
+    const std::filesystem::path& data_directory, uint16_t port) {
+  const std::string client_url = fmt::format("http://127.0.0.1:{}", port);
+  const std::string peer_url = fmt::format("http://127.0.0.1:{}", port + 1);
+  return *launcher::ChildProcess::Start(
+      {ETCD_BINARY, "--data-dir", data_directory, "--listen-client-urls", client_url,
+       "--advertise-client-urls", client_url, "--listen-peer-urls", peer_url,
+       "--initial-advertise-peer-urls", peer_url, "--initial-cluster", "default=" + peer_url},
+      data_directory.string() + ".log");
+}
+
 class MemberTest : public testing::Test {
  protected:
   void SetUp() override { StartEtcd("etcd"); }
 
   void StartEtcd(const char* data_directory_name) {
-    const std::string peer_url = fmt::format("http://127.0.0.1:{}", port_ + 1);
     etcd_process_.reset();
-    etcd_process_ = *launcher::ChildProcess::Start(
-        {ETCD_BINARY, "--data-dir", directory_.GetPath() / data_directory_name,
-         "--listen-client-urls", "http://" + address_, "--advertise-client-urls",
-         "http://" + address_, "--listen-peer-urls", peer_url, "--initial-advertise-peer-urls",
-         peer_url, "--initial-cluster", "default=" + peer_url},
-        directory_.GetPath() / "etcd.log");
+    etcd_process_ = StartEtcdProcess(directory_.GetPath() / data_directory_name, port_);
     ASSERT_TRUE(WaitUntil([&] { return etcd_.ListPrefix(kKeyPrefix).ok(); }));
   }
 
@@ -98,6 +103,51 @@ TEST_F(MemberTest, ConditionalWritesAndLeasesFollowTheContract) {
   EXPECT_OK(etcd_.RevokeLease(lease_id));
   EXPECT_OK(etcd_.CompactHistory(*revision));
   EXPECT_OK(etcd_.CompactHistory(*revision));
+}
+
+// Two unrelated etcd servers stand for two members, so that a value shows which one was read.
+class EtcdPriorityTest : public MemberTest {
+ protected:
+  void SetUp() override {
+    MemberTest::SetUp();
+    const uint16_t other_port = *ports_.ReserveAnyBlock();
+    addresses_ = {address_, FormatAddress({.port = other_port})};
+    other_process_ = StartEtcdProcess(directory_.GetPath() / "other", other_port);
+    for (const std::string& address : addresses_) {
+      EtcdClient etcd({address}, {});
+      ASSERT_TRUE(WaitUntil([&] { return etcd.PutIf({}, {"address", address}).ok(); }));
+    }
+  }
+
+  std::vector<std::string> addresses_;
+  std::unique_ptr<launcher::ChildProcess> other_process_;
+};
+
+TEST_F(EtcdPriorityTest, PrioritiesUseDifferentMembersInAnyOrderOfEndpoints) {
+  const auto read_address = [&](EtcdPriority priority) {
+    return EtcdClient(addresses_, {}, priority).ListPrefix("address")->entries.at(0).value;
+  };
+  for (int round = 0; round < 10; ++round) {
+    std::ranges::reverse(addresses_);
+    EXPECT_EQ(read_address(EtcdPriority::kHigh), std::ranges::min(addresses_));
+    EXPECT_EQ(read_address(EtcdPriority::kLow), std::ranges::max(addresses_));
+  }
+}
+
+TEST_F(EtcdPriorityTest, WatchFailsOverAndReturnsToThePreferredMember) {
+  EtcdClient etcd(addresses_, {},
+                  address_ < addresses_[1] ? EtcdPriority::kHigh : EtcdPriority::kLow);
+  std::atomic<int> listed_index = -1;
+  etcd_process_->SendSignal(SIGSTOP);
+  const std::jthread watcher([&](const std::stop_token& stop_token) {
+    const auto on_listing = [&](const EtcdListing& listing) {
+      listed_index = listing.entries.at(0).value == address_ ? 0 : 1;
+    };
+    etcd.WatchPrefix("address", stop_token, on_listing, [](const EtcdEntry&) {});
+  });
+  ASSERT_TRUE(WaitUntil([&] { return listed_index == 1; }));
+  etcd_process_->SendSignal(SIGCONT);
+  EXPECT_TRUE(WaitUntil([&] { return listed_index == 0; }));
 }
 
 TEST_F(MemberTest, RestartsFromTheSavedTableWithoutEtcd) {

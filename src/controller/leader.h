@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -10,6 +11,7 @@
 #include "controller/core/core.h"
 #include "controller/election.h"
 #include "controller/etcd_mirror.h"
+#include "controller/write_pacer.h"
 #include "net/server_options.h"
 
 namespace lockstep::controller {
@@ -94,6 +96,8 @@ class Leader {
   mutable std::condition_variable state_changed_;
   LeaderStatePointer state_;
 
+  WritePacer write_pacer_;
+  std::atomic<uint32_t> uncompacted_table_count_ = 0;
   // Used by `thread_` only.
   TimePoint compaction_time_;
   int64_t compaction_revision_ = 0;
