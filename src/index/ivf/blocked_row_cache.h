@@ -3,9 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
-
-#include "index/id_set.h"
+#include <memory>
 
 namespace lockstep::index {
 
@@ -18,19 +16,20 @@ class BlockedRowCache {
   enum class RowState : uint8_t { kUnknown, kAllowed, kBlocked };
 
   BlockedRowCache() = default;
-  explicit BlockedRowCache(size_t row_count) : words_(row_count / kRowsPerWord + 1) {}
+  explicit BlockedRowCache(size_t row_count);
 
-  void PrefetchRow(size_t row) const { __builtin_prefetch(&words_[row / kRowsPerWord]); }
+  void PrefetchRow(size_t row) const { __builtin_prefetch(&GetWord(row)); }
 
-  RowState GetState(size_t row, const IdSet& blocked_ids) const {
-    return static_cast<RowState>((LoadWord(row, blocked_ids) >> GetShift(row)) & kStateMask);
+  // `serial_number` is that of the blocklist's IdSet.
+  RowState GetState(size_t row, uint32_t serial_number) const {
+    return static_cast<RowState>((LoadWord(row, serial_number) >> GetShift(row)) & kStateMask);
   }
 
   // A concurrent call for a neighbouring row may leave either row unknown.
-  void StoreState(size_t row, const IdSet& blocked_ids, bool is_blocked) const {
+  void StoreState(size_t row, uint32_t serial_number, bool is_blocked) const {
     const auto state = static_cast<uint64_t>(is_blocked ? RowState::kBlocked : RowState::kAllowed);
-    words_[row / kRowsPerWord].store(LoadWord(row, blocked_ids) | state << GetShift(row),
-                                     std::memory_order_relaxed);
+    std::atomic_ref(GetWord(row))
+        .store(LoadWord(row, serial_number) | state << GetShift(row), std::memory_order_relaxed);
   }
 
  private:
@@ -38,17 +37,19 @@ class BlockedRowCache {
   static constexpr uint64_t kStateMask = 3;
   static constexpr int kSerialNumberShift = 32;
 
+  uint64_t& GetWord(size_t row) const { return words_.get()[row / kRowsPerWord]; }
   static size_t GetShift(size_t row) { return 2 * (row % kRowsPerWord); }
 
   // Returns a word of unknown rows if the stored one describes another set.
-  uint64_t LoadWord(size_t row, const IdSet& blocked_ids) const {
-    const uint64_t word = words_[row / kRowsPerWord].load(std::memory_order_relaxed);
-    const uint64_t serial_number = blocked_ids.GetSerialNumber();
-    return word >> kSerialNumberShift == serial_number ? word : serial_number << kSerialNumberShift;
+  uint64_t LoadWord(size_t row, uint32_t serial_number) const {
+    const uint64_t word = std::atomic_ref(GetWord(row)).load(std::memory_order_relaxed);
+    return word >> kSerialNumberShift == serial_number
+               ? word
+               : uint64_t{serial_number} << kSerialNumberShift;
   }
 
   // The high half is the serial number of an IdSet, and the low half has a RowState per row.
-  mutable std::vector<std::atomic<uint64_t>> words_;
+  std::shared_ptr<uint64_t[]> words_;
 };
 
 }  // namespace lockstep::index

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "index/id_set.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -20,13 +22,27 @@ TEST(BlockedRowCacheTest, KeepsStatesUntilTheSetChanges) {
       // Every set has the same address.
       const IdSet blocked_ids({});
       for (size_t row = 0; row < row_count; ++row) {
-        ASSERT_EQ(cache.GetState(row, blocked_ids), RowState::kUnknown) << "row " << row;
-        cache.StoreState(row, blocked_ids, row % divisor == 0);
+        ASSERT_EQ(cache.GetState(row, blocked_ids.GetSerialNumber()), RowState::kUnknown)
+            << "row " << row;
+        cache.StoreState(row, blocked_ids.GetSerialNumber(), row % divisor == 0);
       }
       for (size_t row = 0; row < row_count; ++row) {
-        ASSERT_EQ(cache.GetState(row, blocked_ids), GetExpectedState(row, divisor))
+        ASSERT_EQ(cache.GetState(row, blocked_ids.GetSerialNumber()),
+                  GetExpectedState(row, divisor))
             << "row " << row;
       }
+    }
+  }
+}
+
+TEST(BlockedRowCacheTest, KeepsTheStatesOfCachesInSharedPagesApart) {
+  // A page holds 4,194,304 rows.
+  const std::vector<size_t> row_counts = {16, 17, 3'000'000, 3'000'000, 5'000'000, 1, 100};
+  const std::vector<BlockedRowCache> caches(row_counts.begin(), row_counts.end());
+  for (size_t i = 0; i < caches.size(); ++i) {
+    for (size_t row = 0; row < row_counts[i]; ++row) {
+      ASSERT_EQ(caches[i].GetState(row, 1), RowState::kUnknown) << "cache " << i << ", row " << row;
+      caches[i].StoreState(row, 1, true);
     }
   }
 }
@@ -40,8 +56,8 @@ TEST(BlockedRowCacheTest, NeverReturnsTheStateOfAConcurrentSet) {
       const IdSet blocked_ids({});
       for (size_t step = 0; step < 200'000; ++step) {
         const size_t row = step % kRowCount;
-        cache.StoreState(row, blocked_ids, row % divisor == 0);
-        const RowState state = cache.GetState(row / 2, blocked_ids);
+        cache.StoreState(row, blocked_ids.GetSerialNumber(), row % divisor == 0);
+        const RowState state = cache.GetState(row / 2, blocked_ids.GetSerialNumber());
         ASSERT_TRUE(state == RowState::kUnknown || state == GetExpectedState(row / 2, divisor));
       }
     });

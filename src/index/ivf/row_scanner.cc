@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "index/excluded_ids.h"
+#include "index/id_set.h"
 #include "index/ivf/ivf_index.h"
 
 namespace lockstep::index {
@@ -155,17 +156,21 @@ void RowScanner::EraseBlockedCandidates(const IdSet& blocked_ids, size_t begin) 
   for (const EstimatedRow& candidate : candidates) {
     GetBlockedRows(candidate).PrefetchRow(candidate.row);
   }
-  // A null segment marks a candidate for erasure.
   uncached_candidates_.clear();
-  for (EstimatedRow& candidate : candidates) {
-    const RowState state = GetBlockedRows(candidate).GetState(candidate.row, blocked_ids);
-    if (state == RowState::kBlocked) {
-      candidate.segment = nullptr;
-    } else if (state == RowState::kUnknown) {
+  const uint32_t serial_number = blocked_ids.GetSerialNumber();
+  EstimatedRow* kept_end = candidates.data();
+  for (const EstimatedRow candidate : candidates) {
+    const RowState state = GetBlockedRows(candidate).GetState(candidate.row, serial_number);
+    if (state == RowState::kUnknown) [[unlikely]] {
       __builtin_prefetch(&candidate.segment->GetIds()[candidate.row]);
-      uncached_candidates_.push_back(&candidate);
+      uncached_candidates_.push_back(kept_end);
     }
+    *kept_end = candidate;
+    kept_end += state == RowState::kBlocked ? 0 : 1;
   }
+  candidates_.resize(kept_end - candidates_.data());
+  // A null segment marks a candidate for erasure.
+  bool has_marks = false;
   for (size_t first = 0; first < uncached_candidates_.size(); first += kIdBatchSize) {
     const size_t count = std::min(kIdBatchSize, uncached_candidates_.size() - first);
     std::array<uint64_t, kIdBatchSize> ids;
@@ -174,12 +179,12 @@ void RowScanner::EraseBlockedCandidates(const IdSet& blocked_ids, size_t begin) 
     for (size_t i = 0; i < count; ++i) {
       EstimatedRow& candidate = *uncached_candidates_[first + i];
       const bool is_blocked = ((blocked_mask >> i) & 1) != 0;
-      GetBlockedRows(candidate).StoreState(candidate.row, blocked_ids, is_blocked);
+      GetBlockedRows(candidate).StoreState(candidate.row, serial_number, is_blocked);
       if (is_blocked) candidate.segment = nullptr;
+      has_marks |= is_blocked;
     }
   }
-  const auto erased = std::ranges::remove(candidates, nullptr, &EstimatedRow::segment);
-  candidates_.resize(candidates_.size() - erased.size());
+  if (has_marks) std::erase_if(candidates_, [](const EstimatedRow& row) { return !row.segment; });
 }
 
 void RowScanner::ShrinkCandidates() {
