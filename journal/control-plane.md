@@ -16,11 +16,26 @@ consequences are one write.
 The price is fan-out. With 1,000 nodes and 480 shards the table has 400 kB, and an activation reaches the
 last of 16 routers after a median of 87 ms and at worst 116 ms; with 12 nodes, 14 ms and 19 ms. Staged
 replicas become routable once per wave, so a rollout takes 7 to 18 writes at any size. Most of the table
-is repeated hexadecimal digests. Compressing it, or sending activations straight to the routers, are the
-next steps; neither was tried.
+is repeated hexadecimal digests. See [below](#the-fan-out-of-an-activation).
 
 An activation raises the table number to the epoch times 10^9. Otherwise a leader on a restored etcd
 could write past the number of a process that holds a later epoch, and never notice it.
+
+## The fan-out of an activation
+
+With 1,000 stubs on 8 cores, the first router had a rollback after 32 ms and the last after 169 ms: four fifths
+of the time is etcd's fan-out, in which routers have no precedence.
+
+| Option | Outcome |
+|---|---|
+| Push the table to the routers after the commit | Not built. The commit's own response waits in the fan-out, for 39 to 257 ms. |
+| Compress the table | Not built: it changes a frozen format. It is the only option that removes the work. |
+| Reserve one etcd member for routers and controllers | 600 nodes: 103 to 66 ms. 1,000 nodes: in 4 of 4 runs node leases expired, each expiry caused another table, and the cluster did not recover. Without it, 1 of 5 runs ended so. |
+| The same, and pace the leader's writes | 1,000 nodes: 70 to 73 ms in 2 of 5 runs; the others collapsed. Pacing was not measured by itself for stability. |
+
+Two guesses about the collapse were wrong: 6 s between commands (0 of 3 runs completed) and 40 stub processes
+in place of 4 (0 of 1) did not prevent it. The stubs run at the lowest priority on saturated cores, which real nodes
+do not, but why the reservation makes it likelier is unknown. So it is a flag, `--reserve-etcd-member`, and off.
 
 ## Growth over cutovers
 

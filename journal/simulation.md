@@ -25,7 +25,7 @@ build/release/simulation_test --large --gtest_filter='*Thousand*'  # 1,000 nodes
 Seeds 1 to 4,200 gave 167 simulated hours, 47,515 activations, 124,537 faults and 8.1 million checked
 answers, with no violated promise. Two of them (1575 and 3241; 12 nodes, 9x skew) failed because the final
 rollout was refused for memory: a livelock of [the planner](planner.md#a-livelock-that-looked-like-a-shortfall),
-since fixed. The 1,000-node run passed with 4 activations and 2 faults.
+since fixed. All 4,200 seeds now pass. The 1,000-node run passed with 4 activations and 2 faults.
 
 ## Bugs that it found
 

@@ -158,6 +158,18 @@ def test_store_restores_a_cluster_that_lost_every_disk(start_active_cluster):
     assert cluster.search(QUERIES["model-a"][0], min_epoch=3).version == "v1"
 
 
+def test_reserved_etcd_member_serves_no_node_and_may_fail(start_active_cluster):
+    flags = {f"{role}_flag": ["--reserve-etcd-member"] for role in ["node", "router", "controller"]}
+    cluster = start_active_cluster(etcd_members=3, nodes=6, **flags)
+    reserved = min(cluster.etcd_members, key=lambda member: member.grpc_address)
+    watcher_count = len(cluster.routers + cluster.controllers)
+    wait_until(lambda: reserved.get_metric("etcd_debugging_mvcc_watcher_total") == watcher_count)
+    with BackgroundLoad(cluster, QUERIES) as load:
+        reserved.pause()
+        check_continuation(cluster, advance_to_epoch_2(cluster))
+    assert load.check_answers() <= {"v1", "v2"}
+
+
 def test_outage_of_etcd_unloads_nothing(start_active_cluster):
     cluster = start_active_cluster(controller_flag=["--repair-grace-period=5s"], nodes=6)
     etcd = cluster.etcd_members[0]

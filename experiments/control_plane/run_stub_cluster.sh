@@ -2,7 +2,7 @@
 # Measures activations with three etcd members on loopback and stub nodes and routers.
 #
 #   cmake --build --preset release --target lockstep stub_cluster
-#   experiments/control_plane/run_stub_cluster.sh [NODES=1000] [SHARDS=480] [FIRST_PORT=23790]
+#   experiments/control_plane/run_stub_cluster.sh [NODES=1000] [SHARDS=480] [FIRST_PORT=23790] [FLAG...]
 #
 # NODES is a multiple of 4. The nodes run at the lowest priority, because each stands for a machine.
 set -euo pipefail
@@ -26,7 +26,7 @@ for index in 0 1 2; do
   pids+=($!)
 done
 sleep 3
-flags=(--etcd-endpoints "$(IFS=,; echo "${endpoints[*]}")" --data-directory "$directory")
+flags=(--etcd-endpoints "$(IFS=,; echo "${endpoints[*]}")" --data-directory "$directory" "${@:4}")
 for index in 0 1 2 3; do
   nice -n 19 "$build/stub_cluster" "${flags[@]}" --nodes $((node_count / 4)) \
     --first-node $((index * node_count / 4)) >"$directory/nodes-$index.log" &

@@ -229,6 +229,7 @@ int main(int argc, char** argv) {
   CLI::App command("Measures activations on a real etcd with stub nodes and routers");
   command.add_option("--etcd-endpoints", flags.server.etcd_endpoints)->required()->delimiter(',');
   command.add_option("--data-directory", flags.server.data_directory)->required();
+  command.add_flag("--reserve-etcd-member", flags.server.reserves_etcd_member);
   command.add_option("--nodes", flags.node_count);
   command.add_option("--shards", flags.shard_count);
   command.add_option("--routers", flags.router_count);

@@ -89,6 +89,8 @@ void AddServerFlags(CLI::App& command, ServerOptions& options) {
   command.add_option("--etcd-endpoints", options.etcd_endpoints, "host:port of each etcd member")
       ->delimiter(',')
       ->required();
+  command.add_flag("--reserve-etcd-member", options.reserves_etcd_member,
+                   "Keep the first etcd member for routers and controllers; set on every process");
   command.add_option("--listen-host", options.listen_host, "The address to listen on")
       ->capture_default_str();
   command.add_option("--advertise-host", options.advertise_host,

@@ -40,7 +40,8 @@ CLI::Option* AddSizeFlag(CLI::App& command, const std::string& name, uint64_t& s
 // Adds --tls-certificate, --tls-key, --tls-ca, --search-token-file and --admin-token-file.
 void AddSecurityFlags(CLI::App& command, Security& security);
 
-// Adds --name, --data-directory, --store, --etcd-endpoints, --listen-host, --advertise-host,
+// Adds --name, --data-directory, --store, --etcd-endpoints, --reserve-etcd-member, --listen-host,
+// --advertise-host,
 // --grpc-port, --http-port, --insecure and the security flags.
 void AddServerFlags(CLI::App& command, ServerOptions& options);
 

@@ -46,6 +46,12 @@ bool IsDecided(const grpc::Status& status) {
          status.error_code() == grpc::StatusCode::OUT_OF_RANGE;
 }
 
+size_t ChooseMember(EtcdPriority priority, size_t member_count) {
+  if (priority == EtcdPriority::kHigh || member_count < 2) return 0;
+  const size_t first_index = priority == EtcdPriority::kLow ? 1 : 0;
+  return absl::Uniform<size_t>(absl::BitGen(), first_index, member_count);
+}
+
 // Returns when the stream breaks or stays silent, or when `stop_token` is stopped.
 void FollowChanges(etcd::Watch::Stub& stub, const std::string& prefix, int64_t start_revision,
                    const std::stop_token& stop_token,
@@ -96,9 +102,8 @@ struct EtcdClient::Endpoint {
 
 EtcdClient::EtcdClient(const std::vector<std::string>& endpoints, const Security& security,
                        EtcdPriority priority)
-    : preferred_index_(priority == EtcdPriority::kHigh || endpoints.size() < 2
-                           ? 0
-                           : absl::Uniform<size_t>(absl::BitGen(), 1, endpoints.size())),
+    : priority_(priority),
+      preferred_index_(ChooseMember(priority, endpoints.size())),
       current_index_(preferred_index_) {
   LOCKSTEP_CHECK(!endpoints.empty());
   for (const std::string& address : std::multiset(endpoints.begin(), endpoints.end())) {
@@ -249,8 +254,9 @@ void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& s
         return;
       }
     };
-    const std::jthread failback =
-        index == preferred_index_ ? std::jthread() : std::jthread(fail_back);
+    const std::jthread failback = priority_ == EtcdPriority::kNone || index == preferred_index_
+                                      ? std::jthread()
+                                      : std::jthread(fail_back);
     FollowChanges(endpoints_[index]->watches, prefix, start_revision, end_of_watch.get_token(),
                   on_change);
   } while (SleepFor(kRelistDelay, stop_token));

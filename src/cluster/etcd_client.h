@@ -37,9 +37,11 @@ struct EtcdCondition {
 };
 
 // etcd sends each table to its watchers in no particular order, which takes about 100 ms for 1,000
-// nodes. So one member, the first by address, serves only the processes that an activation waits
+// nodes. So one member, the first by address, can serve only the processes that an activation waits
 // for (journal/control-plane.md).
 enum class EtcdPriority : uint8_t {
+  // Starts with a random member, and stays with whichever answers.
+  kNone,
   // Prefers the first member. For controllers and routers.
   kHigh,
   // Prefers one of the others. For nodes.
@@ -51,7 +53,7 @@ enum class EtcdPriority : uint8_t {
 class EtcdClient {
  public:
   EtcdClient(const std::vector<std::string>& endpoints, const Security& security,
-             EtcdPriority priority = EtcdPriority::kHigh);
+             EtcdPriority priority = EtcdPriority::kNone);
   ~EtcdClient();
 
   absl::StatusOr<EtcdListing> ListPrefix(const std::string& prefix);
@@ -72,8 +74,8 @@ class EtcdClient {
 
   // Calls `on_listing` with all keys under `prefix`, then `on_change` for each later change, in
   // order and on the calling thread. After any break of the stream it lists again. Returns when
-  // `stop_token` is stopped. After a failover, it returns the client to its preferred member once
-  // that answers again.
+  // `stop_token` is stopped. After a failover, it returns a client with a priority to its preferred
+  // member once that answers again.
   void WatchPrefix(const std::string& prefix, const std::stop_token& stop_token,
                    const std::function<void(EtcdListing)>& on_listing,
                    const std::function<void(EtcdEntry)>& on_change);
@@ -88,6 +90,7 @@ class EtcdClient {
   bool IsPreferredMemberAvailable();
 
   std::vector<std::unique_ptr<Endpoint>> endpoints_;
+  const EtcdPriority priority_;
   const size_t preferred_index_;
   // The member that answered last.
   std::atomic<size_t> current_index_;

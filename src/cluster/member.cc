@@ -22,12 +22,16 @@ using namespace std::chrono_literals;
 constexpr Duration kSaveInterval = 100ms;
 constexpr Duration kPeerFetchInterval = 20ms;
 
+EtcdPriority GetEtcdPriority(const MemberOptions& options) {
+  if (!options.server.reserves_etcd_member) return EtcdPriority::kNone;
+  return options.key_prefix == kRouterKeyPrefix ? EtcdPriority::kHigh : EtcdPriority::kLow;
+}
+
 class EtcdMember final : public Member {
  public:
   explicit EtcdMember(MemberOptions options)
       : options_(std::move(options)),
-        etcd_(options_.server.etcd_endpoints, options_.server.security,
-              options_.key_prefix == kRouterKeyPrefix ? EtcdPriority::kHigh : EtcdPriority::kLow),
+        etcd_(options_.server.etcd_endpoints, options_.server.security, GetEtcdPriority(options_)),
         saver_([this](const TablePointer& table, const std::stop_token& stop_token) {
           SaveIfNewer(table);
           SleepFor(kSaveInterval, stop_token);

@@ -34,7 +34,9 @@ absl::Status CheckClusterExists(const internal::RoutingTable& table) {
 Leader::Leader(const ServerOptions& server, const CoreOptions& options)
     : server_(server),
       options_(options),
-      etcd_(server.etcd_endpoints, server.security),
+      etcd_(server.etcd_endpoints, server.security,
+            server.reserves_etcd_member ? cluster::EtcdPriority::kHigh
+                                        : cluster::EtcdPriority::kNone),
       mirror_(etcd_),
       election_(etcd_, mirror_, server.name),
       thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}

@@ -17,6 +17,11 @@ struct ServerOptions {
   std::string store_uri;
   // host:port of each etcd member.
   std::vector<std::string> etcd_endpoints;
+  // Keeps one etcd member for routers and controllers, which halves the time of an activation with
+  // 1,000 nodes. Off, because node leases expired more often when etcd and the nodes were short of
+  // CPU. Set it on every process of a cluster of hundreds of nodes whose etcd has spare capacity
+  // (journal/control-plane.md).
+  bool reserves_etcd_member = false;
   std::string listen_host = "127.0.0.1";
   // The host by which other processes reach this one.
   std::string advertise_host;
