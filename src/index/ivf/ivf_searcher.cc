@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "index/excluded_ids.h"
 #include "index/ivf/ivf_index.h"
+#include "index/ivf/ivf_planner.h"
 
 namespace lockstep::index {
 namespace {
@@ -15,6 +17,8 @@ constexpr uint32_t kMinSharedK = 10;
 // remove, so calibration's margin covers this fraction (journal/interface-costs.md).
 constexpr double kMaxExcludedFraction = 0.08;
 constexpr double kUsualBlockedFraction = 0.025;
+// With more exclusions the node plans again, for a k that is higher by this fraction.
+constexpr double kDeeperPlanFraction = 0.4;
 
 absl::Status ValidateSegments(std::span<const Segment* const> segments,
                               const Quantizer* quantizer) {
@@ -63,14 +67,7 @@ std::optional<SearchResult> IvfSearcher::SearchProbes(const SearchQuery& query,
           ? std::max(query.limit, std::min(k, kMinSharedK))
           : std::clamp(k * share, kMinLimitUse * query.limit, 1.0 * query.limit);
   const size_t required_count = GetCandidateCount(query.limit, hit_count, plan_.effort);
-  // Spare candidates replace excluded ones. A request's ids are likely to be among the best rows,
-  // and blocked ids are not, so a blocklist gets the full number only in a second scan.
-  const size_t max_spare_count =
-      std::min<size_t>(query.exclude_ids.size() + query.blocked_ids.size(),
-                       2 + kMaxExcludedFraction * required_count);
-  size_t spare_count = std::min<size_t>(
-      query.exclude_ids.size() + 1 + kUsualBlockedFraction * required_count, max_spare_count);
-  while (true) {
+  const auto search_with_spares = [&](size_t spare_count) -> std::optional<SearchResult> {
     scanner_.StartQuery(quantizer, plan_.query, query.segments, required_count + spare_count,
                         nullptr);
     scanner_.ScanProbes(plan_.probes);
@@ -78,10 +75,27 @@ std::optional<SearchResult> IvfSearcher::SearchProbes(const SearchQuery& query,
                                 ? scanner_.SelectAllowedCandidates(query, required_count)
                                 : scanner_.SelectCandidates();
     scanned_row_count_ += scanner_.GetScannedRowCount();
-    if (candidates.has_value()) return RescoreCandidates(query, quantizer, *candidates);
-    if (spare_count == max_spare_count) return std::nullopt;
-    spare_count = max_spare_count;
+    if (!candidates.has_value()) return std::nullopt;
+    return RescoreCandidates(query, quantizer, *candidates);
+  };
+  // Spare candidates replace excluded ones. A request's ids are likely to be among the best rows,
+  // and blocked ids are not, so a blocklist gets the full number only in a second scan.
+  const size_t max_spare_count =
+      std::min<size_t>(query.exclude_ids.size() + query.blocked_ids.size(),
+                       2 + kMaxExcludedFraction * required_count);
+  const size_t spare_count = std::min<size_t>(
+      query.exclude_ids.size() + 1 + kUsualBlockedFraction * required_count, max_spare_count);
+  if (auto result = search_with_spares(spare_count)) return result;
+  if (spare_count < max_spare_count) {
+    if (auto result = search_with_spares(max_spare_count)) return result;
   }
+  const double deeper_k = (1 + kDeeperPlanFraction) * k;
+  if (2 * deeper_k >= quantizer.GetRowCount()) return std::nullopt;
+  plan_.effort = GeneralizeEffort(plan_.effort);
+  plan_.effort.k = std::min<double>(deeper_k, std::numeric_limits<uint32_t>::max());
+  ChooseProbes(instruction_set_, quantizer, {&plan_, 1});
+  plan_.effort.k = k;
+  return search_with_spares(kDeeperPlanFraction * required_count);
 }
 
 SearchResult IvfSearcher::SearchFilteredRows(const SearchQuery& query, const Quantizer& quantizer) {

@@ -28,7 +28,7 @@ class IvfSearcher {
 
  private:
   // These return all rescored rows, whatever the limit. The first returns nothing if the exclusions
-  // remove so many candidates that the plan's probes are too few.
+  // remove so many candidates that even a deeper plan has too few probes.
   std::optional<SearchResult> SearchProbes(const SearchQuery& query, const Quantizer& quantizer);
   SearchResult SearchFilteredRows(const SearchQuery& query, const Quantizer& quantizer);
   SearchResult RescoreCandidates(const SearchQuery& query, const Quantizer& quantizer,

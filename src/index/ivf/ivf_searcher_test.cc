@@ -145,11 +145,10 @@ TEST_P(IvfSearchTest, HoldsRecallWhenTheBestItemsAreExcludedOrBlocked) {
   }
 }
 
-// The blocked fractions need one scan, a second one with more spare candidates, and a filtered
-// scan.
+// The blocked fractions need one scan, a second one, a deeper plan, and a filtered scan.
 TEST_P(IvfSearchTest, FillsTheLimitAndHoldsRecallAsTheBlocklistChanges) {
   const TagFilter filter = {.all_of = {"random-2"}};
-  for (const uint64_t period : {97, 20, 7, 3, 89}) {
+  for (const uint64_t period : {97, 20, 7, 5, 3, 89}) {
     std::vector<uint64_t> ids;
     for (uint64_t id = 0; id < 2 * kItemCount; id += period) ids.push_back(id);
     const IdSet id_set(ids);
