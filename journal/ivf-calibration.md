@@ -51,8 +51,8 @@ SIFT, up to 2.5x in cost), so calibration chooses it.
 
 ## Open
 
-Filtered queries cost 0.3 to 3 ms against 0.1 ms, because every node plans for itself and evaluates the
-filter on whole segments. Tag statistics in the router would let it plan broad, uncorrelated filters once.
+Filtered queries cost 0.3 to 3 ms against 0.1 ms, because every node plans for itself and looks up many
+lists ([interface costs](interface-costs.md)). Tag statistics in the router would let it plan broad, uncorrelated filters once.
 
 ## Margins under skewed traffic
 
