@@ -31,7 +31,8 @@ of the time is etcd's fan-out, in which routers have no precedence.
 | Push the table to the routers after the commit | Not built. The commit's own response waits in the fan-out, for 39 to 257 ms. |
 | Compress the table | Not built: it changes a frozen format. It is the only option that removes the work. |
 | Reserve one etcd member for routers and controllers | 600 nodes: 103 to 66 ms. 1,000 nodes: in 4 of 4 runs node leases expired, each expiry caused another table, and the cluster did not recover. Without it, 1 of 5 runs ended so. |
-| The same, and pace the leader's writes | 1,000 nodes: 70 to 73 ms in 2 of 5 runs; the others collapsed. Pacing was not measured by itself for stability. |
+| The same, and pace the leader's writes | 1,000 nodes: 70 to 73 ms in 2 of 5 runs; the others collapsed. |
+| Pacing alone, the default | 143 to 167 ms in 3 of 3 runs; before it, 146 to 181 ms in 3 of 4. A rollout with instant loads is no slower on 8 cores. |
 
 Two guesses about the collapse were wrong: 6 s between commands (0 of 3 runs completed) and 40 stub processes
 in place of 4 (0 of 1) did not prevent it. The stubs run at the lowest priority on saturated cores, which real nodes
