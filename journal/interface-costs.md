@@ -71,6 +71,10 @@ Each word of the cache carries the serial number of its list, so nothing is rebu
 applies as soon as it is loaded. A bitmap built in the background would also remove the cold period, at the price of a
 pass over all rows for each change. It was not built.
 
+Four more runs of the chosen design gave +1.5% (+1.4% to +2.3%). With 2.2% of the items blocked it misses the
+budget, at +3.4% (+3.3% to +3.5%), and some searches scan twice. With 4% spares that case gave +2.5%, +2.9%, and,
+in two runs that shed queries on an overloaded machine, +7.0% and +8.6%. That decides nothing, so the spares stay.
+
 Wrong guess: that filling 32 rows at once would be cheap, because their ids are adjacent. It doubled the search
 after each change.
 
