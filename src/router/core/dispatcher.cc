@@ -45,7 +45,7 @@ bool Dispatcher::DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   return shard_count > 0 || !pending_nodes_.empty();
 }
 
-void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, bool is_overloaded, TimePoint now) {
+void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   Attempt& attempt = query.attempts[leaf];
   const Duration age = now - attempt.send_time;
   const Duration delay = GetHedgeDelay();
@@ -67,7 +67,7 @@ void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, bool is_overloaded, 
   if (copy_count >= kMaxCopyCount) return;
   // Leaving a silent node is a failover, and an exhausted budget must not prevent it.
   const bool is_charged = !is_tie && !IsSilent(attempt.node, now);
-  if (is_charged && !hedge_policy_.PermitsHedge(age >= 2 * delay, is_overloaded)) {
+  if (is_charged && !hedge_policy_.PermitsHedge(age >= 2 * delay, is_overloaded_)) {
     ++statistics_.denied_hedge_count;
     return;
   }
@@ -81,7 +81,8 @@ const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex
       .excluded_replicas = query.excluded_replicas,
       .tried_nodes = pending_nodes_,
       .silence_threshold = GetHedgeDelay(),
-      .allow_silent = pending_nodes_.empty() && now < query.partial_time};
+      .allow_silent = pending_nodes_.empty() && now < query.partial_time,
+      .is_overloaded = is_overloaded_};
   const auto choose_anew = [&]() -> const ReplicaChoice& {
     return chooser_.ChooseReplicas(*query.task.version, query.attempts.GetShards(leaf), constraints,
                                    now);

@@ -35,7 +35,9 @@ class Dispatcher {
   bool DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now);
 
   // Hedges an open leaf that is in flight and late, or postpones its check time.
-  void HedgeLeaf(Query& query, AttemptIndex leaf, bool is_overloaded, TimePoint now);
+  void HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now);
+  // Whether calls are being shed, which restricts hedges and flattens the prices of nodes.
+  void SetOverloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   // Makes the attempt idle. Returns nothing if it was cancelled.
   std::optional<AttemptReference> TakeAttempt(NodeIndex node, uint64_t request_id);
@@ -61,6 +63,7 @@ class Dispatcher {
   Statistics& statistics_;
   ReplicaChooser chooser_;
   HedgePolicy hedge_policy_;
+  bool is_overloaded_ = false;
   const VersionRoutes* shared_version_ = nullptr;
   ReplicaChoice shared_choice_;
   uint32_t shared_use_count_ = 0;

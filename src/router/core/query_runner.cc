@@ -57,12 +57,13 @@ void QueryRunner::StartQuery(const QueryTask& task) {
 }
 
 void QueryRunner::RunDueWork(bool is_overloaded, TimePoint now) {
+  dispatcher_.SetOverloaded(is_overloaded);
   PlanQueries(now);
   while (GetWakeTime() <= now) {
     Query& query = *timers_.top().query;
     timers_.pop();
     query.wake_time = TimePoint::max();
-    HandleTimer(query, is_overloaded, now);
+    HandleTimer(query, now);
   }
 }
 
@@ -168,7 +169,7 @@ void QueryRunner::HandleDisconnect(NodeIndex node, TimePoint now) {
   }
 }
 
-void QueryRunner::HandleTimer(Query& query, bool is_overloaded, TimePoint now) {
+void QueryRunner::HandleTimer(Query& query, TimePoint now) {
   const AttemptIndex attempt_count = query.attempts.GetAttemptCount();
   for (AttemptIndex index = 0; index < attempt_count && now < query.task.deadline; ++index) {
     Attempt& attempt = query.attempts[index];
@@ -176,7 +177,7 @@ void QueryRunner::HandleTimer(Query& query, bool is_overloaded, TimePoint now) {
     if (now >= query.partial_time && dispatcher_.IsSilent(attempt.node, now)) {
       dispatcher_.CancelAttempt(attempt, now);
     } else if (attempt.IsOpenLeaf() && attempt.check_time <= now) {
-      dispatcher_.HedgeLeaf(query, index, is_overloaded, now);
+      dispatcher_.HedgeLeaf(query, index, now);
     }
   }
   RepairQuery(query, now);

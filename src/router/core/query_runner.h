@@ -60,7 +60,7 @@ class QueryRunner {
                    TimePoint now);
   void RejectReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
                    TimePoint now);
-  void HandleTimer(Query& query, bool is_overloaded, TimePoint now);
+  void HandleTimer(Query& query, TimePoint now);
   // Dispatches the idle leaves, then sets the timer or concludes the round.
   void RepairQuery(Query& query, TimePoint now);
   absl::Status AbandonLeaf(Query& query, AttemptIndex leaf, TimePoint now);

@@ -1,6 +1,7 @@
 #include "router/core/replica_chooser.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace lockstep::router {
 namespace {
@@ -11,6 +12,9 @@ constexpr uint32_t kWorkOffset = 64;
 constexpr float kPriceJitter = 0.25F;
 // The additional price at the beginning of a slow start, as a multiple.
 constexpr float kSlowStartPenalty = 5;
+// Long queues differ widely, and covers that avoid the longest need more sub-queries, each with its
+// overhead. Flatter prices keep the covers small. See journal/admission-control.md.
+constexpr float kOverloadPriceExponent = 0.25F;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
 bool IsExcluded(const ChoiceConstraints& constraints, NodeIndex node, uint32_t shard) {
@@ -157,9 +161,10 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard) {
 float ReplicaChooser::GetPrice(const Request& request, NodeIndex node) {
   CachedPrice& cached = prices_[node];
   if (cached.request_number != request_number_) {
+    float price = ComputeLoadPrice(request, node);
+    if (request.constraints.is_overloaded) price = std::pow(price, kOverloadPriceExponent);
     cached = {request_number_,
-              ComputeLoadPrice(request, node) *
-                  GetHealthFactor(monitor_, node, request.constraints, request.now)};
+              price * GetHealthFactor(monitor_, node, request.constraints, request.now)};
   }
   return cached.price;
 }

@@ -30,6 +30,8 @@ struct ChoiceConstraints {
   Duration silence_threshold{};
   // Permits a silent node as the last resort.
   bool allow_silent = true;
+  // Calls are being shed, so throughput counts for more than a node's queue.
+  bool is_overloaded = false;
 };
 
 // A partition of the requested shards. The shards without a usable replica come last, in one group
