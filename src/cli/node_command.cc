@@ -25,6 +25,11 @@ CommandRunner ConfigureNode(CLI::App& command) {
   AddSizeFlag(command, "--staging-rate", options->staging_bytes_per_second,
               "Bytes per second to load under query load; 8 times that when idle, and down to a "
               "quarter while query latency is raised");
+  command
+      .add_option("--staging-cpu-share", options->staging_cpu_share,
+                  "The fraction of --threads cores that a rollout's loads may use under query load")
+      ->check(CLI::Range(0.001, 1.0))
+      ->capture_default_str();
   AddSizeFlag(command, "--release-rate", options->release_bytes_per_second,
               "Bytes per second of unloaded replicas to unmap, unless a load reuses them");
   AddDurationFlag(command, "--warm-timeout", options->warm_up.timeout,

@@ -37,6 +37,22 @@ Duration ReadClock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+void SetBackgroundPolicy(uint32_t policy) {
+  // The argument of sched_setattr(2), which the C library does not declare.
+  const struct SchedulingAttributes {
+    uint32_t size_bytes = sizeof(SchedulingAttributes);
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = 10;
+    uint32_t priority = 0;
+    // Since Linux 6.12, a waking thread preempts one with a longer slice. See journal/staging.md.
+    uint64_t slice_nanoseconds = 10'000'000;
+    uint64_t deadline_nanoseconds = 0;
+    uint64_t period_nanoseconds = 0;
+  } attributes{.policy = policy};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 struct ShutdownListener {
   boost::asio::io_context context;
   boost::asio::signal_set signals{context, SIGTERM, SIGINT};
@@ -84,20 +100,15 @@ void SetThreadName(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
 }
 
-void LowerThreadPriority() {
-  // The argument of sched_setattr(2), which the C library does not declare.
-  const struct SchedulingAttributes {
-    uint32_t size_bytes = sizeof(SchedulingAttributes);
-    uint32_t policy = SCHED_OTHER;
-    uint64_t flags = 0;
-    int32_t nice = 10;
-    uint32_t priority = 0;
-    // Since Linux 6.12, how long the thread keeps its core after another one wakes.
-    uint64_t slice_nanoseconds = 100'000;
-    uint64_t deadline_nanoseconds = 0;
-    uint64_t period_nanoseconds = 0;
-  } attributes;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+void LowerThreadPriority() { SetBackgroundPolicy(SCHED_BATCH); }
+
+void SetIdleThreadPriority() { SetBackgroundPolicy(SCHED_IDLE); }
+
+Duration GetThreadRunQueueTime() {
+  int64_t cpu_nanoseconds = 0;
+  int64_t run_queue_nanoseconds = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> cpu_nanoseconds >> run_queue_nanoseconds;
+  return std::chrono::nanoseconds(run_queue_nanoseconds);
 }
 
 std::stop_token GetShutdownToken() {

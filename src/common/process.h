@@ -22,6 +22,10 @@ Duration GetProcessCpuTime();
 void SetThreadName(const std::string& name);
 // Lowers the calling thread's CPU priority below that of the query threads, which then preempt it.
 void LowerThreadPriority();
+// Any other thread then preempts the calling thread, which gets 0.3% of a busy core. Irreversible.
+void SetIdleThreadPriority();
+// The total time that the calling thread was runnable without a core; 0 if the kernel omits it.
+Duration GetThreadRunQueueTime();
 
 // Returns a token that SIGTERM and SIGINT stop, and from then on those signals no longer end the
 // process; a second signal does.

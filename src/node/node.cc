@@ -31,7 +31,7 @@ class Node {
   Node(const NodeOptions& options, store::Store& store)
       : options_(options),
         blob_cache_(options.server.data_directory / "blobs", store, options.server.security),
-        pacer_(options.staging_bytes_per_second, options.thread_count),
+        pacer_(options.staging_bytes_per_second, options.staging_cpu_share, options.thread_count),
         manager_({.node_name = options.server.name,
                   .index_memory_limit_bytes = options.index_memory_limit_bytes,
                   .release_bytes_per_second = options.release_bytes_per_second,

@@ -24,6 +24,7 @@ struct NodeOptions {
   Duration inline_time_slice = kDefaultInlineTimeSlice;
   // See StagingPacer.
   uint64_t staging_bytes_per_second = 128 << 20;
+  double staging_cpu_share = 0.1;
   // See PagePool.
   uint64_t release_bytes_per_second = kDefaultReleaseRate;
   WarmUpOptions warm_up;

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstRetryDelay = 100ms;
 constexpr uint32_t kMaxRetryDoublingCount = 4;
+// A shard with this many serving replicas survives the loss of one.
+constexpr size_t kRedundantReplicaCount = 2;
 
 using AssignmentMap = std::map<std::string_view, const internal::Assignment*>;
 
@@ -20,6 +22,18 @@ AssignmentMap IndexAssignments(const internal::NodeEntry& entry) {
     assignments.emplace(assignment.segment_digest(), &assignment);
   }
   return assignments;
+}
+
+// Counts the live nodes other than `node_name` to which the segment's sub-queries are routed.
+size_t CountServingPeers(const internal::RoutingTable& table, const std::string& node_name,
+                         const std::string& segment_digest) {
+  const auto is_serving = [&](const internal::Assignment& assignment) {
+    return assignment.routable() && assignment.segment_digest() == segment_digest;
+  };
+  return std::ranges::count_if(table.nodes(), [&](const internal::NodeEntry& node) {
+    return node.name() != node_name && !node.suspect() &&
+           std::ranges::any_of(node.assignments(), is_serving);
+  });
 }
 
 // Returns the assigned segments in order of urgency: active, previous, then next version.
@@ -59,7 +73,17 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   ReconcileActions actions;
   actions.unloaded_digests = UnloadUnassigned(*entry);
   actions.loads = StartLoads(ListCandidates(table, *entry), now);
+  if (table.has_next()) staged_manifest_digest_ = table.next().manifest().digest();
+  for (LoadAction& load : actions.loads) load.repair = load.repair && !IsRestoration(table, load);
   return actions;
+}
+
+// A rollout ends by restoring the replica count, which the table does not distinguish from a
+// repair. A node that has restarted since the staging does not know the version, and so repairs.
+bool Reconciler::IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const {
+  return load.manifest.digest() == staged_manifest_digest_ &&
+         std::ranges::none_of(table.nodes(), &internal::NodeEntry::suspect) &&
+         CountServingPeers(table, node_name_, load.segment.digest()) >= kRedundantReplicaCount;
 }
 
 std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry& entry) {
@@ -191,14 +215,8 @@ bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_
   const auto is_segment = [&](const internal::SegmentEntry& segment) {
     return segment.digest() == segment_digest;
   };
-  const auto is_serving = [&](const internal::Assignment& assignment) {
-    return assignment.routable() && assignment.segment_digest() == segment_digest;
-  };
   return std::ranges::any_of(table.active().segments(), is_segment) &&
-         std::ranges::none_of(table.nodes(), [&](const internal::NodeEntry& node) {
-           return node.name() != node_name && !node.suspect() &&
-                  std::ranges::any_of(node.assignments(), is_serving);
-         });
+         CountServingPeers(table, node_name, segment_digest) == 0;
 }
 
 std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::RoutingTable& table,

@@ -20,7 +20,7 @@ struct LoadAction {
   // A version that lists the segment.
   std::string version_name;
   internal::BlobReference manifest;
-  // The replica belongs to a version in use, so it is fetched at the repair rate.
+  // A version in use has lost this replica or lacks redundancy, so the repair rate applies.
   bool repair = false;
 };
 
@@ -79,6 +79,7 @@ class Reconciler {
 
   std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
   std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, TimePoint now);
+  bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
   std::string node_name_;
   uint64_t limit_bytes_;
@@ -86,6 +87,8 @@ class Reconciler {
   uint64_t peak_index_bytes_ = 0;
   std::string cluster_id_;
   uint64_t table_number_ = 0;
+  // Of the last version that a table listed as next.
+  std::string staged_manifest_digest_;
   std::map<std::string, Entry> replicas_;
 };
 

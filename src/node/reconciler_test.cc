@@ -142,6 +142,43 @@ TEST_F(ReconcilerTest, LoadingCoversThePreviousVersionAndTransientErrors) {
   EXPECT_FALSE(reconciler_.IsLoadingVersionInUse(table_));
 }
 
+class RestorationTest : public ReconcilerTest {
+ protected:
+  // Activates version b with two serving replicas of b0, and assigns the third to this node.
+  RestorationTest() {
+    LoadAll({"b1"});
+    *table_.mutable_active() = table_.next();
+    table_.clear_next();
+    AssignSegments(table_, {"b0", "b1"}).mutable_assignments(0)->set_repair(true);
+    for (const char* name : {"peer-1", "peer-2"}) {
+      AssignSegments(table_, {"b0"}, name).mutable_assignments(0)->set_routable(true);
+    }
+  }
+
+  bool IsLoadedAsRepair(Reconciler& reconciler) {
+    return reconciler.ReconcileReplicas(table_, now_).loads.at(0).repair;
+  }
+};
+
+TEST_F(RestorationTest, ThirdReplicaAfterARolloutIsNoRepair) {
+  EXPECT_FALSE(IsLoadedAsRepair(reconciler_));
+}
+
+TEST_F(RestorationTest, SecondReplicaIsARepair) {
+  AssignSegments(table_, {}, "peer-2");
+  EXPECT_TRUE(IsLoadedAsRepair(reconciler_));
+}
+
+TEST_F(RestorationTest, LoadWithASuspectNodeIsARepair) {
+  AssignSegments(table_, {}, "peer-3").set_suspect(true);
+  EXPECT_TRUE(IsLoadedAsRepair(reconciler_));
+}
+
+TEST_F(RestorationTest, LoadAfterARestartIsARepair) {
+  Reconciler restarted(kTestNodeName, 300);
+  EXPECT_TRUE(IsLoadedAsRepair(restarted));
+}
+
 TEST_F(ReconcilerTest, OnlyAnUnservedActiveSegmentIsSole) {
   AssignSegments(table_, {"a0", "b0"}).mutable_assignments(0)->set_routable(true);
   EXPECT_TRUE(IsSoleReplica(table_, kTestNodeName, "a0"));

@@ -26,7 +26,13 @@ class ReplicaStager {
                 std::stop_token stop_token)
       : environment_(environment), action_(action), stop_token_(std::move(stop_token)) {}
 
-  absl::StatusOr<cluster::LoadedBlob> FetchSegment(const LoadedVersion& version) const {
+  // For the calling thread, which must end with the load.
+  void ChoosePriority() {
+    has_idle_priority_ = environment_.pacer.ShouldUseIdlePriority(action_.repair, Clock::now());
+    if (has_idle_priority_) SetIdleThreadPriority();
+  }
+
+  absl::StatusOr<cluster::LoadedBlob> FetchSegment(const LoadedVersion& version) {
     const auto& segments = version.manifest.segments();
     if (action_.shard >= static_cast<uint32_t>(segments.size()) ||
         segments[action_.shard].blob().digest() != action_.segment.digest() ||
@@ -55,12 +61,22 @@ class ReplicaStager {
 
  private:
   absl::Status PauseThread(Duration pause) const {
+    // A thread cannot raise its priority again, so the load is retried on a new one.
+    if (has_idle_priority_ && environment_.pacer.DetectStarvation(
+                                  GetThreadCpuTime(), GetThreadRunQueueTime(), Clock::now())) {
+      return absl::UnavailableError("no core is idle, so the load restarts at a higher priority");
+    }
     return SleepFor(pause, stop_token_) ? absl::OkStatus()
                                         : absl::CancelledError("the load was cancelled");
   }
 
-  absl::Status PaceChunk(size_t chunk_bytes) const {
-    return PauseThread(environment_.pacer.ChargeBytes(chunk_bytes, action_.repair, Clock::now()));
+  absl::Status PaceChunk(size_t chunk_bytes) {
+    const TimePoint now = Clock::now();
+    const Duration cpu_time = GetThreadCpuTime();
+    const Duration uncharged_cpu_time = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
+    StagingPacer& pacer = environment_.pacer;
+    return PauseThread(std::max(pacer.ChargeBytes(chunk_bytes, action_.repair, now),
+                                pacer.ChargeLoadCpuTime(uncharged_cpu_time, action_.repair, now)));
   }
 
   // Charges the thread's CPU time since `start_cpu_time`.
@@ -108,6 +124,8 @@ class ReplicaStager {
   const ReplicaEnvironment& environment_;
   const LoadAction& action_;
   const std::stop_token stop_token_;
+  bool has_idle_priority_ = false;
+  Duration charged_cpu_time_ = GetThreadCpuTime();
 };
 
 }  // namespace
@@ -116,9 +134,11 @@ absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironm
                                                            const LoadAction& action,
                                                            const StagingEvents& events,
                                                            const std::stop_token& stop_token) {
-  const ReplicaStager stager(environment, action, stop_token);
+  ReplicaStager stager(environment, action, stop_token);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto version, environment.versions.LoadVersion(
                                                     action.manifest, *environment.get_table()));
+  // After LoadVersion, whose lock a repair may wait for.
+  stager.ChoosePriority();
   LOCKSTEP_ASSIGN_OR_RETURN(cluster::LoadedBlob blob, stager.FetchSegment(*version));
   events.on_loading(blob.fetched);
   auto owned = std::make_unique<OwnedReplica>();

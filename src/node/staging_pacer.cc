@@ -19,11 +19,22 @@ constexpr double kBaselineWeight = 0.2;
 constexpr double kStagingBaselineWeight = 0.02;
 // Unused allowance accumulates for this long, so that small segments do not sleep.
 constexpr Duration kBurstDuration = std::chrono::milliseconds(20);
+// A load is starved once it has waited for a core for this long, plus a multiple of its CPU time.
+constexpr Duration kStarvationTime = std::chrono::milliseconds(500);
+constexpr int kStarvationRatio = 20;
+constexpr Duration kStarvationHoldTime = std::chrono::minutes(1);
+
+// Returns the time until the work that occupies the budget for `duration` is paid for.
+Duration ExtendPaidTime(TimePoint& paid_until, Duration duration, TimePoint now) {
+  paid_until = std::max(paid_until, now - kBurstDuration) + duration;
+  return std::max(Duration(), paid_until - now);
+}
 
 }  // namespace
 
-StagingPacer::StagingPacer(double bytes_per_second, uint32_t thread_count)
+StagingPacer::StagingPacer(double bytes_per_second, double cpu_share, uint32_t thread_count)
     : configured_rate_(bytes_per_second),
+      cpu_share_(cpu_share),
       thread_count_(thread_count),
       rate_(kIdleRateFactor * bytes_per_second) {}
 
@@ -31,9 +42,11 @@ void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
   const std::lock_guard lock(mutex_);
   const QueryTotals previous = std::exchange(totals_, totals);
   const double interval_seconds = ToSeconds(now - std::exchange(observation_time_, now));
-  const bool staging = std::exchange(charged_since_observation_, false) ||
-                       std::max(loads_paid_until_, warm_up_paid_until_) > now;
+  const bool staging =
+      std::exchange(charged_since_observation_, false) ||
+      std::max({loads_paid_until_, warm_up_paid_until_, load_cpu_time_paid_until_}) > now;
   const double latency_sum = ToSeconds(totals.latency_sum - previous.latency_sum);
+  has_queries_ = totals.answered_count > previous.answered_count;
   bool latency_raised = false;
   if (const uint64_t count = totals.answered_count - previous.answered_count; count > 0) {
     const double mean_seconds = latency_sum / count;
@@ -42,8 +55,8 @@ void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
     baseline_seconds_ = std::lerp(baseline_seconds_, mean_seconds,
                                   staging ? kStagingBaselineWeight : kBaselineWeight);
   }
-  const bool idle = latency_sum <= kIdleConcurrency * thread_count_ * interval_seconds;
-  const double max_rate = configured_rate_ * (idle ? kIdleRateFactor : 1);
+  idle_ = latency_sum <= kIdleConcurrency * thread_count_ * interval_seconds;
+  const double max_rate = configured_rate_ * (idle_ ? kIdleRateFactor : 1);
   const double proposed_rate = rate_ * (latency_raised ? 0.5 : kRecoveryFactor);
   rate_ =
       staging ? std::clamp(proposed_rate, kMinRateFactor * configured_rate_, max_rate) : max_rate;
@@ -58,13 +71,31 @@ Duration StagingPacer::ChargeWarmUp(Duration cpu_time, bool repair, TimePoint no
                       now);
 }
 
+Duration StagingPacer::ChargeLoadCpuTime(Duration cpu_time, bool repair, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (repair || idle_) return {};
+  return ExtendPaidTime(load_cpu_time_paid_until_,
+                        FromSeconds(ToSeconds(cpu_time) / (cpu_share_ * thread_count_)), now);
+}
+
 Duration StagingPacer::ChargeBudget(TimePoint& paid_until, double byte_count, bool repair,
                                     TimePoint now) {
   const std::lock_guard lock(mutex_);
   const double rate = repair ? std::max(rate_, configured_rate_) : rate_;
   charged_since_observation_ = true;
-  paid_until = std::max(paid_until, now - kBurstDuration) + FromSeconds(byte_count / rate);
-  return std::max(Duration(), paid_until - now);
+  return ExtendPaidTime(paid_until, FromSeconds(byte_count / rate), now);
+}
+
+bool StagingPacer::ShouldUseIdlePriority(bool repair, TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return !repair && has_queries_ && now >= starvation_end_;
+}
+
+bool StagingPacer::DetectStarvation(Duration cpu_time, Duration run_queue_time, TimePoint now) {
+  if (run_queue_time <= kStarvationTime + kStarvationRatio * cpu_time) return false;
+  const std::lock_guard lock(mutex_);
+  starvation_end_ = now + kStarvationHoldTime;
+  return true;
 }
 
 double StagingPacer::GetBytesPerSecond() const {

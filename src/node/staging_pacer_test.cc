@@ -21,7 +21,7 @@ class StagingPacerTest : public testing::Test {
     }
   }
 
-  StagingPacer pacer_{kRate, 4};
+  StagingPacer pacer_{kRate, /*cpu_share=*/0.125, /*thread_count=*/4};
   QueryTotals totals_;
   TimePoint now_;
 };
@@ -57,6 +57,36 @@ TEST_F(StagingPacerTest, RepairKeepsTheConfiguredRate) {
   RunTicks(4, 1ms, false);
   RunTicks(5, 4ms, true);
   EXPECT_EQ(pacer_.ChargeBytes(kRate, true, now_), 980ms);
+}
+
+TEST_F(StagingPacerTest, LoadsShareAFractionOfTheCpuTime) {
+  RunTicks(4, 1ms, false);
+  EXPECT_EQ(pacer_.ChargeLoadCpuTime(500ms, false, now_), 980ms);
+  EXPECT_EQ(pacer_.ChargeLoadCpuTime(500ms, false, now_), 1980ms);
+}
+
+TEST_F(StagingPacerTest, CpuShareLimitsNeitherRepairNorAnIdleNode) {
+  RunTicks(4, 1ms, false);
+  EXPECT_EQ(pacer_.ChargeLoadCpuTime(1s, true, now_), 0s);
+  RunTicks(1, 1ms, false, 3);
+  EXPECT_EQ(pacer_.ChargeLoadCpuTime(1s, false, now_), 0s);
+}
+
+TEST_F(StagingPacerTest, IdlePriorityAppliesToRolloutsUnderLoad) {
+  RunTicks(4, 1ms, false);
+  EXPECT_TRUE(pacer_.ShouldUseIdlePriority(false, now_));
+  EXPECT_FALSE(pacer_.ShouldUseIdlePriority(true, now_));
+  RunTicks(1, 1ms, false, 0);
+  EXPECT_FALSE(pacer_.ShouldUseIdlePriority(false, now_));
+}
+
+TEST_F(StagingPacerTest, StarvationSuspendsIdlePriorityForAMinute) {
+  RunTicks(4, 1ms, false);
+  EXPECT_FALSE(pacer_.DetectStarvation(1s, 10s, now_));
+  EXPECT_TRUE(pacer_.ShouldUseIdlePriority(false, now_));
+  EXPECT_TRUE(pacer_.DetectStarvation(10ms, 1s, now_));
+  EXPECT_FALSE(pacer_.ShouldUseIdlePriority(false, now_ + 59s));
+  EXPECT_TRUE(pacer_.ShouldUseIdlePriority(false, now_ + 60s));
 }
 
 TEST_F(StagingPacerTest, LastingChangeOfLoadBecomesTheBaseline) {
