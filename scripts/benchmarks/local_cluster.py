@@ -52,13 +52,13 @@ class LocalCluster:
         return sum(get_cpu_seconds(process["pid"]) for process in self.list_processes(role))
 
     def sum_metric(self, role: str, prefix: str) -> float:
-        """Sums, over the processes of role, the samples whose name and labels start with prefix."""
-        return sum(
-            float(line.rsplit(" ", 1)[1])
-            for process in self.list_processes(role)
-            for line in request_http(process, "/metrics").splitlines()
-            if line.startswith(prefix)
-        )
+        return sum(read_metric(process, prefix) for process in self.list_processes(role))
+
+
+def read_metric(process: dict[str, Any], prefix: str) -> float:
+    """Sums the samples whose name and labels start with prefix."""
+    lines = request_http(process, "/metrics").splitlines()
+    return sum(float(line.rsplit(" ", 1)[1]) for line in lines if line.startswith(prefix))
 
 
 def request_http(process: dict[str, Any], path: str, body: object = None) -> str:

@@ -18,10 +18,18 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
 
 import numpy as np
 import psutil
-from local_cluster import BINARY, LocalCluster, request_http, run_lockstep, start_cluster
+from local_cluster import (
+    BINARY,
+    LocalCluster,
+    read_metric,
+    request_http,
+    run_lockstep,
+    start_cluster,
+)
 
 VERSIONS = ("a", "b")
 SHARD_COUNT = 48
@@ -133,6 +141,14 @@ def measure_capacity(cluster: LocalCluster, store: Path) -> float:
     return qps
 
 
+def fetch_leader_status(cluster: LocalCluster) -> dict[str, Any] | None:
+    """Returns None during an election. Unlike `lockstep status`, starts no process."""
+    for controller in cluster.list_processes("controller"):
+        with contextlib.suppress(HTTPError):
+            return dict(json.loads(request_http(controller, "/v1/status")))
+    return None
+
+
 @dataclass
 class RolloutObserver:
     """The extremes of the cluster's status over a rollout."""
@@ -144,14 +160,17 @@ class RolloutObserver:
     peak_index_bytes: int = 0
 
     def sample_status(self) -> None:
-        status = self.cluster.get_status()
+        status = fetch_leader_status(self.cluster)
+        if status is None:
+            return
         if self.active_seconds is None and status["active"]["version"] == VERSIONS[1]:
             self.active_seconds = time.monotonic() - self.start_time
         counts = Counter(
             replica["shard"]
             for node in status["nodes"]
             for replica in node["replicas"]
-            if replica["state"] == "serving" and replica["version"] == status["active"]["version"]
+            if replica["state"] == "REPLICA_STATE_SERVING"
+            and replica["version"] == status["active"]["version"]
         )
         self.min_serving_count = min(
             self.min_serving_count, *(counts[i] for i in range(SHARD_COUNT))
@@ -166,18 +185,20 @@ def get_memory_figure(pid: int, name: str) -> int:
 
 
 def measure_memory(cluster: LocalCluster) -> dict[str, float]:
-    """Returns the largest excess of a node's resident set over its accounted bytes."""
-    pids = {process["name"]: process["pid"] for process in cluster.list_processes("node")}
-    nodes = cluster.get_status()["nodes"]
+    """Returns the largest excess of a node's resident set over its index and spare bytes."""
+    processes = {process["name"]: process for process in cluster.list_processes("node")}
+    peak_excesses, final_excesses = [], []
+    for node in cluster.get_status()["nodes"]:
+        process = processes[node["name"]]
+        # Read first: the spare bytes only fall, so this order cannot understate the excess.
+        resident_bytes = get_memory_figure(process["pid"], "VmRSS")
+        spare_bytes = read_metric(process, "lockstep_node_spare_bytes")
+        final_excesses.append(resident_bytes - spare_bytes - int(node["index_bytes"]))
+        peak_bytes = get_memory_figure(process["pid"], "VmHWM")
+        peak_excesses.append(peak_bytes - int(node["peak_index_bytes"]))
     return {
-        label: max(
-            get_memory_figure(pids[node["name"]], figure) - int(node[accounted]) for node in nodes
-        )
-        / MEBIBYTE
-        for label, figure, accounted in [
-            ("peak_rss_excess_mib", "VmHWM", "peak_index_bytes"),
-            ("final_rss_excess_mib", "VmRSS", "index_bytes"),
-        ]
+        "peak_rss_excess_mib": max(peak_excesses) / MEBIBYTE,
+        "final_rss_excess_mib": max(final_excesses) / MEBIBYTE,
     }
 
 
@@ -230,7 +251,8 @@ def measure_under_load(
     steady_count = arguments.steady_seconds // WINDOW_SECONDS
     # The first window opens connections and grows buffers, and the last is incomplete.
     windows = report["windows"][1:-1]
-    steady_p99_ms = statistics.median(window["p99_ms"] for window in windows[:steady_count])
+    steady_p99s_ms = [window["p99_ms"] for window in windows[:steady_count]]
+    steady_p99_ms = statistics.median(steady_p99s_ms)
     worst_p99_ms = max(window["p99_ms"] for window in windows[steady_count:] or windows)
     return figures | {
         "error_count": report["error_count"],
@@ -238,6 +260,7 @@ def measure_under_load(
         "steady_p99_ms": steady_p99_ms,
         "worst_p99_ms": worst_p99_ms,
         "p99_ratio": worst_p99_ms / steady_p99_ms,
+        "steady_p99_ratio": max(steady_p99s_ms) / steady_p99_ms,
         "window_p99_ms": " ".join(f"{window['p99_ms']:.3g}" for window in windows),
     }
 

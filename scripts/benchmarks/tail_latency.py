@@ -24,6 +24,7 @@ from typing import Any
 from local_cluster import BINARY, LocalCluster, request_http, run_lockstep, start_cluster
 
 Figures = dict[str, float]
+SHARD_COUNT = 48
 COUNTERS = ("sub_queries", "shard_searches", "hedged_shard_searches", "second_rounds", "frames")
 
 
@@ -186,16 +187,23 @@ def measure_failure(testbed: Testbed, qps: float, fault: str, policy: str) -> Fi
     return {name: report[name] for name in names}
 
 
-def measure_overload(testbed: Testbed, capacity: float, flag: str) -> Figures:
+def measure_overload(testbed: Testbed, capacity: float, router_flags: list[str]) -> Figures:
     """Offers 60% of capacity throughout, and another 140% from the third to the ninth second."""
-    testbed.restart_routers(flag)
+    testbed.restart_routers(*router_flags)
     flags = ("--burst-factor=1", "--window=250ms")
     with ThreadPoolExecutor() as pool:
         start_time = time.time() + 1
         base = pool.submit(
             testbed.run_bench, 0.6 * capacity, 12, f"--start-time={start_time}", *flags
         )
-        surge = testbed.run_bench(1.4 * capacity, 6, f"--start-time={start_time + 2}", *flags)
+        surge_future = pool.submit(
+            testbed.run_bench, 1.4 * capacity, 6, f"--start-time={start_time + 2}", *flags
+        )
+        time.sleep(start_time + 3 - time.time())
+        before = testbed.read_counters()
+        time.sleep(4)
+        used = {name: value - before[name] for name, value in testbed.read_counters().items()}
+    surge = surge_future.result()
     windows = base.result()["windows"]
     # The first second of the surge fills the queues, which would overstate the goodput.
     overloaded = windows[12:32] + surge["windows"][4:24]
@@ -213,6 +221,9 @@ def measure_overload(testbed: Testbed, capacity: float, flag: str) -> Figures:
         "p99_ms": surge["p99_ms"],
         "timeout_count": surge["errors_by_code"].get("DEADLINE_EXCEEDED", 0),
         "recovery_seconds": (last_bad_index + 1) / 4 - 8,
+        "sub_queries": used["sub_queries"] / used["shard_searches"] * SHARD_COUNT,
+        "router_cores": used["router_cpu"] / 4,
+        "node_cores": used["node_cpu"] / 4,
     }
 
 
@@ -223,9 +234,8 @@ def measure_near_capacity(arguments: argparse.Namespace, scenario: str) -> None:
         if scenario == "overload":
             # The rate at which queues begin to grow, so that twice as much is a real overload.
             capacity = testbed.find_capacity("p50_ms", 20, "--burst-factor=1")
-            for latency in ("250ms", "20ms"):
-                flag = f"--overload-latency={latency}"
-                variants[latency] = partial(measure_overload, testbed, capacity, flag)
+            for name, flags in (("default", []), ("20ms", ["--overload-latency=20ms"])):
+                variants[name] = partial(measure_overload, testbed, capacity, flags)
         else:
             capacity = testbed.find_capacity("p99_ms", 30)
             cases = [(fault, "latency") for fault in ("none", "kill", "pause", "slow")]
