@@ -37,11 +37,42 @@ coincide and hedges cannot avoid them. `--unload-jitter` gives each node a rando
 With 4 s of jitter, the worst windows after the three unloads fell from 203, 320 and 605 ms to 43, 93 and
 219 ms. That is one run each, on partly different hosts. The last unload frees 8 GiB per node, and its
 stalls outlast the jitter. The same run shed 3,864 queries in its first window, where routers reported
-queueing of up to 906 ms within 0.1 s of the first query. That is undiagnosed; a stale or cold estimate
-of the queue delay after an idle period is the first thing to check.
+queueing of up to 906 ms within 0.1 s of the first query.
 
-Not tried: reusing an unloaded replica's memory for the next load, which would free nothing during a
-rollout, freeing in small steps, and unloading one zone at a time.
+The flag was replaced by [the reuse of memory](replica-memory.md), and the shedding was
+[a defect of admission control](admission-control.md).
+
+## After those fixes
+
+6 x 7 nodes and 18 x 3 routers, which lowers the packets per router host. The first whole run had no failed
+query, a worst window of 67 ms and a p99.9 of 84 ms, against 219 and 178 ms before; the layout, the staging
+rate (96 MiB/s) and the memory changed together. It used the spread layout, and is not among the three
+reported runs. The other rows are single runs of 15 to 20 s of steady load. The same settings gave a p99 of
+34 to 51 ms at different times, so only large differences count.
+
+| Change | p50 / p99 in ms | Finding |
+|---|---|---|
+| One router thread, 1.5 ms, hedging at p90 | 11 / 34 to 51 | Chosen |
+| Two router threads | 11 / 40 | 79% more frames for no gain |
+| 1 ms, with default hedging; with hedging at p90 | 11 / 71; 12 / 51 | The default delay was 11.7 ms, against 7.9 |
+| 2.5 ms | 15 / 54 | |
+| Hedging at p80 | 14 / 40 | |
+| Two or three client threads per generator | 13 / 55; 13 / 40 | The guess that the generators' one thread was saturated was wrong |
+| No client hedging | 12 / 33 | Within the noise |
+| Generators on the 16 quietest of 36 hosts | 12 / 51 | The noise moves between hosts within minutes |
+| An idle-priority spinning process on every core, so that no virtual CPU has to be woken | 28 / 101; 26 / 110 | Much worse: the hypervisor then took 0.4 cores from every host. The physical hosts are short of CPU time, so busy polling cannot help. |
+| `--mirrored-layout`, whole runs | | 2.9 to 3.0 sub-queries per query over the run, against 3.4. After the activation, a quiet generator had a p99 of about 28 ms, against 40 to 50. Chosen for two nodes per zone. |
+
+Two ideas were dropped before they were built:
+
+- **Smaller replies.** With 4,400 round trips a second, cutting the replies from 13 to 8 kB lowered the
+  tunnel's CPU use from 42% to 40% of a core. Halving the packets at equal bytes lowered it to 32%.
+- **Hedging a sub-query as soon as the others of its frame are answered.** It would save about 3 ms per
+  straggler, but a node answers a frame as a whole, so only the injected delay would ever trigger it.
+
+The next step is a run on hosts with dedicated cores. After that: keep whole groups of shards on the same
+nodes through a rollout, so that a query needs three of six nodes, not four or five, and let a returning node
+load only the replicas that the rollout will keep.
 
 ## Wrong guesses
 
