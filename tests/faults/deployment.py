@@ -183,7 +183,8 @@ class Deployment(contextlib.AbstractContextManager):
             "pre_vote": True,
             "logger": "zap",
         }
-        member.argv = [find_tool("etcd"), *format_flags(flags)]
+        member.argv = [BINARY, "etcd", f"--etcd-binary={find_tool('etcd')}", "--"]
+        member.argv += format_flags(flags)
         member.environment = {"GOMAXPROCS": "2"}
         member.start()
 

@@ -14,6 +14,7 @@ MAX_OVERHEAD_BYTES = 160 << 20
 # After these a router still has to answer every query by itself.
 ROUTER_PRESERVING_ACTIONS = {"step_clock", "cut_from_etcd"}
 REPLICA_PRESERVING_ACTIONS = {"step_clock", "straggle", "delay", "slow", "cut_from_routers"}
+LEASE_PRESERVING_ACTIONS = REPLICA_PRESERVING_ACTIONS | {"cold"}
 
 
 def find_regressions(observations):
@@ -183,12 +184,22 @@ def check_replica_floor(record):
 
 
 def check_refusals(record):
-    """P7: every version fits, so a rollout lacks memory only while nodes have failed."""
+    """P7: a rollout lacks memory only while nodes have failed, and never at a limit of 2x."""
     for command in record.commands:
-        faults = record.list_faults(command["start_time"], command["end_time"])
-        has_lost_nodes = any(list_targets(fault, "node") for fault in faults)
-        if SHORTFALL_MESSAGE in command["stderr"] and not has_lost_nodes:
+        if SHORTFALL_MESSAGE not in command["stderr"]:
+            continue
+        has_lost_nodes = any(
+            list_targets(fault, "node") and get_action(fault) not in LEASE_PRESERVING_ACTIONS
+            for fault in record.list_faults(command["start_time"], command["end_time"])
+        )
+        if not has_lost_nodes or any(map(has_memory_for_two_versions, record.statuses)):
             yield Violation("P7", command["start_time"], command["stderr"].strip())
+
+
+def has_memory_for_two_versions(status):
+    limit_bytes = sum(node["index_memory_limit_bytes"] for node in status["nodes"])
+    active = status["active"]
+    return bool(active) and limit_bytes >= 2 * status["replicas"] * active["index_bytes"]
 
 
 def is_outage(fault):

@@ -41,8 +41,9 @@ def make_status(time, version="a1", serving_count=2, routers=("router-0",), **no
         "end_time": time + 0.01,
         "leader": "controller-0",
         "epoch": EPOCHS[version],
-        "active": {"version": version, "shard_count": 1},
+        "active": {"version": version, "shard_count": 1, "index_bytes": LIMIT_BYTES},
         "previous": None,
+        "replicas": 2,
         "min_replicas": 2,
         "routers": [{"name": name} for name in routers],
         "nodes": [
@@ -106,6 +107,7 @@ INNER_ID = int(
 )
 BLOCK = make_command(2, "blocklist", "add", str(BEST_ID))
 UNBLOCK = make_command(4, "blocklist", "remove", str(BEST_ID))
+REFUSAL = make_command(5, "rollout", exit_status=1, stderr="does not fit in index memory")
 UNAVAILABLE = make_request(5, code="UNAVAILABLE")
 PAUSED_ROUTER = make_fault("pause router", ["router-0"], 9, 19)
 
@@ -120,6 +122,9 @@ CORRECT_RECORDS = {
             make_request(5, "b", code="UNAVAILABLE"),
             make_request(21, "a", code="FAILED_PRECONDITION"),
         ]
+    ),
+    "refusal with a killed node": dict(
+        commands=[REFUSAL], statuses=[make_status(2)], faults=[make_fault("kill node", ["node-1"])]
     ),
     "router without a lease": dict(requests=[make_answer(12)], faults=[PAUSED_ROUTER]),
     "client of a lost router": dict(
@@ -173,8 +178,14 @@ DEFECTIVE_RECORDS = {
     "P7 peak": dict(statuses=[make_status(2, peak_index_bytes=LIMIT_BYTES + 1)]),
     "P7 resident set": dict(statuses=[make_status(2, resident_set_bytes=1 << 30)]),
     "P7 replicas in one zone": dict(statuses=[make_status(2, zone="zone-0")]),
-    "P7 needless refusal": dict(
-        commands=[make_command(5, "rollout", exit_status=1, stderr="does not fit in index memory")]
+    "P7 needless refusal": dict(commands=[REFUSAL]),
+    "P7 refusal with a slow node": dict(
+        commands=[REFUSAL], faults=[make_fault("slow node", ["node-1"])]
+    ),
+    "P7 refusal at a limit of 2x": dict(
+        commands=[REFUSAL],
+        statuses=[make_status(2, index_memory_limit_bytes=2 * LIMIT_BYTES)],
+        faults=[make_fault("kill node", ["node-1"])],
     ),
     "P7 floor": dict(statuses=[make_status(2, serving_count=1)]),
     "P7 floor with a killed node": dict(

@@ -25,6 +25,7 @@ BUSY_EXIT_STATUS = 75
 # check_refusals decides whether a lost node justifies this refusal.
 SHORTFALL_MESSAGE = "does not fit in index memory"
 MAX_ATTEMPT_COUNT = 200
+MAX_BUSY_COUNT = 100
 RETENTION_S = 0.5
 
 
@@ -128,10 +129,13 @@ class Operator:
             pass
 
     def _run_command(self, *arguments, must_fail=False, **expectations):
+        busy_count = 0
         for _ in range(MAX_ATTEMPT_COUNT):
             event = self._recorder.run_command(*arguments, must_fail=must_fail, **expectations)
             lacks_memory = not must_fail and SHORTFALL_MESSAGE in event["stderr"]
-            if event["exit_status"] != BUSY_EXIT_STATUS and not lacks_memory:
+            is_busy = event["exit_status"] == BUSY_EXIT_STATUS
+            busy_count += is_busy
+            if busy_count == MAX_BUSY_COUNT or not (is_busy or lacks_memory):
                 break
             time.sleep(0.2)
         if event["exit_status"] != int(must_fail):
