@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxCallsPerTurn = 64;
 // Twice the longest backoff of a channel.
 constexpr Duration kMaxConnectionWait = std::chrono::seconds(2);
+// After packet loss, TCP's retransmission backoff can stall a connection for far longer than the
+// loss lasted. A new connection has no backoff.
+constexpr KeepaliveOptions kKeepalive = {.interval_ms = 1000, .timeout_ms = 2000};
 
 bool IsConnected(const std::shared_ptr<grpc::Channel>& channel) {
   return channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
@@ -37,7 +40,7 @@ CallDispatcher::CallDispatcher(const std::vector<std::string>& router_addresses,
     : token_(security.search_token), policy_(router_addresses.size(), hedging) {
   LOCKSTEP_CHECK(!router_addresses.empty());
   for (const std::string& address : router_addresses) {
-    channels_.push_back(CreateChannel(address, security));
+    channels_.push_back(CreateChannel(address, security, {}, kKeepalive));
     stubs_.emplace_back(channels_.back());
   }
   thread_ = std::thread([this] { RunEventLoop(); });

@@ -64,7 +64,8 @@ void StopGrpcServer(grpc::Server& server, Duration grace_period) {
 }
 
 std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const Security& security,
-                                             grpc::ChannelArguments arguments) {
+                                             grpc::ChannelArguments arguments,
+                                             KeepaliveOptions keepalive) {
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -76,9 +77,8 @@ std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const S
   // Despite its name, this is the timeout of one connection attempt (default: 20 s).
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);
   arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 1000);
-  // etcd closes a connection that pings more often than every 5 s, or without a call.
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive.interval_ms);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, keepalive.timeout_ms);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   const auto credentials = security.certificate_authority.empty()
                                ? grpc::InsecureChannelCredentials()

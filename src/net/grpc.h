@@ -29,10 +29,19 @@ absl::StatusOr<GrpcServer> StartGrpcServer(
 // Cancels the calls that are still running after `grace_period`, and waits for their handlers.
 void StopGrpcServer(grpc::Server& server, Duration grace_period);
 
+// During a call, a channel sends a ping after `interval_ms` without data, and closes its connection
+// if the ping has no reply within `timeout_ms`.
+struct KeepaliveOptions {
+  // etcd closes a connection that pings more often than every 5 s, or without a call.
+  int interval_ms = 10'000;
+  int timeout_ms = 10'000;
+};
+
 // Returns a channel with its own connection. It reconnects within 1 s of a server's return, and
 // keepalive pings detect a silent server during a call.
 std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const Security& security,
-                                             grpc::ChannelArguments arguments = {});
+                                             grpc::ChannelArguments arguments = {},
+                                             KeepaliveOptions keepalive = {});
 
 // Sets the deadline and, unless `token` is empty, the authorization metadata.
 void PrepareCall(grpc::ClientContext& context, Duration timeout, const std::string& token = "");
