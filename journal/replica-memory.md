@@ -40,5 +40,5 @@ the rate. Cached files are dropped from the page cache as they are written and r
 ## What remains
 
 The first touch of a new huge page takes over 6 ms on these guests, inside the kernel, where no thread
-priority helps. A node with one core answers nothing meanwhile, and one with several is hardly affected.
+priority helps. A node with one core answers nothing meanwhile, and one with several runs its queries on the others.
 Reuse avoids it only for the bytes that the rollout has already freed.
