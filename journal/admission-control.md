@@ -40,4 +40,26 @@ limit applies.
      all replicas of a shard refuse now starts the shedding.
 
 Designs 2 to 4 ran on a machine with a load average near 100, so only their stability is comparable.
-[The benchmark](../docs/benchmarks/tail-latency.md#overload) has the figures of design 5.
+
+## Goodput on an idle machine
+
+Design 5 reached 87.4% of capacity, short of 90%. On a smaller cluster, no node refused a sub-query and
+hedges were few, but a query used 5.6 to 6.5 sub-queries instead of 4: long queues differ widely, and the
+covers avoided the longest. Raising the prices to a power while shedding gave 5.5 sub-queries at 0.5, 4.8
+at 0.25 and 4.4 at 0.1 (one run each; that machine was too noisy to compare goodput). Pricing by
+outstanding work alone gave 5.3.
+
+Median and range of three runs on an idle machine, with default flags:
+
+| Prices while shedding | Capacity, QPS | Goodput, % | Sub-queries per query | p99 ms | Timeouts |
+|---|---|---|---|---|---|
+| Unchanged | 23,750 | 87.4 (85.4-88.8) | 5.36 (5.03-6.12) | 816 (675-938) | 0 (0-3,174) |
+| Fourth root | 24,375 | 86.7 (84.3-91.7) | 4.36 (4.33-5.28) | 769 (669-1,036) | 0 (0-1,063) |
+
+**The guess was wrong: the fan-out fell, and the goodput did not move.** With `--overload-latency=20ms`
+it went from 88.2% (83.9-91.2) to 85.5% (81.1-87.5). The fourth root stays for its fewer sub-queries only.
+
+The cause is not established. The routers use 3 of their 4 threads' time, and p99 is 5 to 11 times p50,
+so one router thread may be saturated, with its backlog in sockets where admission control cannot see
+it. The doubled load also takes CPU time from the nodes' machine. Next: per-thread CPU time, and a run
+with `--router-threads 4` and pinned nodes.

@@ -29,7 +29,8 @@ Percent of queries over 30 ms in virtual time (`experiments/replica_choice`):
 | Outstanding work | 0 | 0 | 0 | 0 | 0 |
 | Random | 0 | 0.01 | 53.9 | 0.36 | 4.47 |
 
-On a real cluster with one node 5x slower (`tail_latency.py failures`, one run each), p50 was 6.6, 7.2
-and 8.2 ms in that order, and the worst window's p99 was 43, 36 and 37 ms. One run cannot rank the tails.
-Latency stays in the price because it gives the best median and fewer sub-queries with a slow node (4.9
-against 5.1 per query in the model); the evidence against outstanding work alone is weak.
+On a real cluster with one node 5x slower (`tail_latency.py failures`, three runs each), the worst
+window's p99 was 8.1 ms (8.0-12.9), 9.8 ms (9.4-10.1) and 12.0 ms (11.9-12.1) in that order, and p50 was
+1.83, 2.08 and 2.30 ms. Latency stays in the price because it gives the best medians and fewer sub-queries
+with a slow node (4.9 against 5.1 per query in the model). Its range overlaps that of outstanding work
+alone, so the evidence against that policy is weak.

@@ -33,7 +33,62 @@ holding a node's only core for a 1 MiB chunk, and the hypervisor's work to back 
   load. Senders now charge their own pacer. This came from reading the code; it was not measured.
 - **`SCHED_IDLE` and a 100 us scheduler slice** for the staging threads were built to compare with
   nice 10, but the host was too noisy in that run to tell them apart. `SCHED_IDLE` cannot give repair a
-  minimum rate on a saturated node, so nice 10 stayed.
+  minimum rate on a saturated node, so nice 10 stayed at first; see the next section.
+
+## What delays a query
+
+Scheduler traces (`perf record -e sched:sched_switch -e sched:sched_waking`) of one node's core during a
+rollout showed three things.
+
+1. **The staging thread kept the core until the next 4 ms tick.** The 100 us slice did not help: it gives
+   the thread the earliest deadline, and nothing ends the slice before the tick. The first touch of a huge
+   page was half of the thread's CPU time (6 to 9 ms a page), but the kernel can preempt it.
+2. **The third replica was restored as a repair,** at the full rate and without backoff.
+3. **Transfers between peers** also run on gRPC's threads, at normal priority. This remains.
+
+A test program sent 1,500 requests through a pipe to a thread that shares its core with two background
+threads. Requests delayed by over 1 ms, one run each:
+
+| Background threads | Core 20% busy with requests | 55% busy |
+|---|---|---|
+| None | 1 | 0 |
+| nice 10 | 269 | 431 |
+| nice 10, 100 us slice | 281 | 477 |
+| `SCHED_BATCH`, nice 10, 100 ms slice | 33 | 214 |
+| `SCHED_BATCH`, nice 19, 100 ms slice | 18 | 81 |
+| `SCHED_IDLE` | 8 | 101 |
+| `SCHED_IDLE`, 100 ms slice | 3 | 60 |
+
+Its first version favoured the 100 us slice, because its busy loop read the thread's CPU clock, and that
+system call lets the scheduler end a slice. A rollout's loads now use `SCHED_IDLE`, and other background
+work `SCHED_BATCH` at nice 10, both with a 10 ms slice: above the default, and harmless if it is used in
+full. A thread cannot leave `SCHED_IDLE`, so a starved load restarts. In 12 s of trace, the waits of the
+query thread above 1 ms fell from 115 to 9, of which the staging thread caused 2.
+
+On an idle machine, with 12 nodes at 8,000 QPS and one run per row unless a range is given:
+
+| Configuration | Active after, s | Steady p99 | Worst window | Ratio |
+|---|---|---|---|---|
+| Before: nice 10, 100 us slice, 128 MiB/s | 6.6 | 3.5 | 5.3 | 1.52 |
+| The restoration backs off | 6.6 | 3.8 | 6.4 | 1.71 |
+| Also a CPU share of 10% | 14.6 | 4.1 | 5.6 | 1.37 |
+| The same at 2.1x memory, so always three replicas | 26.2 | 3.8 | 5.8 | 1.51 |
+| The same at 1.4x, two cores and a share of 5% | 10.1 | 3.5 | 6.4 | 1.84 |
+| One core, 10%, `SCHED_IDLE` (chosen) | 10.1 to 15.6 | 3.4 to 4.0 | 4.7 to 5.8 | 1.39 to 1.53 |
+
+**The gain in the trace is not established end to end:** the one run before the changes lies within the
+range of the chosen design, which activates later. All rows poll the status over HTTP, without starting a
+process; that change was not measured alone.
+
+The wider fan-out is not the cause: the seconds with two replicas and no staging have the steady p99, and
+three replicas throughout are no better. Two cores per node are worse. Both suggest a resource that the
+nodes of one machine share (the disk, memory bandwidth, the hypervisor's page faults), which nodes on
+separate machines would show.
+
+With 144 nodes, `SCHED_IDLE` did not help: 11.3x to 13.0x, against 7.5x in one run without it. At
+`--staging-rate=256KiB`, one window still reached 7.0x, and the others at most 1.31x. The byte rate is
+thus not the only cause. Each node also spends 70 to 90 ms of unpaced CPU time on a new version's manifest
+and samples (measured with 4.8M items), all at the same moment; staggering that is the next thing to try.
 
 ## Memory beyond the accounting
 

@@ -68,7 +68,10 @@ capacity gate.
 
 ## Result
 
-With new replicas 5x slower for 2 minutes at 60% of capacity, the gate held activation for 273 s (two
-waves) and no query failed. Without it, p99 rose from 4 ms to 643 ms and 4,095 queries failed. The
-worst window with the gate was 5.8x steady, which misses the target of 1.25x; 50 of 56 windows met it.
-One run each.
+With new replicas 5x slower for 2 minutes at 60% of capacity, the gate held activation for 277 s (two
+waves) and no query failed in three runs. Without it, p99 rose from 3.3 ms to 314 ms and 498 queries
+failed (one run). The worst window with the gate was 3.3x to 6.3x steady, which misses the target of
+1.25x; 49 to 54 of 57 windows met it. Before loads ran at idle priority, one run gave 5.8x and 50 of 56.
+
+The worst windows are in the first 20 s, when the four clusters that shared the machine all loaded their
+first wave. Single slow windows of up to 9 ms also occur while replicas only warm; they were not traced.
