@@ -39,6 +39,6 @@ the rate. Cached files are dropped from the page cache as they are written and r
 
 ## What remains
 
-The first touch of a new huge page takes over 6 ms on these guests, inside the kernel, where no thread
-priority helps. A node with one core answers nothing meanwhile, and one with several runs its queries on the others.
-Reuse avoids it only for the bytes that the rollout has already freed.
+The first touch of a new huge page takes over 6 ms of CPU time on these guests. Reuse avoids it only for the
+bytes that the rollout has already freed. The guess that the kernel cannot preempt it was wrong; see
+[staging](staging.md).
