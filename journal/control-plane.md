@@ -37,6 +37,7 @@ of the time is etcd's fan-out, in which routers have no precedence.
 Two guesses about the collapse were wrong: 6 s between commands (0 of 3 runs completed) and 40 stub processes
 in place of 4 (0 of 1) did not prevent it. The stubs run at the lowest priority on saturated cores, which real nodes
 do not, but why the reservation makes it likelier is unknown. So it is a flag, `--reserve-etcd-member`, and off.
+The [audit](fault-audit.md#lease-collapse-at-1000-nodes) provoked the collapse with and without the flag.
 
 ## Growth over cutovers
 

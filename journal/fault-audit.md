@@ -39,6 +39,7 @@ blocklist, memory or what a command reports.
 | 12 | Blocklist | Reading the defaults | A new cluster on an old store only warned that it did not apply the old blocklist. | It refuses the first rollout without `--recover-cluster-id` or `--ignore-other-blocklists`. `up` set the latter, which still served the items; it now inherits the list. |
 | 13 | P8 | Reading | A node's `/readyz` ignored the previous version and loads that were being retried, so a rolling restart could stop a shard's last replica. The suite's small segments load too fast to show it. | It waits for both. |
 | 14 | P8 | `pause router` just after the other's restart | While one router hung, the client never retried the other, which had failed in its reconnection backoff. | It retries. |
+| 15 | P8 | `lose_packets zone`, seed 21 | The client of a single router got no reply for 30 s, 24 of them after the loss had ended, while other connections to that router worked: 710 failed queries outside the fault. Clients of two routers lost none. The likely cause is TCP's retransmission backoff; the socket was not inspected. Keepalive allowed 20 s of silence. | The C++ search client closes a connection after 3 s of silence. `tests/test_stalled_connection.py` fails without that. The price: a call to a sole router that is paused now fails after about 5 s, even with a longer timeout. |
 
 Findings 1, 5 and 8 share a cause: a condition over "every router that holds a lease" is true when
 there is none.
@@ -56,6 +57,45 @@ paging and keepalive. Findings 6 and 7 are the only mismatches; both are gRPC de
 | Servers exited with `Resource temporarily unavailable` in two runs at the same second. | Other test runs on the machine had used up its 32,768 process ids. Each server has about 69 threads there, 48 of them gRPC's. | None. The scenarios run as a pytest step of their own. |
 | The operator gave up on separate machines, at 1.4x memory with a node lost. | That refusal is specified. | The operator retries, and `check_refusals` allows the refusal only while nodes have failed. |
 
+The second, third and fifth replacement were checked apart from their author, in the second audit.
+
+| Replacement | Verdict |
+|---|---|
+| Pausing all servers for the copy | As strict. No check changed, the copy precedes the load, and the restored state is as old as before. Copies from different moments are outside the documented procedure. |
+| The clamp | As strict. It changes only a deadline that has already passed, and it still counts as passed. |
+| Retrying refusals | Weaker in three ways, all now closed. It excused a refusal during any fault of a node, even a delay or a clock step; it did so at 2.2x memory, where the version fits without that node; and it doubled the permitted busy replies from 100 to 200. |
+
+## Second audit
+
+Another model, which had written neither the product nor the suite, read the changes from 004dd4c to 31d1cb0. It
+wrote the fix of finding 15 and the stricter `check_refusals`; nobody else has checked those.
+
+| Change | Result of reading |
+|---|---|
+| Reuse of replica memory | A buffer is recycled only after its last query. A load overwrites every byte, which cancels `MADV_FREE`, and computes the checksum from the destination. The new scenario `large_segments` exercises it: one node made 8 `mremap` calls in 20 s. Not tested: the kernel reclaiming pooled pages under memory pressure. |
+| Cache of blocked rows | Each word holds the serial number of an immutable set and is stored whole, so a race can only lose an entry. The `ivf` scenario edits the blocklist under load. |
+| Inherited blocklists | The first activation waits for the routers to hold the list. It is a union, so an id that one old cluster unblocked returns if another still lists it. |
+| `lockstep etcd` | No defect, but the suite started etcd without it. It now uses it, and `etcd_member_data_loss` erases one member's disk. |
+| Compaction, paced writes, the capacity gate, shedding | No defect. No scenario overloads a cluster or rolls out a slower version; those rest on the modules' own tests. |
+| Loads at idle priority | gRPC's executor threads inherit the policy of the thread that starts them. Some had `SCHED_BATCH`; none had `SCHED_IDLE` on 52 nodes. With a busy loop on every one-core node for 30 s, no lease expired and rollouts took up to 3 s. |
+
+### Lease collapse at 1,000 nodes
+
+The question was whether a member can stay without a lease for good. Every error path of `ReportPublisher` and
+`WatchPrefix` retries, and an expired lease is granted again. To test that, the stub cluster was confined to 2 cores
+for 15 s, then to 8 for 25 s, and then given 16. One run each:
+
+| `--reserve-etcd-member` | Leases after 2 cores | Most on 8 cores | All 1,000 on 16 cores after |
+|---|---|---|---|
+| Yes | 6 | 200 | 7 s |
+| No | 7 | 149 | 7 s |
+
+So no member is stuck, but the overload sustains itself on 8 cores, which suffice for the steady state, and the flag is
+not its cause. The leader wrote a table about every 0.8 s throughout, which is its limit of 500 MB/s, as nodes
+came and went. Members also list the 400 kB table again 100 ms after a failed watch, without backoff. Real members run
+the same code, so an etcd that is short of CPU could do the same; here the stubs' own starvation adds to it.
+Not fixed. The options are a jittered backoff and a lower write rate while nodes of several zones are missing.
+
 ## Runs
 
 All on one shared 32-core machine unless stated. Each run is one cluster; a failed run is one with a
@@ -66,14 +106,15 @@ finding or an error listed above.
 | Before the last fix | Short and long, seeds 1 to 14 | 79 (22) | 1,190 | 1,217 | 6,756,459 |
 | After the last fix | Long, seeds 13 and 15, the scenarios of the control plane, the regressions and overlapping faults | 8 (0) | 164 | 148 | 490,608 |
 | Commit 6c0f9e7 | Long, seed 16: `node_failures`, `node_disks`, `zone_failures`, `store_outages`, `restarts_and_clocks`, `rationed_memory`, `ivf` | 7 (0) | 169 | 168 | 482,634 |
+| Commit a323ddc | Long, seed 21, all 23 scenarios, on 16 cores. The failure is finding 15. | 23 (1) | 532 | 517 | 1,962,317 |
+| Commit 31d1cb0, after its fix | Long, seed 22, all 23 scenarios, and `unstable_servers` with seed 21, on 16 cores | 24 (0) | 568 | 582 | 2,068,346 |
 
-Seed 13 had shown findings 1, 8 and 9, and passed after the fixes. The long form of the other
-scenarios was not repeated after the last fix.
+"The last fix" is that of the first audit. Seed 13 had shown findings 1, 8 and 9, and passed after the fixes.
 
 One run of `high_load` (7,200 queries a second, 2.5 million requests) failed P8 with 89,000 shed or
 late queries and no wrong answer. The machine's load average was about 140, and most failures came
-outside any fault, so the cluster lacked the capacity that P8 presumes. The scenario has not been run
-again, and so has never passed.
+outside any fault, so the cluster lacked the capacity that P8 presumes. Alone on 16 cores it passed
+on a323ddc and on 31d1cb0, with about 353,000 requests each; the slowest answers took 42 and 17 ms.
 
 ### Separate machines
 
@@ -86,8 +127,11 @@ loss discarded unsynced writes.
 | 1 | Power loss of a node; a full and a one-way partition of a node | 22 | 128,353 | No violation; ended early by the operator's error above |
 | 2 | A zone isolated, split, paused and powered off; a router paused, and cut from etcd one way; the control plane paused, and cut off fully and one way; power loss of etcd's majority, of the store and of everything; clock steps of 5 minutes in both directions | 30 | 357,240 | No violation. The slowest answer to the client of both spaces took 54 ms. |
 | 3 | A zone split, paused and powered off; the control plane cut off and powered off; both routers cut from etcd one way | 8 | 69,780 | No violation. The slowest answer took 27 ms. |
+| 4 | A node cut off fully and in each direction; a zone isolated, split, cut one way, paused and powered off; the control plane cut off fully and one way; both routers cut from etcd one way; 40% loss at a router; power loss of a node, a control host, etcd's majority, the store and everything; clock steps of 5 minutes in both directions; busy cores; a node and a control host destroyed and replaced | 115 | 221,698 | No violation in 21 faults. The slowest answer took 41 ms. |
 
-Runs 1 and 2 preceded the fixes of findings 1, 8 and 9; run 3 used commit 6c0f9e7.
+Runs 1 and 2 preceded the fixes of findings 1, 8 and 9; run 3 used commit 6c0f9e7. Run 4 used 31d1cb0, `exact` versions
+with segments of 2.7 MB, and `lockstep etcd`: the replaced member rejoined, and rollouts went on when another lost power.
+Its operator could retry a memory refusal 1,000 times, because a replacement takes a minute.
 
 During run 1, on a further host, a whole cluster with a directory
 store lost power seven times, within a second after a build, a rollout, a blocklist addition, a second
