@@ -61,5 +61,7 @@ it went from 88.2% (83.9-91.2) to 85.5% (81.1-87.5). The fourth root stays for i
 
 The cause is not established. The routers use 3 of their 4 threads' time, and p99 is 5 to 11 times p50,
 so one router thread may be saturated, with its backlog in sockets where admission control cannot see
-it. The doubled load also takes CPU time from the nodes' machine. Next: per-thread CPU time, and a run
-with `--router-threads 4` and pinned nodes.
+it. The doubled load also takes CPU time from the nodes' machine. With `--router-threads 4`
+the goodput was 113% (103 to 116), which supports the first guess. That run was on another machine, with a
+capacity of 19,688 QPS, so it does not prove it. Next: both thread counts on one machine, with per-thread
+CPU time.
