@@ -74,8 +74,41 @@ ReplicaManager::~ReplicaManager() {
 }
 
 void ReplicaManager::SetTable(cluster::TablePointer table) {
-  ApplyChange([&] { table_.swap(table); });
-  table_condition_.notify_one();
+  ApplyChange([&] {
+    table_.swap(table);
+    ScheduleNextVersion();
+  });
+  table_condition_.notify_all();
+}
+
+void ReplicaManager::ScheduleNextVersion() {
+  const auto versions = ListAssignedVersions(*table_, environment_.node_name);
+  const bool assigned = std::ranges::count(versions, &table_->next()) > 0;
+  const std::string digest = assigned ? table_->next().manifest().digest() : "";
+  if (std::exchange(next_manifest_digest_, digest) == digest || !assigned) return;
+  const auto& nodes = table_->nodes();
+  const auto node = std::find_if(nodes.begin(), nodes.end(), [this](const auto& entry) {
+    return entry.name() == environment_.node_name;
+  });
+  next_start_time_ =
+      Clock::now() + environment_.pacer.GetStartDelay(node - nodes.begin(), nodes.size());
+}
+
+bool ReplicaManager::WaitForStartTime(const internal::BlobReference& manifest,
+                                      const std::stop_token& stop_token,
+                                      const internal::RoutingTable* expected_table) {
+  std::unique_lock lock(mutex_);
+  const auto is_cancelled = [&] {
+    return stop_token.stop_requested() ||
+           (expected_table != nullptr && expected_table != table_.get());
+  };
+  const auto may_start = [&] {
+    return manifest.digest() != next_manifest_digest_ || Clock::now() >= next_start_time_;
+  };
+  const TimePoint deadline = next_start_time_;
+  table_condition_.wait_until(lock, stop_token, deadline,
+                              [&] { return may_start() || is_cancelled(); });
+  return may_start() || !is_cancelled();
 }
 
 cluster::TablePointer ReplicaManager::GetTable() const {
@@ -152,7 +185,9 @@ void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_
   const auto on_warming = [&] {
     ApplyChange([&] { reconciler_.SetState(digest, internal::REPLICA_STATE_WARMING); });
   };
-  auto staged = StageReplica(environment_, action, {on_loading, on_warming}, stop_token);
+  auto staged = WaitForStartTime(action.manifest, stop_token)
+                    ? StageReplica(environment_, action, {on_loading, on_warming}, stop_token)
+                    : absl::CancelledError("the load was cancelled before its start");
   const absl::Status status = AddContext(staged.status(), DescribeLoad(action));
   if (status.ok()) {
     CountLoad("warm");
@@ -190,7 +225,7 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
   DiskRetention retention(environment_.node_name);
   while (!stop_token.stop_requested()) {
     const cluster::TablePointer table = GetTable();
-    const bool loaded = LoadAssignedVersions(*table, retention);
+    const bool loaded = LoadAssignedVersions(*table, retention, stop_token);
     // The blobs of a manifest that is not loaded are unknown, and may be the only reachable copies.
     if (const auto retained = retention.ListRetainedBlobs(*table);
         retained && loaded && table == GetTable()) {
@@ -204,9 +239,11 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
 
 // A refresh may need its manifest on a node that loads none of its segments.
 bool ReplicaManager::LoadAssignedVersions(const internal::RoutingTable& table,
-                                          DiskRetention& retention) {
+                                          DiskRetention& retention,
+                                          const std::stop_token& stop_token) {
   bool loaded = true;
   for (const internal::VersionEntry* entry : ListAssignedVersions(table, environment_.node_name)) {
+    if (!WaitForStartTime(entry->manifest(), stop_token, &table)) return false;
     const bool known = versions_.FindVersion(entry->manifest().digest()) != nullptr;
     const auto version = versions_.LoadVersion(entry->manifest(), table);
     if (version.ok()) {

@@ -51,7 +51,14 @@ class ReplicaManager {
                                               std::unique_ptr<OwnedReplica> owned);
   void RunCacheThread(const std::stop_token& stop_token);
   // Returns whether all manifests that the node needs are loaded.
-  bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention);
+  bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention,
+                            const std::stop_token& stop_token);
+  // Requires `mutex_`.
+  void ScheduleNextVersion();
+  // Delays only the next version. Returns false if a stop request ends the wait, or the replacement
+  // of `expected_table`.
+  bool WaitForStartTime(const internal::BlobReference& manifest, const std::stop_token& stop_token,
+                        const internal::RoutingTable* expected_table = nullptr);
 
   PagePool page_pool_;
   CatalogHolder& catalog_;
@@ -63,6 +70,9 @@ class ReplicaManager {
   std::condition_variable_any table_condition_;
   bool changed_ = true;
   bool caught_up_ = false;
+  // Empty unless the table's next version lists a segment that is assigned to this node.
+  std::string next_manifest_digest_;
+  TimePoint next_start_time_;
   cluster::TablePointer table_ = std::make_shared<internal::RoutingTable>();
   std::shared_ptr<const cluster::Blocklist> blocklist_;
   Reconciler reconciler_;

@@ -89,6 +89,25 @@ TEST_F(ReplicaManagerTest, WarmReplicasEnterTheCatalog) {
   EXPECT_GT(report_.manifests(0).cpu_seconds_per_shard_query(), 0);
 }
 
+TEST_F(ReplicaManagerTest, StartDelayAppliesOnlyToTheNextVersion) {
+  pacer_.ObserveQueries({.answered_count = 1}, Clock::now());
+  for (int i = 0; i < 149; ++i) AssignSegments(table_, {}, fmt::format("a-{:03}", i));
+  *table_.mutable_active() = version_.PublishTo(*store_);
+  *table_.mutable_next() = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
+  AssignSegments(table_,
+                 {table_.active().segments(1).digest(), table_.next().segments(1).digest()});
+  StartManager();
+  manager_->SetTable(std::make_shared<internal::RoutingTable>(table_));
+  ASSERT_TRUE(RunUntil([&] { return report_.fetched_segment_count() > 0; }));
+  EXPECT_FALSE(RunUntil([&] { return report_.manifests_size() > 1; }, 200ms));
+  EXPECT_EQ(report_.fetched_segment_count(), 1);
+
+  table_.clear_next();
+  AssignShards(table_.active(), {1});
+  EXPECT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_EQ(report_.fetched_segment_count(), 1);
+}
+
 TEST_F(ReplicaManagerTest, PinnedReplicaKeepsItsBytesUntilTheQueryEnds) {
   StageShards({0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));

@@ -23,6 +23,9 @@ constexpr Duration kBurstDuration = std::chrono::milliseconds(20);
 constexpr Duration kStarvationTime = std::chrono::milliseconds(500);
 constexpr int kStarvationRatio = 20;
 constexpr Duration kStarvationHoldTime = std::chrono::minutes(1);
+// About the CPU time that a node spends on a version's manifest and samples.
+constexpr Duration kStartInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaxStartDelay = std::chrono::seconds(15);
 
 // Returns the time until the work that occupies the budget for `duration` is paid for.
 Duration ExtendPaidTime(TimePoint& paid_until, Duration duration, TimePoint now) {
@@ -84,6 +87,12 @@ Duration StagingPacer::ChargeBudget(TimePoint& paid_until, double byte_count, bo
   const double rate = repair ? std::max(rate_, configured_rate_) : rate_;
   charged_since_observation_ = true;
   return ExtendPaidTime(paid_until, FromSeconds(byte_count / rate), now);
+}
+
+Duration StagingPacer::GetStartDelay(size_t node_index, size_t node_count) const {
+  const std::lock_guard lock(mutex_);
+  if (!has_queries_) return {};
+  return std::min<Duration>(kStartInterval, kMaxStartDelay / node_count) * node_index;
 }
 
 bool StagingPacer::ShouldUseIdlePriority(bool repair, TimePoint now) const {

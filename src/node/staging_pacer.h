@@ -35,6 +35,10 @@ class StagingPacer {
   Duration ChargeWarmUp(Duration cpu_time, bool repair, TimePoint now);
   Duration ChargeLoadCpuTime(Duration cpu_time, bool repair, TimePoint now);
 
+  // Returns how long the node at `node_index` of the table's `node_count` waits before it first
+  // loads a new version. A hedge can avoid one disturbed node, but not all nodes at once.
+  Duration GetStartDelay(size_t node_index, size_t node_count) const;
+
   // Returns whether a load that starts now should run only on otherwise idle cores. It should not
   // if it is a repair, if the node has no sub-queries, or if such a load has starved recently.
   bool ShouldUseIdlePriority(bool repair, TimePoint now) const;

@@ -72,6 +72,15 @@ TEST_F(StagingPacerTest, CpuShareLimitsNeitherRepairNorAnIdleNode) {
   EXPECT_EQ(pacer_.ChargeLoadCpuTime(1s, false, now_), 0s);
 }
 
+TEST_F(StagingPacerTest, StartDelayGrowsWithTheNodeIndexOnlyUnderLoad) {
+  RunTicks(4, 1ms, false);
+  EXPECT_EQ(pacer_.GetStartDelay(0, 12), 0s);
+  EXPECT_EQ(pacer_.GetStartDelay(11, 12), 1100ms);
+  EXPECT_EQ(pacer_.GetStartDelay(999, 1000), 14985ms);
+  RunTicks(1, 1ms, false, 0);
+  EXPECT_EQ(pacer_.GetStartDelay(11, 12), 0s);
+}
+
 TEST_F(StagingPacerTest, IdlePriorityAppliesToRolloutsUnderLoad) {
   RunTicks(4, 1ms, false);
   EXPECT_TRUE(pacer_.ShouldUseIdlePriority(false, now_));
