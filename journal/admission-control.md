@@ -63,5 +63,7 @@ The cause is not established. The routers use 3 of their 4 threads' time, and p9
 so one router thread may be saturated, with its backlog in sockets where admission control cannot see
 it. The doubled load also takes CPU time from the nodes' machine. With `--router-threads 4`
 the goodput was 113% (103 to 116), which supports the first guess. That run was on another machine, with a
-capacity of 19,688 QPS, so it does not prove it. Next: both thread counts on one machine, with per-thread
-CPU time.
+capacity of 19,688 QPS, so it does not prove it. Both on a third, faster machine gave 96.0% (92.1-99.6) with four
+threads and 101% (94-102) with eight, so the machine matters more than the thread count. With eight threads, about
+60,000 queries per run timed out instead of being shed, and `--overload-latency=20ms` was unstable (63 to 97%). The
+cause is not isolated; the generators of 72,500 QPS share the servers' cores. Next: run them on another machine.

@@ -88,7 +88,34 @@ separate machines would show.
 With 144 nodes, `SCHED_IDLE` did not help: 11.3x to 13.0x, against 7.5x in one run without it. At
 `--staging-rate=256KiB`, one window still reached 7.0x, and the others at most 1.31x. The byte rate is
 thus not the only cause. Each node also spends 70 to 90 ms of unpaced CPU time on a new version's manifest
-and samples (measured with 4.8M items), all at the same moment; staggering that is the next thing to try.
+and samples (measured with 4.8M items), all at the same moment.
+
+## Staggered starts
+
+A timeline of the 144-node rollout showed up to 21 cores in the kernel for 1.5 s. One run each:
+
+| Change | Active after, s | Ratio |
+|---|---|---|
+| None, with a request log | 2.6 | 14.5 |
+| The CPU share also limits a node that is nearly idle | 4.1 | 6.4 |
+| Nodes begin 100 ms apart (chosen) | 19 | 1.6 |
+
+The first of these was dropped: a tenth of a core on each of 144 nodes is still 14 cores. The 1.6 was the best
+of six staggered runs, and the worst was 5.4. Three alternating runs of each side:
+
+| Nodes | Ratio before | Ratio after | Active after, s |
+|---|---|---|---|
+| 144 | 10.7 (6.0-12.3) | 2.84 (2.40-4.27) | From 2.5 to 20 |
+| 12 | 1.47 (1.44-1.64) | 1.31 (1.30-1.80), so no established gain | 17 for both |
+
+The canary's nodes wait too, so a rollout pays the delay up to twice. What remains at 144 nodes is the change of
+the table: about 2 core-seconds within 0.2 s, spread over etcd, gRPC, file creation and unmapping, none above a
+fifth. Next: delay the saves and reports of tables that change neither the epoch nor the node's assignment.
+
+Slower staging did not help 12 nodes: a CPU share of 5% gave 1.68, and 24 MiB/s gave 1.82 (one run each). Nor can
+this machine resolve 1.25x, since 310 s without a rollout reached 1.70. The skewed case had measured 1.23 (1.22-1.28)
+and the two-core case 1.71 (1.46-2.55) on another machine without staggering, against 2.28 and 2.79 here; those two
+were not run alternately. Cold replicas had measured 4.5 with four clusters on one machine, and 2.15 alone.
 
 ## Memory beyond the accounting
 
