@@ -91,7 +91,10 @@ TEST_F(ReplicaManagerTest, WarmReplicasEnterTheCatalog) {
 
 TEST_F(ReplicaManagerTest, StartDelayAppliesOnlyToTheNextVersion) {
   pacer_.ObserveQueries({.answered_count = 1}, Clock::now());
-  for (int i = 0; i < 149; ++i) AssignSegments(table_, {}, fmt::format("a-{:03}", i));
+  // The preceding nodes are suspect, so that no blob is requested from them.
+  for (int i = 0; i < 149; ++i) {
+    AssignSegments(table_, {}, fmt::format("a-{:03}", i)).set_suspect(true);
+  }
   *table_.mutable_active() = version_.PublishTo(*store_);
   *table_.mutable_next() = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
   AssignSegments(table_,
