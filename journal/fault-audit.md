@@ -108,6 +108,7 @@ finding or an error listed above.
 | Commit 6c0f9e7 | Long, seed 16: `node_failures`, `node_disks`, `zone_failures`, `store_outages`, `restarts_and_clocks`, `rationed_memory`, `ivf` | 7 (0) | 169 | 168 | 482,634 |
 | Commit a323ddc | Long, seed 21, all 23 scenarios, on 16 cores. The failure is finding 15. | 23 (1) | 532 | 517 | 1,962,317 |
 | Commit 31d1cb0, after its fix | Long, seed 22, all 23 scenarios, and `unstable_servers` with seed 21, on 16 cores | 24 (0) | 568 | 582 | 2,068,346 |
+| Commit 84353da, with staggered starts | Long, seed 23, all 23 scenarios, on 30 cores | 23 (0) | 532 | 541 | 1,966,282 |
 
 "The last fix" is that of the first audit. Seed 13 had shown findings 1, 8 and 9, and passed after the fixes.
 

@@ -46,8 +46,8 @@ The flag was replaced by [the reuse of memory](replica-memory.md), and the shedd
 
 6 x 7 nodes and 18 x 3 routers, which lowers the packets per router host. The first whole run had no failed
 query, a worst window of 67 ms and a p99.9 of 84 ms, against 219 and 178 ms before; the layout, the staging
-rate (96 MiB/s) and the memory changed together. It used the spread layout, and is not among the three
-reported runs. The other rows are single runs of 15 to 20 s of steady load. The same settings gave a p99 of
+rate (96 MiB/s) and the memory changed together. It used the spread layout, and is not among the
+runs of the next section. The other rows are single runs of 15 to 20 s of steady load. The same settings gave a p99 of
 34 to 51 ms at different times, so only large differences count.
 
 | Change | p50 / p99 in ms | Finding |
@@ -73,6 +73,25 @@ Two ideas were dropped before they were built:
 The next step is a run on hosts with dedicated cores. After that: keep whole groups of shards on the same
 nodes through a rollout, so that a query needs three of six nodes, not four or five, and let a returning node
 load only the replicas that the rollout will keep.
+
+## Two sets of hosts
+
+| Commit and hosts | Load | Median window's p99, ms | Worst window, ms | p99.9, ms | Refresh, s | New space, s |
+|---|---|---|---|---|---|---|
+| `c0ccadf` and `d1f1d09`, the 16 quietest of 36 generator hosts | 480 s | 50, 36, 40 | 95, 53, 101 | 112, 78, 94 | 42, 33, 41 | 319, 314, 339 |
+| `84353da`, other hosts, none selected | 480 s | 41 | 153 | 106 | 66 | 494 |
+| The same; the reported runs | 720 s | 44, 40, 46 | 235, 327, 168 | 93, 104, 122 | 131, 66, 150 | 493, 402, 642 |
+
+No run had a failed or wrong answer. The single run activated after its load had ended, so the load was extended.
+The last two runs started with the initial version in five nodes' disk caches, which shortens only the setup.
+
+We suspected `--staging-cpu-share` and `SCHED_IDLE`, which the first set lacks. But the initial version, which
+loads without queries and so without either, took 6 and 11 minutes, and `curl` was as slow as the nodes. Their own
+cost is not isolated, because the commits were not run on the same hosts. Next steps for the transfers:
+
+- Six streams instead of two raised `curl` on the three slow hosts from a median of 19 to 36 MB/s. On another
+  host, while the nodes were loading, they gained nothing. A node fetches two segments at a time.
+- Replicas of one wave all come from the store, because only a routable replica is asked as a peer.
 
 ## Wrong guesses
 

@@ -100,7 +100,7 @@ A timeline of the 144-node rollout showed up to 21 cores in the kernel for 1.5 s
 | The CPU share also limits a node that is nearly idle | 4.1 | 6.4 |
 | Nodes begin 100 ms apart (chosen) | 19 | 1.6 |
 
-The first of these was dropped: a tenth of a core on each of 144 nodes is still 14 cores. The 1.6 was the best
+The wider CPU share was dropped: a tenth of a core on each of 144 nodes is still 14 cores. The 1.6 was the best
 of six staggered runs, and the worst was 5.4. Three alternating runs of each side:
 
 | Nodes | Ratio before | Ratio after | Active after, s |
@@ -110,7 +110,7 @@ of six staggered runs, and the worst was 5.4. Three alternating runs of each sid
 
 The canary's nodes wait too, so a rollout pays the delay up to twice. What remains at 144 nodes is the change of
 the table: about 2 core-seconds within 0.2 s, spread over etcd, gRPC, file creation and unmapping, none above a
-fifth. Next: delay the saves and reports of tables that change neither the epoch nor the node's assignment.
+quarter. Next: delay the saves and reports of tables that change neither the epoch nor the node's assignment.
 
 Slower staging did not help 12 nodes: a CPU share of 5% gave 1.68, and 24 MiB/s gave 1.82 (one run each). Nor can
 this machine resolve 1.25x, since 310 s without a rollout reached 1.70. The skewed case had measured 1.23 (1.22-1.28)
