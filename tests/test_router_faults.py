@@ -41,10 +41,14 @@ def wait_for_metric(process, name, **labels):
 
 def test_hedges_reach_the_third_replica(start_serving):
     cluster = start_serving()
-    for node in cluster.nodes[:2]:
-        node.inject_faults(delay_probability=1, delay_ms=60_000)
-    for query in QUERIES:
-        check_answer(cluster.search(query), cluster.store.versions["v1"], query, 10)
+    # The router may send every query to one node, so each node in turn is the undelayed one.
+    for undelayed_node in cluster.nodes:
+        for node in cluster.nodes:
+            node.inject_faults(delay_probability=1, delay_ms=60_000)
+        undelayed_node.inject_faults()
+        # 51 queries with three hedges each stay within the initial hedge budget.
+        for query in QUERIES[:17]:
+            check_answer(cluster.search(query), cluster.store.versions["v1"], query, 10)
     wait_for_metric(cluster.routers[0], "lockstep_router_hedge_wins_total")
 
 
