@@ -20,10 +20,15 @@ std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingT
   return versions;
 }
 
-const internal::NodeEntry* FindNode(const internal::RoutingTable& table, const std::string& name) {
+int FindNodeIndex(const internal::RoutingTable& table, const std::string& name) {
   const auto node = std::find_if(table.nodes().begin(), table.nodes().end(),
                                  [&](const auto& entry) { return entry.name() == name; });
-  return node == table.nodes().end() ? nullptr : &*node;
+  return static_cast<int>(node - table.nodes().begin());
+}
+
+const internal::NodeEntry* FindNode(const internal::RoutingTable& table, const std::string& name) {
+  const int index = FindNodeIndex(table, name);
+  return index == table.nodes_size() ? nullptr : &table.nodes(index);
 }
 
 }  // namespace lockstep::cluster

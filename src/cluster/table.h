@@ -22,5 +22,7 @@ std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingT
 
 // Returns null if the table has no node with `name`.
 const internal::NodeEntry* FindNode(const internal::RoutingTable& table, const std::string& name);
+// Returns `table.nodes_size()` if no node has `name`.
+int FindNodeIndex(const internal::RoutingTable& table, const std::string& name);
 
 }  // namespace lockstep::cluster

@@ -86,12 +86,9 @@ void ReplicaManager::ScheduleNextVersion() {
   const bool assigned = std::ranges::count(versions, &table_->next()) > 0;
   const std::string digest = assigned ? table_->next().manifest().digest() : "";
   if (std::exchange(next_manifest_digest_, digest) == digest || !assigned) return;
-  const auto& nodes = table_->nodes();
-  const auto node = std::find_if(nodes.begin(), nodes.end(), [this](const auto& entry) {
-    return entry.name() == environment_.node_name;
-  });
+  const int node_index = cluster::FindNodeIndex(*table_, environment_.node_name);
   next_start_time_ =
-      Clock::now() + environment_.pacer.GetStartDelay(node - nodes.begin(), nodes.size());
+      Clock::now() + environment_.pacer.GetStartDelay(node_index, table_->nodes_size());
 }
 
 bool ReplicaManager::WaitForStartTime(const internal::BlobReference& manifest,
