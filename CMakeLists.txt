@@ -26,7 +26,7 @@ include(cmake/dependencies.cmake)
 include(cmake/module.cmake)
 
 add_subdirectory(proto)
-file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt experiments/*/CMakeLists.txt)
+file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS src/CMakeLists.txt experiments/CMakeLists.txt)
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})

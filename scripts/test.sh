@@ -54,8 +54,8 @@ run_asan() {
 }
 
 run_tsan() {
-  build_preset tsan transport_test node_test router_test
-  run_ctest tsan -R '^(transport|node|router)$'
+  build_preset tsan net_test node_test router_test
+  run_ctest tsan -R '^(net|node|router)$'
 }
 
 (($# > 0)) || set -- unit cluster

@@ -11,7 +11,7 @@
 #include "cluster/member.h"
 #include "common/digest.h"
 #include "common/process.h"
-#include "controller/leader.h"
+#include "controller/leader/leader.h"
 #include "controller/testing/test_versions.h"
 
 namespace lockstep {

@@ -1,2 +1,2 @@
 add_executable(measure_exact_scan measure_exact_scan.cc)
-target_link_libraries(measure_exact_scan PRIVATE lockstep_version lockstep_index_testing CLI11::CLI11)
+target_link_libraries(measure_exact_scan PRIVATE lockstep_generator lockstep_index_testing CLI11::CLI11)

@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <numeric>
 
+#include "builder/input/vector_file.h"
 #include "common/process.h"
 #include "index/searcher.h"
 #include "index/testing/test_segment.h"
-#include "version/vector_file.h"
 
 namespace lockstep::index {
 namespace {
@@ -26,7 +26,7 @@ struct Options {
 };
 
 // Each shard is a range of rows, whose ids are the row numbers.
-absl::StatusOr<std::vector<TestSegment>> BuildShards(const version::RowSource& source,
+absl::StatusOr<std::vector<TestSegment>> BuildShards(const builder::RowSource& source,
                                                      Metric metric, uint32_t shard_count) {
   const Schema schema = {.metric = metric, .dimension = source.GetDimension()};
   std::vector<TestSegment> shards(shard_count);
@@ -91,8 +91,8 @@ void MeasureBatches(std::span<const SearchQuery> queries, size_t batch_size, dou
 
 absl::Status RunExperiment(const Options& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const Metric metric, ParseMetric(options.metric));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto items, version::OpenVectorFile(options.vectors_path));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto query_source, version::OpenVectorFile(options.queries_path));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto items, builder::OpenVectorFile(options.vectors_path));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto query_source, builder::OpenVectorFile(options.queries_path));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> query_values, query_source->ReadAllRows());
   const Duration start_time = GetThreadCpuTime();
   LOCKSTEP_ASSIGN_OR_RETURN(const auto shards, BuildShards(*items, metric, options.shard_count));

@@ -9,7 +9,7 @@
 #include "common/process.h"
 #include "lockstep/v1/search.grpc.pb.h"
 #include "net/grpc.h"
-#include "router/grpc_api.h"
+#include "router/api/grpc_api.h"
 
 namespace lockstep::router {
 namespace {

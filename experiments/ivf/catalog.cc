@@ -7,19 +7,19 @@
 #include <mutex>
 #include <numeric>
 
+#include "builder/input/vector_file.h"
 #include "index/ivf/training.h"
 #include "index/score.h"
 #include "index/searcher.h"
 #include "index/segment_builder.h"
-#include "version/generator.h"
-#include "version/id_hash.h"
-#include "version/vector_file.h"
+#include "manifest/id_hash.h"
+#include "tools/generator/generator.h"
 
 namespace lockstep::experiments {
 namespace {
 
+using generator::RowKind;
 using index::MatrixView;
-using version::RowKind;
 
 class StepTimer {
  public:
@@ -33,13 +33,13 @@ class StepTimer {
 };
 
 struct Dataset {
-  std::unique_ptr<version::RowSource> source;
+  std::unique_ptr<builder::RowSource> source;
   std::vector<uint64_t> item_rows;
   std::vector<float> calibration_queries;
   std::vector<float> test_queries;
 };
 
-std::vector<float> ReadRows(const version::RowSource& source, std::span<const uint64_t> rows) {
+std::vector<float> ReadRows(const builder::RowSource& source, std::span<const uint64_t> rows) {
   const size_t dimension = source.GetDimension();
   std::vector<float> values(rows.size() * dimension);
   tbb::parallel_for(size_t{0}, rows.size(), [&](size_t i) {
@@ -51,16 +51,17 @@ std::vector<float> ReadRows(const version::RowSource& source, std::span<const ui
 // The item rows are in random order.
 Dataset OpenDataset(const CatalogOptions& options) {
   Dataset dataset;
-  const auto distribution = version::ParseDistribution(options.data);
+  const auto distribution = generator::ParseDistribution(options.data);
   const auto create_generator = [&](RowKind kind, uint64_t row_count) {
-    return GetValue(version::CreateGenerator({*distribution, options.dimension}, kind, row_count));
+    return GetValue(
+        generator::CreateGenerator({*distribution, options.dimension}, kind, row_count));
   };
   dataset.source = distribution.ok() ? create_generator(RowKind::kItem, options.row_count)
-                                     : GetValue(version::OpenVectorFile(options.data));
+                                     : GetValue(builder::OpenVectorFile(options.data));
   std::vector<uint64_t>& rows = dataset.item_rows;
   rows.resize(dataset.source->GetRowCount());
   std::iota(rows.begin(), rows.end(), 0);
-  if (!distribution.ok()) std::ranges::sort(rows, {}, version::GetSamplingHash);
+  if (!distribution.ok()) std::ranges::sort(rows, {}, manifest::GetSamplingHash);
   const auto take_queries = [&](RowKind kind, size_t count) {
     if (distribution.ok()) return GetValue(create_generator(kind, count)->ReadAllRows());
     std::vector<float> values = ReadRows(*dataset.source, std::span(rows).last(count));
@@ -82,7 +83,7 @@ std::vector<std::vector<uint64_t>> AssignShards(const CatalogOptions& options,
   const MatrixView categories = {values, dataset.source->GetDimension()};
   std::vector<uint32_t> shards(rows.size());
   tbb::parallel_for(size_t{0}, rows.size(), [&](size_t i) {
-    shards[i] = version::GetDefaultShard(rows[i], options.shard_count);
+    shards[i] = manifest::GetDefaultShard(rows[i], options.shard_count);
     if (!options.is_skewed) return;
     const std::vector<float> item = ReadRows(*dataset.source, {&rows[i], 1});
     std::vector<float> scores(options.shard_count);
@@ -108,7 +109,7 @@ index::RowTags MakeTags(std::span<const uint64_t> ids, MatrixView vectors) {
   }
   for (size_t row = 0; row < ids.size(); ++row) {
     for (size_t i = 0; i < kTagPeriods.size(); ++i) {
-      if (version::HashId(~ids[row]) % kTagPeriods[i] == 0) tags.name_indexes.push_back(2 * i);
+      if (manifest::HashId(~ids[row]) % kTagPeriods[i] == 0) tags.name_indexes.push_back(2 * i);
       if (vectors.GetRow(row)[0] > components[ids.size() / kTagPeriods[i]]) {
         tags.name_indexes.push_back(2 * i + 1);
       }

@@ -15,7 +15,7 @@
 #include "index/ivf/projection_training.h"
 #include "index/searcher.h"
 #include "index/segment_builder.h"
-#include "version/generator.h"
+#include "tools/generator/generator.h"
 
 namespace lockstep::experiments {
 namespace {
@@ -24,8 +24,8 @@ constexpr uint32_t kDimension = 128;
 constexpr uint32_t kQueryCount = 2000;
 constexpr uint32_t kBestRowCount = 10'000;
 
-std::vector<float> GenerateRows(version::RowKind kind, size_t row_count) {
-  const auto source = GetValue(version::CreateGenerator({}, kind, row_count));
+std::vector<float> GenerateRows(generator::RowKind kind, size_t row_count) {
+  const auto source = GetValue(generator::CreateGenerator({}, kind, row_count));
   std::vector<float> values(row_count * kDimension);
   tbb::parallel_for(size_t{0}, row_count, [&](size_t row) {
     LOCKSTEP_CHECK(source->ReadRows(row, {&values[row * kDimension], kDimension}).ok());
@@ -65,8 +65,8 @@ int CompareDesigns(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
   const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, thread_count);
 
-  const std::vector<float> items = GenerateRows(version::RowKind::kItem, item_count);
-  const std::vector<float> queries = GenerateRows(version::RowKind::kQuery, kQueryCount);
+  const std::vector<float> items = GenerateRows(generator::RowKind::kItem, item_count);
+  const std::vector<float> queries = GenerateRows(generator::RowKind::kQuery, kQueryCount);
   DesignInput input = {.items = {items, kDimension},
                        .queries = {queries, kDimension},
                        .k = 300,

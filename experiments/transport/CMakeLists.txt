@@ -11,7 +11,7 @@ add_dependencies(lockstep_proto_sources frame_stream_sources)
 add_executable(transport_benchmark transport_benchmark.cc ${stem}.pb.cc ${stem}.grpc.pb.cc)
 target_include_directories(transport_benchmark SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(transport_benchmark
-  PRIVATE lockstep_transport lockstep_net lockstep_proto_grpc benchmark::benchmark_main)
+  PRIVATE lockstep_net lockstep_proto_grpc benchmark::benchmark_main)
 if(NOT LOCKSTEP_SANITIZERS)
   target_link_libraries(transport_benchmark PRIVATE PkgConfig::jemalloc)
 endif()

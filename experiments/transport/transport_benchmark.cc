@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "frame_stream.grpc.pb.h"
+#include "net/frames/frame_connection.h"
 #include "net/grpc.h"
 #include "net/socket.h"
-#include "transport/frame_connection.h"
 
 namespace lockstep::experiments {
 namespace {
@@ -57,14 +57,14 @@ void MeasureAsioFrames(benchmark::State& state) {
   auto acceptor = OpenAcceptor(server_context, {}).value();
   RequestFrame server_request;
   ReplyFrame server_reply;
-  std::shared_ptr<transport::FrameConnection> server;
+  std::shared_ptr<frames::FrameConnection> server;
   const auto answer_frame = [&](std::string_view payload) {
     LOCKSTEP_CHECK(server_request.ParseFromArray(payload.data(), payload.size()));
     FillReply(server_request, server_reply);
     server->SendFrame(server_reply);
   };
   acceptor.async_accept([&](boost::system::error_code, boost::asio::ip::tcp::socket socket) {
-    server = transport::FrameConnection::Accept(
+    server = frames::FrameConnection::Accept(
         std::move(socket), {}, {.on_frame = answer_frame, .on_close = [](const absl::Status&) {}});
   });
   const std::jthread server_thread([&] { server_context.run(); });
@@ -72,7 +72,7 @@ void MeasureAsioFrames(benchmark::State& state) {
   const RequestFrame request = MakeRequest(state.range());
   ReplyFrame reply;
   bool replied = false;
-  const auto client = transport::FrameConnection::Connect(
+  const auto client = frames::FrameConnection::Connect(
       client_context, {.port = acceptor.local_endpoint().port()}, {},
       {.on_frame =
            [&](std::string_view payload) {

@@ -1,10 +1,10 @@
 // The commands `bench` and `bench-merge`.
 
-#include "bench/load_generator.h"
-#include "bench/report.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "common/process.h"
+#include "tools/bench/load_generator.h"
+#include "tools/bench/report.h"
 
 namespace lockstep::cli {
 namespace {

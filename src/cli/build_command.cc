@@ -1,12 +1,12 @@
 #include <memory>
 #include <optional>
 
+#include "builder/builder.h"
+#include "builder/shard_list.h"
+#include "builder/split_build.h"
 #include "cli/command.h"
 #include "common/units.h"
 #include "store/store_lock.h"
-#include "version/builder.h"
-#include "version/shard_list.h"
-#include "version/split_build.h"
 
 namespace lockstep::cli {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 struct BuildFlags {
   std::string store_uri;
   Duration retry_period = std::chrono::minutes(1);
-  version::BuildOptions options;
+  builder::BuildOptions options;
   // A refresh has to tell these from their defaults.
   std::optional<uint32_t> shard_count;
   std::optional<std::string> metric;
@@ -30,7 +30,7 @@ struct BuildFlags {
   std::vector<std::string> only_shards;
 };
 
-absl::Status PrintPublished(const absl::StatusOr<version::StoredManifest>& published) {
+absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& published) {
   LOCKSTEP_RETURN_IF_ERROR(published.status());
   const internal::Manifest& manifest = published->manifest;
   uint64_t size_bytes = 0;
@@ -38,7 +38,7 @@ absl::Status PrintPublished(const absl::StatusOr<version::StoredManifest>& publi
   fmt::print(
       "published version \"{}\" in space \"{}\": {} items of dimension {}, {} shards, "
       "{} index, {} metric, {}\n",
-      manifest.name(), manifest.space(), version::GetRowCount(manifest), manifest.dimension(),
+      manifest.name(), manifest.space(), manifest::GetRowCount(manifest), manifest.dimension(),
       manifest.segments_size(), manifest.index_type(), manifest.metric(), FormatSize(size_bytes));
   if (manifest.has_recall()) {
     const internal::MeasuredRecall& recall = manifest.recall();
@@ -60,8 +60,8 @@ absl::Status CheckInheritedFlag(std::string_view flag, const std::optional<Value
 }
 
 absl::Status RunRefresh(store::Store& store, const BuildFlags& flags) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const version::StoredManifest base,
-                            version::ReadManifest(store, *flags.base_name));
+  LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest base,
+                            manifest::ReadManifest(store, *flags.base_name));
   const uint32_t shard_count = base.manifest.segments_size();
   LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--shards", flags.shard_count, shard_count));
   LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--metric", flags.metric, base.manifest.metric()));
@@ -73,16 +73,16 @@ absl::Status RunRefresh(store::Store& store, const BuildFlags& flags) {
         CheckInheritedFlag("--recall", flags.target_recall, base.manifest.recall().target()));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
-                            version::ParseShardList(flags.refresh_shards, shard_count));
+                            builder::ParseShardList(flags.refresh_shards, shard_count));
   return PrintPublished(
-      version::BuildRefresh(store, flags.options, base, shards, flags.trust_space));
+      builder::BuildRefresh(store, flags.options, base, shards, flags.trust_space));
 }
 
 absl::Status CompleteVersionOptions(BuildFlags& flags) {
-  version::VersionOptions& version = flags.options.version;
-  LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("version", version.name));
+  builder::VersionOptions& version = flags.options.version;
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", version.name));
   if (flags.step.empty() || flags.step == "prepare") {
-    LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("space", version.space));
+    LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("space", version.space));
   }
   version.shard_count = flags.shard_count.value_or(version.shard_count);
   version.target_recall = flags.target_recall.value_or(version.target_recall);
@@ -107,15 +107,15 @@ absl::Status RunBuild(BuildFlags& flags) {
                             store::LockStore(*unlocked_store, store::LockRole::kBuild));
   if (flags.base_name) return RunRefresh(*store, flags);
   if (flags.step == "prepare") {
-    return version::PrepareSplitBuild(*store, flags.options, flags.total_row_count);
+    return builder::PrepareSplitBuild(*store, flags.options, flags.total_row_count);
   }
   if (flags.step == "shards") {
-    return version::BuildSplitShards(*store, flags.options, flags.only_shards);
+    return builder::BuildSplitShards(*store, flags.options, flags.only_shards);
   }
   if (flags.step == "publish") {
-    return PrintPublished(version::PublishSplitBuild(*store, flags.options.version.name));
+    return PrintPublished(builder::PublishSplitBuild(*store, flags.options.version.name));
   }
-  return PrintPublished(version::BuildVersion(*store, flags.options));
+  return PrintPublished(builder::BuildVersion(*store, flags.options));
 }
 
 // CLI11 turns the exceptions into usage errors.
@@ -140,7 +140,7 @@ void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
   }
 }
 
-void AddInputFlags(CLI::App& command, version::InputFiles& files) {
+void AddInputFlags(CLI::App& command, builder::InputFiles& files) {
   // An unset shell variable must not select the default, such as row numbers for ids.
   const CLI::Validator not_empty(
       [](const std::string& path) { return path.empty() ? "the path is empty" : ""; }, "");
@@ -160,7 +160,7 @@ void AddInputFlags(CLI::App& command, version::InputFiles& files) {
 void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
   command.add_option("--space", flags.options.version.space, "Name of the embedding model's space");
   command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
-      ->check(CLI::Range(1U, version::kMaxShardCount));
+      ->check(CLI::Range(1U, manifest::kMaxShardCount));
   command.add_option("--metric", flags.metric, "Score function (default: dot)")
       ->check(CLI::IsMember({"dot", "cosine", "l2"}));
   command.add_option("--index", flags.index_type, "Index type (default: exact)")

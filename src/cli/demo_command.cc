@@ -4,15 +4,15 @@
 #include <future>
 
 #include "absl/cleanup/cleanup.h"
-#include "bench/load_generator.h"
-#include "bench/report.h"
+#include "builder/builder.h"
+#include "builder/input/vector_file.h"
 #include "cli/command.h"
 #include "client/admin_client.h"
 #include "common/process.h"
-#include "launcher/local_cluster.h"
-#include "version/builder.h"
-#include "version/dataset_writer.h"
-#include "version/vector_file.h"
+#include "tools/bench/load_generator.h"
+#include "tools/bench/report.h"
+#include "tools/generator/dataset_writer.h"
+#include "tools/launcher/local_cluster.h"
 
 namespace lockstep::cli {
 namespace {
@@ -67,12 +67,12 @@ class Demo {
 
   absl::Status BuildVersion(const DemoVersion& demo_version) {
     const std::filesystem::path input = directory_ / demo_version.name;
-    const version::DatasetOptions dataset{.generator = {.space_seed = demo_version.space_seed},
-                                          .row_count = core_count_ * kItemsPerCore,
-                                          .query_count = kQueryCount};
-    LOCKSTEP_RETURN_IF_ERROR(version::WriteDataset(dataset, input).status());
+    const generator::DatasetOptions dataset{.generator = {.space_seed = demo_version.space_seed},
+                                            .row_count = core_count_ * kItemsPerCore,
+                                            .query_count = kQueryCount};
+    LOCKSTEP_RETURN_IF_ERROR(generator::WriteDataset(dataset, input).status());
 
-    version::BuildOptions options;
+    builder::BuildOptions options;
     options.version.name = demo_version.name;
     options.version.space = demo_version.space;
     options.version.shard_count = kShardCount;
@@ -80,10 +80,10 @@ class Demo {
     options.files.vectors = input / "vectors.npy";
     LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(GetStoreUri()));
     LOCKSTEP_RETURN_IF_ERROR(store->CreateIfAbsent());
-    LOCKSTEP_RETURN_IF_ERROR(version::BuildVersion(*store, options).status());
+    LOCKSTEP_RETURN_IF_ERROR(builder::BuildVersion(*store, options).status());
 
     bench::CatalogPart part{.included_shards = std::vector<bool>(kShardCount, true)};
-    LOCKSTEP_ASSIGN_OR_RETURN(part.vectors, version::OpenVectorFile(input / "vectors.npy"));
+    LOCKSTEP_ASSIGN_OR_RETURN(part.vectors, builder::OpenVectorFile(input / "vectors.npy"));
     catalogs_[demo_version.name] = {
         .space = demo_version.space, .shard_count = kShardCount, .parts = {part}};
     LOCKSTEP_ASSIGN_OR_RETURN(spaces_.emplace_back(),

@@ -1,7 +1,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "launcher/etcd_membership.h"
+#include "tools/launcher/etcd_membership.h"
 
 namespace lockstep::cli {
 namespace {

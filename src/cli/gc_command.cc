@@ -1,25 +1,25 @@
 #include <memory>
 
+#include "builder/garbage_collector.h"
 #include "cli/admin_runner.h"
 #include "common/units.h"
 #include "store/store_lock.h"
-#include "version/garbage_collector.h"
 
 namespace lockstep::cli {
 namespace {
 
 struct GcFlags {
   std::string store_uri;
-  version::CollectionOptions options;
+  builder::CollectionOptions options;
 };
 
-absl::StatusOr<version::ClusterReferences> GetReferences(client::AdminClient& admin) {
+absl::StatusOr<builder::ClusterReferences> GetReferences(client::AdminClient& admin) {
   const absl::StatusOr<v1::ListReferencesResponse> response = admin.ListReferences();
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(response.status(), "cannot ask the cluster which versions are in use"));
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status,
                             admin.GetStatus(/*omit_replicas=*/true));
-  return version::ClusterReferences{
+  return builder::ClusterReferences{
       .cluster_id = status.cluster_id(),
       .versions = {response->versions().begin(), response->versions().end()},
       .blob_digests = {response->blob_digests().begin(), response->blob_digests().end()},
@@ -32,8 +32,8 @@ absl::Status RunGc(client::AdminClient& admin, const GcFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
                             store::LockStore(*unlocked_store, store::LockRole::kCollector));
   LOCKSTEP_ASSIGN_OR_RETURN(
-      const version::CollectionResult result,
-      version::CollectGarbage(*store, [&] { return GetReferences(admin); }, flags.options));
+      const builder::CollectionResult result,
+      builder::CollectGarbage(*store, [&] { return GetReferences(admin); }, flags.options));
   const std::string_view verb = flags.options.dry_run ? "would delete" : "deleted";
   for (const std::string& name : result.versions) fmt::print("{} version \"{}\"\n", verb, name);
   uint64_t size_bytes = 0;

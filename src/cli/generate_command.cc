@@ -2,11 +2,11 @@
 #include <memory>
 #include <optional>
 
+#include "builder/shard_list.h"
 #include "cli/command.h"
 #include "index/types.h"
-#include "version/dataset_writer.h"
-#include "version/manifest.h"
-#include "version/shard_list.h"
+#include "manifest/manifest.h"
+#include "tools/generator/dataset_writer.h"
 
 namespace lockstep::cli {
 namespace {
@@ -21,26 +21,26 @@ struct GenerateFlags {
   std::string distribution = "two-tower";
   std::optional<uint64_t> query_count;
   std::vector<std::string> only_shards;
-  version::DatasetOptions dataset{.shard_count = 48};
+  generator::DatasetOptions dataset{.shard_count = 48};
 };
 
 absl::Status RunGenerate(const GenerateFlags& flags) {
-  version::DatasetOptions dataset = flags.dataset;
+  generator::DatasetOptions dataset = flags.dataset;
   LOCKSTEP_ASSIGN_OR_RETURN(dataset.generator.distribution,
-                            version::ParseDistribution(flags.distribution));
+                            generator::ParseDistribution(flags.distribution));
   LOCKSTEP_ASSIGN_OR_RETURN(dataset.only_shards,
-                            version::ParseShardList(flags.only_shards, dataset.shard_count));
+                            builder::ParseShardList(flags.only_shards, dataset.shard_count));
   dataset.query_count = flags.query_count.value_or(
       std::clamp(dataset.row_count, kMinDefaultQueryCount, kMaxDefaultQueryCount));
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t item_count,
-                            version::WriteDataset(dataset, flags.output_directory));
+                            generator::WriteDataset(dataset, flags.output_directory));
   fmt::print("wrote {} items and {} queries of dimension {} to {}\n", item_count,
              dataset.query_count, dataset.generator.dimension, flags.output_directory);
   return absl::OkStatus();
 }
 
 void AddModelFlags(CLI::App& command, GenerateFlags& flags) {
-  version::GeneratorOptions& generator = flags.dataset.generator;
+  generator::GeneratorOptions& generator = flags.dataset.generator;
   command.add_option("--dimension", generator.dimension, "Values per vector")
       ->check(CLI::Range(1U, index::kMaxDimension));
   command.add_option("--distribution", flags.distribution, "Distribution of the vectors")
@@ -78,7 +78,7 @@ CommandRunner ConfigureGenerate(CLI::App& command) {
                   "Write only the items that the default hash puts in these shards, such as 0-5,9")
       ->delimiter(',');
   command.add_option("--shards", flags->dataset.shard_count, "Shard count for --only-shards")
-      ->check(CLI::Range(1U, version::kMaxShardCount));
+      ->check(CLI::Range(1U, manifest::kMaxShardCount));
   AddModelFlags(command, *flags);
   return [flags] { return RunGenerate(*flags); };
 }

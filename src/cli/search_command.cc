@@ -3,12 +3,12 @@
 #include <deque>
 #include <future>
 
+#include "builder/input/vector_file.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "client/search_client.h"
 #include "index/types.h"
 #include "net/search_json.h"
-#include "version/vector_file.h"
 
 namespace lockstep::cli {
 namespace {
@@ -62,7 +62,7 @@ std::string FormatResponse(const v1::SearchResponse& response, uint64_t row, boo
 }
 
 // Returns the output for `row_count` rows from `first_row` on. Thread-safe.
-absl::StatusOr<std::string> SearchRows(const SearchFlags& flags, const version::RowSource& queries,
+absl::StatusOr<std::string> SearchRows(const SearchFlags& flags, const builder::RowSource& queries,
                                        uint64_t first_row, uint64_t row_count,
                                        client::SearchClient& client) {
   const uint32_t dimension = queries.GetDimension();
@@ -84,7 +84,7 @@ absl::StatusOr<std::string> SearchRows(const SearchFlags& flags, const version::
 }
 
 absl::Status SearchFile(const SearchFlags& flags, client::SearchClient& client) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, version::OpenVectorFile(flags.query_file));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, builder::OpenVectorFile(flags.query_file));
   const uint64_t row_count = std::min(flags.query_limit, queries->GetRowCount());
   const uint64_t batch_size = std::min(kMaxBatchQueryCount, kMaxBatchHitCount / flags.k);
   std::deque<std::future<absl::StatusOr<std::string>>> pending_batches;

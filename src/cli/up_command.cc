@@ -6,8 +6,8 @@
 
 #include "cli/command.h"
 #include "common/process.h"
-#include "launcher/local_cluster.h"
-#include "launcher/saved_cluster.h"
+#include "tools/launcher/local_cluster.h"
+#include "tools/launcher/saved_cluster.h"
 
 namespace lockstep::cli {
 namespace {

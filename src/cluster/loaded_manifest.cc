@@ -4,7 +4,7 @@
 
 #include "absl/random/random.h"
 #include "index/ivf/quantizer.h"
-#include "version/manifest.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::cluster {
 
@@ -15,8 +15,9 @@ absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
   loaded->digest = manifest_blob.digest();
   LOCKSTEP_ASSIGN_OR_RETURN(const LoadedBlob bytes,
                             cache.LoadBlob({manifest_blob, peer_addresses}));
-  LOCKSTEP_ASSIGN_OR_RETURN(loaded->manifest, version::ParseManifest(bytes.buffer.GetStringView()));
-  loaded->schema = version::GetSchema(loaded->manifest);
+  LOCKSTEP_ASSIGN_OR_RETURN(loaded->manifest,
+                            manifest::ParseManifest(bytes.buffer.GetStringView()));
+  loaded->schema = manifest::GetSchema(loaded->manifest);
   if (!loaded->manifest.has_quantizer()) return loaded;
 
   LOCKSTEP_ASSIGN_OR_RETURN(const LoadedBlob quantizer_bytes,

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "cluster/etcd_client.h"
+#include "cluster/etcd/etcd_client.h"
 #include "cluster/keys.h"
 #include "cluster/latest_value_worker.h"
 #include "cluster/peer_service.h"

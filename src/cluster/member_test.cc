@@ -4,15 +4,15 @@
 
 #include <csignal>
 
-#include "cluster/etcd_client.h"
+#include "cluster/etcd/etcd_client.h"
 #include "cluster/keys.h"
 #include "cluster/peer_service.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
-#include "launcher/child_process.h"
-#include "launcher/port_reservation.h"
 #include "net/grpc.h"
 #include "store/store.h"
+#include "tools/launcher/child_process.h"
+#include "tools/launcher/port_reservation.h"
 
 namespace lockstep::cluster {
 namespace {

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "cluster/etcd_client.h"
+#include "cluster/etcd/etcd_client.h"
 
 namespace lockstep::cluster {
 

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "common/process.h"
-#include "controller/admin_service.h"
+#include "controller/admin/admin_service.h"
 #include "controller/telemetry.h"
 #include "net/grpc.h"
-#include "net/http_server.h"
+#include "net/http/http_server.h"
 #include "status_page/status_page.h"
 
 namespace lockstep::controller {

@@ -3,8 +3,8 @@
 #include <stop_token>
 
 #include "common/status.h"
-#include "controller/archive.h"
 #include "controller/core/snapshot.h"
+#include "controller/leader/archive.h"
 #include "net/server_options.h"
 
 namespace lockstep::controller {

@@ -9,11 +9,11 @@
 #include "cluster/peer_service.h"
 #include "common/units.h"
 #include "net/grpc.h"
-#include "net/http_server.h"
+#include "net/http/http_server.h"
 #include "net/json.h"
 #include "node/node_reporter.h"
-#include "node/query_server.h"
-#include "node/replica_manager.h"
+#include "node/replicas/replica_manager.h"
+#include "node/serving/query_server.h"
 #include "store/store.h"
 
 namespace lockstep::node {

@@ -8,8 +8,8 @@
 
 #include "common/status.h"
 #include "net/server_options.h"
-#include "node/query_loop.h"
-#include "node/replica_stager.h"
+#include "node/replicas/replica_stager.h"
+#include "node/serving/query_loop.h"
 
 namespace lockstep::node {
 

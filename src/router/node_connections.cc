@@ -20,7 +20,7 @@ void NodeConnections::SetRoutes(RoutesPointer routes) {
 
 void NodeConnections::SendFrame(NodeIndex node, const internal::RequestFrame& frame) {
   if (links_[node].connection == nullptr) OpenConnection(node);
-  if (transport::FrameConnection* connection = links_[node].connection.get()) {
+  if (frames::FrameConnection* connection = links_[node].connection.get()) {
     connection->SendFrame(frame);
     connection->WriteNow();
   }
@@ -38,7 +38,7 @@ void NodeConnections::OpenConnection(NodeIndex node) {
                       [this, node, status = address.status()] { FailConnection(node, status); });
     return;
   }
-  links_[node].connection = transport::FrameConnection::Connect(
+  links_[node].connection = frames::FrameConnection::Connect(
       context_, *address, options_.connection,
       {.on_frame = [this, node](std::string_view payload) { ReceiveFrame(node, payload); },
        .on_close = [this, node](const absl::Status& status) { FailConnection(node, status); }});

@@ -5,13 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "net/frames/frame_connection.h"
 #include "router/core/outbox.h"
-#include "transport/frame_connection.h"
 
 namespace lockstep::router {
 
 struct NodeConnectionOptions {
-  transport::ConnectionOptions connection;
+  frames::ConnectionOptions connection;
   // This router's PeerService, from which a node without etcd can fetch the table.
   std::string own_peer_address;
   // Called with the address of a node's PeerService. Must not block.
@@ -38,7 +38,7 @@ class NodeConnections final : public NodeTransport {
 
  private:
   struct Link {
-    std::shared_ptr<transport::FrameConnection> connection;
+    std::shared_ptr<frames::FrameConnection> connection;
     // Failed attempts to reconnect are not logged.
     bool has_logged_failure = false;
   };

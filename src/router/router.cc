@@ -12,8 +12,8 @@
 #include "common/process.h"
 #include "net/grpc.h"
 #include "net/socket.h"
-#include "router/grpc_api.h"
-#include "router/http_api.h"
+#include "router/api/grpc_api.h"
+#include "router/api/http_api.h"
 #include "router/reporter.h"
 #include "store/store.h"
 

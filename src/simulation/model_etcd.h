@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/etcd_mirror.h"
+#include "controller/leader/etcd_mirror.h"
 #include "simulation/scheduler.h"
 
 namespace lockstep::simulation {

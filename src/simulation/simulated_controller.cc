@@ -1,6 +1,6 @@
 #include "simulation/simulated_controller.h"
 
-#include "controller/peer_tables.h"
+#include "controller/leader/peer_tables.h"
 
 namespace lockstep::simulation {
 namespace {

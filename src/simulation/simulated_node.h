@@ -7,7 +7,7 @@
 #include <string>
 
 #include "lockstep/internal/frames.pb.h"
-#include "node/reconciler.h"
+#include "node/core/reconciler.h"
 #include "simulation/model_member.h"
 #include "simulation/model_store.h"
 

@@ -8,7 +8,7 @@
 
 #include "common/status.h"
 #include "lockstep/v1/admin.pb.h"
-#include "net/http_server.h"
+#include "net/http/http_server.h"
 
 namespace lockstep::status_page {
 

@@ -6,7 +6,7 @@
 #include "common/testing/assertions.h"
 #include "controller/core/versions.h"
 #include "controller/testing/test_cluster.h"
-#include "version/manifest.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::controller {
 namespace {
@@ -377,7 +377,7 @@ TEST(TableSizeTest, VersionsWithTheBuildersMaximumOfShardsFitOnTheDocumentedNode
   TestCluster cluster(1500);
   for (const std::string name : {"v1", "v2", "v3"}) {
     Candidate candidate =
-        MakeCandidate(name, "a", std::vector<uint64_t>(version::kMaxShardCount, 1 << 30));
+        MakeCandidate(name, "a", std::vector<uint64_t>(manifest::kMaxShardCount, 1 << 30));
     for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
       segment.set_digest(ComputeDigest(segment.digest()));
     }

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "common/digest.h"
-#include "node/version_cache.h"
-#include "version/manifest.h"
+#include "manifest/manifest.h"
+#include "node/replicas/version_cache.h"
 
 namespace lockstep::node {
 namespace {
@@ -17,7 +17,7 @@ constexpr uint32_t kAnswerK = 5;
 TestVersion::TestVersion(const std::string& name, const std::vector<size_t>& row_counts,
                          uint32_t dimension, uint64_t seed)
     : schema_{.dimension = dimension}, digest_(ComputeDigest(name)) {
-  manifest.set_format_version(version::kManifestFormatVersion);
+  manifest.set_format_version(manifest::kManifestFormatVersion);
   manifest.set_name(name);
   manifest.set_space(name);
   manifest.set_metric("dot");
@@ -54,7 +54,7 @@ internal::VersionEntry TestVersion::PublishTo(store::Store& store) {
     segment_entry.set_size_bytes(blob.size_bytes());
   }
   *manifest.mutable_samples() = store::PutBlob(store, samples.SerializeAsString()).value();
-  *entry.mutable_manifest() = store::PutBlob(store, version::SerializeManifest(manifest)).value();
+  *entry.mutable_manifest() = store::PutBlob(store, manifest::SerializeManifest(manifest)).value();
   digest_ = entry.manifest().digest();
   return entry;
 }

@@ -6,7 +6,7 @@
 #include "index/testing/test_segment.h"
 #include "lockstep/internal/frames.pb.h"
 #include "node/catalog.h"
-#include "node/search_task.h"
+#include "node/serving/search_task.h"
 #include "store/store.h"
 
 namespace lockstep::node {

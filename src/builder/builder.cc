@@ -1,0 +1,98 @@
+#include "builder/builder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "builder/input/vector_file.h"
+#include "builder/refresh_check.h"
+#include "builder/shard_builder.h"
+#include "builder/shard_list.h"
+#include "common/process.h"
+
+namespace lockstep::builder {
+namespace {
+
+absl::StatusOr<Draft> BuildAllShards(store::Store& store, const VersionOptions& version,
+                                     const BuildInput& input, uint64_t memory_limit_bytes) {
+  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft, CreateDraft(version, input, input.ids.size()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, draft));
+  return draft;
+}
+
+// Returns nothing, and logs the reason, if the version needs an exact index instead.
+absl::StatusOr<std::optional<Draft>> BuildIvfDraft(store::Store& store, const BuildOptions& options,
+                                                   const BuildInput& input) {
+  const VersionOptions& version = options.version;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, OpenVectorFile(version.queries_file));
+  if (queries->GetRowCount() < kMinCalibrationQueryCount) {
+    spdlog::warn(
+        "{} has {} rows, but verifying the recall of ivf needs {}; building an exact index",
+        version.queries_file, queries->GetRowCount(), kMinCalibrationQueryCount);
+    return std::nullopt;
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
+                            BuildAllShards(store, version, input, options.memory_limit_bytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateDraft(store, draft));
+  if (calibration.beats_exact) return draft;
+  spdlog::warn("ivf cannot beat exact on this catalog at recall {}; building an exact index",
+               version.target_recall);
+  return std::nullopt;
+}
+
+absl::Status VerifyRefreshRecall(store::Store& store, Draft& draft) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateDraft(store, draft));
+  if (calibration.meets_gates) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("with the quantizer of base \"{}\", the refresh cannot reach recall {}; "
+                  "build a full version",
+                  draft.manifest.base_name(), draft.manifest.recall().target()));
+}
+
+}  // namespace
+
+uint64_t GetDefaultBuildMemoryLimit() {
+  return std::min(uint64_t{12} << 30, GetAvailableMemoryBytes() / 2);
+}
+
+absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
+                                                      const BuildOptions& options) {
+  VersionOptions version = options.version;
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
+                            LoadBuildInput(options.files, version.shard_count));
+  if (version.index_type == index::IndexType::kIvf) {
+    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<Draft> draft, BuildIvfDraft(store, options, input));
+    if (draft.has_value()) return PublishDraft(store, *draft);
+    version.index_type = index::IndexType::kExact;
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
+                            BuildAllShards(store, version, input, options.memory_limit_bytes));
+  return PublishDraft(store, draft);
+}
+
+absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
+                                                      const BuildOptions& options,
+                                                      const manifest::StoredManifest& base,
+                                                      const std::vector<uint32_t>& shards,
+                                                      bool trust_space) {
+  if (options.version.space != base.manifest.space()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "space \"{}\" differs from space \"{}\" of base \"{}\"; a new space needs a full build",
+        options.version.space, base.manifest.space(), base.manifest.name()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
+                            LoadBuildInput(options.files, base.manifest.segments_size()));
+  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft, LoadDraft(store, base.manifest));
+  draft.manifest.set_name(options.version.name);
+  draft.manifest.set_base_name(base.manifest.name());
+  draft.manifest.set_base_manifest_digest(base.blob.digest());
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckRefresh(store, base.manifest, draft.manifest, input, shards, trust_space));
+  LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, draft));
+  if (draft.quantizer != nullptr) LOCKSTEP_RETURN_IF_ERROR(VerifyRefreshRecall(store, draft));
+  return PublishDraft(store, draft);
+}
+
+}  // namespace lockstep::builder

@@ -1,0 +1,40 @@
+// Builds and publishes a version on one machine. After an error no version is published; blobs
+// that were already written stay until garbage collection.
+
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "builder/draft.h"
+#include "builder/input/build_input.h"
+#include "common/status.h"
+#include "manifest/manifest.h"
+#include "store/store.h"
+
+namespace lockstep::builder {
+
+// The lesser of 12 GiB and half of the available memory.
+uint64_t GetDefaultBuildMemoryLimit();
+
+struct BuildOptions {
+  VersionOptions version;
+  InputFiles files;
+  // Bounds the vectors and segments in memory. Ids and tags take about 16 bytes per row more.
+  uint64_t memory_limit_bytes = GetDefaultBuildMemoryLimit();
+};
+
+// Builds an exact index instead of an ivf index that cannot beat it or has too few queries.
+absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
+                                                      const BuildOptions& options);
+
+// Replaces the ascending `shards` of `base`. Of `options.version`, only the name and the space are
+// used; everything else comes from the base.
+absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
+                                                      const BuildOptions& options,
+                                                      const manifest::StoredManifest& base,
+                                                      const std::vector<uint32_t>& shards,
+                                                      bool trust_space);
+
+}  // namespace lockstep::builder

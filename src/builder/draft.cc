@@ -1,0 +1,171 @@
+#include "builder/draft.h"
+
+#include <spdlog/spdlog.h>
+
+#include "builder/input/vector_file.h"
+#include "common/parallel.h"
+#include "index/ivf/calibration.h"
+#include "index/ivf/training.h"
+#include "index/score.h"
+#include "manifest/id_list.h"
+
+namespace lockstep::builder {
+namespace {
+
+// Enough to warm a replica. An ivf version keeps all calibration queries, for its refreshes.
+constexpr size_t kExactSampleQueryCount = 512;
+constexpr uint32_t kAnswerK = 10;
+
+absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t query_count,
+                                                 index::Metric metric, const BuildInput& input) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, OpenVectorFile(path));
+  if (file->GetDimension() != input.vectors->GetDimension()) {
+    return absl::InvalidArgumentError(fmt::format("{} has dimension {}, but {} has dimension {}",
+                                                  path, file->GetDimension(), input.files.vectors,
+                                                  input.vectors->GetDimension()));
+  }
+  if (file->GetRowCount() == 0) return absl::InvalidArgumentError(path + " has no rows");
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<float> values, file->ReadFirstRows(query_count));
+  const index::MatrixView queries{values, file->GetDimension()};
+  for (size_t row = 0; row < queries.GetRowCount(); ++row) {
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(index::ValidateVector(metric, queries.GetRow(row)),
+                                        fmt::format("{}: row {}", path, row)));
+  }
+  return values;
+}
+
+absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& options,
+                                                       const BuildInput& input) {
+  const bool is_ivf = options.index_type == index::IndexType::kIvf;
+  if (!options.queries_file.empty()) {
+    return ReadQueryFile(options.queries_file,
+                         is_ivf ? index::kMaxCalibrationQueryCount : kExactSampleQueryCount,
+                         options.metric, input);
+  }
+  if (is_ivf) return absl::InvalidArgumentError("--index ivf requires --queries");
+  return ReadVectors(input, options.metric,
+                     manifest::SelectSample(input.ids, kExactSampleQueryCount));
+}
+
+absl::Status TrainDraftQuantizer(const BuildInput& input, uint64_t total_row_count, Draft& draft) {
+  const index::Schema schema = manifest::GetSchema(draft.manifest);
+  const uint32_t shard_count = draft.manifest.segments_size();
+  const size_t row_count = index::GetTrainingRowCount(total_row_count, schema.dimension);
+  if (input.ids.size() < row_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} has {} rows, but training for {} items needs a sample of {} rows",
+                    input.files.vectors, input.ids.size(), total_row_count, row_count));
+  }
+  spdlog::info("training the quantizer on {} rows", row_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::vector<float> values,
+      ReadVectors(input, schema.metric, manifest::SelectSample(input.ids, row_count)));
+  LOCKSTEP_ASSIGN_OR_RETURN(draft.quantizer,
+                            index::TrainQuantizer({.schema = schema,
+                                                   .rows = {values, schema.dimension},
+                                                   .queries = draft.GetQueries(),
+                                                   .total_row_count = total_row_count,
+                                                   .shard_count = shard_count}));
+  return absl::OkStatus();
+}
+
+absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference& blob) {
+  const auto object = store.GetObjectInfo(store::GetBlobKey(blob.digest()));
+  if (absl::IsNotFound(object.status()) ||
+      (object.ok() && object->size_bytes != blob.size_bytes())) {
+    return absl::DataLossError(
+        fmt::format("blob {} in store {} is missing or truncated", blob.digest(), store.GetUri()));
+  }
+  return object.status();
+}
+
+}  // namespace
+
+absl::StatusOr<Draft> CreateDraft(const VersionOptions& options, const BuildInput& input,
+                                  uint64_t total_row_count) {
+  if (input.ids.empty()) return absl::InvalidArgumentError(input.files.vectors + " has no rows");
+  Draft draft;
+  internal::Manifest& manifest = draft.manifest;
+  manifest.set_format_version(manifest::kManifestFormatVersion);
+  manifest.set_name(options.name);
+  manifest.set_space(options.space);
+  manifest.set_metric(std::string(index::GetMetricName(options.metric)));
+  manifest.set_index_type(std::string(index::GetIndexTypeName(options.index_type)));
+  manifest.set_dimension(input.vectors->GetDimension());
+  for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
+    manifest.add_segments();
+    draft.samples.add_segment_answers();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> queries, ChooseSampleQueries(options, input));
+  draft.samples.mutable_query_values()->Add(queries.begin(), queries.end());
+  draft.samples.set_answer_k(kAnswerK);
+  if (options.index_type == index::IndexType::kIvf) {
+    if (draft.GetQueries().GetRowCount() < kMinCalibrationQueryCount) {
+      return absl::InvalidArgumentError(fmt::format(
+          "{} has {} rows; --index ivf needs at least {} sample queries, and should have 1000 or "
+          "more",
+          options.queries_file, draft.GetQueries().GetRowCount(), kMinCalibrationQueryCount));
+    }
+    manifest.mutable_recall()->set_target(options.target_recall);
+    LOCKSTEP_RETURN_IF_ERROR(TrainDraftQuantizer(input, total_row_count, draft));
+  }
+  return draft;
+}
+
+absl::StatusOr<Draft> LoadDraft(store::Store& store, const internal::Manifest& manifest) {
+  Draft draft{.manifest = manifest};
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string samples, store::ReadBlob(store, manifest.samples()));
+  if (!draft.samples.ParseFromString(samples) ||
+      draft.samples.segment_answers_size() != manifest.segments_size()) {
+    return absl::DataLossError(fmt::format("blob {} is not a sample set of {} shards",
+                                           manifest.samples().digest(), manifest.segments_size()));
+  }
+  if (manifest.has_quantizer()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
+                              store::ReadBlob(store, manifest.quantizer()));
+    LOCKSTEP_ASSIGN_OR_RETURN(draft.quantizer, index::Quantizer::Parse(bytes));
+  }
+  return draft;
+}
+
+absl::Status PutSharedBlobs(store::Store& store, Draft& draft) {
+  LOCKSTEP_ASSIGN_OR_RETURN(*draft.manifest.mutable_samples(),
+                            store::PutBlob(store, draft.samples.SerializeAsString()));
+  if (draft.quantizer != nullptr && !draft.manifest.has_quantizer()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*draft.manifest.mutable_quantizer(),
+                              store::PutBlob(store, draft.quantizer->Serialize()));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<index::Calibration> CalibrateDraft(store::Store& store, Draft& draft) {
+  std::vector<std::string> evidence(draft.manifest.segments_size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(evidence.size(), [&](size_t shard) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(evidence[shard],
+                              store::ReadBlob(store, draft.manifest.segments(shard).evidence()));
+    return absl::OkStatus();
+  }));
+  internal::MeasuredRecall& recall = *draft.manifest.mutable_recall();
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      index::Calibration calibration,
+      index::CalibrateIndex(*draft.quantizer, draft.GetQueries(), evidence, recall.target()));
+  draft.manifest.set_calibration(calibration.bytes);
+  recall.set_k(calibration.recall.k);
+  recall.set_query_count(calibration.recall.query_count);
+  recall.set_mean(calibration.recall.mean);
+  recall.set_first_percentile(calibration.recall.first_percentile);
+  recall.set_worst_shard(calibration.recall.worst_shard);
+  spdlog::info("at mean recall {:.3f} (target {}), a query scans {:.3g}% of the items",
+               recall.mean(), recall.target(), 100 * calibration.scanned_fraction);
+  return calibration;
+}
+
+absl::StatusOr<manifest::StoredManifest> PublishDraft(store::Store& store, Draft& draft) {
+  LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, draft));
+  const std::vector<internal::BlobReference> blobs = manifest::ListBlobs(draft.manifest);
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(
+      blobs.size(), [&](size_t index) { return CheckBlobExists(store, blobs[index]); }));
+  return manifest::PublishManifest(store, draft.manifest);
+}
+
+}  // namespace lockstep::builder

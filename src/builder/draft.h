@@ -1,0 +1,61 @@
+// A version under construction, and its first and last steps.
+
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "builder/input/build_input.h"
+#include "common/status.h"
+#include "index/ivf/calibration.h"
+#include "index/ivf/quantizer.h"
+#include "manifest/manifest.h"
+
+namespace lockstep::builder {
+
+// A third of the queries measure the recall; with fewer than this the result would be chance.
+inline constexpr size_t kMinCalibrationQueryCount = 100;
+
+// What a user chooses about a full version.
+struct VersionOptions {
+  std::string name;
+  std::string space;
+  uint32_t shard_count = 48;
+  index::Metric metric = index::Metric::kDot;
+  index::IndexType index_type = index::IndexType::kExact;
+  // Required for ivf. Without it, the sample queries are drawn from the items.
+  std::string queries_file;
+  double target_recall = 0.95;
+};
+
+// `manifest.segments` and `samples.segment_answers` have one element per shard.
+struct Draft {
+  internal::Manifest manifest;
+  internal::SampleSet samples;
+  // Null for an exact index.
+  std::shared_ptr<const index::Quantizer> quantizer;
+
+  index::MatrixView GetQueries() const {
+    return {std::span(samples.query_values().data(), samples.query_values_size()),
+            manifest.dimension()};
+  }
+};
+
+// Returns a draft without segments. Chooses the sample queries and, for ivf, trains the quantizer
+// on `input`, which is all or a uniform sample of the `total_row_count` items.
+absl::StatusOr<Draft> CreateDraft(const VersionOptions& options, const BuildInput& input,
+                                  uint64_t total_row_count);
+
+// Returns a draft with the segments, the samples and the quantizer of `manifest`.
+absl::StatusOr<Draft> LoadDraft(store::Store& store, const internal::Manifest& manifest);
+
+// Writes the samples and the quantizer, and refers to them in the manifest.
+absl::Status PutSharedBlobs(store::Store& store, Draft& draft);
+
+// Sets the calibration and the measured recall of an ivf draft that has all of its segments.
+absl::StatusOr<index::Calibration> CalibrateDraft(store::Store& store, Draft& draft);
+
+// Publishes the version after checking that the store has every blob of it.
+absl::StatusOr<manifest::StoredManifest> PublishDraft(store::Store& store, Draft& draft);
+
+}  // namespace lockstep::builder

@@ -1,0 +1,162 @@
+#include "builder/garbage_collector.h"
+
+#include "builder/split_build.h"
+#include "builder/testing/test_version.h"
+#include "common/file.h"
+#include "common/testing/assertions.h"
+#include "store/testing/test_store.h"
+#include "tools/generator/dataset_writer.h"
+
+namespace lockstep::builder {
+namespace {
+
+using absl::StatusCode;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using namespace std::chrono_literals;
+
+class GarbageCollectorTest : public ::testing::Test {
+ protected:
+  GarbageCollectorTest() {
+    // The two versions share their id lists.
+    BuildTestVersion(*store_, {.name = "old", .values = MakeGaussianValues(160, 1)});
+    BuildTestVersion(*store_, {.name = "active", .values = MakeGaussianValues(160, 2)});
+    store_.AgeObjects("", 48h);
+  }
+
+  absl::StatusOr<CollectionResult> RunCollector(const ReferenceSource& get_references) {
+    const auto locked = store::LockStore(*store_, store::LockRole::kCollector).value();
+    return CollectGarbage(*locked, get_references, options_);
+  }
+
+  absl::StatusOr<CollectionResult> RunCollector() {
+    return RunCollector([&] { return references_; });
+  }
+
+  absl::Status ReadWholeVersion(const std::string& name) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest stored,
+                              manifest::ReadManifest(*store_, name));
+    for (const internal::BlobReference& blob : manifest::ListBlobs(stored.manifest)) {
+      LOCKSTEP_RETURN_IF_ERROR(store::ReadBlob(*store_, blob).status());
+    }
+    return absl::OkStatus();
+  }
+
+  store::TestStore store_;
+  ClusterReferences references_{.cluster_id = "own", .versions = {"active"}};
+  CollectionOptions options_;
+};
+
+TEST_F(GarbageCollectorTest, LeavesExactlyTheBlobsOfKeptVersions) {
+  EXPECT_THAT(RunCollector()->versions, ElementsAre("old"));
+  EXPECT_OK(ReadWholeVersion("active"));
+  EXPECT_EQ(store_->ListObjects("blobs/")->size(),
+            manifest::ListBlobs(manifest::ReadManifest(*store_, "active")->manifest).size() + 1);
+}
+
+TEST_F(GarbageCollectorTest, KeepsNamedAndRecentVersions) {
+  options_.kept_versions = {"old"};
+  EXPECT_THAT(RunCollector()->blobs, IsEmpty());
+  options_ = {.min_age = 72h};
+  EXPECT_THAT(RunCollector()->blobs, IsEmpty());
+}
+
+TEST_F(GarbageCollectorTest, KeepsAVersionThatIsBeingValidated) {
+  references_.validating_versions = {"old", "unpublished", ""};
+  EXPECT_THAT(RunCollector()->blobs, IsEmpty());
+}
+
+// The state after a collector was killed before it restored a name.
+TEST_F(GarbageCollectorTest, DeletesNothingIfAVersionInUseHasNoName) {
+  ASSERT_OK(store_->DeleteObject(manifest::GetVersionKey("active")));
+  const size_t blob_count = store_->ListObjects("blobs/")->size();
+  EXPECT_THAT(RunCollector(), HasError(StatusCode::kNotFound, "the cluster uses version"));
+  EXPECT_EQ(store_->ListObjects("blobs/")->size(), blob_count);
+}
+
+TEST_F(GarbageCollectorTest, KeepsTheBlocklistRecentBlobsAndForeignObjects) {
+  const auto blocklist = store::PutBlob(*store_, "blocklist").value();
+  const auto orphan = store::PutBlob(*store_, "orphan").value();
+  ASSERT_OK(store_->PutObject("control/own/state", "", store::PutMode::kReplace));
+  store_.AgeObjects("", 48h);
+  const auto recent = store::PutBlob(*store_, "the next blocklist").value();
+  references_.blob_digests = {blocklist.digest()};
+  options_.min_age = 0s;
+  ASSERT_OK(RunCollector());
+  EXPECT_OK(store::ReadBlob(*store_, blocklist));
+  EXPECT_OK(store::ReadBlob(*store_, recent));
+  EXPECT_OK(store_->GetObjectInfo("control/own/state"));
+  EXPECT_THAT(store::ReadBlob(*store_, orphan), HasError(StatusCode::kDataLoss, "missing"));
+}
+
+TEST_F(GarbageCollectorTest, KeepsABlobThatIsWrittenAgainDuringTheCollection) {
+  const auto blocklist = store::PutBlob(*store_, "blocklist").value();
+  store_.AgeObjects("", 48h);
+  int call_count = 0;
+  ASSERT_OK(RunCollector([&] {
+    if (++call_count == 2) EXPECT_OK(store::PutBlob(*store_, "blocklist"));
+    return references_;
+  }));
+  EXPECT_OK(store::ReadBlob(*store_, blocklist));
+}
+
+TEST_F(GarbageCollectorTest, RestoresVersionsIfARolloutStartsOrTheClusterDisappears) {
+  for (const absl::StatusOr<ClusterReferences>& second_result :
+       {absl::StatusOr<ClusterReferences>(ClusterReferences{.versions = {"active", "old"}}),
+        absl::StatusOr<ClusterReferences>(
+            ClusterReferences{.versions = {"active"}, .validating_versions = {"old"}}),
+        absl::StatusOr<ClusterReferences>(absl::UnavailableError("no controller"))}) {
+    store_.AgeObjects("", 48h);
+    int call_count = 0;
+    EXPECT_FALSE(
+        RunCollector([&] { return ++call_count == 1 ? references_ : second_result; }).ok());
+    EXPECT_OK(ReadWholeVersion("old"));
+  }
+}
+
+TEST_F(GarbageCollectorTest, DeletesOnlyOldUnfinishedWrites) {
+  const std::filesystem::path old_path = store_.GetPath("blobs/.0123456789abcdef.tmp");
+  ASSERT_OK(WriteFileAtomically(old_path, "bytes"));
+  std::filesystem::last_write_time(old_path, std::filesystem::last_write_time(old_path) - 2h);
+  auto running_write = AtomicFile::Create(store_.GetPath("blobs/blocklist")).value();
+  // A lock that is being written is not yet a lock.
+  const auto running_lock_write = AtomicFile::Create(store_.GetPath("locks/build-0"));
+  ASSERT_OK(RunCollector());
+  EXPECT_FALSE(std::filesystem::exists(old_path));
+  EXPECT_OK(running_write.CommitReplacing());
+}
+
+TEST_F(GarbageCollectorTest, NeedsPermissionIfAnotherClusterHasUsedTheStore) {
+  ASSERT_OK(store_->PutObject("control/other/blocklist/1", "", store::PutMode::kReplace));
+  EXPECT_THAT(RunCollector(), HasError(StatusCode::kFailedPrecondition, "control/other/"));
+  options_.ignore_other_clusters = true;
+  EXPECT_THAT(RunCollector()->versions, ElementsAre("old"));
+}
+
+TEST_F(GarbageCollectorTest, DeletesNothingIfAManifestIsUnreadable) {
+  ASSERT_OK(store_->PutObject("versions/future.json", "{", store::PutMode::kReplace));
+  EXPECT_THAT(RunCollector(), HasError(StatusCode::kDataLoss, "versions/future.json"));
+  EXPECT_OK(ReadWholeVersion("old"));
+}
+
+TEST_F(GarbageCollectorTest, KeepsASplitBuildUntilItIsAbandoned) {
+  const TemporaryDirectory input;
+  ASSERT_OK(
+      generator::WriteDataset({.generator = {.dimension = 4}, .row_count = 100}, input.GetPath()));
+  BuildOptions build{.version = {"abandoned", "model-b", 2},
+                     .files = {input.GetPath() / "vectors.npy"}};
+  ASSERT_OK(PrepareSplitBuild(*store_, build, std::nullopt));
+  build.version.name = "split";
+  ASSERT_OK(PrepareSplitBuild(*store_, build, std::nullopt));
+  ASSERT_OK(BuildSplitShards(*store_, build, {"0"}));
+  store_.AgeObjects("", 48h);
+  ASSERT_OK(BuildSplitShards(*store_, build, {"1"}));
+
+  ASSERT_OK(RunCollector());
+  ASSERT_OK(PublishSplitBuild(*store_, "split"));
+  EXPECT_OK(ReadWholeVersion("split"));
+  EXPECT_THAT(store_->ListObjects("builds/").value(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep::builder

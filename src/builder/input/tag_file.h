@@ -1,0 +1,23 @@
+// The tag file: UTF-8 text whose line r + 1 lists the tags of row r, separated by commas. Spaces
+// around a tag, a byte order mark and CRLF line ends are ignored. An empty line has no tags.
+
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+
+#include "common/status.h"
+#include "index/tag_index.h"
+
+namespace lockstep::builder {
+
+inline constexpr size_t kMaxTagBytes = 256;
+
+// The result has one offset more than the file has lines.
+absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path);
+
+// Returns the tags of `rows`, with only the names that those rows use.
+index::RowTags SelectRowTags(const index::RowTags& tags, std::span<const uint32_t> rows);
+
+}  // namespace lockstep::builder

@@ -1,0 +1,171 @@
+#include "builder/refresh_check.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+#include <optional>
+
+#include "common/page_buffer.h"
+#include "common/parallel.h"
+#include "manifest/id_list.h"
+#include "manifest/manifest.h"
+#include "manifest/space_check.h"
+
+namespace lockstep::builder {
+namespace {
+
+// By input row: the shard of the base that has the row's id.
+using BaseShards = std::vector<std::optional<uint16_t>>;
+
+absl::Status CheckShape(const internal::Manifest& base, const BuildInput& input,
+                        std::span<const uint32_t> shards) {
+  if (input.vectors->GetDimension() != base.dimension()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} has dimension {}, but base \"{}\" has dimension {}", input.files.vectors,
+                    input.vectors->GetDimension(), base.name(), base.dimension()));
+  }
+  if (base.has_tags() && !input.tags.has_value() && !input.ids.empty()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "base \"{}\" has tags, so --tags is required: the refreshed items would lose theirs",
+        base.name()));
+  }
+  for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
+    if (input.shard_rows[shard].empty() || std::ranges::binary_search(shards, shard)) continue;
+    const uint32_t row = input.shard_rows[shard].front();
+    const bool hashed = input.files.shard_assignment.empty();
+    return absl::InvalidArgumentError(
+        fmt::format("{}: row {}: id {} belongs to shard {}{}, which is not in --refresh-shards",
+                    hashed ? input.files.ids : input.files.shard_assignment, row, input.ids[row],
+                    shard, hashed ? " by the default hash (no --shard-assignment)" : ""));
+  }
+  return absl::OkStatus();
+}
+
+// Fails if an id of the input is in a shard of the base that stays.
+absl::StatusOr<BaseShards> FindBaseShards(store::Store& store, const internal::Manifest& base,
+                                          const BuildInput& input,
+                                          std::span<const uint32_t> shards) {
+  const std::vector<manifest::IdPosition> sorted = manifest::SortIds(input.ids);
+  std::vector<std::vector<uint32_t>> common_rows(base.segments_size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(common_rows.size(), [&](size_t shard) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto base_ids,
+                              manifest::ReadSegmentIds(store, base.segments(shard)));
+    auto next = sorted.begin();
+    for (const uint64_t id : base_ids) {
+      while (next != sorted.end() && next->id < id) ++next;
+      if (next != sorted.end() && next->id == id) common_rows[shard].push_back(next->position);
+    }
+    if (common_rows[shard].empty() || std::ranges::binary_search(shards, shard)) {
+      return absl::OkStatus();
+    }
+    const uint32_t row = common_rows[shard].front();
+    return absl::InvalidArgumentError(
+        fmt::format("{}: row {}: duplicate id {} would be in two shards: base \"{}\" has it in "
+                    "shard {}, which is not in --refresh-shards",
+                    input.files.ids, row, input.ids[row], base.name(), shard));
+  }));
+  BaseShards base_shards(input.ids.size());
+  for (const uint32_t shard : shards) {
+    for (const uint32_t row : common_rows[shard]) base_shards[row] = shard;
+  }
+  return base_shards;
+}
+
+// Returns a hash-chosen sample of those `rows` whose ids are in the base. It is limited to
+// `known_vectors` if that leaves enough rows.
+std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const uint32_t> rows,
+                                       const BaseShards& base_shards,
+                                       const manifest::VectorsById& known_vectors) {
+  std::vector<uint32_t> common_rows;
+  std::vector<uint64_t> common_ids;
+  for (const uint32_t row : rows) {
+    if (!base_shards[row].has_value()) continue;
+    common_rows.push_back(row);
+    common_ids.push_back(input.ids[row]);
+  }
+  std::vector<uint32_t> sample;
+  std::vector<uint32_t> known_sample;
+  for (const uint32_t position :
+       manifest::SelectSample(common_ids, manifest::kFingerprintRowCount)) {
+    sample.push_back(common_rows[position]);
+    if (known_vectors.contains(common_ids[position])) known_sample.push_back(sample.back());
+  }
+  return known_sample.size() >= 4 * manifest::kMinPairCount ? known_sample : sample;
+}
+
+absl::Status AddSegmentVectors(store::Store& store, const internal::BlobReference& blob,
+                               std::span<const uint64_t> ids, manifest::VectorsById& vectors) {
+  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(blob.size_bytes()));
+  std::byte* output = buffer.GetBytes().data();
+  LOCKSTEP_RETURN_IF_ERROR(store::StreamBlob(store, blob, [&](std::string_view chunk) {
+    std::memcpy(output, chunk.data(), chunk.size());
+    output += chunk.size();
+    return absl::OkStatus();
+  }));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto segment, index::Segment::Open(buffer.GetBytes()));
+  for (const uint64_t id : ids) {
+    const std::optional<size_t> row = segment->FindRow(id);
+    if (!row.has_value()) {
+      return absl::DataLossError(fmt::format("segment {} lacks id {}", blob.digest(), id));
+    }
+    vectors[id].assign(segment->GetVector(*row).begin(), segment->GetVector(*row).end());
+  }
+  return absl::OkStatus();
+}
+
+// Returns the sampled pairs by the shard of the refresh.
+absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
+    store::Store& store, const internal::Manifest& base, const BuildInput& input,
+    std::span<const uint32_t> shards, const BaseShards& base_shards) {
+  LOCKSTEP_ASSIGN_OR_RETURN(manifest::VectorsById base_vectors,
+                            manifest::ReadFingerprints(store, base, shards));
+  std::vector<uint32_t> rows;
+  std::vector<uint32_t> row_shards;
+  std::map<uint32_t, std::vector<uint64_t>> unknown_ids;
+  for (const uint32_t shard : shards) {
+    for (const uint32_t row :
+         SampleCommonRows(input, input.shard_rows[shard], base_shards, base_vectors)) {
+      rows.push_back(row);
+      row_shards.push_back(shard);
+      const uint64_t id = input.ids[row];
+      if (!base_vectors.contains(id)) unknown_ids[*base_shards[row]].push_back(id);
+    }
+  }
+  // Only a refresh that replaces most items of a shard has to read the base's segment.
+  for (const auto& [shard, ids] : unknown_ids) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        AddSegmentVectors(store, base.segments(shard).blob(), ids, base_vectors));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto values,
+                            ReadVectors(input, manifest::GetSchema(base).metric, rows));
+  std::vector<std::vector<manifest::VectorPair>> shard_pairs(base.segments_size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const auto vector = index::MatrixView{values, base.dimension()}.GetRow(index);
+    shard_pairs[row_shards[index]].push_back(
+        {std::move(base_vectors[input.ids[rows[index]]]), {vector.begin(), vector.end()}});
+  }
+  return shard_pairs;
+}
+
+}  // namespace
+
+absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
+                          const internal::Manifest& refresh, const BuildInput& input,
+                          std::span<const uint32_t> shards, bool trust_space) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckShape(base, input, shards));
+  if (input.ids.empty()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const BaseShards base_shards,
+                            FindBaseShards(store, base, input, shards));
+  const auto is_in_base = [](const auto& shard) { return shard.has_value(); };
+  if (!trust_space && std::ranges::none_of(base_shards, is_in_base)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
+                    "pass --trust-space if the vectors come from the same model",
+                    input.files.ids, base.name(), base.space()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
+                            CollectPairs(store, base, input, shards, base_shards));
+  return manifest::CheckVectorPairs(base, refresh, std::move(shard_pairs), /*min_pooled_count=*/1);
+}
+
+}  // namespace lockstep::builder

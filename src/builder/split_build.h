@@ -1,0 +1,39 @@
+// A full build in three steps, for machines that share only the store. Each step can be repeated.
+// Its state is kept below builds/<escaped name>/ until the version is published.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "builder/builder.h"
+#include "common/status.h"
+#include "store/store.h"
+
+namespace lockstep::builder {
+
+inline constexpr std::string_view kBuildPrefix = "builds/";
+
+// Fixes the schema, the sample queries and the quantizer. The input is the whole catalog or, with
+// `total_row_count`, a uniform sample of it.
+absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
+                               std::optional<uint64_t> total_row_count);
+
+// Builds the shards of `shard_list` (see ParseShardList) from an input that has all of their rows;
+// other rows are ignored. Of `options.version`, only the name and, if set, the space are used.
+absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
+                              const std::vector<std::string>& shard_list);
+
+// Checks that every shard was built from the current plan, that the rows add up, and that no id is
+// in two shards. Then calibrates and publishes.
+absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
+                                                           const std::string& name);
+
+// Returns the blobs that the object `key` below kBuildPrefix refers to.
+absl::StatusOr<std::vector<internal::BlobReference>> ListSplitBuildBlobs(store::Store& store,
+                                                                         const std::string& key);
+
+}  // namespace lockstep::builder

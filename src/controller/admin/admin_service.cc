@@ -1,0 +1,257 @@
+#include "controller/admin/admin_service.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "absl/cleanup/cleanup.h"
+#include "absl/random/random.h"
+#include "controller/admin/validation.h"
+#include "controller/core/status.h"
+#include "net/grpc.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxWaitTimeout = 10s;
+constexpr Duration kIdlePollInterval = 50ms;
+// Routers report their idle time once per second.
+constexpr Duration kIdleReportDelay = 2s;
+// Within the deadline that admin.proto asks clients to allow.
+constexpr Duration kMaxIdleWait = 40s;
+
+const v1::Rollout* FindRollout(const LeaderState& state, uint64_t id) {
+  const auto& rollouts = state.snapshot.table->controller().rollouts();
+  const auto position = std::ranges::find(rollouts, id, &v1::Rollout::id);
+  return position == rollouts.end() ? nullptr : &*position;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replicas) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  v1::ClusterStatus status =
+      DescribeCluster(state->snapshot, options_, state->progress, omit_replicas);
+  status.set_leader(server_.name);
+  if (const absl::Status store_status = archive_.GetStoreStatus(); !store_status.ok()) {
+    status.add_warnings(std::string(store_status.message()));
+  }
+  const std::scoped_lock lock(mutex_);
+  const bool is_pending =
+      status.has_rollout() && status.rollout().phase() < v1::ROLLOUT_PHASE_ACTIVE;
+  if (!validating_versions_.empty() && !is_pending) {
+    v1::Rollout& rollout = *status.mutable_rollout() = {};
+    rollout.set_version(*validating_versions_.begin());
+    rollout.set_phase(v1::ROLLOUT_PHASE_VALIDATING);
+    rollout.set_waiting_for(
+        status.has_previous() ? "validation, and the previous version to be idle" : "validation");
+  }
+  return status;
+}
+
+grpc::Status AdminService::GetStatus(grpc::ServerContext* context,
+                                     const v1::GetStatusRequest* request,
+                                     v1::ClusterStatus* response) {
+  return HandleCall(*context, [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(*response, DescribeStatus(request->omit_replicas()));
+    return absl::OkStatus();
+  });
+}
+
+grpc::Status AdminService::StartRollout(grpc::ServerContext* context,
+                                        const v1::StartRolloutRequest* request,
+                                        v1::CommandResponse* response) {
+  return HandleCall(*context, [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, AdmitRollout(*context, *request));
+    response->set_rollout_id(rollout_id);
+    return absl::OkStatus();
+  });
+}
+
+grpc::Status AdminService::PlanRollout(grpc::ServerContext* context,
+                                       const v1::StartRolloutRequest* request,
+                                       v1::RolloutPlan* response) {
+  return HandleCall(*context, [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request->version()));
+    return leader_.InspectDraft([&](Draft& draft) -> absl::Status {
+      LOCKSTEP_ASSIGN_OR_RETURN(*response,
+                                controller::PlanRollout(draft, candidate, request->options()));
+      return absl::OkStatus();
+    });
+  });
+}
+
+grpc::Status AdminService::WaitForRollout(grpc::ServerContext* context,
+                                          const v1::WaitForRolloutRequest* request,
+                                          v1::WaitForRolloutResponse* response) {
+  return HandleCall(*context, [&]() -> absl::Status {
+    const auto is_decided = [&](const LeaderState& state) {
+      const v1::Rollout* rollout = FindRollout(state, request->rollout_id());
+      return rollout == nullptr || HasEnded(*rollout) || rollout->phase() >= request->phase();
+    };
+    const Duration timeout = std::min<Duration>(request->timeout_ms() * 1ms, kMaxWaitTimeout);
+    LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state,
+                              leader_.WaitForState(timeout, is_decided));
+    LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
+    const v1::Rollout* rollout = FindRollout(*state, request->rollout_id());
+    if (rollout == nullptr) {
+      return absl::NotFoundError(
+          fmt::format("no recent rollout has rollout_id {}", request->rollout_id()));
+    }
+    *response->mutable_rollout() = DescribeRollout(*rollout, state->progress);
+    response->set_reached(rollout->phase() >= request->phase() &&
+                          rollout->phase() <= v1::ROLLOUT_PHASE_COMPLETE);
+    return absl::OkStatus();
+  });
+}
+
+grpc::Status AdminService::Activate(grpc::ServerContext* context, const v1::CommandHeader* request,
+                                    v1::CommandResponse* response) {
+  return HandleCommand(*context, *request, ReleaseHold, *response);
+}
+
+grpc::Status AdminService::Abort(grpc::ServerContext* context, const v1::CommandHeader* request,
+                                 v1::CommandResponse* response) {
+  return HandleCommand(*context, *request, AbortRollout, *response);
+}
+
+grpc::Status AdminService::Rollback(grpc::ServerContext* context, const v1::CommandHeader* request,
+                                    v1::CommandResponse* response) {
+  return HandleCommand(*context, *request, StartRollback, *response);
+}
+
+grpc::Status AdminService::Retire(grpc::ServerContext* context, const v1::CommandHeader* request,
+                                  v1::CommandResponse* response) {
+  return HandleCommand(*context, *request, RetireNow, *response);
+}
+
+grpc::Status AdminService::DrainNode(grpc::ServerContext* context, const v1::NodeRequest* request,
+                                     v1::CommandResponse* response) {
+  const auto command = [&](Draft& draft) { return SetNodeDraining(draft, request->node(), true); };
+  return HandleCommand(*context, request->header(), command, *response);
+}
+
+grpc::Status AdminService::UndrainNode(grpc::ServerContext* context, const v1::NodeRequest* request,
+                                       v1::CommandResponse* response) {
+  const auto command = [&](Draft& draft) { return SetNodeDraining(draft, request->node(), false); };
+  return HandleCommand(*context, request->header(), command, *response);
+}
+
+grpc::Status AdminService::RemoveNode(grpc::ServerContext* context, const v1::NodeRequest* request,
+                                      v1::CommandResponse* response) {
+  const auto command = [&](Draft& draft) { return controller::RemoveNode(draft, request->node()); };
+  return HandleCommand(*context, request->header(), command, *response);
+}
+
+grpc::Status AdminService::UpdateBlocklist(grpc::ServerContext* context,
+                                           const v1::UpdateBlocklistRequest* request,
+                                           v1::UpdateBlocklistResponse* response) {
+  return HandleCall(*context, [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t id_count, archive_.UpdateBlocklist(*request));
+    response->set_blocked_id_count(id_count);
+    return absl::OkStatus();
+  });
+}
+
+grpc::Status AdminService::ListBlocklist(grpc::ServerContext* context,
+                                         const v1::ListBlocklistRequest* /*request*/,
+                                         v1::ListBlocklistResponse* response) {
+  return HandleCall(*context, [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, archive_.ListBlockedIds());
+    response->mutable_ids()->Add(ids.begin(), ids.end());
+    return absl::OkStatus();
+  });
+}
+
+grpc::Status AdminService::ListReferences(grpc::ServerContext* context,
+                                          const v1::ListReferencesRequest* /*request*/,
+                                          v1::ListReferencesResponse* response) {
+  return HandleCall(*context, [&]() -> absl::Status {
+    LOCKSTEP_RETURN_IF_ERROR(archive_.RecoverState());
+    // Read before the table, so that a version that moves from here to the table is in one of them.
+    std::unique_lock lock(mutex_);
+    const std::multiset<std::string> validating_versions = validating_versions_;
+    lock.unlock();
+    // The write proves leadership, and makes any earlier write whose outcome is unknown fail.
+    v1::CommandHeader header;
+    header.set_request_id(
+        fmt::format("references-{:016x}", absl::Uniform<uint64_t>(absl::BitGen())));
+    LOCKSTEP_RETURN_IF_ERROR(leader_
+                                 .RunCommand(header,
+                                             [&](const Draft& draft) {
+                                               *response = ListStoreReferences(draft.table);
+                                               return 0;
+                                             })
+                                 .status());
+    for (const std::string& version : validating_versions)
+      response->add_validating_versions(version);
+    return absl::OkStatus();
+  });
+}
+
+grpc::Status AdminService::HandleCall(const grpc::ServerContext& context,
+                                      const std::function<absl::Status()>& handler) const {
+  const absl::Status status = CheckCallToken(context, server_.security.admin_token);
+  return ToGrpcStatus(status.ok() ? handler() : status);
+}
+
+grpc::Status AdminService::HandleCommand(const grpc::ServerContext& context,
+                                         const v1::CommandHeader& header,
+                                         const CommandFunction& command,
+                                         v1::CommandResponse& response) {
+  return HandleCall(context, [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, leader_.RunCommand(header, command));
+    response.set_rollout_id(rollout_id);
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<uint64_t> AdminService::AdmitRollout(const grpc::ServerContext& context,
+                                                    const v1::StartRolloutRequest& request) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  if (const internal::AppliedCommand* applied =
+          FindAppliedCommand(*state->snapshot.table, request.header().request_id())) {
+    return applied->rollout_id();
+  }
+  std::unique_lock lock(mutex_);
+  const absl::Cleanup end_validation = [this,
+                                        entry = validating_versions_.insert(request.version())] {
+    const std::scoped_lock cleanup_lock(mutex_);
+    validating_versions_.erase(entry);
+  };
+  lock.unlock();
+  LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
+  LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(context, candidate));
+  return leader_.RunCommand(request.header(), [&](Draft& draft) -> absl::StatusOr<uint64_t> {
+    // Another leader would not have protected the version from garbage collection.
+    LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
+    return controller::StartRollout(draft, candidate, request.options());
+  });
+}
+
+absl::StatusOr<Candidate> AdminService::ReadCandidate(const std::string& version) {
+  LOCKSTEP_RETURN_IF_ERROR(archive_.RecoverState());
+  LOCKSTEP_RETURN_IF_ERROR(archive_.CheckOtherBlocklists());
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  return ValidateVersion(store_, *state->snapshot.table, version);
+}
+
+// Succeeds after the timeout too; the command then reports that the version is in use.
+absl::Status AdminService::WaitForIdle(const grpc::ServerContext& context,
+                                       const Candidate& candidate) {
+  const TimePoint deadline =
+      Clock::now() + std::min(options_.idle_period + kIdleReportDelay, kMaxIdleWait);
+  while (!context.IsCancelled()) {
+    bool is_waiting = false;
+    LOCKSTEP_RETURN_IF_ERROR(leader_.InspectDraft([&](Draft& draft) {
+      is_waiting = IsWaitingForIdle(draft, candidate);
+      return absl::OkStatus();
+    }));
+    if (!is_waiting || Clock::now() >= deadline) return absl::OkStatus();
+    std::this_thread::sleep_for(kIdlePollInterval);
+  }
+  return absl::UnavailableError("the call was cancelled");
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,66 @@
+#include "controller/leader/election.h"
+
+#include "cluster/keys.h"
+#include "common/process.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::seconds kLeaseTimeToLive = 3s;
+constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
+
+Election::Election(cluster::EtcdClient& etcd, const EtcdMirror& mirror, std::string name)
+    : etcd_(etcd),
+      mirror_(mirror),
+      name_(std::move(name)),
+      thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
+
+bool Election::IsElected(const cluster::EtcdEntry& leader) const {
+  return leader.revision != 0 && leader.lease_id == lease_id_ &&
+         Clock::now() < lease_deadline_.load();
+}
+
+void Election::RunLoop(const std::stop_token& stop_token) {
+  SetThreadName("election");
+  while (!stop_token.stop_requested()) {
+    if (!mirror_.WaitForRevision(1, kRenewalInterval, stop_token)) continue;
+    absl::Status status = MaintainLease();
+    const cluster::EtcdEntry leader = mirror_.GetLeader();
+    if (status.ok()) status = ClaimLeadership(leader);
+    mirror_.WaitForLeaderChange(leader.revision, status.ok() ? kRenewalInterval : kRetryDelay,
+                                stop_token);
+  }
+  // An unrevoked lease expires by itself.
+  if (lease_id_ != 0) etcd_.RevokeLease(lease_id_).IgnoreError();
+}
+
+absl::Status Election::MaintainLease() {
+  const TimePoint start_time = Clock::now();
+  if (lease_id_ == 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTimeToLive));
+  } else if (const absl::Status status = etcd_.RenewLease(lease_id_); !status.ok()) {
+    if (absl::IsNotFound(status)) lease_id_ = 0;
+    return status;
+  }
+  lease_deadline_ = start_time + kLeaseTimeToLive;
+  return absl::OkStatus();
+}
+
+absl::Status Election::ClaimLeadership(const cluster::EtcdEntry& leader) {
+  // At start, a key with this controller's name belongs to the process that it replaces.
+  if (!std::exchange(has_seen_leader_key_, true) && leader.value == name_) {
+    return etcd_.RevokeLease(leader.lease_id);
+  }
+  if (leader.revision != 0) return absl::OkStatus();
+  return etcd_
+      .PutIf({{cluster::kLeaderKey, 0}},
+             {.key = cluster::kLeaderKey, .value = name_, .lease_id = lease_id_})
+      .status();
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <thread>
+
+#include "controller/leader/etcd_mirror.h"
+
+namespace lockstep::controller {
+
+// Competes for the leader key under a lease until destruction, which hands leadership over at
+// once. Safety does not depend on the lease: every write is conditional on the key's revision.
+// Thread-safe.
+class Election {
+ public:
+  // `etcd` and `mirror` must outlive the election.
+  Election(cluster::EtcdClient& etcd, const EtcdMirror& mirror, std::string name);
+
+  // Returns whether `leader`, the entry of the leader key, is under this controller's valid lease.
+  bool IsElected(const cluster::EtcdEntry& leader) const;
+
+ private:
+  void RunLoop(const std::stop_token& stop_token);
+  absl::Status MaintainLease();
+  absl::Status ClaimLeadership(const cluster::EtcdEntry& leader);
+
+  cluster::EtcdClient& etcd_;
+  const EtcdMirror& mirror_;
+  const std::string name_;
+  std::atomic<int64_t> lease_id_ = 0;
+  std::atomic<TimePoint> lease_deadline_{TimePoint()};
+  // Used by `thread_` only.
+  bool has_seen_leader_key_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace lockstep::controller

@@ -1,0 +1,99 @@
+#include "controller/leader/etcd_mirror.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/keys.h"
+#include "common/process.h"
+
+namespace lockstep::controller {
+namespace {
+
+// Returns null for a deleted or malformed entry.
+template <typename Message>
+std::shared_ptr<const Message> ParseEntry(const cluster::EtcdEntry& entry) {
+  if (entry.deleted) return nullptr;
+  auto message = std::make_shared<Message>();
+  if (message->ParseFromString(entry.value)) return message;
+  spdlog::error("ignoring the malformed value of etcd key {:?}", entry.key);
+  return nullptr;
+}
+
+template <typename Report>
+void ApplyReport(const cluster::EtcdEntry& entry, const std::string& name,
+                 std::map<std::string, std::shared_ptr<const Report>>& reports) {
+  if (auto report = ParseEntry<Report>(entry)) {
+    reports[name] = std::move(report);
+  } else {
+    reports.erase(name);
+  }
+}
+
+void ApplyEntry(const cluster::EtcdEntry& entry, EtcdView& view) {
+  const std::string_view node_prefix = cluster::kNodeKeyPrefix;
+  const std::string_view router_prefix = cluster::kRouterKeyPrefix;
+  if (entry.key == cluster::kTableKey) {
+    view.table = ParseEntry<internal::RoutingTable>(entry);
+    if (view.table == nullptr) view.table = EtcdView().table;
+    view.table_revision = entry.deleted ? 0 : entry.revision;
+  } else if (entry.key == cluster::kLeaderKey) {
+    view.leader = entry.deleted ? cluster::EtcdEntry() : entry;
+  } else if (entry.key.starts_with(node_prefix)) {
+    ApplyReport(entry, entry.key.substr(node_prefix.size()), view.reports.nodes);
+  } else if (entry.key.starts_with(router_prefix)) {
+    const std::string name = entry.key.substr(router_prefix.size());
+    ApplyReport(entry, name, view.reports.routers);
+    view.router_lease_ids[name] = entry.lease_id;
+    if (entry.deleted) view.router_lease_ids.erase(name);
+  }
+}
+
+}  // namespace
+
+EtcdMirror::EtcdMirror(cluster::EtcdClient& etcd)
+    : thread_([this, &etcd](const std::stop_token& stop_token) {
+        SetThreadName("etcd-mirror");
+        const auto on_listing = [this](const cluster::EtcdListing& listing) {
+          EtcdView view{.revision = listing.revision};
+          for (const cluster::EtcdEntry& entry : listing.entries) ApplyEntry(entry, view);
+          const std::scoped_lock lock(mutex_);
+          view_ = std::move(view);
+          changed_.notify_all();
+        };
+        const auto on_change = [this](const cluster::EtcdEntry& entry) {
+          const std::scoped_lock lock(mutex_);
+          ApplyEntry(entry, view_);
+          view_.revision = entry.revision;
+          changed_.notify_all();
+        };
+        etcd.WatchPrefix(cluster::kKeyPrefix, stop_token, on_listing, on_change);
+      }) {}
+
+EtcdView EtcdMirror::GetView() const {
+  const std::scoped_lock lock(mutex_);
+  return view_;
+}
+
+cluster::EtcdEntry EtcdMirror::GetLeader() const {
+  const std::scoped_lock lock(mutex_);
+  return view_.leader;
+}
+
+int64_t EtcdMirror::GetRevision() const {
+  const std::scoped_lock lock(mutex_);
+  return view_.revision;
+}
+
+bool EtcdMirror::WaitForRevision(int64_t revision, Duration timeout,
+                                 const std::stop_token& stop_token) const {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_for(lock, stop_token, timeout, [&] { return view_.revision >= revision; });
+}
+
+bool EtcdMirror::WaitForLeaderChange(int64_t leader_revision, Duration timeout,
+                                     const std::stop_token& stop_token) const {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_for(lock, stop_token, timeout,
+                           [&] { return view_.leader.revision != leader_revision; });
+}
+
+}  // namespace lockstep::controller

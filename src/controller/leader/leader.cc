@@ -1,0 +1,239 @@
+#include "controller/leader/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "absl/random/random.h"
+#include "cluster/keys.h"
+#include "common/metrics.h"
+#include "common/process.h"
+#include "controller/leader/peer_tables.h"
+#include "controller/telemetry.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The resolution of the core's timers.
+constexpr Duration kTickInterval = 100ms;
+constexpr Duration kMirrorTimeout = 3s;
+constexpr Duration kRegistrationTimeout = 5s;
+// The history of etcd is compacted after this time or this many tables, whichever comes first.
+constexpr Duration kCompactionInterval = 5s;
+constexpr uint32_t kTablesPerCompaction = 32;
+
+int64_t GetWallTimeMs() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+}  // namespace
+
+absl::Status CheckClusterExists(const internal::RoutingTable& table) {
+  if (!table.cluster_id().empty()) return absl::OkStatus();
+  return absl::UnavailableError("no node has joined the cluster yet");
+}
+
+Leader::Leader(const ServerOptions& server, const CoreOptions& options)
+    : server_(server),
+      options_(options),
+      etcd_(server.etcd_endpoints, server.security,
+            server.reserves_etcd_member ? cluster::EtcdPriority::kHigh
+                                        : cluster::EtcdPriority::kNone),
+      mirror_(etcd_),
+      election_(etcd_, mirror_, server.name),
+      thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
+
+absl::StatusOr<LeaderStatePointer> Leader::GetState() const {
+  return WaitForState(0s, [](const LeaderState&) { return true; });
+}
+
+absl::StatusOr<LeaderStatePointer> Leader::WaitForState(
+    Duration timeout, const std::function<bool(const LeaderState&)>& predicate) const {
+  std::unique_lock lock(state_mutex_);
+  state_changed_.wait_for(lock, timeout, [&] { return state_ == nullptr || predicate(*state_); });
+  if (state_ == nullptr || !election_.IsElected(mirror_.GetLeader())) return MakeStandbyError();
+  return state_;
+}
+
+absl::Status Leader::CheckTerm(int64_t term) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, GetState());
+  return state->term == term ? absl::OkStatus() : absl::UnavailableError("the leader has changed");
+}
+
+absl::StatusOr<uint64_t> Leader::RunCommand(const v1::CommandHeader& header,
+                                            const CommandFunction& command) {
+  const std::scoped_lock lock(step_mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(Step step, BeginStep());
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*step.snapshot.table));
+  LOCKSTEP_ASSIGN_OR_RETURN(Decision decision,
+                            term_->core.ApplyCommand(step.snapshot, header, command));
+  const uint64_t rollout_id = decision.rollout_id;
+  LOCKSTEP_RETURN_IF_ERROR(FinishStep(std::move(step), std::move(decision)));
+  return rollout_id;
+}
+
+absl::Status Leader::InspectDraft(const std::function<absl::Status(Draft&)>& inspect) {
+  const std::scoped_lock lock(step_mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const Step step, BeginStep());
+  Draft draft = term_->core.BeginDraft(step.snapshot);
+  return inspect(draft);
+}
+
+absl::Status Leader::OfferTable(internal::RoutingTable table) {
+  {
+    const std::scoped_lock lock(step_mutex_);
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdView view, ReadLeaderView());
+    LOCKSTEP_RETURN_IF_ERROR(AdoptIfAhead(view, std::move(table)).status());
+  }
+  return RunStep();
+}
+
+void Leader::RunLoop(const std::stop_token& stop_token) {
+  SetThreadName("leader");
+  absl::Status last_status;
+  while (!stop_token.stop_requested()) {
+    const int64_t revision = mirror_.GetRevision();
+    const Duration start_cpu_time = GetThreadCpuTime();
+    const absl::Status status = RunStep();
+    if (!status.ok() && status != last_status) spdlog::info("{}", status);
+    last_status = status;
+    if (status.ok()) CompactHistory();
+    // Reports of a large cluster arrive continuously. The pause batches them and admits commands.
+    SleepFor(std::min(GetThreadCpuTime() - start_cpu_time, kTickInterval), stop_token);
+    SleepFor(write_pacer_.GetDelay(Clock::now()), stop_token);
+    mirror_.WaitForRevision(revision + 1, kTickInterval, stop_token);
+  }
+}
+
+absl::Status Leader::RunStep() {
+  const std::scoped_lock lock(step_mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(Step step, BeginStep());
+  const TimePoint start_time = Clock::now();
+  Decision decision = term_->core.ComputeDecision(step.snapshot);
+  static prometheus::Histogram& duration = GetLatencyHistogram(
+      "lockstep_controller_decision_seconds", "Time to compute one decision, planning included.");
+  duration.Observe(ToSeconds(Clock::now() - start_time));
+  return FinishStep(std::move(step), std::move(decision));
+}
+
+// Keeps the history since the compaction before, so that watchers that lag less keep their streams.
+void Leader::CompactHistory() {
+  if (Clock::now() < compaction_time_ && uncompacted_table_count_ < kTablesPerCompaction) return;
+  uncompacted_table_count_ = 0;
+  compaction_time_ = Clock::now() + kCompactionInterval;
+  const int64_t revision = std::exchange(compaction_revision_, mirror_.GetRevision());
+  if (revision == 0) return;
+  if (const absl::Status status = etcd_.CompactHistory(revision); !status.ok()) {
+    spdlog::warn("cannot compact the history of etcd: {}", status);
+  }
+}
+
+absl::Status Leader::MakeStandbyError() const {
+  const std::string leader = mirror_.GetLeader().value;
+  return absl::UnavailableError(
+      leader.empty() || leader == server_.name
+          ? fmt::format("controller {} knows no leader; etcd may be unavailable", server_.name)
+          : fmt::format("controller {} is a standby; the leader is {}", server_.name, leader));
+}
+
+absl::StatusOr<Leader::Step> Leader::BeginStep() {
+  LOCKSTEP_ASSIGN_OR_RETURN(EtcdView view, ReadLeaderView());
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool adopted, RecoverFromPeers(view));
+  if (adopted) return BeginStep();
+  cluster::TablePointer table = view.table;
+  if (table->number() == 0) {
+    if (view.reports.nodes.empty() && Clock::now() - term_->start_time < kRegistrationTimeout) {
+      return absl::UnavailableError("etcd has no table; waiting for nodes, which may hold one");
+    }
+    // The first write, if this step makes one, founds the cluster.
+    auto first = std::make_shared<internal::RoutingTable>();
+    if (!view.reports.nodes.empty()) {
+      first->set_cluster_id(fmt::format("{:016x}", absl::Uniform<uint64_t>(absl::BitGen())));
+    }
+    table = std::move(first);
+  }
+  Reports reports = SelectValidReports(std::move(view.reports), *table);
+  return Step{std::move(view),
+              {std::move(table), std::move(reports), Clock::now(), GetWallTimeMs()}};
+}
+
+absl::StatusOr<EtcdView> Leader::ReadLeaderView() {
+  const bool caught_up =
+      !term_ || mirror_.WaitForRevision(term_->written_revision, kMirrorTimeout, {});
+  EtcdView view = mirror_.GetView();
+  if (!caught_up || !election_.IsElected(view.leader)) {
+    term_.reset();
+    PublishState(nullptr);
+    return MakeStandbyError();
+  }
+  if (!term_ || term_->leader_revision != view.leader.revision) {
+    spdlog::info("elected leader at table {}", view.table->number());
+    term_.emplace(Term{view.leader.revision, Clock::now(), Core(options_)});
+    PublishState(nullptr);
+  }
+  return view;
+}
+
+absl::StatusOr<bool> Leader::RecoverFromPeers(const EtcdView& view) {
+  const std::vector<std::string> peers_ahead = ListPeersAhead(*view.table, view.reports);
+  std::vector<std::string> peers = peers_ahead;
+  if (!term_->has_asked_peers) {
+    std::ranges::move(SamplePeers(*view.table, view.reports), std::back_inserter(peers));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const bool adopted,
+      AdoptIfAhead(view, FetchNewestTable(*view.table, peers, server_.security)));
+  term_->has_asked_peers = true;
+  if (adopted || peers_ahead.empty()) return adopted;
+  PublishState(nullptr);
+  return absl::UnavailableError(fmt::format(
+      "the process at {} has a newer table than etcd, and does not answer", peers_ahead.front()));
+}
+
+absl::StatusOr<bool> Leader::AdoptIfAhead(const EtcdView& view, internal::RoutingTable found) {
+  const std::optional<internal::RoutingTable> table = AdoptTable(*view.table, std::move(found));
+  if (!table) return false;
+  LOCKSTEP_RETURN_IF_ERROR(CommitTable(view, *table));
+  spdlog::warn("etcd was behind: adopted epoch {} of cluster {} in place of epoch {}",
+               table->epoch(), table->cluster_id(), view.table->epoch());
+  GetCounter("lockstep_controller_adopted_tables_total", "Tables recovered after etcd lost them.")
+      .Increment();
+  term_->core = Core(options_);
+  return true;
+}
+
+absl::Status Leader::FinishStep(Step step, Decision decision) {
+  if (decision.table && !decision.table->cluster_id().empty()) {
+    LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, *decision.table));
+    RecordTableChange(*step.snapshot.table, *decision.table);
+    step.snapshot.table = std::make_shared<internal::RoutingTable>(*std::move(decision.table));
+  }
+  PublishState(std::make_shared<LeaderState>(term_->leader_revision, std::move(step.snapshot),
+                                             std::move(decision.progress)));
+  for (const std::string& router : decision.expired_routers) {
+    spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);
+    GetCounter("lockstep_controller_revoked_leases_total", "Router leases revoked.").Increment();
+    LOCKSTEP_RETURN_IF_ERROR(etcd_.RevokeLease(step.view.router_lease_ids.at(router)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTable& table) {
+  const absl::StatusOr<int64_t> revision = etcd_.PutIf(
+      {{cluster::kLeaderKey, view.leader.revision}, {cluster::kTableKey, view.table_revision}},
+      {.key = cluster::kTableKey, .value = table.SerializeAsString()});
+  if (!revision.ok()) {
+    return absl::UnavailableError(fmt::format("cannot write the table: {}", revision.status()));
+  }
+  term_->written_revision = *revision;
+  ++uncompacted_table_count_;
+  write_pacer_.RecordWrite(table.ByteSizeLong(), table.nodes_size() + view.router_lease_ids.size(),
+                           Clock::now());
+  return absl::OkStatus();
+}
+
+void Leader::PublishState(LeaderStatePointer state) {
+  const std::scoped_lock lock(state_mutex_);
+  state_ = std::move(state);
+  state_changed_.notify_all();
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "controller/core/core.h"
+#include "controller/leader/election.h"
+#include "controller/leader/etcd_mirror.h"
+#include "controller/leader/write_pacer.h"
+#include "net/server_options.h"
+
+namespace lockstep::controller {
+
+// The outcome of the leader's latest decision. Its table is committed.
+struct LeaderState {
+  // Differs between any two periods of leadership.
+  int64_t term = 0;
+  Snapshot snapshot;
+  Progress progress;
+};
+using LeaderStatePointer = std::shared_ptr<const LeaderState>;
+
+// Fails with UNAVAILABLE until a node has joined. Before that, an empty etcd may be one that has
+// lost the cluster's state.
+absl::Status CheckClusterExists(const internal::RoutingTable& table);
+
+// Runs the core on every change in etcd while this controller is elected, and commits its
+// decisions. Every method fails with UNAVAILABLE on a standby or if etcd does not confirm a write.
+// Thread-safe.
+class Leader {
+ public:
+  Leader(const ServerOptions& server, const CoreOptions& options);
+
+  absl::StatusOr<LeaderStatePointer> GetState() const;
+  // Returns the state once `predicate` holds for it, or when `timeout` has passed.
+  absl::StatusOr<LeaderStatePointer> WaitForState(
+      Duration timeout, const std::function<bool(const LeaderState&)>& predicate) const;
+
+  // Fails unless this controller has led without interruption since it had a state of `term`.
+  absl::Status CheckTerm(int64_t term) const;
+
+  // Returns the rollout id once the command is durable in etcd.
+  absl::StatusOr<uint64_t> RunCommand(const v1::CommandHeader& header,
+                                      const CommandFunction& command);
+  // Calls `inspect` with a draft that is then discarded.
+  absl::Status InspectDraft(const std::function<absl::Status(Draft&)>& inspect);
+  // Adopts `table` if it is ahead of etcd's.
+  absl::Status OfferTable(internal::RoutingTable table);
+
+  // Returns whether etcd has been read.
+  bool IsInitialized() const { return mirror_.GetRevision() > 0; }
+
+ private:
+  struct Term {
+    int64_t leader_revision;
+    TimePoint start_time;
+    Core core;
+    // Decisions wait until the mirror has reached the term's last write.
+    int64_t written_revision = 0;
+    bool has_asked_peers = false;
+  };
+  struct Step {
+    EtcdView view;
+    Snapshot snapshot;
+  };
+
+  void RunLoop(const std::stop_token& stop_token);
+  absl::Status RunStep();
+  void CompactHistory();
+  absl::Status MakeStandbyError() const;
+
+  // These require `step_mutex_`.
+  absl::StatusOr<Step> BeginStep();
+  absl::StatusOr<EtcdView> ReadLeaderView();
+  absl::StatusOr<bool> RecoverFromPeers(const EtcdView& view);
+  absl::StatusOr<bool> AdoptIfAhead(const EtcdView& view, internal::RoutingTable found);
+  absl::Status FinishStep(Step step, Decision decision);
+  absl::Status CommitTable(const EtcdView& view, const internal::RoutingTable& table);
+  void PublishState(LeaderStatePointer state);
+
+  const ServerOptions server_;
+  const CoreOptions options_;
+  cluster::EtcdClient etcd_;
+  EtcdMirror mirror_;
+  Election election_;
+
+  std::mutex step_mutex_;
+  std::optional<Term> term_;
+
+  mutable std::mutex state_mutex_;
+  mutable std::condition_variable state_changed_;
+  LeaderStatePointer state_;
+
+  WritePacer write_pacer_;
+  std::atomic<uint32_t> uncompacted_table_count_ = 0;
+  // Used by `thread_` only.
+  TimePoint compaction_time_;
+  int64_t compaction_revision_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace lockstep::controller

@@ -1,0 +1,75 @@
+#include "controller/leader/peer_tables.h"
+
+#include <algorithm>
+#include <future>
+
+#include "absl/random/random.h"
+#include "cluster/peer_service.h"
+#include "controller/core/core.h"
+
+namespace lockstep::controller {
+namespace {
+
+// Every process follows the same table, and the report of any other one that is ahead is noticed.
+constexpr size_t kMaxPeersPerRole = 12;
+
+void AppendSample(const std::vector<std::string>& addresses, std::vector<std::string>& sample) {
+  std::ranges::sample(addresses, std::back_inserter(sample), kMaxPeersPerRole, absl::BitGen());
+}
+
+}  // namespace
+
+std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const Reports& reports) {
+  std::vector<std::string> routers;
+  routers.reserve(reports.routers.size());
+  for (const auto& [name, report] : reports.routers) routers.push_back(report->peer_address());
+  std::vector<std::string> nodes;
+  nodes.reserve(reports.nodes.size());
+  for (const auto& [name, report] : reports.nodes) nodes.push_back(report->grpc_address());
+  for (const internal::NodeEntry& node : table.nodes()) {
+    if (!reports.nodes.contains(node.name())) nodes.push_back(node.grpc_address());
+  }
+  std::vector<std::string> sample;
+  AppendSample(routers, sample);
+  AppendSample(nodes, sample);
+  return sample;
+}
+
+std::vector<std::string> ListPeersAhead(const internal::RoutingTable& table,
+                                        const Reports& reports) {
+  std::multimap<uint64_t, std::string, std::greater<>> peers;
+  const auto add_if_ahead = [&](const auto& report, const std::string& address) {
+    if (IsAheadOfTable(table, report.cluster_id(), report.table_number())) {
+      peers.emplace(report.table_number(), address);
+    }
+  };
+  for (const auto& [name, report] : reports.routers) add_if_ahead(*report, report->peer_address());
+  for (const auto& [name, report] : reports.nodes) add_if_ahead(*report, report->grpc_address());
+  std::vector<std::string> addresses;
+  for (const auto& [number, address] : peers) {
+    if (addresses.size() < kMaxPeersPerRole) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+internal::RoutingTable FetchNewestTable(const internal::RoutingTable& table,
+                                        const std::vector<std::string>& addresses,
+                                        const Security& security) {
+  std::vector<std::future<absl::StatusOr<internal::RoutingTable>>> fetches;
+  fetches.reserve(addresses.size());
+  for (const std::string& address : addresses) {
+    fetches.push_back(
+        std::async(std::launch::async, [&] { return cluster::FetchPeerTable(address, security); }));
+  }
+  internal::RoutingTable newest;
+  for (auto& fetch : fetches) {
+    absl::StatusOr<internal::RoutingTable> found = fetch.get();
+    if (found.ok() && found->number() > newest.number() &&
+        IsAheadOfTable(table, found->cluster_id(), found->number())) {
+      newest = *std::move(found);
+    }
+  }
+  return newest;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,32 @@
+// Operations on lists of item ids.
+
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/status.h"
+#include "store/store.h"
+
+namespace lockstep::manifest {
+
+struct IdPosition {
+  uint64_t id = 0;
+  uint32_t position = 0;
+
+  auto operator<=>(const IdPosition&) const = default;
+};
+
+// Pairs each id with its index in `ids`, in ascending order.
+std::vector<IdPosition> SortIds(std::span<const uint64_t> ids);
+
+// Returns the indexes of the up to `count` ids with the lowest sampling hashes, in that order. Two
+// lists with many common ids have similar samples, whatever their order.
+std::vector<uint32_t> SelectSample(std::span<const uint64_t> ids, size_t count);
+
+// Returns the ids of a segment, ascending.
+absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
+                                                     const internal::SegmentReference& segment);
+
+}  // namespace lockstep::manifest

@@ -1,0 +1,173 @@
+#include "manifest/manifest.h"
+
+#include <algorithm>
+
+#include "common/digest.h"
+#include "net/json.h"
+
+namespace lockstep::manifest {
+namespace {
+
+// The limit of the format, which stored versions may have reached.
+constexpr uint32_t kMaxStoredShardCount = 4096;
+
+constexpr uint64_t kMaxBlobBytes = uint64_t{1} << 40;
+
+absl::Status ValidateBlob(std::string_view field, const internal::BlobReference& blob) {
+  if (IsDigest(blob.digest()) && blob.size_bytes() <= kMaxBlobBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("{} is not a valid blob reference", field));
+}
+
+absl::Status ValidateRange(std::string_view field, uint64_t value, uint64_t maximum) {
+  if (value >= 1 && value <= maximum) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} is {}, expected 1 to {}", field, value, maximum));
+}
+
+absl::Status ValidateManifest(const internal::Manifest& manifest) {
+  LOCKSTEP_RETURN_IF_ERROR(ValidateManifestHeader(manifest));
+  std::vector<std::string_view> digests;
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    const std::string field = fmt::format("segments[{}]", digests.size());
+    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".blob", segment.blob()));
+    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".ids", segment.ids()));
+    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".fingerprint", segment.fingerprint()));
+    if (segment.has_evidence()) {
+      LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".evidence", segment.evidence()));
+    }
+    digests.emplace_back(segment.blob().digest());
+  }
+  std::ranges::sort(digests);
+  if (const auto duplicate = std::ranges::adjacent_find(digests); duplicate != digests.end()) {
+    return absl::InvalidArgumentError(fmt::format("two shards have segment {}", *duplicate));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("samples", manifest.samples()));
+  if (GetSchema(manifest).type == index::IndexType::kIvf) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("quantizer", manifest.quantizer()));
+  } else if (manifest.has_quantizer()) {
+    return absl::InvalidArgumentError("an exact index has a quantizer");
+  }
+  if (manifest.base_name().empty() && manifest.base_manifest_digest().empty()) {
+    return absl::OkStatus();
+  }
+  if (!IsDigest(manifest.base_manifest_digest())) {
+    return absl::InvalidArgumentError("base_manifest_digest is not a digest");
+  }
+  return ValidateName("base version", manifest.base_name());
+}
+
+}  // namespace
+
+std::string GetVersionKey(std::string_view name) {
+  return fmt::format("{}{}.json", kVersionPrefix, EscapeName(name));
+}
+
+std::string SerializeManifest(const internal::Manifest& manifest) {
+  return FormatJson(manifest, JsonLayout::kIndented);
+}
+
+absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes) {
+  internal::Manifest manifest;
+  absl::Status status = ParseJson(bytes, manifest);
+  if (status.ok()) status = ValidateManifest(manifest);
+  if (!status.ok()) return absl::DataLossError(fmt::format("the manifest is corrupt: {}", status));
+  return manifest;
+}
+
+absl::Status ValidateManifestHeader(const internal::Manifest& manifest) {
+  LOCKSTEP_RETURN_IF_ERROR(
+      ValidateRange("format_version", manifest.format_version(), kManifestFormatVersion));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateName("version", manifest.name()));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateName("space", manifest.space()));
+  LOCKSTEP_RETURN_IF_ERROR(index::ParseMetric(manifest.metric()).status());
+  LOCKSTEP_RETURN_IF_ERROR(index::ParseIndexType(manifest.index_type()).status());
+  LOCKSTEP_RETURN_IF_ERROR(ValidateRange("dimension", manifest.dimension(), index::kMaxDimension));
+  return ValidateRange("the shard count", manifest.segments_size(), kMaxStoredShardCount);
+}
+
+index::Schema GetSchema(const internal::Manifest& manifest) {
+  return {.metric = index::ParseMetric(manifest.metric()).value(),
+          .type = index::ParseIndexType(manifest.index_type()).value(),
+          .dimension = manifest.dimension()};
+}
+
+uint64_t GetRowCount(const internal::Manifest& manifest) {
+  uint64_t row_count = 0;
+  for (const auto& segment : manifest.segments()) row_count += segment.row_count();
+  return row_count;
+}
+
+std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment) {
+  std::vector<internal::BlobReference> blobs = {segment.blob(), segment.ids(),
+                                                segment.fingerprint()};
+  if (segment.has_evidence()) blobs.push_back(segment.evidence());
+  return blobs;
+}
+
+std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifest) {
+  std::vector<internal::BlobReference> blobs = {manifest.samples()};
+  if (manifest.has_quantizer()) blobs.push_back(manifest.quantizer());
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    std::ranges::copy(ListBlobs(segment), std::back_inserter(blobs));
+  }
+  return blobs;
+}
+
+absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::string& name) {
+  LOCKSTEP_RETURN_IF_ERROR(ValidateName("version", name));
+  const std::string key = GetVersionKey(name);
+  const absl::StatusOr<std::string> bytes = store::ReadWholeObject(store, key, kMaxManifestBytes);
+  if (absl::IsNotFound(bytes.status())) {
+    return absl::NotFoundError(
+        fmt::format("version \"{}\" does not exist in store {}", name, store.GetUri()));
+  }
+  if (absl::IsOutOfRange(bytes.status())) return absl::DataLossError(bytes.status().message());
+  LOCKSTEP_RETURN_IF_ERROR(bytes.status());
+  absl::StatusOr<internal::Manifest> manifest = ParseManifest(*bytes);
+  if (!manifest.ok()) return AddContext(manifest.status(), key);
+  if (manifest->name() != name) {
+    return absl::DataLossError(
+        fmt::format("{} holds the manifest of version \"{}\"", key, manifest->name()));
+  }
+  // The content-addressed copy is the checksum of the named one.
+  internal::BlobReference blob = store::MakeBlobReference(*bytes);
+  const absl::Status copy_status = store::ReadBlob(store, blob).status();
+  if (absl::IsDataLoss(copy_status)) {
+    return AddContext(copy_status, fmt::format("{} is corrupt or was edited", key));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(copy_status);
+  return StoredManifest{*std::move(manifest), std::move(blob)};
+}
+
+absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment) {
+  for (const internal::BlobReference& blob : ListBlobs(segment)) {
+    if (blob.digest() == segment.blob().digest()) continue;
+    LOCKSTEP_RETURN_IF_ERROR(
+        store::StreamBlob(store, blob, [](std::string_view) { return absl::OkStatus(); }));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,
+                                               const internal::Manifest& manifest) {
+  LOCKSTEP_RETURN_IF_ERROR(ValidateManifest(manifest));
+  const std::string bytes = SerializeManifest(manifest);
+  const std::string key = GetVersionKey(manifest.name());
+  LOCKSTEP_ASSIGN_OR_RETURN(internal::BlobReference blob, store::PutBlob(store, bytes));
+  const absl::Status status = store.PutObject(key, bytes, store::PutMode::kIfAbsent);
+  if (absl::IsAlreadyExists(status)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string existing_bytes,
+                              store::ReadWholeObject(store, key, kMaxManifestBytes));
+    if (existing_bytes != bytes) {
+      return absl::AlreadyExistsError(fmt::format(
+          "version \"{}\" already exists in store {} with different content; a version is "
+          "immutable, so choose another name, or delete {} if that file is corrupt",
+          manifest.name(), store.GetUri(), key));
+    }
+  } else {
+    LOCKSTEP_RETURN_IF_ERROR(status);
+  }
+  return StoredManifest{manifest, std::move(blob)};
+}
+
+}  // namespace lockstep::manifest

@@ -1,0 +1,59 @@
+// Reading, validating and publishing manifests.
+
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "index/types.h"
+#include "lockstep/internal/manifest.pb.h"
+#include "manifest/names.h"
+#include "store/store.h"
+
+namespace lockstep::manifest {
+
+inline constexpr uint32_t kManifestFormatVersion = 1;
+// The most shards of a new version. With 3 replicas on up to 1,500 nodes, its routing table fits in
+// one etcd request.
+inline constexpr uint32_t kMaxShardCount = 1500;
+inline constexpr uint64_t kMaxManifestBytes = 16 << 20;
+inline constexpr std::string_view kVersionPrefix = "versions/";
+
+struct StoredManifest {
+  internal::Manifest manifest;
+  // The manifest's own blob, whose digest identifies the version.
+  internal::BlobReference blob;
+};
+
+std::string GetVersionKey(std::string_view name);
+
+std::string SerializeManifest(const internal::Manifest& manifest);
+// Validates every field. Fails with DATA_LOSS.
+absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes);
+
+// Validates the names, the schema and the shard count, which GetSchema relies on.
+absl::Status ValidateManifestHeader(const internal::Manifest& manifest);
+
+// Requires a manifest from ParseManifest.
+index::Schema GetSchema(const internal::Manifest& manifest);
+uint64_t GetRowCount(const internal::Manifest& manifest);
+// Both return every blob that their argument refers to.
+std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment);
+std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifest);
+
+// Fails with INVALID_ARGUMENT for a bad name, NOT_FOUND if no such version was published, and
+// DATA_LOSS if its manifest is corrupt. Other errors are transient.
+absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::string& name);
+
+// Reads the blobs of `segment` that only later builds need, and that no node therefore verifies.
+// Fails with DATA_LOSS if one is missing or corrupt.
+absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment);
+
+// Makes the version visible under its name. Succeeds if the same manifest is already published,
+// and fails with ALREADY_EXISTS if another one is.
+absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,
+                                               const internal::Manifest& manifest);
+
+}  // namespace lockstep::manifest

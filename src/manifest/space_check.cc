@@ -1,0 +1,168 @@
+#include "manifest/space_check.h"
+
+#include <Eigen/Core>
+#include <algorithm>
+#include <set>
+
+#include "manifest/id_list.h"
+#include "manifest/manifest.h"
+
+namespace lockstep::manifest {
+namespace {
+
+// See journal/space-check.md for the ratios of noise, drift and rotation.
+constexpr double kMaxDisplacementRatio = 1.0 / 3;
+// Keeps a tolerance when the sampled items are all alike.
+constexpr double kMinSpreadPerNorm = 0.1;
+
+double ComputeMedian(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+Eigen::VectorXd ConvertVector(const std::vector<float>& values, bool normalize) {
+  Eigen::VectorXd vector =
+      Eigen::Map<const Eigen::VectorXf>(values.data(), std::ssize(values)).cast<double>();
+  if (normalize) vector.normalize();
+  return vector;
+}
+
+// Returns the median distance that an item moved, over the median distance between different
+// items. A cosine similarity would not do: it is near 1 for any two vectors of a model whose
+// embeddings share a large mean.
+double ComputeDisplacementRatio(std::span<const VectorPair> pairs, bool normalize) {
+  std::vector<double> displacements;
+  std::vector<double> spreads;
+  Eigen::VectorXd previous = ConvertVector(pairs.back().reference, normalize);
+  for (const VectorPair& pair : pairs) {
+    Eigen::VectorXd reference = ConvertVector(pair.reference, normalize);
+    displacements.push_back((reference - ConvertVector(pair.candidate, normalize)).norm());
+    spreads.push_back(
+        std::max((reference - previous).norm(), kMinSpreadPerNorm * reference.norm()));
+    previous = std::move(reference);
+  }
+  const double displacement = ComputeMedian(std::move(displacements));
+  return displacement == 0 ? 0 : displacement / ComputeMedian(std::move(spreads));
+}
+
+absl::Status MakeMislabelledError(const internal::Manifest& reference,
+                                  const internal::Manifest& candidate, std::string_view cause) {
+  return absl::FailedPreconditionError(fmt::format(
+      "version \"{}\" claims space \"{}\" but is in another space than version \"{}\": {}; the "
+      "vectors of a new model need a new space name and a full build",
+      candidate.name(), candidate.space(), reference.name(), cause));
+}
+
+absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
+                                                      const internal::Manifest& manifest,
+                                                      uint32_t shard) {
+  const internal::BlobReference& blob = manifest.segments(shard).fingerprint();
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
+  internal::Fingerprint fingerprint;
+  if (!fingerprint.ParseFromString(bytes) ||
+      fingerprint.values_size() != int64_t{fingerprint.ids_size()} * manifest.dimension()) {
+    return absl::DataLossError(fmt::format("blob {} is not a fingerprint of dimension {}",
+                                           blob.digest(), manifest.dimension()));
+  }
+  return fingerprint;
+}
+
+std::vector<float> CopyVector(const internal::Fingerprint& fingerprint, int row,
+                              int64_t dimension) {
+  const auto begin = fingerprint.values().begin() + row * dimension;
+  return {begin, begin + dimension};
+}
+
+// A segment that two versions share is no evidence, and its ids are in no other segment.
+std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
+                                         const internal::Manifest& other) {
+  std::set<std::string_view> other_digests;
+  for (const auto& segment : other.segments()) other_digests.insert(segment.blob().digest());
+  std::vector<uint32_t> shards;
+  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
+    if (!other_digests.contains(manifest.segments(shard).blob().digest())) shards.push_back(shard);
+  }
+  return shards;
+}
+
+}  // namespace
+
+internal::Fingerprint ComputeFingerprint(const index::Segment& segment) {
+  internal::Fingerprint fingerprint;
+  for (const uint32_t row : SelectSample(segment.GetIds(), kFingerprintRowCount)) {
+    const std::span<const float> vector = segment.GetVector(row);
+    fingerprint.add_ids(segment.GetIds()[row]);
+    fingerprint.mutable_values()->Add(vector.begin(), vector.end());
+  }
+  return fingerprint;
+}
+
+absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
+                                             const internal::Manifest& manifest,
+                                             std::span<const uint32_t> shards) {
+  VectorsById vectors;
+  for (const uint32_t shard : shards) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, manifest, shard));
+    for (int row = 0; row < fingerprint.ids_size(); ++row) {
+      vectors[fingerprint.ids(row)] = CopyVector(fingerprint, row, manifest.dimension());
+    }
+  }
+  return vectors;
+}
+
+absl::Status CheckVectorPairs(const internal::Manifest& reference,
+                              const internal::Manifest& candidate,
+                              std::vector<std::vector<VectorPair>> shard_pairs,
+                              size_t min_pooled_count) {
+  const bool normalize = GetSchema(reference).metric == index::Metric::kCosine ||
+                         GetSchema(candidate).metric == index::Metric::kCosine;
+  const auto check_pairs = [&](std::span<const VectorPair> pairs, std::string_view location) {
+    const double ratio = ComputeDisplacementRatio(pairs, normalize);
+    if (ratio <= kMaxDisplacementRatio) return absl::OkStatus();
+    return MakeMislabelledError(
+        reference, candidate,
+        fmt::format("in {}, the vectors of {} common ids moved by a median of {:.2f} times the "
+                    "distance between different items (limit {:.2f})",
+                    location, pairs.size(), ratio, kMaxDisplacementRatio));
+  };
+  std::vector<VectorPair> pooled_pairs;
+  for (size_t shard = 0; shard < shard_pairs.size(); ++shard) {
+    if (shard_pairs[shard].size() >= kMinPairCount) {
+      LOCKSTEP_RETURN_IF_ERROR(check_pairs(shard_pairs[shard], fmt::format("shard {}", shard)));
+    } else {
+      std::ranges::move(shard_pairs[shard], std::back_inserter(pooled_pairs));
+    }
+  }
+  if (pooled_pairs.empty() || pooled_pairs.size() < min_pooled_count) return absl::OkStatus();
+  return check_pairs(pooled_pairs, "the shards with few common ids");
+}
+
+absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,
+                            const internal::Manifest& candidate) {
+  if (reference.space() != candidate.space()) return absl::OkStatus();
+  if (reference.dimension() != candidate.dimension()) {
+    return MakeMislabelledError(
+        reference, candidate,
+        fmt::format("its dimension is {}, not {}", candidate.dimension(), reference.dimension()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      VectorsById reference_vectors,
+      ReadFingerprints(store, reference, ListUnsharedShards(reference, candidate)));
+  std::vector<std::vector<VectorPair>> shard_pairs(candidate.segments_size());
+  bool sampled_all_rows = true;
+  for (const uint32_t shard : ListUnsharedShards(candidate, reference)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, candidate, shard));
+    sampled_all_rows &= candidate.segments(shard).row_count() <= kFingerprintRowCount;
+    for (int row = 0; row < fingerprint.ids_size(); ++row) {
+      if (auto entry = reference_vectors.extract(fingerprint.ids(row))) {
+        shard_pairs[shard].push_back(
+            {std::move(entry.mapped()), CopyVector(fingerprint, row, candidate.dimension())});
+      }
+    }
+  }
+  return CheckVectorPairs(reference, candidate, std::move(shard_pairs),
+                          sampled_all_rows ? 1 : kMinPairCount);
+}
+
+}  // namespace lockstep::manifest

@@ -1,0 +1,50 @@
+// Verifies a space label: the items common to two versions of one space have similar vectors.
+
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/status.h"
+#include "index/segment.h"
+#include "store/store.h"
+
+namespace lockstep::manifest {
+
+inline constexpr size_t kFingerprintRowCount = 256;
+// The median of fewer pairs could be decided by a few items that really changed.
+inline constexpr size_t kMinPairCount = 9;
+
+using VectorsById = absl::flat_hash_map<uint64_t, std::vector<float>>;
+
+// One item's vectors in two versions.
+struct VectorPair {
+  std::vector<float> reference;
+  std::vector<float> candidate;
+};
+
+internal::Fingerprint ComputeFingerprint(const index::Segment& segment);
+
+// Returns the union of the fingerprints of `shards`.
+absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
+                                             const internal::Manifest& manifest,
+                                             std::span<const uint32_t> shards);
+
+// `shard_pairs` is indexed by the shard of `candidate`. Judges each shard that has kMinPairCount
+// pairs, and the other shards together if they have `min_pooled_count`. Fails with
+// FAILED_PRECONDITION.
+absl::Status CheckVectorPairs(const internal::Manifest& reference,
+                              const internal::Manifest& candidate,
+                              std::vector<std::vector<VectorPair>> shard_pairs,
+                              size_t min_pooled_count);
+
+// Fails with FAILED_PRECONDITION if `candidate` has the space label of `reference` and the
+// fingerprints contradict it, and with DATA_LOSS if a fingerprint is missing or corrupt. Other
+// errors are transient. Versions with other labels, or without common sampled ids, pass.
+absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,
+                            const internal::Manifest& candidate);
+
+}  // namespace lockstep::manifest

@@ -1,0 +1,94 @@
+#include "net/http/http_server.h"
+
+#include <boost/asio/ip/tcp.hpp>
+#include <future>
+
+#include "common/testing/assertions.h"
+
+namespace lockstep {
+namespace {
+
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+using Connection = boost::asio::ip::tcp::iostream;
+
+class HttpServerTest : public testing::Test {
+ protected:
+  HttpServerTest() {
+    const auto echo_body = [](const std::string& body, const HttpResponder& respond) {
+      respond({.body = body});
+    };
+    const auto defer_response = [this](const std::string&, HttpResponder respond) {
+      deferred_responder_.set_value(std::move(respond));
+    };
+    server_ = *HttpServer::Start({.routes = {{"POST", "/echo", "", echo_body},
+                                             {"POST", "/private", "secret", echo_body},
+                                             {"GET", "/deferred", "", defer_response}},
+                                  .check_readiness = [] { return absl::UnknownError("loading"); }});
+  }
+
+  Connection SendRequest(const std::string& request) const {
+    Connection connection("127.0.0.1", std::to_string(server_->GetPort()));
+    connection << request << std::flush;
+    return connection;
+  }
+
+  static std::string ReadToEnd(Connection connection) {
+    return {std::istreambuf_iterator<char>(connection), {}};
+  }
+
+  std::string ExchangeMessages(const std::string& request) const {
+    return ReadToEnd(SendRequest(request));
+  }
+
+  std::promise<HttpResponder> deferred_responder_;
+  std::unique_ptr<HttpServer> server_;
+};
+
+TEST_F(HttpServerTest, ServesBuiltInRoutesOnOneConnection) {
+  EXPECT_THAT(
+      ExchangeMessages("GET /healthz HTTP/1.1\r\n\r\nGET /metrics?x=1 HTTP/1.1\r\n\r\n"
+                       "GET /readyz HTTP/1.0\r\n\r\n"),
+      AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("lockstep_process_resident_bytes"),
+            HasSubstr("HTTP/1.1 503"), EndsWith(R"({"code":"UNAVAILABLE","message":"loading"})")));
+}
+
+TEST_F(HttpServerTest, AnswersExpectContinue) {
+  EXPECT_THAT(ExchangeMessages(
+                  "POST /echo HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\nab"),
+              AllOf(StartsWith("HTTP/1.1 100"), EndsWith("ab")));
+}
+
+TEST_F(HttpServerTest, ChecksTheTokenBeforeReadingTheBody) {
+  EXPECT_THAT(ExchangeMessages("POST /private HTTP/1.1\r\nContent-Length: 9\r\n\r\n"),
+              StartsWith("HTTP/1.1 401"));
+  EXPECT_THAT(ExchangeMessages("POST /private HTTP/1.0\r\nAuthorization: Bearer secret\r\n\r\n"),
+              StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, RefusesBadRequestsWhileASlowClientWaits) {
+  const Connection slow_client = SendRequest("POST /echo HTTP/1.1\r\nContent-Le");
+  EXPECT_THAT(ExchangeMessages("\x01\x02 junk\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(ExchangeMessages("GET /\xff HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 404"));
+  EXPECT_THAT(ExchangeMessages("POST /echo HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n"),
+              StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, RespondsFromAnotherThread) {
+  Connection connection = SendRequest("GET /deferred HTTP/1.0\r\n\r\n");
+  deferred_responder_.get_future().get()({.body = "late"});
+  EXPECT_THAT(ReadToEnd(std::move(connection)), EndsWith("late"));
+}
+
+TEST_F(HttpServerTest, ResponderOutlivesTheServer) {
+  Connection connection = SendRequest("GET /deferred HTTP/1.0\r\n\r\n");
+  const HttpResponder respond = deferred_responder_.get_future().get();
+  server_.reset();
+  respond({.body = "late"});
+  EXPECT_EQ(ReadToEnd(std::move(connection)), "");
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,236 @@
+#include "node/core/reconciler.h"
+
+#include <algorithm>
+
+#include "cluster/table.h"
+
+namespace lockstep::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr uint32_t kMaxRetryDoublingCount = 4;
+// A shard with this many serving replicas survives the loss of one.
+constexpr size_t kRedundantReplicaCount = 2;
+
+using AssignmentMap = std::map<std::string_view, const internal::Assignment*>;
+
+AssignmentMap IndexAssignments(const internal::NodeEntry& entry) {
+  AssignmentMap assignments;
+  for (const internal::Assignment& assignment : entry.assignments()) {
+    assignments.emplace(assignment.segment_digest(), &assignment);
+  }
+  return assignments;
+}
+
+// Counts the live nodes other than `node_name` to which the segment's sub-queries are routed.
+size_t CountServingPeers(const internal::RoutingTable& table, const std::string& node_name,
+                         const std::string& segment_digest) {
+  const auto is_serving = [&](const internal::Assignment& assignment) {
+    return assignment.routable() && assignment.segment_digest() == segment_digest;
+  };
+  return std::ranges::count_if(table.nodes(), [&](const internal::NodeEntry& node) {
+    return node.name() != node_name && !node.suspect() &&
+           std::ranges::any_of(node.assignments(), is_serving);
+  });
+}
+
+// Returns the assigned segments in order of urgency: active, previous, then next version.
+std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
+                                       const internal::NodeEntry& entry) {
+  AssignmentMap assignments = IndexAssignments(entry);
+  std::vector<LoadAction> candidates;
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    for (int shard = 0; shard < version->segments_size(); ++shard) {
+      const auto found = assignments.extract(version->segments(shard).digest());
+      if (found.empty() || found.mapped()->draining()) continue;
+      // A routable replica that is not resident was lost in a restart.
+      candidates.push_back({.segment = version->segments(shard),
+                            .shard = static_cast<uint32_t>(shard),
+                            .version_name = version->name(),
+                            .manifest = version->manifest(),
+                            .repair = found.mapped()->repair() || found.mapped()->routable()});
+    }
+  }
+  return candidates;
+}
+
+}  // namespace
+
+std::string DescribeLoad(const LoadAction& action) {
+  return fmt::format("shard {} of version {:?}", action.shard, action.version_name);
+}
+
+Reconciler::Reconciler(std::string node_name, uint64_t index_memory_limit_bytes)
+    : node_name_(std::move(node_name)), limit_bytes_(index_memory_limit_bytes) {}
+
+ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& table, TimePoint now) {
+  cluster_id_ = table.cluster_id();
+  table_number_ = table.number();
+  const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
+  if (entry == nullptr) return {};
+  ReconcileActions actions;
+  actions.unloaded_digests = UnloadUnassigned(*entry);
+  actions.loads = StartLoads(ListCandidates(table, *entry), now);
+  if (table.has_next()) staged_manifest_digest_ = table.next().manifest().digest();
+  for (LoadAction& load : actions.loads) load.repair = load.repair && !IsRestoration(table, load);
+  return actions;
+}
+
+// A rollout ends by restoring the replica count, which the table does not distinguish from a
+// repair. A node that has restarted since the staging does not know the version, and so repairs.
+bool Reconciler::IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const {
+  return load.manifest.digest() == staged_manifest_digest_ &&
+         std::ranges::none_of(table.nodes(), &internal::NodeEntry::suspect) &&
+         CountServingPeers(table, node_name_, load.segment.digest()) >= kRedundantReplicaCount;
+}
+
+std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry& entry) {
+  const AssignmentMap assignments = IndexAssignments(entry);
+  std::erase_if(replicas_, [&](const auto& item) {
+    return !item.second.reserved_bytes && !assignments.contains(item.first);
+  });
+  std::vector<std::string> digests;
+  for (auto& [digest, replica] : replicas_) {
+    if (assignments.contains(digest) || replica.state == internal::REPLICA_STATE_UNLOADING)
+      continue;
+    replica.state = internal::REPLICA_STATE_UNLOADING;
+    replica.error.clear();
+    digests.push_back(digest);
+  }
+  return digests;
+}
+
+std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates, TimePoint now) {
+  size_t fetch_count = std::ranges::count_if(replicas_, [](const auto& item) {
+    return item.second.reserved_bytes && item.second.state == internal::REPLICA_STATE_FETCHING;
+  });
+  // Segments that could not be fetched go last, so that they do not starve those in the disk cache.
+  std::ranges::stable_partition(candidates, [this](const LoadAction& candidate) {
+    return replicas_[candidate.segment.digest()].transient_error_count == 0;
+  });
+  std::vector<LoadAction> loads;
+  for (LoadAction& candidate : candidates) {
+    Entry& replica = replicas_[candidate.segment.digest()];
+    if (replica.reserved_bytes || replica.retry_time > now) continue;
+    if (fetch_count >= kMaxConcurrentFetchCount) break;
+    const uint64_t size_bytes = candidate.segment.size_bytes();
+    replica.state = internal::REPLICA_STATE_FETCHING;
+    if (size_bytes > limit_bytes_ - index_bytes_) {
+      replica.error = fmt::format("waiting for {} bytes under the index memory limit of {} bytes",
+                                  size_bytes, limit_bytes_);
+      continue;
+    }
+    if (replica.transient_error_count == 0) replica.error.clear();
+    replica.reserved_bytes = size_bytes;
+    index_bytes_ += size_bytes;
+    peak_index_bytes_ = std::max(peak_index_bytes_, index_bytes_);
+    ++fetch_count;
+    loads.push_back(std::move(candidate));
+  }
+  return loads;
+}
+
+void Reconciler::SetState(const std::string& digest, internal::ReplicaState state) {
+  Entry& replica = replicas_.at(digest);
+  if (replica.state == internal::REPLICA_STATE_UNLOADING) return;
+  replica.state = state;
+  replica.error.clear();
+}
+
+void Reconciler::ReleaseReplica(const std::string& digest, const absl::Status& cause,
+                                TimePoint now) {
+  Entry& replica = replicas_.at(digest);
+  LOCKSTEP_CHECK(replica.reserved_bytes.has_value());
+  index_bytes_ -= *std::exchange(replica.reserved_bytes, std::nullopt);
+  if (replica.state == internal::REPLICA_STATE_UNLOADING) {
+    replicas_.erase(digest);
+    return;
+  }
+  replica.error = std::string(cause.message());
+  if (absl::IsDataLoss(cause)) {
+    replica.state = internal::REPLICA_STATE_FAILED;
+    replica.retry_time = now + kFailedRetryDelay;
+  } else {
+    replica.state = internal::REPLICA_STATE_FETCHING;
+    const uint32_t doubling_count =
+        std::min(replica.transient_error_count++, kMaxRetryDoublingCount);
+    replica.retry_time = now + kFirstRetryDelay * (1 << doubling_count);
+  }
+}
+
+internal::ReplicaState Reconciler::GetState(const std::string& digest) const {
+  const auto found = replicas_.find(digest);
+  return found == replicas_.end() ? internal::REPLICA_STATE_UNSPECIFIED : found->second.state;
+}
+
+std::optional<TimePoint> Reconciler::GetNextRetryTime(TimePoint now) const {
+  std::optional<TimePoint> earliest;
+  for (const auto& [digest, replica] : replicas_) {
+    if (replica.retry_time > now && (!earliest || replica.retry_time < *earliest)) {
+      earliest = replica.retry_time;
+    }
+  }
+  return earliest;
+}
+
+bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) const {
+  const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
+  if (entry == nullptr) return false;
+  uint64_t assigned_bytes = 0;
+  for (const LoadAction& candidate : ListCandidates(table, *entry)) {
+    // The candidates of the next version come last.
+    if (candidate.manifest.digest() == table.next().manifest().digest()) break;
+    assigned_bytes += candidate.segment.size_bytes();
+    const auto found = replicas_.find(candidate.segment.digest());
+    if (found == replicas_.end()) return true;
+    const Entry& replica = found->second;
+    const bool over_limit = !replica.reserved_bytes && assigned_bytes > limit_bytes_;
+    if (replica.state != internal::REPLICA_STATE_WARM &&
+        replica.state != internal::REPLICA_STATE_FAILED && !over_limit) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void Reconciler::FillReport(internal::NodeReport& report) const {
+  report.set_cluster_id(cluster_id_);
+  report.set_table_number(table_number_);
+  report.set_index_memory_limit_bytes(limit_bytes_);
+  report.set_index_bytes(index_bytes_);
+  report.set_peak_index_bytes(peak_index_bytes_);
+  report.clear_replicas();
+  for (const auto& [digest, replica] : replicas_) {
+    internal::ReplicaReport& entry = *report.add_replicas();
+    entry.set_segment_digest(digest);
+    entry.set_state(replica.state);
+    entry.set_error(replica.error);
+  }
+}
+
+bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_name,
+                   const std::string& segment_digest) {
+  const auto is_segment = [&](const internal::SegmentEntry& segment) {
+    return segment.digest() == segment_digest;
+  };
+  return std::ranges::any_of(table.active().segments(), is_segment) &&
+         CountServingPeers(table, node_name, segment_digest) == 0;
+}
+
+std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::RoutingTable& table,
+                                                                const std::string& node_name) {
+  const internal::NodeEntry* entry = cluster::FindNode(table, node_name);
+  if (entry == nullptr) return {};
+  const AssignmentMap assignments = IndexAssignments(*entry);
+  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
+  std::erase_if(versions, [&](const internal::VersionEntry* version) {
+    return std::ranges::none_of(version->segments(), [&](const internal::SegmentEntry& segment) {
+      return assignments.contains(segment.digest());
+    });
+  });
+  return versions;
+}
+
+}  // namespace lockstep::node

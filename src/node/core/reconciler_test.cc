@@ -1,0 +1,195 @@
+#include "node/core/reconciler.h"
+
+#include "common/testing/assertions.h"
+#include "node/testing/test_table.h"
+
+namespace lockstep::node {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ReconcilerTest : public testing::Test {
+ protected:
+  ReconcilerTest() {
+    *table_.mutable_active() = MakeVersionEntry("a", {100, 100, 100});
+    *table_.mutable_next() = MakeVersionEntry("b", {100, 100, 100});
+  }
+
+  std::vector<std::string> StartLoads() {
+    const ReconcileActions actions = reconciler_.ReconcileReplicas(table_, now_);
+    unloaded_digests_ = actions.unloaded_digests;
+    std::vector<std::string> digests;
+    digests.reserve(actions.loads.size());
+    for (const LoadAction& load : actions.loads) digests.push_back(load.segment.digest());
+    return digests;
+  }
+
+  void LoadAll(const std::vector<std::string>& digests) {
+    AssignSegments(table_, digests);
+    for (auto loads = StartLoads(); !loads.empty(); loads = StartLoads()) {
+      for (const auto& digest : loads) reconciler_.SetState(digest, internal::REPLICA_STATE_WARM);
+    }
+  }
+
+  internal::NodeReport GetReport() const {
+    internal::NodeReport report;
+    reconciler_.FillReport(report);
+    return report;
+  }
+
+  internal::RoutingTable table_;
+  Reconciler reconciler_{kTestNodeName, 300};
+  TimePoint now_ = TimePoint() + 1h;
+  std::vector<std::string> unloaded_digests_;
+};
+
+TEST_F(ReconcilerTest, ActiveVersionLoadsFirstAndFetchesAreLimited) {
+  AssignSegments(table_, {"b0", "a2", "a1"});
+  EXPECT_THAT(StartLoads(), ElementsAre("a1", "a2"));
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  EXPECT_EQ(GetReport().index_bytes(), 200);
+  EXPECT_EQ(GetReport().replicas_size(), 3);
+  reconciler_.SetState("a1", internal::REPLICA_STATE_LOADING);
+  EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+}
+
+TEST_F(ReconcilerTest, LoadWaitsUntilUnloadedBytesAreFree) {
+  LoadAll({"a0", "a1", "a2"});
+  AssignSegments(table_, {"a0", "a1", "b0"});
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  EXPECT_THAT(unloaded_digests_, ElementsAre("a2"));
+  EXPECT_EQ(reconciler_.GetState("a2"), internal::REPLICA_STATE_UNLOADING);
+  EXPECT_THAT(GetReport().replicas(3).error(), testing::HasSubstr("limit of 300 bytes"));
+  reconciler_.ReleaseReplica("a2", absl::OkStatus(), now_);
+  EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+  EXPECT_EQ(GetReport().peak_index_bytes(), 300);
+}
+
+TEST_F(ReconcilerTest, ReplicasWithoutAKnownAssignmentAreKept) {
+  LoadAll({"a0"});
+  table_.clear_active();
+  StartLoads();
+  EXPECT_THAT(unloaded_digests_, IsEmpty());
+  table_.clear_nodes();
+  StartLoads();
+  EXPECT_EQ(reconciler_.GetState("a0"), internal::REPLICA_STATE_WARM);
+}
+
+TEST_F(ReconcilerTest, DrainingAssignmentIsNotLoaded) {
+  AssignSegments(table_, {"a0"}).mutable_assignments(0)->set_draining(true);
+  EXPECT_THAT(StartLoads(), IsEmpty());
+}
+
+TEST_F(ReconcilerTest, ReassignedReplicaFinishesUnloadingAndLoadsAgain) {
+  AssignSegments(table_, {"a0"});
+  StartLoads();
+  AssignSegments(table_, {});
+  StartLoads();
+  AssignSegments(table_, {"a0"});
+  reconciler_.SetState("a0", internal::REPLICA_STATE_WARM);
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  EXPECT_EQ(reconciler_.GetState("a0"), internal::REPLICA_STATE_UNLOADING);
+  reconciler_.ReleaseReplica("a0", absl::CancelledError(), now_);
+  EXPECT_THAT(StartLoads(), ElementsAre("a0"));
+}
+
+TEST_F(ReconcilerTest, TransientErrorsBackOffAndDoNotStarveOtherSegments) {
+  AssignSegments(table_, {"a0", "a1", "a2"});
+  for (const auto& digest : StartLoads()) {
+    reconciler_.ReleaseReplica(digest, absl::UnavailableError("store down"), now_);
+  }
+  EXPECT_EQ(GetReport().index_bytes(), 0);
+  EXPECT_EQ(GetReport().replicas(0).error(), "store down");
+  EXPECT_EQ(reconciler_.GetNextRetryTime(now_), now_ + 100ms);
+  now_ += 100ms;
+  EXPECT_THAT(StartLoads(), ElementsAre("a2", "a0"));
+  reconciler_.ReleaseReplica("a0", absl::UnavailableError("store down"), now_);
+  EXPECT_EQ(reconciler_.GetNextRetryTime(now_), now_ + 200ms);
+}
+
+TEST_F(ReconcilerTest, ContentErrorFailsUntilReassignmentOrRetry) {
+  AssignSegments(table_, {"b0"});
+  StartLoads();
+  reconciler_.ReleaseReplica("b0", absl::DataLossError("checksum"), now_);
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  EXPECT_EQ(reconciler_.GetState("b0"), internal::REPLICA_STATE_FAILED);
+  EXPECT_EQ(GetReport().index_bytes(), 0);
+
+  AssignSegments(table_, {});
+  StartLoads();
+  EXPECT_THAT(GetReport().replicas(), IsEmpty());
+  AssignSegments(table_, {"b0"});
+  EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+
+  reconciler_.ReleaseReplica("b0", absl::DataLossError("checksum"), now_);
+  now_ += Reconciler::kFailedRetryDelay;
+  EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+}
+
+TEST_F(ReconcilerTest, LoadingCoversThePreviousVersionAndTransientErrors) {
+  *table_.mutable_previous() = MakeVersionEntry("p", {100, 400});
+  LoadAll({"a0"});
+  AssignSegments(table_, {"a0", "p0", "p1", "b0"});
+  EXPECT_THAT(StartLoads(), ElementsAre("p0", "b0"));
+  EXPECT_TRUE(reconciler_.IsLoadingVersionInUse(table_));
+  reconciler_.ReleaseReplica("p0", absl::UnavailableError("store down"), now_);
+  EXPECT_TRUE(reconciler_.IsLoadingVersionInUse(table_));
+  now_ += 1s;
+  EXPECT_THAT(StartLoads(), ElementsAre("p0"));
+  reconciler_.SetState("p0", internal::REPLICA_STATE_WARM);
+  EXPECT_FALSE(reconciler_.IsLoadingVersionInUse(table_));
+}
+
+class RestorationTest : public ReconcilerTest {
+ protected:
+  // Activates version b with two serving replicas of b0, and assigns the third to this node.
+  RestorationTest() {
+    LoadAll({"b1"});
+    *table_.mutable_active() = table_.next();
+    table_.clear_next();
+    AssignSegments(table_, {"b0", "b1"}).mutable_assignments(0)->set_repair(true);
+    for (const char* name : {"peer-1", "peer-2"}) {
+      AssignSegments(table_, {"b0"}, name).mutable_assignments(0)->set_routable(true);
+    }
+  }
+
+  bool IsLoadedAsRepair(Reconciler& reconciler) {
+    return reconciler.ReconcileReplicas(table_, now_).loads.at(0).repair;
+  }
+};
+
+TEST_F(RestorationTest, ThirdReplicaAfterARolloutIsNoRepair) {
+  EXPECT_FALSE(IsLoadedAsRepair(reconciler_));
+}
+
+TEST_F(RestorationTest, SecondReplicaIsARepair) {
+  AssignSegments(table_, {}, "peer-2");
+  EXPECT_TRUE(IsLoadedAsRepair(reconciler_));
+}
+
+TEST_F(RestorationTest, LoadWithASuspectNodeIsARepair) {
+  AssignSegments(table_, {}, "peer-3").set_suspect(true);
+  EXPECT_TRUE(IsLoadedAsRepair(reconciler_));
+}
+
+TEST_F(RestorationTest, LoadAfterARestartIsARepair) {
+  Reconciler restarted(kTestNodeName, 300);
+  EXPECT_TRUE(IsLoadedAsRepair(restarted));
+}
+
+TEST_F(ReconcilerTest, OnlyAnUnservedActiveSegmentIsSole) {
+  AssignSegments(table_, {"a0", "b0"}).mutable_assignments(0)->set_routable(true);
+  EXPECT_TRUE(IsSoleReplica(table_, kTestNodeName, "a0"));
+  EXPECT_FALSE(IsSoleReplica(table_, kTestNodeName, "b0"));
+  internal::NodeEntry& other = AssignSegments(table_, {"a0"}, "other");
+  EXPECT_TRUE(IsSoleReplica(table_, kTestNodeName, "a0"));
+  other.mutable_assignments(0)->set_routable(true);
+  EXPECT_FALSE(IsSoleReplica(table_, kTestNodeName, "a0"));
+  other.set_suspect(true);
+  EXPECT_TRUE(IsSoleReplica(table_, kTestNodeName, "a0"));
+}
+
+}  // namespace
+}  // namespace lockstep::node

@@ -1,0 +1,60 @@
+#include "node/replicas/page_pool.h"
+
+#include <sys/mman.h>
+
+#include <functional>
+
+#include "common/process.h"
+
+namespace lockstep::node {
+
+PagePool::PagePool(uint64_t release_bytes_per_second)
+    : release_thread_(
+          std::bind_front(&PagePool::RunReleaseThread, this, release_bytes_per_second)) {}
+
+absl::StatusOr<PageBuffer> PagePool::AllocateBuffer(size_t size_bytes) {
+  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(size_bytes));
+  for (size_t offset = 0; offset < size_bytes; offset += kHugePageBytes) {
+    PageBuffer page = TakePage();
+    // A partial page at the end is new memory, for which `page` is unmapped.
+    if (page.GetBytes().empty() || size_bytes - offset < kHugePageBytes) break;
+    LOCKSTEP_RETURN_IF_ERROR(buffer.ReplacePages(offset, std::move(page)));
+  }
+  return buffer;
+}
+
+void PagePool::RecycleBuffer(PageBuffer buffer) {
+  madvise(buffer.GetBytes().data(), buffer.GetBytes().size(), MADV_FREE);
+  const std::lock_guard lock(mutex_);
+  while (buffer.GetBytes().size() >= kHugePageBytes) pages_.push_back(buffer.TakeFirstHugePage());
+  spare_gauge_.Set(pages_.size() * kHugePageBytes);
+  pages_available_.notify_one();
+}
+
+uint64_t PagePool::GetSpareBytes() const {
+  const std::lock_guard lock(mutex_);
+  return pages_.size() * kHugePageBytes;
+}
+
+// Pages leave in the order of their addresses, so that the kernel merges their mappings again.
+PageBuffer PagePool::TakePage() {
+  const std::lock_guard lock(mutex_);
+  if (pages_.empty()) return {};
+  PageBuffer page = std::move(pages_.front());
+  pages_.pop_front();
+  spare_gauge_.Set(pages_.size() * kHugePageBytes);
+  return page;
+}
+
+void PagePool::RunReleaseThread(uint64_t bytes_per_second, const std::stop_token& stop_token) {
+  SetThreadName("release");
+  LowerThreadPriority();
+  const Duration interval = FromSeconds(static_cast<double>(kHugePageBytes) / bytes_per_second);
+  while (SleepFor(interval, stop_token)) {
+    TakePage();
+    std::unique_lock lock(mutex_);
+    pages_available_.wait(lock, stop_token, [this] { return !pages_.empty(); });
+  }
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,258 @@
+#include "node/replicas/replica_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <cmath>
+
+#include "common/metrics.h"
+#include "common/process.h"
+
+namespace lockstep::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kManifestRetryDelay = 1s;
+// Also collects the files of loads that ended after the last table.
+constexpr Duration kTrimInterval = 30s;
+constexpr Duration kMaxReportedIdleTime = 1h;
+
+internal::ManifestReport ReportManifest(const LoadedVersion& version,
+                                        const internal::RoutingTable& table, TimePoint now) {
+  internal::ManifestReport report;
+  report.set_manifest_digest(version.digest);
+  report.set_cpu_seconds_per_shard_query(version.cpu_seconds_per_shard_query);
+  if (version.digest == table.previous().manifest().digest()) {
+    const Duration idle_time =
+        std::clamp(now - version.last_use_time.load(), Duration(), kMaxReportedIdleTime);
+    report.set_idle_seconds(std::floor(ToSeconds(idle_time)));
+  }
+  return report;
+}
+
+void CountLoad(const std::string& outcome) {
+  GetCounter("lockstep_node_replica_loads_total", "Replica loads by outcome.",
+             {{"outcome", outcome}})
+      .Increment();
+}
+
+}  // namespace
+
+ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::BlobCache& blob_cache,
+                               StagingPacer& pacer, const FaultInjector& faults,
+                               CatalogHolder& catalog)
+    : page_pool_(options.release_bytes_per_second),
+      catalog_(catalog),
+      versions_(blob_cache, options.node_name),
+      environment_{.node_name = options.node_name,
+                   .warm_up = options.warm_up,
+                   .blob_cache = blob_cache,
+                   .versions = versions_,
+                   .page_pool = page_pool_,
+                   .pacer = pacer,
+                   .faults = faults,
+                   .catalog = catalog,
+                   .get_table = [this] { return GetTable(); }},
+      reconciler_(options.node_name, options.index_memory_limit_bytes),
+      cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {
+  boost::asio::post(unmapper_, [] {
+    SetThreadName("unmap");
+    LowerThreadPriority();
+  });
+}
+
+ReplicaManager::~ReplicaManager() {
+  catalog_.PublishCatalog(std::make_shared<Catalog>());
+  std::unique_lock lock(mutex_);
+  for (auto& [digest, thread] : staging_threads_) thread.request_stop();
+  changed_condition_.wait(lock, [this] { return staging_threads_.empty(); });
+  warm_replicas_.clear();
+  lock.unlock();
+  unmapper_.join();
+}
+
+void ReplicaManager::SetTable(cluster::TablePointer table) {
+  ApplyChange([&] {
+    table_.swap(table);
+    ScheduleNextVersion();
+  });
+  table_condition_.notify_all();
+}
+
+void ReplicaManager::ScheduleNextVersion() {
+  const auto versions = ListAssignedVersions(*table_, environment_.node_name);
+  const bool assigned = std::ranges::count(versions, &table_->next()) > 0;
+  const std::string digest = assigned ? table_->next().manifest().digest() : "";
+  if (std::exchange(next_manifest_digest_, digest) == digest || !assigned) return;
+  const int node_index = cluster::FindNodeIndex(*table_, environment_.node_name);
+  next_start_time_ =
+      Clock::now() + environment_.pacer.GetStartDelay(node_index, table_->nodes_size());
+}
+
+bool ReplicaManager::WaitForStartTime(const internal::BlobReference& manifest,
+                                      const std::stop_token& stop_token,
+                                      const internal::RoutingTable* expected_table) {
+  std::unique_lock lock(mutex_);
+  const auto is_cancelled = [&] {
+    return stop_token.stop_requested() ||
+           (expected_table != nullptr && expected_table != table_.get());
+  };
+  const auto may_start = [&] {
+    return manifest.digest() != next_manifest_digest_ || Clock::now() >= next_start_time_;
+  };
+  const TimePoint deadline = next_start_time_;
+  table_condition_.wait_until(lock, stop_token, deadline,
+                              [&] { return may_start() || is_cancelled(); });
+  return may_start() || !is_cancelled();
+}
+
+cluster::TablePointer ReplicaManager::GetTable() const {
+  const std::lock_guard lock(mutex_);
+  return table_;
+}
+
+void ReplicaManager::SetBlocklist(std::shared_ptr<const cluster::Blocklist> blocklist) {
+  ApplyChange([&] { blocklist_.swap(blocklist); });
+}
+
+bool ReplicaManager::HasCaughtUp() const {
+  const std::lock_guard lock(mutex_);
+  return caught_up_;
+}
+
+internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
+                                             const std::stop_token& stop_token) {
+  std::vector<std::jthread> ended_threads;
+  std::unique_lock lock(mutex_);
+  deadline = std::min(deadline, reconciler_.GetNextRetryTime(Clock::now()).value_or(deadline));
+  changed_condition_.wait_until(lock, stop_token, deadline, [this] { return changed_; });
+  changed_ = false;
+  ended_threads.swap(ended_threads_);
+
+  const TimePoint now = Clock::now();
+  ReconcileActions actions = reconciler_.ReconcileReplicas(*table_, now);
+  for (const std::string& digest : actions.unloaded_digests) {
+    warm_replicas_.erase(digest);
+    if (const auto found = staging_threads_.find(digest); found != staging_threads_.end()) {
+      found->second.request_stop();
+    }
+  }
+  for (const LoadAction& action : actions.loads) {
+    staging_threads_[action.segment.digest()] =
+        std::jthread(std::bind_front(&ReplicaManager::RunStagingThread, this, action));
+  }
+  const auto versions = versions_.RetainVersions(*table_, now);
+  const auto catalog =
+      std::make_shared<const Catalog>(Catalog{.versions = JoinVersions(versions, warm_replicas_),
+                                              .blocklist = blocklist_,
+                                              .table_number = table_->number()});
+  catalog_.PublishCatalog(catalog);
+
+  internal::NodeReport report;
+  reconciler_.FillReport(report);
+  for (const auto& version : versions)
+    *report.add_manifests() = ReportManifest(*version, *table_, now);
+  report.set_fetched_segment_count(fetched_segment_count_);
+  caught_up_ = caught_up_ || (blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_));
+  return report;
+}
+
+void ReplicaManager::ApplyChange(const std::function<void()>& change) {
+  const std::lock_guard lock(mutex_);
+  change();
+  changed_ = true;
+  changed_condition_.notify_one();
+}
+
+void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_token& stop_token) {
+  SetThreadName("staging");
+  LowerThreadPriority();
+  const std::string& digest = action.segment.digest();
+  const auto on_loading = [&](bool fetched) {
+    GetCounter("lockstep_node_segment_reads_total", "Verified segments by their source.",
+               {{"source", fetched ? "remote" : "disk_cache"}})
+        .Increment();
+    ApplyChange([&] {
+      reconciler_.SetState(digest, internal::REPLICA_STATE_LOADING);
+      fetched_segment_count_ += fetched;
+    });
+  };
+  const auto on_warming = [&] {
+    ApplyChange([&] { reconciler_.SetState(digest, internal::REPLICA_STATE_WARMING); });
+  };
+  auto staged = WaitForStartTime(action.manifest, stop_token)
+                    ? StageReplica(environment_, action, {on_loading, on_warming}, stop_token)
+                    : absl::CancelledError("the load was cancelled before its start");
+  const absl::Status status = AddContext(staged.status(), DescribeLoad(action));
+  if (status.ok()) {
+    CountLoad("warm");
+  } else if (!stop_token.stop_requested()) {
+    CountLoad(absl::IsDataLoss(status) ? "failed" : "retried");
+    spdlog::warn("cannot load {}", status);
+  }
+  ApplyChange([&] {
+    ended_threads_.push_back(std::move(staging_threads_.extract(digest).mapped()));
+    if (!status.ok()) return reconciler_.ReleaseReplica(digest, status, Clock::now());
+    std::shared_ptr<const Replica> replica = ShareReplica(digest, *std::move(staged));
+    reconciler_.SetState(digest, internal::REPLICA_STATE_WARM);
+    if (reconciler_.GetState(digest) == internal::REPLICA_STATE_WARM) {
+      warm_replicas_[digest] = std::move(replica);
+    }
+  });
+}
+
+std::shared_ptr<const Replica> ReplicaManager::ShareReplica(const std::string& digest,
+                                                            std::unique_ptr<OwnedReplica> owned) {
+  const Replica* replica = &owned->replica;
+  return {
+      replica, [this, digest, owned = std::move(owned)](const Replica*) mutable {
+        boost::asio::post(unmapper_, [this, digest, owned = std::move(owned)]() mutable {
+          owned->segment.reset();
+          page_pool_.RecycleBuffer(std::move(owned->buffer));
+          ApplyChange([&] { reconciler_.ReleaseReplica(digest, absl::OkStatus(), Clock::now()); });
+        });
+      }};
+}
+
+void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
+  SetThreadName("cache");
+  LowerThreadPriority();
+  DiskRetention retention(environment_.node_name);
+  while (!stop_token.stop_requested()) {
+    const cluster::TablePointer table = GetTable();
+    const bool loaded = LoadAssignedVersions(*table, retention, stop_token);
+    // The blobs of a manifest that is not loaded are unknown, and may be the only reachable copies.
+    if (const auto retained = retention.ListRetainedBlobs(*table);
+        retained && loaded && table == GetTable()) {
+      environment_.blob_cache.TrimCache(retained->digests, retained->spare_bytes);
+    }
+    std::unique_lock lock(mutex_);
+    table_condition_.wait_for(lock, stop_token, loaded ? kTrimInterval : kManifestRetryDelay,
+                              [&] { return table_ != table; });
+  }
+}
+
+// A refresh may need its manifest on a node that loads none of its segments.
+bool ReplicaManager::LoadAssignedVersions(const internal::RoutingTable& table,
+                                          DiskRetention& retention,
+                                          const std::stop_token& stop_token) {
+  bool loaded = true;
+  for (const internal::VersionEntry* entry : ListAssignedVersions(table, environment_.node_name)) {
+    if (!WaitForStartTime(entry->manifest(), stop_token, &table)) return false;
+    const bool known = versions_.FindVersion(entry->manifest().digest()) != nullptr;
+    const auto version = versions_.LoadVersion(entry->manifest(), table);
+    if (version.ok()) {
+      retention.RecordManifest((*version)->digest, (*version)->manifest);
+      if (!known) ApplyChange([] {});
+    } else {
+      loaded = false;
+      GetCounter("lockstep_node_manifest_errors_total", "Failed manifest loads.").Increment();
+      spdlog::warn("cannot load version {:?}: {}", entry->name(), version.status());
+    }
+  }
+  return loaded;
+}
+
+}  // namespace lockstep::node

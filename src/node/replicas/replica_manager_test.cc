@@ -1,0 +1,230 @@
+#include "node/replicas/replica_manager.h"
+
+#include "common/testing/assertions.h"
+#include "common/testing/temporary_directory.h"
+#include "node/testing/test_table.h"
+#include "node/testing/test_version.h"
+
+namespace lockstep::node {
+namespace {
+
+using namespace std::chrono_literals;
+using internal::REPLICA_STATE_FAILED;
+using internal::REPLICA_STATE_WARM;
+using testing::HasSubstr;
+
+class ReplicaManagerTest : public testing::Test {
+ protected:
+  ReplicaManagerTest() { EXPECT_OK(store_->CreateIfAbsent()); }
+
+  void StartManager(WarmUpOptions warm_up = {}) {
+    manager_.reset();
+    manager_.emplace(
+        ReplicaManagerOptions{
+            .node_name = kTestNodeName, .index_memory_limit_bytes = 1 << 30, .warm_up = warm_up},
+        blob_cache_, pacer_, faults_, catalog_);
+  }
+
+  void AssignShards(const internal::VersionEntry& version, const std::vector<int>& shards) {
+    std::vector<std::string> digests;
+    digests.reserve(shards.size());
+    for (const int shard : shards) digests.push_back(version.segments(shard).digest());
+    AssignSegments(table_, digests);
+    manager_->SetTable(std::make_shared<internal::RoutingTable>(table_));
+  }
+
+  void StageShards(const std::vector<int>& shards, WarmUpOptions warm_up = {}) {
+    *table_.mutable_next() = version_.PublishTo(*store_);
+    StartManager(warm_up);
+    AssignShards(table_.next(), shards);
+  }
+
+  template <typename Condition>
+  bool RunUntil(Condition condition, Duration timeout = 30s) {
+    return WaitUntil(
+        [&] {
+          report_ = manager_->RunStep(Clock::now(), {});
+          return condition();
+        },
+        timeout);
+  }
+
+  bool WaitForState(internal::ReplicaState state, Duration timeout = 30s) {
+    return RunUntil(
+        [&] {
+          return std::ranges::count(report_.replicas(), state, &internal::ReplicaReport::state) ==
+                 std::max(1, report_.replicas_size());
+        },
+        timeout);
+  }
+
+  void MakeReplicasCold(uint32_t cold_query_count = 0) {
+    internal::FaultSettings settings;
+    settings.set_cold_slowdown(5);
+    settings.set_cold_query_count(cold_query_count);
+    ASSERT_OK(faults_.ApplySettings(settings, Clock::now()));
+  }
+
+  const TemporaryDirectory directory_;
+  const std::filesystem::path store_path_ = directory_.GetPath() / "store";
+  const std::unique_ptr<store::Store> store_ = store::OpenStore(store_path_).value();
+  cluster::BlobCache blob_cache_{directory_.GetPath() / "cache", *store_, {}};
+  StagingPacer pacer_{1e9, 1, 1};
+  FaultInjector faults_;
+  CatalogHolder catalog_;
+  TestVersion version_{"a"};
+  internal::RoutingTable table_;
+  internal::NodeReport report_;
+  std::optional<ReplicaManager> manager_;
+};
+
+TEST_F(ReplicaManagerTest, WarmReplicasEnterTheCatalog) {
+  StageShards({0, 2});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_THAT(catalog_.GetCatalog()->FindVersion(table_.next().manifest().digest())->replicas,
+              testing::ElementsAre(testing::NotNull(), nullptr, testing::NotNull()));
+  EXPECT_EQ(report_.index_bytes(),
+            table_.next().segments(0).size_bytes() + table_.next().segments(2).size_bytes());
+  EXPECT_EQ(report_.fetched_segment_count(), 2);
+  EXPECT_GT(report_.manifests(0).cpu_seconds_per_shard_query(), 0);
+}
+
+TEST_F(ReplicaManagerTest, StartDelayAppliesOnlyToTheNextVersion) {
+  pacer_.ObserveQueries({.answered_count = 1}, Clock::now());
+  // The preceding nodes are suspect, so that no blob is requested from them.
+  for (int i = 0; i < 149; ++i) {
+    AssignSegments(table_, {}, fmt::format("a-{:03}", i)).set_suspect(true);
+  }
+  *table_.mutable_active() = version_.PublishTo(*store_);
+  *table_.mutable_next() = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
+  AssignSegments(table_,
+                 {table_.active().segments(1).digest(), table_.next().segments(1).digest()});
+  StartManager();
+  manager_->SetTable(std::make_shared<internal::RoutingTable>(table_));
+  ASSERT_TRUE(RunUntil([&] { return report_.fetched_segment_count() > 0; }));
+  EXPECT_FALSE(RunUntil([&] { return report_.manifests_size() > 1; }, 200ms));
+  EXPECT_EQ(report_.fetched_segment_count(), 1);
+
+  table_.clear_next();
+  AssignShards(table_.active(), {1});
+  EXPECT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_EQ(report_.fetched_segment_count(), 1);
+}
+
+TEST_F(ReplicaManagerTest, PinnedReplicaKeepsItsBytesUntilTheQueryEnds) {
+  StageShards({0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  std::shared_ptr<const Catalog> pinned_catalog = catalog_.GetCatalog();
+  AssignShards(table_.next(), {});
+  ASSERT_TRUE(WaitForState(internal::REPLICA_STATE_UNLOADING));
+  EXPECT_TRUE(catalog_.GetCatalog()->versions.empty());
+  EXPECT_FALSE(RunUntil([&] { return report_.index_bytes() == 0; }, 50ms));
+  EXPECT_TRUE(pinned_catalog->versions[0].replicas[0]->segment->FindRow(5));
+  pinned_catalog.reset();
+  EXPECT_TRUE(RunUntil([&] { return report_.index_bytes() == 0 && report_.replicas().empty(); }));
+}
+
+TEST_F(ReplicaManagerTest, RefreshReusesResidentSegmentsAndItsBaseKeepsAnswering) {
+  StageShards({0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  *table_.mutable_next() = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
+  AssignShards(table_.next(), {0});
+  ASSERT_TRUE(RunUntil([&] { return catalog_.GetCatalog()->versions.size() == 2; }));
+  EXPECT_EQ(report_.fetched_segment_count(), 1);
+}
+
+TEST_F(ReplicaManagerTest, SubQueryResetsTheIdleTimeOfThePreviousVersion) {
+  *table_.mutable_previous() = version_.PublishTo(*store_);
+  StartManager();
+  manager_->SetBlocklist(std::make_shared<cluster::Blocklist>());
+  AssignShards(table_.previous(), {0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  catalog_.GetCatalog()->versions[0].loaded->last_use_time = Clock::now() - 100s;
+  ASSERT_TRUE(RunUntil([&] { return report_.manifests(0).idle_seconds() >= 100; }));
+  version_.MakeTask(catalog_.GetCatalog(), version_.MakeQuery(1, {0}));
+  EXPECT_TRUE(RunUntil([&] { return report_.manifests(0).idle_seconds() < 100; }));
+}
+
+TEST_F(ReplicaManagerTest, RestartNeedsNoStore) {
+  StageShards({0, 1});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  std::filesystem::remove_all(store_path_);
+  StartManager();
+  AssignShards(table_.next(), {0, 1});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_EQ(report_.fetched_segment_count(), 0);
+}
+
+TEST_F(ReplicaManagerTest, StoreOutageIsRetried) {
+  *table_.mutable_next() = version_.PublishTo(*store_);
+  std::filesystem::rename(store_path_, directory_.GetPath() / "unmounted");
+  StartManager();
+  AssignShards(table_.next(), {0});
+  ASSERT_TRUE(RunUntil([&] { return !report_.replicas(0).error().empty(); }));
+  EXPECT_EQ(report_.replicas(0).state(), internal::REPLICA_STATE_FETCHING);
+  std::filesystem::rename(directory_.GetPath() / "unmounted", store_path_);
+  EXPECT_TRUE(WaitForState(REPLICA_STATE_WARM));
+}
+
+TEST_F(ReplicaManagerTest, WrongExpectedAnswerFailsTheCanary) {
+  version_.samples.mutable_segment_answers(1)->mutable_answers(0)->set_scores(2, 0.25);
+  StageShards({1});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_FAILED));
+  EXPECT_THAT(report_.replicas(0).error(), HasSubstr("shard 1 of version \"a\": sample query 0"));
+  EXPECT_EQ(report_.index_bytes(), 0);
+}
+
+TEST_F(ReplicaManagerTest, MislabelledSegmentFails) {
+  version_.manifest.set_metric("l2");
+  StageShards({0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_FAILED));
+  EXPECT_THAT(report_.replicas(0).error(), HasSubstr("metric dot"));
+}
+
+TEST_F(ReplicaManagerTest, MalformedSampleSetFails) {
+  version_.samples.mutable_segment_answers()->RemoveLast();
+  StageShards({2});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_FAILED));
+  EXPECT_THAT(report_.replicas(0).error(), HasSubstr("does not fit its manifest"));
+}
+
+TEST_F(ReplicaManagerTest, ColdPlateauTimesOut) {
+  MakeReplicasCold();
+  StageShards({0, 2}, {.timeout = 300ms, .sole_replica_timeout = 0ms});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_FAILED));
+  EXPECT_THAT(report_.replicas(0).error(), HasSubstr("warm gate did not pass within 300ms"));
+}
+
+TEST_F(ReplicaManagerTest, WarmUpQueriesWarmAReplicaThatNeedsWork) {
+  MakeReplicasCold(/*cold_query_count=*/100);
+  StageShards({0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_GT(catalog_.GetCatalog()->versions[0].replicas[0]->query_count, 100);
+}
+
+TEST_F(ReplicaManagerTest, SoleReplicaOfTheActiveVersionIsAdmittedCold) {
+  MakeReplicasCold();
+  *table_.mutable_active() = version_.PublishTo(*store_);
+  StartManager({.sole_replica_timeout = 100ms});
+  const TimePoint start_time = Clock::now();
+  AssignShards(table_.active(), {0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_GE(Clock::now() - start_time, 100ms);
+}
+
+TEST_F(ReplicaManagerTest, DisabledGateAdmitsAColdReplica) {
+  MakeReplicasCold();
+  StageShards({0}, {.gate_enabled = false});
+  EXPECT_TRUE(WaitForState(REPLICA_STATE_WARM));
+}
+
+TEST_F(ReplicaManagerTest, RemovedAssignmentCancelsTheWarmUp) {
+  MakeReplicasCold();
+  StageShards({0});
+  ASSERT_TRUE(WaitForState(internal::REPLICA_STATE_WARMING));
+  AssignShards(table_.next(), {});
+  EXPECT_TRUE(RunUntil([&] { return report_.replicas().empty(); }));
+}
+
+}  // namespace
+}  // namespace lockstep::node

@@ -1,0 +1,157 @@
+#include "node/replicas/replica_stager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/metrics.h"
+#include "common/process.h"
+#include "common/units.h"
+#include "node/replicas/replica_probe.h"
+
+namespace lockstep::node {
+namespace {
+
+// Bounds the CPU time that a replica uses while it stays cold on an idle node.
+constexpr Duration kColdRoundPause = std::chrono::milliseconds(20);
+
+void CountGateOutcome(const std::string& outcome) {
+  GetCounter("lockstep_node_warm_gate_total", "Replicas that left the warm gate, by outcome.",
+             {{"outcome", outcome}})
+      .Increment();
+}
+
+// The steps before a replica serves, each paced by the node's staging rate.
+class ReplicaStager {
+ public:
+  ReplicaStager(const ReplicaEnvironment& environment, const LoadAction& action,
+                std::stop_token stop_token)
+      : environment_(environment), action_(action), stop_token_(std::move(stop_token)) {}
+
+  // For the calling thread, which must end with the load.
+  void ChoosePriority() {
+    has_idle_priority_ = environment_.pacer.ShouldUseIdlePriority(action_.repair, Clock::now());
+    if (has_idle_priority_) SetIdleThreadPriority();
+  }
+
+  absl::StatusOr<cluster::LoadedBlob> FetchSegment(const LoadedVersion& version) {
+    const auto& segments = version.manifest.segments();
+    if (action_.shard >= static_cast<uint32_t>(segments.size()) ||
+        segments[action_.shard].blob().digest() != action_.segment.digest() ||
+        segments[action_.shard].blob().size_bytes() != action_.segment.size_bytes()) {
+      return absl::DataLossError("the routing table and the manifest name different segments");
+    }
+    return environment_.blob_cache.LoadBlob(
+        {.blob = segments[action_.shard].blob(),
+         .peer_addresses = cluster::ChoosePeers(*environment_.get_table(), environment_.node_name,
+                                                action_.segment.digest()),
+         .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); },
+         .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool)});
+  }
+
+  // Runs the canary and the warm gate, and measures the replica's cost.
+  absl::Status AdmitReplica(const LoadedVersion& version, const Replica& replica,
+                            const StagingEvents& events) const {
+    ReplicaProbe probe(version, replica, environment_.faults);
+    LOCKSTEP_RETURN_IF_ERROR(probe.CheckExpectedAnswers());
+    events.on_warming();
+    if (environment_.warm_up.gate_enabled) LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(probe));
+    const Duration start_cpu_time = GetThreadCpuTime();
+    probe.MeasureQueryCosts(*environment_.catalog.GetCatalog());
+    return PaceWarmUp(start_cpu_time);
+  }
+
+ private:
+  absl::Status PauseThread(Duration pause) const {
+    // A thread cannot raise its priority again, so the load is retried on a new one.
+    if (has_idle_priority_ && environment_.pacer.DetectStarvation(
+                                  GetThreadCpuTime(), GetThreadRunQueueTime(), Clock::now())) {
+      return absl::UnavailableError("no core is idle, so the load restarts at a higher priority");
+    }
+    return SleepFor(pause, stop_token_) ? absl::OkStatus()
+                                        : absl::CancelledError("the load was cancelled");
+  }
+
+  absl::Status PaceChunk(size_t chunk_bytes) {
+    const TimePoint now = Clock::now();
+    const Duration cpu_time = GetThreadCpuTime();
+    const Duration uncharged_cpu_time = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
+    StagingPacer& pacer = environment_.pacer;
+    return PauseThread(std::max(pacer.ChargeBytes(chunk_bytes, action_.repair, now),
+                                pacer.ChargeLoadCpuTime(uncharged_cpu_time, action_.repair, now)));
+  }
+
+  // Charges the thread's CPU time since `start_cpu_time`.
+  absl::Status PaceWarmUp(Duration start_cpu_time, Duration min_pause = {}) const {
+    const Duration cpu_time = GetThreadCpuTime() - start_cpu_time;
+    return PauseThread(std::max(
+        min_pause, environment_.pacer.ChargeWarmUp(cpu_time, action_.repair, Clock::now())));
+  }
+
+  absl::Status WaitUntilWarm(ReplicaProbe& probe) const {
+    const WarmUpOptions& options = environment_.warm_up;
+    const TimePoint start_time = Clock::now();
+    WarmGate gate;
+    for (size_t round_count = 1;; ++round_count) {
+      const Duration start_cpu_time = GetThreadCpuTime();
+      gate.AddRound(probe.MeasureRound(*environment_.catalog.GetCatalog()));
+      const Duration elapsed = Clock::now() - start_time;
+      if (gate.IsWarm()) {
+        CountGateOutcome("passed");
+        spdlog::info("{} is warm after {} rounds in {:.3f} s: {}", DescribeLoad(action_),
+                     round_count, ToSeconds(elapsed), gate.DescribeRatios());
+        return absl::OkStatus();
+      }
+      if (elapsed >= std::min(options.sole_replica_timeout, options.timeout) &&
+          IsSoleReplica(*environment_.get_table(), environment_.node_name,
+                        action_.segment.digest())) {
+        CountGateOutcome("admitted_cold");
+        spdlog::warn("{} is admitted cold as the only replica of its shard: {}",
+                     DescribeLoad(action_), gate.DescribeRatios());
+        return absl::OkStatus();
+      }
+      // The round count keeps a pause of this process from failing a replica that was not measured.
+      const bool settled = round_count > WarmGate::kSettlingRoundCount;
+      if (elapsed >= options.timeout && settled) {
+        CountGateOutcome("timed_out");
+        return absl::DataLossError(fmt::format("the warm gate did not pass within {}: {}",
+                                               FormatDuration(options.timeout),
+                                               gate.DescribeRatios()));
+      }
+      if (settled && gate.GetScanRatio() > WarmGate::kMaxCostRatio) probe.ReplaySamples();
+      LOCKSTEP_RETURN_IF_ERROR(PaceWarmUp(start_cpu_time, settled ? kColdRoundPause : Duration()));
+    }
+  }
+
+  const ReplicaEnvironment& environment_;
+  const LoadAction& action_;
+  const std::stop_token stop_token_;
+  bool has_idle_priority_ = false;
+  Duration charged_cpu_time_ = GetThreadCpuTime();
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
+                                                           const LoadAction& action,
+                                                           const StagingEvents& events,
+                                                           const std::stop_token& stop_token) {
+  ReplicaStager stager(environment, action, stop_token);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto version, environment.versions.LoadVersion(
+                                                    action.manifest, *environment.get_table()));
+  // After LoadVersion, whose lock a repair may wait for.
+  stager.ChoosePriority();
+  LOCKSTEP_ASSIGN_OR_RETURN(cluster::LoadedBlob blob, stager.FetchSegment(*version));
+  events.on_loading(blob.fetched);
+  auto owned = std::make_unique<OwnedReplica>();
+  owned->buffer = std::move(blob.buffer);
+  auto segment = index::Segment::Open(owned->buffer.GetBytes());
+  if (!segment.ok()) return absl::DataLossError(segment.status().message());
+  owned->segment = *std::move(segment);
+  LOCKSTEP_RETURN_IF_ERROR(CheckSegmentMatches(*owned->segment, *version, action.shard));
+  owned->replica.bytes = owned->buffer.GetBytes();
+  owned->replica.segment = owned->segment.get();
+  owned->replica.load_time = Clock::now();
+  LOCKSTEP_RETURN_IF_ERROR(stager.AdmitReplica(*version, owned->replica, events));
+  return owned;
+}
+
+}  // namespace lockstep::node

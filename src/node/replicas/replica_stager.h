@@ -1,0 +1,61 @@
+// The steps before a replica serves: fetch, verify, load, canary and warm gate.
+
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "cluster/blob_cache.h"
+#include "node/catalog.h"
+#include "node/core/reconciler.h"
+#include "node/fault_injector.h"
+#include "node/replicas/page_pool.h"
+#include "node/replicas/staging_pacer.h"
+#include "node/replicas/version_cache.h"
+
+namespace lockstep::node {
+
+struct WarmUpOptions {
+  // Off, a replica serves as soon as it is verified, even if it is several times slower. Turn it
+  // off only to measure what the gate prevents: journal/warm-gate.md.
+  bool gate_enabled = true;
+  // A replica that is not warm after this long fails.
+  Duration timeout = std::chrono::minutes(5);
+  // After this long a cold replica is admitted if its shard of the active version has no other.
+  Duration sole_replica_timeout = std::chrono::seconds(5);
+};
+
+// What all replicas of a node share. Every member is thread-safe.
+struct ReplicaEnvironment {
+  std::string node_name;
+  WarmUpOptions warm_up;
+  cluster::BlobCache& blob_cache;
+  VersionCache& versions;
+  PagePool& page_pool;
+  StagingPacer& pacer;
+  const FaultInjector& faults;
+  const CatalogHolder& catalog;
+  std::function<cluster::TablePointer()> get_table;
+};
+
+struct StagingEvents {
+  // The segment is in memory and matches its digest. `fetched` is false for a disk cache hit.
+  std::function<void(bool fetched)> on_loading;
+  std::function<void()> on_warming;
+};
+
+// A replica with the memory that it views.
+struct OwnedReplica {
+  PageBuffer buffer;
+  std::unique_ptr<const index::Segment> segment;
+  Replica replica;
+};
+
+// Blocks until the replica may serve, or until `stop_token` cancels the load. DATA_LOSS means that
+// the content is at fault.
+absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
+                                                           const LoadAction& action,
+                                                           const StagingEvents& events,
+                                                           const std::stop_token& stop_token);
+
+}  // namespace lockstep::node

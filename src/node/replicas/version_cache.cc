@@ -1,0 +1,162 @@
+#include "node/replicas/version_cache.h"
+
+#include <algorithm>
+
+#include "index/query_planner.h"
+#include "index/score.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr size_t kMaxWarmUpQueryCount = 256;
+constexpr uint64_t kEffortStep = 1 << 10;
+constexpr uint64_t kMaxEffort = 1 << 30;
+
+// Returns the number of sample queries that have an expected answer for some shard.
+absl::StatusOr<size_t> ValidateSamples(const LoadedVersion& version) {
+  const internal::SampleSet& samples = version.samples;
+  if (samples.query_values_size() % version.schema.dimension != 0 ||
+      samples.segment_answers_size() != version.manifest.segments_size() ||
+      samples.answer_k() < 1 || samples.answer_k() > index::kMaxK) {
+    return absl::DataLossError(fmt::format(
+        "the sample set ({} query values, {} shards, answer_k {}) does not fit its manifest",
+        samples.query_values_size(), samples.segment_answers_size(), samples.answer_k()));
+  }
+  const index::MatrixView queries = version.GetSampleQueries();
+  for (size_t i = 0; i < queries.GetRowCount(); ++i) {
+    if (const auto status = index::ValidateVector(version.schema.metric, queries.GetRow(i));
+        !status.ok()) {
+      return absl::DataLossError(fmt::format("sample query {}: {}", i, status));
+    }
+  }
+  size_t answered_count = 0;
+  for (const internal::SegmentAnswers& segment : samples.segment_answers()) {
+    answered_count = std::max<size_t>(answered_count, segment.answers_size());
+    const auto is_malformed = [](const internal::ExpectedAnswer& answer) {
+      return answer.ids_size() != answer.scores_size();
+    };
+    if (answered_count > queries.GetRowCount() ||
+        std::ranges::any_of(segment.answers(), is_malformed)) {
+      return absl::DataLossError(
+          "the sample set has an expected answer without a query or a score");
+    }
+  }
+  return answered_count;
+}
+
+std::vector<index::QueryPlan> PlanSamples(const index::QueryPlanner& planner,
+                                          index::MatrixView queries, size_t query_count, uint32_t k,
+                                          float effort_multiplier = 1) {
+  std::vector<index::PlanRequest> requests(std::min(query_count, queries.GetRowCount()));
+  for (size_t i = 0; i < requests.size(); ++i) {
+    requests[i] = {.vector = queries.GetRow(i), .k = k, .effort_multiplier = effort_multiplier};
+  }
+  return planner.PlanQueries(requests);
+}
+
+// An expected answer is the true top of one segment, which may lie outside the cells that matter
+// for the whole version.
+std::vector<index::QueryPlan> PlanExhaustively(const index::QueryPlanner& planner,
+                                               index::MatrixView queries, size_t query_count,
+                                               uint32_t k) {
+  for (uint64_t effort = kEffortStep;; effort *= kEffortStep) {
+    std::vector<index::QueryPlan> plans = PlanSamples(planner, queries, query_count, k, effort);
+    if (effort >= kMaxEffort || std::ranges::all_of(plans, &index::QueryPlan::exhaustive))
+      return plans;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
+    const cluster::LoadedManifest& manifest, std::string_view sample_bytes) {
+  auto version = std::make_shared<LoadedVersion>();
+  static_cast<cluster::LoadedManifest&>(*version) = manifest;
+  if (!version->samples.ParseFromArray(sample_bytes.data(),
+                                       static_cast<int>(sample_bytes.size()))) {
+    return absl::DataLossError("the sample set does not parse");
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const size_t answered_count, ValidateSamples(*version));
+  const auto planner = index::QueryPlanner::Create(manifest.schema, manifest.quantizer,
+                                                   manifest.manifest.calibration());
+  if (!planner.ok()) return absl::DataLossError(planner.status().message());
+  const index::MatrixView queries = version->GetSampleQueries();
+  version->canary_plans =
+      PlanExhaustively(**planner, queries, answered_count, version->samples.answer_k());
+  version->warm_up_plans =
+      PlanSamples(**planner, queries, kMaxWarmUpQueryCount, LoadedVersion::kWarmUpK);
+  for (const index::QueryPlan& plan : version->warm_up_plans) {
+    version->max_warm_up_plan_bytes = std::max(version->max_warm_up_plan_bytes, plan.bytes.size());
+  }
+  return version;
+}
+
+VersionCache::VersionCache(cluster::BlobCache& blob_cache, std::string node_name)
+    : blob_cache_(blob_cache), node_name_(std::move(node_name)) {}
+
+absl::StatusOr<std::shared_ptr<const LoadedVersion>> VersionCache::LoadVersion(
+    const internal::BlobReference& manifest_blob, const internal::RoutingTable& table) {
+  std::unique_lock lock(mutex_);
+  slots_[manifest_blob.digest()].last_listed_time = Clock::now();
+  const std::shared_ptr<std::mutex> load_mutex = slots_[manifest_blob.digest()].load_mutex;
+  lock.unlock();
+  const std::lock_guard load_lock(*load_mutex);
+  if (auto version = FindVersion(manifest_blob.digest())) return version;
+
+  const std::vector<std::string> peers = cluster::ChoosePeers(table, node_name_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto loaded,
+                            cluster::LoadManifest(blob_cache_, manifest_blob, peers));
+  cluster::LoadedManifest manifest = *loaded;
+  ShareQuantizer(manifest);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const cluster::LoadedBlob samples,
+      blob_cache_.LoadBlob({.blob = manifest.manifest.samples(), .peer_addresses = peers}));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto version,
+                            MakeLoadedVersion(manifest, samples.buffer.GetStringView()));
+  lock.lock();
+  slots_[manifest_blob.digest()].version = version;
+  return version;
+}
+
+// A refresh has its base's quantizer, whose copy is already in the processor's caches.
+void VersionCache::ShareQuantizer(cluster::LoadedManifest& manifest) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [digest, slot] : slots_) {
+    if (slot.version && slot.version->schema == manifest.schema &&
+        slot.version->manifest.quantizer().digest() == manifest.manifest.quantizer().digest()) {
+      manifest.quantizer = slot.version->quantizer;
+    }
+  }
+}
+
+std::vector<std::shared_ptr<const LoadedVersion>> VersionCache::RetainVersions(
+    const internal::RoutingTable& table, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<const LoadedVersion>> versions;
+  auto remaining_slots = std::exchange(slots_, {});
+  const auto retain = [&](const std::string& digest) -> Slot& {
+    Slot& slot = slots_.insert(remaining_slots.extract(digest)).position->second;
+    if (slot.version) versions.push_back(slot.version);
+    return slot;
+  };
+  for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
+    const std::string& digest = entry->manifest().digest();
+    if (remaining_slots.contains(digest)) retain(digest).last_listed_time = now;
+  }
+  for (size_t i = 0; i < kMaxDepartedCount && !remaining_slots.empty(); ++i) {
+    const auto newest = std::ranges::max_element(
+        remaining_slots, {}, [](const auto& item) { return item.second.last_listed_time; });
+    if (now - newest->second.last_listed_time > kDepartedRetention) break;
+    retain(newest->first);
+  }
+  return versions;
+}
+
+std::shared_ptr<const LoadedVersion> VersionCache::FindVersion(
+    const std::string& manifest_digest) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = slots_.find(manifest_digest);
+  return found == slots_.end() ? nullptr : found->second.version;
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/address.h"
+#include "net/security.h"
+#include "node/serving/query_loop.h"
+
+namespace lockstep::node {
+
+struct QueryServerOptions {
+  Address address;
+  Security security;
+  uint32_t thread_count = 1;
+  Duration inline_time_slice = kDefaultInlineTimeSlice;
+  NewerTableCallback on_newer_table;
+};
+
+// Serves the protocol of frames.proto from the current catalog, from Start until destruction.
+// Thread-safe.
+class QueryServer {
+ public:
+  // `catalog`, `faults` and `statistics` outlive the server.
+  static absl::StatusOr<std::unique_ptr<QueryServer>> Start(const QueryServerOptions& options,
+                                                            const CatalogHolder& catalog,
+                                                            const FaultInjector& faults,
+                                                            QueryStatistics& statistics);
+  ~QueryServer();
+
+  uint16_t GetPort() const { return port_; }
+
+  // Tells the routers that the node is stopping, and keeps answering until they send no more
+  // sub-queries and all received ones have finished, or until `timeout` passes.
+  void DrainQueries(Duration timeout);
+
+ private:
+  explicit QueryServer(QueryStatistics& statistics) : statistics_(statistics) {}
+
+  void AcceptNextConnection();
+  void RouteFinishedTasks(std::vector<TaskPointer> tasks);
+  size_t CountConnections() const;
+
+  QueryStatistics& statistics_;
+  uint16_t port_ = 0;
+  std::vector<std::unique_ptr<QueryLoop>> loops_;
+  std::optional<SearchPool> pool_;
+  std::optional<boost::asio::ip::tcp::acceptor> acceptor_;
+};
+
+}  // namespace lockstep::node

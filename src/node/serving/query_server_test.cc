@@ -1,0 +1,256 @@
+#include "node/serving/query_server.h"
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <cmath>
+#include <map>
+
+#include "common/testing/assertions.h"
+#include "net/frames/frame_codec.h"
+#include "node/testing/test_version.h"
+
+namespace lockstep::node {
+namespace {
+
+namespace asio = boost::asio;
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr size_t kMaxFrameBytes = 64 << 20;
+
+// A blocking client of the frame protocol.
+class TestClient {
+ public:
+  explicit TestClient(uint16_t port) { socket_.connect({asio::ip::address_v4::loopback(), port}); }
+
+  void SendBytes(std::string_view bytes) { asio::write(socket_, asio::buffer(bytes)); }
+
+  void SendFrame(const internal::RequestFrame& frame) {
+    std::string bytes;
+    ASSERT_OK(frames::AppendFrame(frame, kMaxFrameBytes, bytes));
+    SendBytes(bytes);
+  }
+
+  // Returns nothing once the server has closed the connection.
+  std::optional<internal::ReplyFrame> ReceiveFrame() {
+    while (true) {
+      if (const auto payload = decoder_.TakeFrame().value()) {
+        internal::ReplyFrame frame;
+        EXPECT_TRUE(frame.ParseFromString(std::string(*payload)));
+        return frame;
+      }
+      const std::span<char> space = decoder_.PrepareRead();
+      boost::system::error_code error;
+      decoder_.CommitRead(socket_.read_some(asio::buffer(space.data(), space.size()), error));
+      if (error) return std::nullopt;
+    }
+  }
+
+  std::map<uint64_t, internal::SubReply> ReceiveReplies(size_t reply_count) {
+    std::map<uint64_t, internal::SubReply> replies;
+    while (replies.size() < reply_count) {
+      const internal::ReplyFrame frame = ReceiveFrame().value();
+      for (const internal::SubReply& reply : frame.replies()) replies[reply.request_id()] = reply;
+    }
+    return replies;
+  }
+
+  internal::SubReply SendQuery(const internal::SubQuery& query) {
+    internal::RequestFrame frame;
+    *frame.add_queries() = query;
+    SendFrame(frame);
+    return ReceiveReplies(1).at(query.request_id());
+  }
+
+ private:
+  asio::io_context context_;
+  asio::ip::tcp::socket socket_{context_};
+  frames::FrameDecoder decoder_{kMaxFrameBytes};
+};
+
+class QueryServerTest : public testing::Test {
+ protected:
+  QueryServerTest() { catalog_.PublishCatalog(version_.MakeCatalog({0, 1, 2})); }
+
+  const TestVersion version_{"a", {200, 300, 0, 10}};
+  CatalogHolder catalog_;
+  FaultInjector faults_;
+  QueryStatistics statistics_;
+  std::atomic<uint64_t> newer_table_number_ = 0;
+  const std::unique_ptr<QueryServer> server_ =
+      QueryServer::Start({.thread_count = 3,
+                          .on_newer_table =
+                              [this](uint64_t number, const std::string& address) {
+                                EXPECT_EQ(address, "router:1");
+                                newer_table_number_ = number;
+                              }},
+                         catalog_, faults_, statistics_)
+          .value();
+  TestClient client_{server_->GetPort()};
+};
+
+TEST_F(QueryServerTest, ConcurrentClientsGetCorrectRepliesWhileCatalogsChange) {
+  const std::jthread publisher([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      catalog_.PublishCatalog(version_.MakeCatalog({0, 1, 2}));
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([this] {
+      TestClient client(server_->GetPort());
+      for (const int query_count : {1, 120, 7}) {
+        internal::RequestFrame frame;
+        // The large limit goes through the pool, and the small one runs on the connection's thread.
+        for (int i = 0; i < query_count; ++i) {
+          *frame.add_queries() = version_.MakeQuery(i, {0, 1, 2}, i % 3 == 0 ? 10 : 2000);
+        }
+        client.SendFrame(frame);
+        for (const auto& [request_id, reply] : client.ReceiveReplies(query_count)) {
+          version_.ExpectCorrectReply(frame.queries(request_id), reply);
+        }
+      }
+    });
+  }
+}
+
+TEST_F(QueryServerTest, AppliesFilterExclusionsBlocklistAndMinimumScore) {
+  internal::SubQuery query = version_.MakeQuery(1, {1, 0}, 200);
+  query.mutable_filter()->add_all_of("even");
+  query.set_minimum_score(0.5);
+  const internal::SubReply first = client_.SendQuery(query);
+  version_.ExpectCorrectReply(query, first);
+  const std::vector<uint64_t> blocked_ids = {first.ids(0)};
+  catalog_.PublishCatalog(version_.MakeCatalog({0, 1}, blocked_ids));
+  query.add_exclude_ids(first.ids(1));
+  version_.ExpectCorrectReply(query, client_.SendQuery(query), blocked_ids);
+}
+
+TEST_F(QueryServerTest, ShortSearchesOfOneFrameGetOneReplyFrame) {
+  internal::RequestFrame frame;
+  for (int i = 0; i < 1000; ++i) *frame.add_queries() = version_.MakeQuery(i, {0, 1});
+  frame.add_cancelled_request_ids(999);
+  client_.SendFrame(frame);
+  EXPECT_EQ(client_.ReceiveFrame()->replies_size(), 999);
+}
+
+TEST_F(QueryServerTest, NamesTheAbsentShards) {
+  internal::SubQuery query = version_.MakeQuery(1, {0, 3});
+  const internal::SubReply reply = client_.SendQuery(query);
+  EXPECT_EQ(reply.code(), internal::SUB_REPLY_CODE_NOT_RESIDENT);
+  EXPECT_THAT(reply.absent_shards(), ElementsAre(3));
+  query.set_manifest_digest("other");
+  EXPECT_THAT(client_.SendQuery(query).absent_shards(), ElementsAre(0, 3));
+}
+
+TEST_F(QueryServerTest, AnswersNothingBeforeTheBlocklistIsLoaded) {
+  catalog_.PublishCatalog(std::make_shared<Catalog>(Catalog{catalog_.GetCatalog()->versions}));
+  EXPECT_EQ(client_.SendQuery(version_.MakeQuery(1, {0})).code(),
+            internal::SUB_REPLY_CODE_NOT_RESIDENT);
+}
+
+TEST_F(QueryServerTest, RefusesInvalidQueries) {
+  using Query = internal::SubQuery;
+  const std::vector<std::function<void(Query&)>> mutations = {
+      [](Query& query) { query.clear_shards(); },
+      [](Query& query) { query.add_shards(1); },
+      [](Query& query) { query.add_shards(4'000'000'000); },
+      [](Query& query) { query.add_vector(1); },
+      [](Query& query) { query.set_vector(0, INFINITY); },
+      [](Query& query) { query.set_limit(0); },
+      [](Query& query) { query.set_limit(index::kMaxK + 1); },
+      [](Query& query) { query.set_minimum_score(NAN); },
+      [](Query& query) {
+        for (const uint64_t id : {2, 1}) query.add_exclude_ids(id);
+      }};
+  for (size_t i = 0; i < mutations.size(); ++i) {
+    Query query = version_.MakeQuery(i, {1, 0});
+    mutations[i](query);
+    EXPECT_EQ(client_.SendQuery(query).code(), internal::SUB_REPLY_CODE_INVALID) << i;
+  }
+}
+
+TEST_F(QueryServerTest, LooksUpItems) {
+  internal::SubQuery query = version_.MakeQuery(1, {0, 1}, 0);
+  query.clear_vector();
+  query.set_lookup_id(version_.GetItem(1, 5).id);
+  EXPECT_THAT(client_.SendQuery(query).item_vector(),
+              testing::ElementsAreArray(version_.GetItem(1, 5).vector));
+  query.set_lookup_id(version_.GetItem(3, 0).id);
+  const internal::SubReply reply = client_.SendQuery(query);
+  EXPECT_EQ(reply.code(), internal::SUB_REPLY_CODE_OK);
+  EXPECT_TRUE(reply.item_vector().empty());
+}
+
+TEST_F(QueryServerTest, CancelledQueryGetsNoReply) {
+  internal::RequestFrame frame;
+  *frame.add_queries() = version_.MakeQuery(1, {0});
+  *frame.add_queries() = version_.MakeQuery(2, {0});
+  frame.add_cancelled_request_ids(1);
+  client_.SendFrame(frame);
+  EXPECT_THAT(client_.ReceiveReplies(1), ElementsAre(testing::Key(2)));
+  EXPECT_EQ(statistics_.GetTotals().answered_count, 1);
+}
+
+TEST_F(QueryServerTest, PingsExchangeTableNumbers) {
+  internal::RequestFrame frame;
+  frame.set_table_number(9);
+  frame.set_peer_address("router:1");
+  client_.SendFrame(frame);
+  EXPECT_EQ(client_.ReceiveFrame()->table_number(), 7);
+  EXPECT_EQ(newer_table_number_, 9);
+}
+
+TEST_F(QueryServerTest, MalformedFramesCloseOnlyTheirConnection) {
+  internal::RequestFrame crowded_frame;
+  for (size_t i = 0; i <= QueryLoop::kMaxFrameQueryCount; ++i) crowded_frame.add_queries();
+  std::string crowded_bytes;
+  ASSERT_OK(frames::AppendFrame(crowded_frame, kMaxFrameBytes, crowded_bytes));
+  TestClient stalled_client(server_->GetPort());
+  stalled_client.SendBytes("\x10");
+  for (const std::string& bytes :
+       {std::string("\2\0\0\0\xff\xff", 6), std::string("\xff\xff\xff\xff"), crowded_bytes}) {
+    TestClient client(server_->GetPort());
+    client.SendBytes(bytes);
+    EXPECT_FALSE(client.ReceiveFrame());
+  }
+  EXPECT_EQ(client_.SendQuery(version_.MakeQuery(1, {0})).code(), internal::SUB_REPLY_CODE_OK);
+}
+
+TEST_F(QueryServerTest, ClosedConnectionReleasesItsPins) {
+  const std::weak_ptr<const Catalog> pinned_catalog = catalog_.GetCatalog();
+  internal::RequestFrame frame;
+  for (int i = 0; i < 500; ++i) *frame.add_queries() = version_.MakeQuery(i, {0, 1}, 2000);
+  TestClient(server_->GetPort()).SendFrame(frame);
+  ASSERT_TRUE(WaitUntil([&] { return statistics_.GetTotals().received_count == 500; }));
+  catalog_.PublishCatalog(std::make_shared<Catalog>());
+  EXPECT_TRUE(WaitUntil([&] { return pinned_catalog.expired(); }));
+}
+
+TEST_F(QueryServerTest, DelayedReplyBlocksNoOther) {
+  internal::FaultSettings settings;
+  settings.set_delay_probability(1);
+  settings.set_delay_ms(3'600'000);
+  ASSERT_OK(faults_.ApplySettings(settings, Clock::now()));
+  internal::RequestFrame frame;
+  *frame.add_queries() = version_.MakeQuery(1, {3});
+  client_.SendFrame(frame);
+  client_.SendFrame({});
+  EXPECT_TRUE(client_.ReceiveFrame()->replies().empty());
+  settings.set_delay_ms(1);
+  ASSERT_OK(faults_.ApplySettings(settings, Clock::now()));
+  const internal::SubQuery query = version_.MakeQuery(2, {0});
+  version_.ExpectCorrectReply(query, client_.SendQuery(query));
+}
+
+TEST_F(QueryServerTest, DrainAnnouncesItselfAndKeepsAnswering) {
+  client_.SendFrame({});
+  EXPECT_FALSE(client_.ReceiveFrame()->stopping());
+  server_->DrainQueries(30s);
+  EXPECT_TRUE(client_.ReceiveFrame()->stopping());
+  EXPECT_EQ(client_.SendQuery(version_.MakeQuery(1, {0})).code(), internal::SUB_REPLY_CODE_OK);
+}
+
+}  // namespace
+}  // namespace lockstep::node

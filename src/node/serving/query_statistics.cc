@@ -1,0 +1,45 @@
+#include "node/serving/query_statistics.h"
+
+namespace lockstep::node {
+namespace {
+
+prometheus::Counter& GetOutcomeCounter(const std::string& outcome) {
+  return GetCounter("lockstep_node_sub_queries_total", "Sub-queries by outcome.",
+                    {{"outcome", outcome}});
+}
+
+}  // namespace
+
+QueryStatistics::QueryStatistics()
+    : cancelled_counter_(GetOutcomeCounter("cancelled")),
+      shard_counter_(GetCounter("lockstep_node_shard_searches_total",
+                                "Shards searched, summed over sub-queries.")),
+      latency_histogram_(GetLatencyHistogram("lockstep_node_sub_query_seconds",
+                                             "Time from receipt to the end of the search.")) {
+  outcome_counters_[internal::SUB_REPLY_CODE_OK] = &GetOutcomeCounter("ok");
+  outcome_counters_[internal::SUB_REPLY_CODE_NOT_RESIDENT] = &GetOutcomeCounter("not_resident");
+  outcome_counters_[internal::SUB_REPLY_CODE_OVERLOADED] = &GetOutcomeCounter("overloaded");
+  outcome_counters_[internal::SUB_REPLY_CODE_DEADLINE_EXCEEDED] = &GetOutcomeCounter("expired");
+  outcome_counters_[internal::SUB_REPLY_CODE_INVALID] = &GetOutcomeCounter("invalid");
+}
+
+void QueryStatistics::RecordFinished(const SearchTask& task, TimePoint now) {
+  ++finished_count_;
+  const bool dropped = task.code == internal::SUB_REPLY_CODE_DEADLINE_EXCEEDED && task.cancelled;
+  (dropped ? cancelled_counter_ : *outcome_counters_[task.code]).Increment();
+  if (task.code != internal::SUB_REPLY_CODE_OK) return;
+  const Duration latency = now - task.receive_time;
+  ++answered_count_;
+  latency_sum_ += latency.count();
+  shard_counter_.Increment(task.query.shards_size());
+  latency_histogram_.Observe(ToSeconds(latency));
+}
+
+QueryTotals QueryStatistics::GetTotals() const {
+  return {.received_count = received_count_,
+          .finished_count = finished_count_,
+          .answered_count = answered_count_,
+          .latency_sum = Duration(latency_sum_)};
+}
+
+}  // namespace lockstep::node

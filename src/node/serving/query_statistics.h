@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "common/metrics.h"
+#include "node/serving/search_task.h"
+
+namespace lockstep::node {
+
+// Sums since the start of the process.
+struct QueryTotals {
+  uint64_t received_count = 0;
+  uint64_t finished_count = 0;
+  uint64_t answered_count = 0;
+  // From receipt to the end of the search, over the answered sub-queries.
+  Duration latency_sum{};
+};
+
+// Counts sub-queries, for the metrics and for the decisions that depend on load. Thread-safe.
+class QueryStatistics {
+ public:
+  QueryStatistics();
+
+  void RecordReceived(size_t query_count) { received_count_ += query_count; }
+  void RecordFinished(const SearchTask& task, TimePoint now);
+  QueryTotals GetTotals() const;
+
+ private:
+  std::atomic<uint64_t> received_count_ = 0;
+  std::atomic<uint64_t> finished_count_ = 0;
+  std::atomic<uint64_t> answered_count_ = 0;
+  std::atomic<Duration::rep> latency_sum_ = 0;
+  std::array<prometheus::Counter*, internal::SubReplyCode_ARRAYSIZE> outcome_counters_{};
+  prometheus::Counter& cancelled_counter_;
+  prometheus::Counter& shard_counter_;
+  prometheus::Histogram& latency_histogram_;
+};
+
+}  // namespace lockstep::node

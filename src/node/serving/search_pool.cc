@@ -1,0 +1,170 @@
+#include "node/serving/search_pool.h"
+
+#include <algorithm>
+
+#include "common/process.h"
+
+namespace lockstep::node {
+namespace {
+
+// A smaller part would take less time than the wake-up of its thread.
+constexpr uint64_t kMinPartScanBytes = 1 << 20;
+constexpr size_t kMaxQueuedBytes = 256 << 20;
+// The queue length per thread below which exact sub-queries are never shed.
+constexpr size_t kEfficientExactBatchSize = 32;
+
+bool IsExact(const SearchTask& task) {
+  return task.version->loaded->schema.type == index::IndexType::kExact;
+}
+
+size_t GetTaskBytes(const SearchTask& task) { return task.query.ByteSizeLong(); }
+
+// Divides the shards of `tasks` into at most `max_part_count` masks of about equal work.
+std::vector<std::vector<bool>> SplitShards(std::span<const TaskPointer> tasks,
+                                           size_t max_part_count) {
+  const size_t shard_count = tasks.front()->version->replicas.size();
+  std::vector<std::pair<uint64_t, uint32_t>> shard_loads(shard_count);
+  uint64_t scan_bytes = 0;
+  for (const TaskPointer& task : tasks) {
+    scan_bytes += CountScanBytes(*task);
+    for (const uint32_t shard : task->query.shards()) {
+      shard_loads[shard].first += 1 + task->version->replicas[shard]->segment->GetRowCount();
+      shard_loads[shard].second = shard;
+    }
+  }
+  std::erase_if(shard_loads, [](const auto& load) { return load.first == 0; });
+  const size_t part_count =
+      std::min({max_part_count, shard_loads.size(), 1 + scan_bytes / kMinPartScanBytes});
+  std::ranges::sort(shard_loads, std::greater());
+  std::vector masks(part_count, std::vector<bool>(shard_count));
+  std::vector<uint64_t> part_loads(part_count);
+  for (const auto& [load, shard] : shard_loads) {
+    const auto lightest = std::ranges::min_element(part_loads);
+    *lightest += load;
+    masks[lightest - part_loads.begin()][shard] = true;
+  }
+  return masks;
+}
+
+}  // namespace
+
+struct SearchPool::Batch {
+  std::vector<TaskPointer> tasks;
+  // The number of tasks per part.
+  double task_share = 0;
+  // Guards the tasks' outcomes and `remaining_part_count`.
+  std::mutex mutex;
+  size_t remaining_part_count = 0;
+};
+
+SearchPool::SearchPool(size_t thread_count, const FaultInjector& faults, Callback on_finished)
+    : thread_count_(thread_count),
+      faults_(faults),
+      on_finished_(std::move(on_finished)),
+      admission_(thread_count) {
+  for (size_t i = 0; i < thread_count; ++i) threads_.emplace_back([this] { RunThread(); });
+}
+
+SearchPool::~SearchPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  work_available_.notify_all();
+}
+
+void SearchPool::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now) {
+  {
+    const std::lock_guard lock(mutex_);
+    for (TaskPointer& task : tasks) {
+      const size_t batch_size = IsExact(*task) ? kEfficientExactBatchSize : kMaxIvfBatchSize;
+      if (queued_bytes_ < kMaxQueuedBytes &&
+          admission_.AdmitTask(queue_.size(), batch_size, task->deadline - now, now)) {
+        queued_bytes_ += GetTaskBytes(*task);
+        queue_.push_back(std::move(task));
+      } else {
+        task->code = internal::SUB_REPLY_CODE_OVERLOADED;
+      }
+    }
+    UpdateQueueDelay(now);
+  }
+  std::erase(tasks, nullptr);
+  work_available_.notify_one();
+}
+
+// Measured, because an estimate from a few slow searches would make the routers shed queries.
+void SearchPool::UpdateQueueDelay(TimePoint now) {
+  const TimePoint oldest_time = queue_.empty() ? now : std::min(now, queue_.front()->receive_time);
+  queue_delay_.store(now - oldest_time, std::memory_order_relaxed);
+}
+
+void SearchPool::RunThread() {
+  SetThreadName("search");
+  TaskSearcher searcher(faults_);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    work_available_.wait(lock, [this] { return stopping_ || !parts_.empty() || !queue_.empty(); });
+    if (stopping_) return;
+    const TimePoint start_time = Clock::now();
+    std::vector<TaskPointer> abandoned_tasks;
+    if (parts_.empty()) abandoned_tasks = FormBatch(start_time);
+    Part part;
+    if (!parts_.empty()) {
+      part = std::move(parts_.front());
+      parts_.pop_front();
+    }
+    const bool work_remains = !parts_.empty() || !queue_.empty();
+    lock.unlock();
+    // Each thread wakes at most one other, so that only as many wake as there is work for.
+    if (work_remains) work_available_.notify_one();
+    if (!abandoned_tasks.empty()) on_finished_(std::move(abandoned_tasks));
+    if (part.batch) SearchPart(part, searcher);
+    const Duration busy_time = Clock::now() - start_time;
+    lock.lock();
+    if (part.batch) admission_.RecordSearch(part.batch->task_share, busy_time);
+  }
+}
+
+std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
+  const LoadedVersion* version = queue_.front()->version->loaded.get();
+  const bool exact = IsExact(*queue_.front());
+  const size_t max_batch_size =
+      exact ? kMaxExactBatchSize
+            : std::clamp<size_t>(queue_.size() / thread_count_, 1, kMaxIvfBatchSize);
+  auto batch = std::make_shared<Batch>();
+  std::vector<TaskPointer> abandoned_tasks;
+  auto scan_end = queue_.begin();
+  for (; scan_end != queue_.end() && batch->tasks.size() < max_batch_size; ++scan_end) {
+    TaskPointer& task = *scan_end;
+    if (task->version->loaded.get() != version) continue;
+    queued_bytes_ -= GetTaskBytes(*task);
+    (FinishIfAbandoned(*task, now) ? abandoned_tasks : batch->tasks).push_back(std::move(task));
+  }
+  queue_.erase(std::remove(queue_.begin(), scan_end, nullptr), scan_end);
+  UpdateQueueDelay(now);
+  if (batch->tasks.empty()) return abandoned_tasks;
+  batch_counter_.Increment();
+  task_counter_.Increment(batch->tasks.size());
+
+  // Parts share no score threshold, so the split yields to the batches that are waiting.
+  const size_t max_part_count = exact ? thread_count_ / (1 + queue_.size() / max_batch_size) : 1;
+  std::vector<std::vector<bool>> masks(1);
+  if (max_part_count > 1) masks = SplitShards(batch->tasks, max_part_count);
+  batch->remaining_part_count = masks.size();
+  batch->task_share = static_cast<double>(batch->tasks.size()) / masks.size();
+  for (std::vector<bool>& mask : masks) parts_.push_back({batch, std::move(mask)});
+  return abandoned_tasks;
+}
+
+void SearchPool::SearchPart(const Part& part, TaskSearcher& searcher) {
+  Batch& batch = *part.batch;
+  auto results = searcher.SearchTasks(batch.tasks, part.shard_mask);
+  {
+    const std::lock_guard lock(batch.mutex);
+    for (size_t i = 0; i < results.size(); ++i) MergeResult(std::move(results[i]), *batch.tasks[i]);
+    if (--batch.remaining_part_count > 0) return;
+  }
+  on_finished_(std::move(batch.tasks));
+}
+
+}  // namespace lockstep::node

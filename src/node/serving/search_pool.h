@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "common/metrics.h"
+#include "node/core/admission_control.h"
+#include "node/serving/search_task.h"
+
+namespace lockstep::node {
+
+// The threads that run long searches, and the short ones for which a connection's own thread had no
+// time. A thread takes what has accumulated as one batch and never waits for more. An exact batch
+// is split by segment among the threads, so that it reads each segment once. Thread-safe.
+class SearchPool {
+ public:
+  static constexpr size_t kMaxExactBatchSize = 128;
+  static constexpr size_t kMaxIvfBatchSize = 16;
+
+  // Receives finished tasks, on a pool thread.
+  using Callback = std::function<void(std::vector<TaskPointer>)>;
+
+  SearchPool(size_t thread_count, const FaultInjector& faults, Callback on_finished);
+  // Discards the queued tasks.
+  ~SearchPool();
+
+  // Takes the admitted tasks out of `tasks`. Those that remain are finished as OVERLOADED.
+  void SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now);
+
+  // The age of the oldest queued task when the queue last changed.
+  Duration GetQueueDelay() const { return queue_delay_.load(std::memory_order_relaxed); }
+
+ private:
+  struct Batch;
+  struct Part {
+    std::shared_ptr<Batch> batch;
+    // Empty for all shards.
+    std::vector<bool> shard_mask;
+  };
+
+  // Requires `mutex_`.
+  void UpdateQueueDelay(TimePoint now);
+  void RunThread();
+  // Requires `mutex_`. Moves a batch from `queue_` to `parts_`, and returns the abandoned tasks.
+  std::vector<TaskPointer> FormBatch(TimePoint now);
+  void SearchPart(const Part& part, TaskSearcher& searcher);
+
+  const size_t thread_count_;
+  const FaultInjector& faults_;
+  const Callback on_finished_;
+  std::atomic<Duration> queue_delay_{};
+  prometheus::Counter& batch_counter_ =
+      GetCounter("lockstep_node_pool_batches_total", "Batches that the search pool ran.");
+  prometheus::Counter& task_counter_ = GetCounter("lockstep_node_pool_sub_queries_total",
+                                                  "Sub-queries in the search pool's batches.");
+
+  std::mutex mutex_;
+  std::condition_variable work_available_;
+  AdmissionControl admission_;
+  std::deque<TaskPointer> queue_;
+  size_t queued_bytes_ = 0;
+  std::deque<Part> parts_;
+  bool stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace lockstep::node

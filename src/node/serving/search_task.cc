@@ -1,0 +1,210 @@
+#include "node/serving/search_task.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "index/ivf/plan.h"
+#include "index/score.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
+// About 200 microseconds at the memory bandwidth of one core.
+constexpr uint64_t kShortScanBytes = 2 << 20;
+constexpr uint32_t kShortSearchLimit = 1000;
+constexpr Duration kUseTimeResolution = std::chrono::milliseconds(10);
+
+template <typename Value>
+std::span<const Value> MakeSpan(const google::protobuf::RepeatedField<Value>& values) {
+  return {values.data(), static_cast<size_t>(values.size())};
+}
+
+bool IsResident(const ServedVersion* version, uint32_t shard) {
+  return version != nullptr && shard < version->replicas.size() && version->replicas[shard];
+}
+
+// A repeated shard would return its hits twice.
+bool AreShardsValid(std::span<const uint32_t> shards, size_t shard_count) {
+  if (shards.empty() || std::ranges::max(shards) >= shard_count) return false;
+  if (std::ranges::adjacent_find(shards, std::greater_equal()) == shards.end()) return true;
+  std::vector<uint32_t> sorted_shards(shards.begin(), shards.end());
+  std::ranges::sort(sorted_shards);
+  return std::ranges::adjacent_find(sorted_shards) == sorted_shards.end();
+}
+
+bool IsSearchValid(const internal::SubQuery& query, const index::Schema& schema) {
+  return query.limit() >= 1 && query.limit() <= index::kMaxK &&
+         static_cast<uint32_t>(query.vector_size()) == schema.dimension &&
+         index::ValidateVector(schema.metric, MakeSpan(query.vector())).ok() &&
+         !std::isnan(query.minimum_score()) && std::ranges::is_sorted(query.exclude_ids());
+}
+
+internal::SubReplyCode ClassifyTask(const SearchTask& task) {
+  const internal::SubQuery& query = task.query;
+  if (task.version == nullptr) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
+  if (!AreShardsValid(MakeSpan(query.shards()), task.version->replicas.size())) {
+    return internal::SUB_REPLY_CODE_INVALID;
+  }
+  for (const uint32_t shard : query.shards()) {
+    if (!IsResident(task.version, shard)) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
+  }
+  if (query.has_lookup_id()) return internal::SUB_REPLY_CODE_OK;
+  return IsSearchValid(query, task.version->loaded->schema) ? internal::SUB_REPLY_CODE_UNSPECIFIED
+                                                            : internal::SUB_REPLY_CODE_INVALID;
+}
+
+// Writes rarely, because all query threads read this cache line.
+void RecordUse(const LoadedVersion& version, TimePoint now) {
+  if (now - version.last_use_time.load() > kUseTimeResolution) version.last_use_time = now;
+}
+
+void FillItemVector(const SearchTask& task, internal::SubReply& reply) {
+  for (const uint32_t shard : task.query.shards()) {
+    const index::Segment& segment = *task.version->replicas[shard]->segment;
+    if (const auto row = segment.FindRow(task.query.lookup_id())) {
+      const std::span<const float> vector = segment.GetVector(*row);
+      reply.mutable_item_vector()->Add(vector.begin(), vector.end());
+      return;
+    }
+  }
+}
+
+void FillHits(const index::SearchResult& result, internal::SubReply& reply) {
+  const int hit_count = static_cast<int>(result.hits.size());
+  reply.set_truncated(result.truncated);
+  if (hit_count == 0) return;
+  reply.mutable_ids()->Reserve(hit_count);
+  reply.mutable_scores()->Reserve(hit_count);
+  std::ranges::transform(result.hits, reply.mutable_ids()->AddNAlreadyReserved(hit_count),
+                         &index::Hit::id);
+  std::ranges::transform(result.hits, reply.mutable_scores()->AddNAlreadyReserved(hit_count),
+                         &index::Hit::score);
+}
+
+index::SearchQuery MakeSearchQuery(const SearchTask& task,
+                                   std::span<const index::Segment* const> segments) {
+  const internal::SubQuery& query = task.query;
+  index::SearchQuery search{.segments = segments,
+                            .vector = MakeSpan(query.vector()),
+                            .plan = query.plan(),
+                            .limit = query.limit(),
+                            .filter = query.has_filter() ? &task.filter : nullptr,
+                            .exclude_ids = MakeSpan(query.exclude_ids()),
+                            .blocked_ids = task.catalog->blocklist->ids};
+  if (const auto& id_set = task.catalog->blocklist->id_set) search.blocked_id_set = &*id_set;
+  if (query.has_minimum_score()) search.minimum_score = query.minimum_score();
+  return search;
+}
+
+}  // namespace
+
+void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimePoint now) {
+  const internal::SubQuery& query = task.query;
+  task.receive_time = now;
+  task.deadline = now + (query.timeout_microseconds() == 0
+                             ? kDefaultTimeout
+                             : std::chrono::microseconds(query.timeout_microseconds()));
+  task.cancelled.store(false, std::memory_order_relaxed);
+  task.result = {};
+  task.catalog = std::move(catalog);
+  task.version =
+      task.catalog->blocklist ? task.catalog->FindVersion(query.manifest_digest()) : nullptr;
+  if (task.version != nullptr) RecordUse(*task.version->loaded, now);
+  task.code = ClassifyTask(task);
+  if (!query.has_filter()) return;
+  const v1::TagFilter& filter = query.filter();
+  task.filter = {.all_of = {filter.all_of().begin(), filter.all_of().end()},
+                 .any_of = {filter.any_of().begin(), filter.any_of().end()},
+                 .none_of = {filter.none_of().begin(), filter.none_of().end()}};
+  // Every segment looks up each tag, which is faster in this order.
+  std::ranges::sort(task.filter.any_of);
+  std::ranges::sort(task.filter.none_of);
+}
+
+bool FinishIfAbandoned(SearchTask& task, TimePoint now) {
+  if (!task.cancelled.load(std::memory_order_relaxed) && now <= task.deadline) return false;
+  task.code = internal::SUB_REPLY_CODE_DEADLINE_EXCEEDED;
+  return true;
+}
+
+uint64_t CountScanBytes(const SearchTask& task) {
+  uint64_t row_count = 0;
+  for (const uint32_t shard : task.query.shards()) {
+    row_count += task.version->replicas[shard]->segment->GetRowCount();
+  }
+  return row_count * task.version->loaded->schema.dimension;
+}
+
+bool IsShortSearch(const SearchTask& task) {
+  const LoadedVersion& version = *task.version->loaded;
+  if (task.query.limit() > kShortSearchLimit) return false;
+  // The size of a plan follows the number of cells that it scans.
+  if (version.schema.type == index::IndexType::kIvf && index::HasProbes(task.query.plan()) &&
+      task.query.plan().size() <= 2 * version.max_warm_up_plan_bytes) {
+    return true;
+  }
+  return CountScanBytes(task) <= kShortScanBytes;
+}
+
+void MergeResult(absl::StatusOr<index::SearchResult> result, SearchTask& task) {
+  if (!result.ok() || task.code == internal::SUB_REPLY_CODE_INVALID) {
+    task.code = internal::SUB_REPLY_CODE_INVALID;
+    return;
+  }
+  if (!task.IsFinished()) {
+    task.code = internal::SUB_REPLY_CODE_OK;
+    task.result = *std::move(result);
+    return;
+  }
+  std::vector<index::Hit> hits(task.result.hits.size() + result->hits.size());
+  std::ranges::merge(task.result.hits, result->hits, hits.begin(), index::RanksBefore);
+  task.result.truncated |= result->truncated || hits.size() > task.query.limit();
+  hits.resize(std::min<size_t>(hits.size(), task.query.limit()));
+  task.result.hits = std::move(hits);
+}
+
+void FillReply(const SearchTask& task, internal::SubReply& reply) {
+  reply.set_request_id(task.query.request_id());
+  reply.set_code(task.code);
+  if (task.code == internal::SUB_REPLY_CODE_NOT_RESIDENT) {
+    for (const uint32_t shard : task.query.shards()) {
+      if (!IsResident(task.version, shard)) reply.add_absent_shards(shard);
+    }
+  }
+  if (task.code != internal::SUB_REPLY_CODE_OK) return;
+  reply.set_manifest_digest(task.version->loaded->digest);
+  *reply.mutable_shards() = task.query.shards();
+  if (task.query.has_lookup_id()) return FillItemVector(task, reply);
+  reply.set_blocklist_fingerprint(
+      cluster::GetBlocklistFingerprint(task.catalog->blocklist->digest));
+  FillHits(task.result, reply);
+}
+
+std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
+    std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask) {
+  size_t shard_count = 0;
+  for (const TaskPointer& task : tasks) shard_count += task->query.shards_size();
+  segments_.clear();
+  // The queries point into `segments_`, which therefore must not reallocate.
+  segments_.reserve(shard_count);
+  queries_.clear();
+  const bool has_faults = faults_.HasFaults();
+  const TimePoint now = has_faults ? Clock::now() : TimePoint();
+  double cold_slowdown_sum = 0;
+  for (const TaskPointer& task : tasks) {
+    const size_t first_index = segments_.size();
+    for (const uint32_t shard : task->query.shards()) {
+      if (!shard_mask.empty() && !shard_mask[shard]) continue;
+      const Replica& replica = *task->version->replicas[shard];
+      segments_.push_back(replica.segment);
+      if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now);
+    }
+    queries_.push_back(MakeSearchQuery(*task, std::span(segments_).subspan(first_index)));
+  }
+  const SlowdownScope slowdown(faults_.GetNodeSlowdown() * cold_slowdown_sum /
+                               std::max<size_t>(1, segments_.size()));
+  return searcher_.Search(queries_, tasks.front()->version->loaded->quantizer.get());
+}
+
+}  // namespace lockstep::node

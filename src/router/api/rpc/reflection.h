@@ -1,0 +1,15 @@
+#pragma once
+
+#include <google/protobuf/descriptor.h>
+
+#include <vector>
+
+#include "router/api/rpc/session.h"
+
+namespace lockstep::router::rpc {
+
+// Adds gRPC's reflection protocol, which describes `services` to tools such as grpcurl.
+void AddReflectionMethods(const std::vector<const google::protobuf::ServiceDescriptor*>& services,
+                          MethodTable& methods);
+
+}  // namespace lockstep::router::rpc

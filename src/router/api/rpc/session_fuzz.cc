@@ -1,0 +1,79 @@
+// Sends arbitrary bytes as the body of each kind of call, and then as HTTP/2 frames.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "lockstep/v1/search.pb.h"
+#include "router/api/rpc/reflection.h"
+#include "router/api/rpc/session.h"
+#include "router/core/request_checks.h"
+
+namespace lockstep::router::rpc {
+namespace {
+
+std::shared_ptr<const MethodTable> MakeMethods() {
+  MethodTable methods;
+  methods["/search"].handler = [](const Request& request) -> absl::Status {
+    v1::SearchRequest search;
+    LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, search));
+    LOCKSTEP_RETURN_IF_ERROR(ValidateRequest(search));
+    request.call.SendResponse(search);
+    return absl::OkStatus();
+  };
+  AddReflectionMethods({v1::SearchRequest::descriptor()->file()->service(0)}, methods);
+  return std::make_shared<const MethodTable>(std::move(methods));
+}
+
+std::string MakeFrame(char type, char flags, char stream_id, const std::string& payload) {
+  const std::string header = {0,
+                              static_cast<char>(payload.size() >> 8),
+                              static_cast<char>(payload.size()),
+                              type,
+                              flags,
+                              0,
+                              0,
+                              0,
+                              stream_id};
+  return header + payload;
+}
+
+std::string MakeHeaderBlock(const std::string& path, const std::string& timeout) {
+  const std::vector<std::pair<std::string, std::string>> headers = {
+      {":method", "POST"}, {":scheme", "http"},       {":authority", "router"},
+      {":path", path},     {"grpc-timeout", timeout}, {"content-type", "application/grpc"}};
+  std::string block;
+  for (const auto& [name, value] : headers) {
+    block += fmt::format("{}{:c}{}{:c}{}", '\0', name.size(), name, value.size(), value);
+  }
+  return block;
+}
+
+void RunSession(FuzzedDataProvider& input) {
+  static const std::shared_ptr<const MethodTable> methods = MakeMethods();
+  const auto session = std::make_shared<Session>(methods, [] {});
+  const auto exchange_bytes = [&](const std::string& bytes) {
+    std::string output;
+    return session->ReceiveBytes(bytes, {}).ok() && session->TakeOutput(output, 1 << 20).ok();
+  };
+  LOCKSTEP_CHECK(exchange_bytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + MakeFrame(4, 0, 0, "")));
+  char stream_id = 1;
+  for (const auto& [path, method] : *methods) {
+    std::string call =
+        MakeFrame(1, 4, stream_id, MakeHeaderBlock(path, input.ConsumeRandomLengthString(12)));
+    for (const bool is_last : {false, input.ConsumeBool()}) {
+      call += MakeFrame(0, static_cast<char>(is_last), stream_id,
+                        input.ConsumeRandomLengthString(1000));
+    }
+    if (!exchange_bytes(call)) return;
+    stream_id += 2;
+  }
+  exchange_bytes(input.ConsumeRemainingBytesAsString());
+}
+
+}  // namespace
+}  // namespace lockstep::router::rpc
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  lockstep::router::rpc::RunSession(input);
+  return 0;
+}

@@ -1,0 +1,43 @@
+// The source vectors of each version, against which answers are checked.
+
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "builder/input/row_source.h"
+#include "index/types.h"
+
+namespace lockstep::bench {
+
+// The input of one `lockstep build`.
+struct CatalogPart {
+  std::shared_ptr<const builder::RowSource> vectors;
+  // Null for row numbers.
+  std::shared_ptr<const std::vector<uint64_t>> ids;
+  // Null for the default hash of the id.
+  std::shared_ptr<const std::vector<uint64_t>> shard_assignment;
+  // Per shard: whether the version takes that shard's rows from this part.
+  std::vector<bool> included_shards;
+};
+
+struct Catalog {
+  std::string space;
+  index::Metric metric = index::Metric::kDot;
+  index::IndexType index_type = index::IndexType::kExact;
+  uint32_t shard_count = 0;
+  // One part, and one more for each refresh.
+  std::vector<CatalogPart> parts;
+};
+
+using CatalogsByVersion = std::map<std::string, Catalog>;
+
+// Reads the JSON file that docs/load-testing.md describes. Paths in it are relative to its
+// directory.
+absl::StatusOr<CatalogsByVersion> ReadCatalogs(const std::filesystem::path& path);
+
+}  // namespace lockstep::bench

@@ -1,0 +1,187 @@
+#include "tools/bench/load_generator.h"
+
+#include <cmath>
+#include <thread>
+
+#include "common/process.h"
+#include "tools/bench/outcome_collector.h"
+#include "tools/bench/report.h"
+#include "tools/bench/request_log.h"
+
+namespace lockstep::bench {
+namespace {
+
+constexpr double kCallsPerSecondPerClient = 5000;
+constexpr Duration kConnectTimeout = std::chrono::milliseconds(500);
+// A progress line waits this long for the replies of its interval.
+constexpr Duration kProgressDelay = std::chrono::milliseconds(250);
+
+// Sends one client's share of the load. The destructor waits for the replies.
+class Sender {
+ public:
+  Sender(const LoadOptions& options, const QuerySet& queries, uint32_t index,
+         std::function<void(const QueryOutcome&)> on_outcome)
+      : options_(options),
+        queries_(queries),
+        on_outcome_(std::move(on_outcome)),
+        client_(options.client) {
+    std::seed_seq seed{options.seed, options.seed >> 32, uint64_t{index}};
+    random_.seed(seed);
+  }
+
+  void WaitForConnections() { client_.WaitForConnections(kConnectTimeout); }
+
+  void SendCalls(double call_rate, TimePoint start_time, const std::stop_token& stop_token) {
+    SetThreadName("bench-sender");
+    ArrivalProcess arrivals(call_rate, options_.bursts);
+    for (Duration offset = arrivals.DrawArrival(random_); offset < options_.duration;
+         offset = arrivals.DrawArrival(random_)) {
+      const Duration delay = start_time + offset - Clock::now();
+      if (delay > Duration::zero()) SleepFor(delay, stop_token);
+      if (stop_token.stop_requested()) return;
+      if (options_.batch_size == 1) {
+        SendSearch(start_time + offset);
+      } else {
+        SendBatchSearch(start_time + offset);
+      }
+    }
+  }
+
+ private:
+  v1::SearchRequest MakeRequest(const QueryKey& query) const {
+    v1::SearchRequest request;
+    request.set_k(options_.k);
+    request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(options_.timeout).count());
+    for (const SpaceQueries& space : queries_.ListSpaces()) {
+      const std::vector<float> values = space.GetVector(query);
+      v1::QueryVector& vector = *request.add_vectors();
+      vector.set_space(space.space);
+      vector.mutable_values()->Add(values.begin(), values.end());
+    }
+    return request;
+  }
+
+  void SendSearch(TimePoint scheduled_time) {
+    const QueryKey query = queries_.DrawQuery(random_);
+    client_.StartSearch(MakeRequest(query), [=, this](const auto& reply) {
+      on_outcome_({query, reply.min_epoch, scheduled_time, Clock::now(), reply.info,
+                   reply.response.status(), reply.response.ok() ? &*reply.response : nullptr});
+    });
+  }
+
+  void SendBatchSearch(TimePoint scheduled_time) {
+    std::vector<QueryKey> queries(options_.batch_size);
+    v1::BatchSearchRequest request;
+    for (QueryKey& query : queries) {
+      query = queries_.DrawQuery(random_);
+      *request.add_requests() = MakeRequest(query);
+    }
+    client_.StartBatchSearch(std::move(request), [=, this](const auto& reply) {
+      const TimePoint end_time = Clock::now();
+      absl::Status status = reply.response.status();
+      if (status.ok() && std::cmp_not_equal(reply.response->responses_size(), queries.size())) {
+        status = absl::DataLossError(fmt::format("{} responses to {} requests",
+                                                 reply.response->responses_size(), queries.size()));
+      }
+      for (size_t index = 0; index < queries.size(); ++index) {
+        on_outcome_({queries[index], reply.min_epoch, scheduled_time, end_time, reply.info, status,
+                     status.ok() ? &reply.response->responses(index) : nullptr});
+      }
+    });
+  }
+
+  const LoadOptions& options_;
+  const QuerySet& queries_;
+  std::function<void(const QueryOutcome&)> on_outcome_;
+  std::mt19937_64 random_;
+  client::SearchClient client_;
+};
+
+void ReportProgress(const LoadOptions& options, const OutcomeCollector& collector,
+                    TimePoint start_time, const std::stop_token& stop_token) {
+  const Duration interval = collector.GetIntervalDuration();
+  for (int64_t index = 0; (index + 1) * interval <= options.duration; ++index) {
+    const TimePoint report_time = start_time + (index + 1) * interval + kProgressDelay;
+    if (!SleepFor(report_time - Clock::now(), stop_token)) return;
+    options.on_progress(FormatIntervalLine(collector.GetInterval(index),
+                                           ToSeconds(index * interval), ToSeconds(interval)));
+  }
+}
+
+std::deque<Sender> ConnectSenders(const LoadOptions& options, const QuerySet& queries,
+                                  const std::function<void(const QueryOutcome&)>& on_outcome) {
+  const uint32_t client_count =
+      options.client_count > 0
+          ? options.client_count
+          : std::ceil(options.qps / options.batch_size / kCallsPerSecondPerClient);
+  std::deque<Sender> senders;
+  for (uint32_t index = 0; index < client_count; ++index) {
+    senders.emplace_back(options, queries, index, on_outcome).WaitForConnections();
+  }
+  return senders;
+}
+
+// Returns the duration of the load.
+Duration RunSenders(const LoadOptions& options, std::deque<Sender>& senders,
+                    const OutcomeCollector& collector, TimePoint start_time,
+                    const std::stop_token& stop_token) {
+  const double call_rate = options.qps / options.batch_size / senders.size();
+  std::vector<std::jthread> threads;
+  threads.reserve(senders.size());
+  for (Sender& sender : senders) {
+    threads.emplace_back([&] { sender.SendCalls(call_rate, start_time, stop_token); });
+  }
+  if (options.on_progress) ReportProgress(options, collector, start_time, stop_token);
+  threads.clear();
+  if (!stop_token.stop_requested()) return options.duration;
+  return std::clamp(Clock::now() - start_time, Duration::zero(), options.duration);
+}
+
+double GetUnixTime() { return ToSeconds(std::chrono::system_clock::now().time_since_epoch()); }
+
+}  // namespace
+
+absl::StatusOr<RunResult> RunLoad(const LoadOptions& options, const QuerySet& queries,
+                                  const CatalogsByVersion& catalogs,
+                                  const std::stop_token& stop_token) {
+  std::unique_ptr<RequestLog> request_log;
+  if (!options.request_log_path.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(request_log,
+                              RequestLog::Create(options.request_log_path, queries,
+                                                 options.client.router_addresses, options.k));
+  }
+  std::optional<OutcomeCollector> collector;
+  const auto record_outcome = [&](const QueryOutcome& outcome) {
+    collector->AddOutcome(outcome);
+    if (request_log) request_log->WriteOutcome(outcome);
+  };
+
+  std::deque<Sender> senders = ConnectSenders(options, queries, record_outcome);
+
+  const double now = GetUnixTime();
+  const double start_unix_time = options.start_time.value_or(now);
+  if (start_unix_time < now) {
+    return absl::InvalidArgumentError(fmt::format("the start time {:.3f} passed {:.3f} s ago",
+                                                  start_unix_time, now - start_unix_time));
+  }
+  const TimePoint start_time = Clock::now() + FromSeconds(start_unix_time - now);
+  const Duration start_cpu_time = GetProcessCpuTime();
+  collector.emplace(options, queries, start_time);
+  const Duration duration = RunSenders(options, senders, *collector, start_time, stop_token);
+  senders.clear();
+
+  RunResult result = collector->GetResult();
+  result.start_time = start_unix_time;
+  result.duration_seconds = ToSeconds(duration);
+  result.offered_qps = options.qps;
+  result.cpu_seconds = ToSeconds(GetProcessCpuTime() - start_cpu_time);
+  if (request_log) LOCKSTEP_RETURN_IF_ERROR(request_log->FlushFile());
+  if (!catalogs.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const CheckResult checks,
+                              CheckSamples(collector->ListSamples(), queries, catalogs, options.k));
+    result.checks.MergeFrom(checks);
+  }
+  return result;
+}
+
+}  // namespace lockstep::bench

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <mutex>
+
+#include "tools/bench/answer_sampler.h"
+#include "tools/bench/load_generator.h"
+#include "tools/bench/query_outcome.h"
+
+namespace lockstep::bench {
+
+// Checks, counts and samples the outcomes of a run. Thread-safe.
+class OutcomeCollector {
+ public:
+  // `options` and `queries` must outlive the collector.
+  OutcomeCollector(const LoadOptions& options, const QuerySet& queries, TimePoint start_time);
+
+  void AddOutcome(const QueryOutcome& outcome);
+
+  // 1 s, or the window if that is not a whole number of seconds.
+  Duration GetIntervalDuration() const { return interval_duration_; }
+  IntervalResult GetInterval(size_t index) const;
+  // Fills the intervals and the checks.
+  RunResult GetResult() const;
+  std::vector<SampledAnswer> ListSamples() const;
+
+ private:
+  const LoadOptions& options_;
+  const QuerySet& queries_;
+  const TimePoint start_time_;
+  const Duration interval_duration_;
+
+  mutable std::mutex mutex_;
+  RunResult result_;
+  ConsistencyChecker consistency_checker_;
+  AnswerSampler sampler_;
+};
+
+}  // namespace lockstep::bench

@@ -1,0 +1,72 @@
+#include "tools/bench/request_log.h"
+
+#include <nlohmann/json.hpp>
+
+#include "absl/strings/escaping.h"
+
+namespace lockstep::bench {
+namespace {
+
+template <typename Array>
+std::string EncodeArray(const Array& array) {
+  return absl::Base64Escape(
+      {reinterpret_cast<const char*>(array.data()), array.size() * sizeof(*array.data())});
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<RequestLog>> RequestLog::Create(
+    const std::string& path, const QuerySet& queries, std::vector<std::string> router_addresses,
+    uint32_t k) {
+  std::unique_ptr<RequestLog> log(new RequestLog());
+  log->path_ = path;
+  log->queries_ = &queries;
+  log->router_addresses_ = std::move(router_addresses);
+  log->k_ = k;
+  log->clock_offset_ =
+      std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+  log->stream_.open(path);
+  if (!log->stream_) return MakeErrnoStatus(path);
+  return log;
+}
+
+void RequestLog::WriteOutcome(const QueryOutcome& outcome) {
+  const auto get_unix_time = [this](TimePoint time) {
+    return ToSeconds(time.time_since_epoch() + clock_offset_);
+  };
+  nlohmann::json record = {
+      {"scheduled_time", get_unix_time(outcome.scheduled_time)},
+      {"send_time", get_unix_time(outcome.call.send_time)},
+      {"end_time", get_unix_time(outcome.end_time)},
+      {"router", router_addresses_[outcome.call.router]},
+      {"hedge_count", outcome.call.hedge_count},
+      {"retry_count", outcome.call.retry_count},
+      {"k", k_},
+      {"min_epoch", outcome.min_epoch},
+      {"code", absl::StatusCodeToString(outcome.status.code())},
+      {"message", std::string(outcome.status.message())},
+  };
+  for (const SpaceQueries& queries : queries_->ListSpaces()) {
+    record["vectors"][queries.space] = EncodeArray(queries.GetVector(outcome.query));
+  }
+  if (const v1::SearchResponse* response = outcome.response) {
+    record["epoch"] = response->epoch();
+    record["version"] = response->version();
+    record["version_epoch"] = response->version_epoch();
+    record["space"] = response->space();
+    record["missing_shards"] = response->missing_shards();
+    record["ids"] = EncodeArray(response->ids());
+    record["scores"] = EncodeArray(response->scores());
+  }
+  const std::string line = record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const std::scoped_lock lock(mutex_);
+  stream_ << line << '\n';
+}
+
+absl::Status RequestLog::FlushFile() {
+  const std::scoped_lock lock(mutex_);
+  if (stream_.flush()) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("writing {} failed", path_));
+}
+
+}  // namespace lockstep::bench

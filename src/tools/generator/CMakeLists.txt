@@ -1,0 +1,1 @@
+lockstep_add_module(generator DEPENDENCIES lockstep_builder)

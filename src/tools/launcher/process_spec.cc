@@ -1,0 +1,20 @@
+#include "tools/launcher/process_spec.h"
+
+#include <array>
+
+namespace lockstep::launcher {
+
+std::string_view GetRoleName(Role role) {
+  constexpr std::array<std::string_view, 4> kNames = {"etcd", "controller", "router", "node"};
+  return kNames.at(static_cast<size_t>(role));
+}
+
+std::vector<std::string> ListGrpcAddresses(const std::vector<ProcessSpec>& specs, Role role) {
+  std::vector<std::string> addresses;
+  for (const ProcessSpec& spec : specs) {
+    if (spec.role == role) addresses.push_back(spec.grpc_address);
+  }
+  return addresses;
+}
+
+}  // namespace lockstep::launcher

@@ -1,0 +1,24 @@
+// The checks that a started cluster must pass before cluster.json is written.
+
+#pragma once
+
+#include <vector>
+
+#include "common/status.h"
+#include "lockstep/v1/admin.pb.h"
+#include "tools/launcher/process_spec.h"
+#include "tools/launcher/secrets.h"
+
+namespace lockstep::launcher {
+
+// Requests the process's readiness endpoint. Blocks for up to 2 s.
+absl::Status CheckProcessReadiness(const ProcessSpec& spec, const SecretPaths& secrets);
+
+// Fails unless `status` shows every node and router of `specs` as live.
+absl::Status CheckMembership(const v1::ClusterStatus& status,
+                             const std::vector<ProcessSpec>& specs);
+
+// Returns whether the active version, if any, has its floor of serving replicas of every shard.
+bool IsActiveVersionServing(const v1::ClusterStatus& status);
+
+}  // namespace lockstep::launcher
