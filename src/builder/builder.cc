@@ -14,17 +14,20 @@
 namespace lockstep::builder {
 namespace {
 
-absl::StatusOr<Draft> BuildAllShards(store::Store& store, const VersionOptions& version,
-                                     const BuildInput& input, uint64_t memory_limit_bytes) {
-  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft, CreateDraft(version, input, input.ids.size()));
+absl::StatusOr<ManifestBuilder> BuildAllShards(store::Store& store, const VersionOptions& version,
+                                               const BuildInput& input,
+                                               uint64_t memory_limit_bytes) {
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
+                            CreateManifestBuilder(version, input, input.ids.size()));
   LOCKSTEP_RETURN_IF_ERROR(
-      BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, draft));
-  return draft;
+      BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, builder));
+  return builder;
 }
 
 // Returns nothing, and logs the reason, if the version needs an exact index instead.
-absl::StatusOr<std::optional<Draft>> BuildIvfDraft(store::Store& store, const BuildOptions& options,
-                                                   const BuildInput& input) {
+absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& store,
+                                                              const BuildOptions& options,
+                                                              const BuildInput& input) {
   const VersionOptions& version = options.version;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, OpenVectorFile(version.queries_file));
   if (queries->GetRowCount() < kMinCalibrationQueryCount) {
@@ -33,22 +36,22 @@ absl::StatusOr<std::optional<Draft>> BuildIvfDraft(store::Store& store, const Bu
         version.queries_file, queries->GetRowCount(), kMinCalibrationQueryCount);
     return std::nullopt;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
-  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateDraft(store, draft));
-  if (calibration.beats_exact) return draft;
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateVersion(store, builder));
+  if (calibration.beats_exact) return builder;
   spdlog::warn("ivf cannot beat exact on this catalog at recall {}; building an exact index",
                version.target_recall);
   return std::nullopt;
 }
 
-absl::Status VerifyRefreshRecall(store::Store& store, Draft& draft) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateDraft(store, draft));
+absl::Status VerifyRefreshRecall(store::Store& store, ManifestBuilder& builder) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateVersion(store, builder));
   if (calibration.meets_gates) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("with the quantizer of base \"{}\", the refresh cannot reach recall {}; "
                   "build a full version",
-                  draft.manifest.base_name(), draft.manifest.recall().target()));
+                  builder.manifest.base_name(), builder.manifest.recall().target()));
 }
 
 }  // namespace
@@ -63,13 +66,14 @@ absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
                             LoadBuildInput(options.files, version.shard_count));
   if (version.index_type == index::IndexType::kIvf) {
-    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<Draft> draft, BuildIvfDraft(store, options, input));
-    if (draft.has_value()) return PublishDraft(store, *draft);
+    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ManifestBuilder> builder,
+                              BuildIvfShards(store, options, input));
+    if (builder.has_value()) return PublishVersion(store, *builder);
     version.index_type = index::IndexType::kExact;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
-  return PublishDraft(store, draft);
+  return PublishVersion(store, builder);
 }
 
 absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
@@ -84,15 +88,15 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
                             LoadBuildInput(options.files, base.manifest.segments_size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft, LoadDraft(store, base.manifest));
-  draft.manifest.set_name(options.version.name);
-  draft.manifest.set_base_name(base.manifest.name());
-  draft.manifest.set_base_manifest_digest(base.blob.digest());
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
+  builder.manifest.set_name(options.version.name);
+  builder.manifest.set_base_name(base.manifest.name());
+  builder.manifest.set_base_manifest_digest(base.blob.digest());
   LOCKSTEP_RETURN_IF_ERROR(
-      CheckRefresh(store, base.manifest, draft.manifest, input, shards, trust_space));
-  LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, draft));
-  if (draft.quantizer != nullptr) LOCKSTEP_RETURN_IF_ERROR(VerifyRefreshRecall(store, draft));
-  return PublishDraft(store, draft);
+      CheckRefresh(store, base.manifest, builder.manifest, input, shards, trust_space));
+  LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));
+  if (builder.quantizer != nullptr) LOCKSTEP_RETURN_IF_ERROR(VerifyRefreshRecall(store, builder));
+  return PublishVersion(store, builder);
 }
 
 }  // namespace lockstep::builder

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "builder/draft.h"
 #include "builder/input/build_input.h"
+#include "builder/manifest_builder.h"
 #include "common/status.h"
 #include "manifest/manifest.h"
 #include "store/store.h"

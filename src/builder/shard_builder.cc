@@ -30,8 +30,9 @@ uint64_t EstimateShardBytes(const BuildInput& input, uint32_t shard) {
 }
 
 // Scores every row, so that the answers do not depend on the index that they later test.
-internal::SegmentAnswers ComputeExpectedAnswers(const index::Segment& segment, const Draft& draft) {
-  const index::MatrixView queries = draft.GetQueries();
+internal::SegmentAnswers ComputeExpectedAnswers(const index::Segment& segment,
+                                                const ManifestBuilder& builder) {
+  const index::MatrixView queries = builder.GetQueries();
   const index::ScoreFunction compute_score =
       index::GetScoreFunction(segment.GetSchema().metric, index::GetInstructionSet());
   std::vector<std::vector<index::Hit>> best_hits(
@@ -42,7 +43,7 @@ internal::SegmentAnswers ComputeExpectedAnswers(const index::Segment& segment, c
                            compute_score(queries.GetRow(query).data(),
                                          segment.GetVector(row).data(), queries.dimension)};
       std::vector<index::Hit>& hits = best_hits[query];
-      if (hits.size() == draft.samples.answer_k()) {
+      if (hits.size() == builder.samples.answer_k()) {
         if (!index::RanksBefore(hit, hits.back())) continue;
         hits.pop_back();
       }
@@ -65,21 +66,22 @@ std::span<float> ViewFloats(PageBuffer& buffer) {
           buffer.GetBytes().size() / sizeof(float)};
 }
 
-absl::StatusOr<PageBuffer> EncodeSegment(const BuildInput& input, const Draft& draft,
+absl::StatusOr<PageBuffer> EncodeSegment(const BuildInput& input, const ManifestBuilder& builder,
                                          uint32_t shard, PageBuffer vectors) {
   const std::vector<uint32_t>& rows = input.shard_rows[shard];
   std::vector<uint64_t> ids(rows.size());
   std::ranges::transform(rows, ids.begin(), [&](uint32_t row) { return input.ids[row]; });
   const index::RowTags tags = input.tags ? SelectRowTags(*input.tags, rows) : index::RowTags{};
-  return index::BuildSegment({.schema = manifest::GetSchema(draft.manifest),
+  return index::BuildSegment({.schema = manifest::GetSchema(builder.manifest),
                               .shard = shard,
                               .ids = ids,
-                              .vectors = {ViewFloats(vectors), draft.manifest.dimension()},
+                              .vectors = {ViewFloats(vectors), builder.manifest.dimension()},
                               .tags = &tags,
-                              .quantizer = draft.quantizer.get()});
+                              .quantizer = builder.quantizer.get()});
 }
 
-absl::StatusOr<internal::SegmentReference> PutSegmentBlobs(store::Store& store, const Draft& draft,
+absl::StatusOr<internal::SegmentReference> PutSegmentBlobs(store::Store& store,
+                                                           const ManifestBuilder& builder,
                                                            const index::Segment& segment,
                                                            std::string_view segment_bytes) {
   internal::SegmentReference reference;
@@ -93,30 +95,32 @@ absl::StatusOr<internal::SegmentReference> PutSegmentBlobs(store::Store& store, 
   LOCKSTEP_ASSIGN_OR_RETURN(
       *reference.mutable_fingerprint(),
       store::PutBlob(store, manifest::ComputeFingerprint(segment).SerializeAsString()));
-  if (draft.quantizer != nullptr) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string evidence,
-                              index::CollectEvidence(segment, *draft.quantizer, draft.GetQueries(),
-                                                     draft.manifest.segments_size()));
+  if (builder.quantizer != nullptr) {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::string evidence,
+        index::CollectEvidence(segment, *builder.quantizer, builder.GetQueries(),
+                               builder.manifest.segments_size()));
     LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_evidence(), store::PutBlob(store, evidence));
   }
   return reference;
 }
 
-// Writes only the elements of `draft` that belong to `shard`, so shards can be built concurrently.
+// Writes only the elements of `builder` that belong to `shard`, so shards can be built
+// concurrently.
 absl::Status BuildShard(store::Store& store, const BuildInput& input, uint32_t shard,
-                        PageBuffer vectors, Draft& draft) {
+                        PageBuffer vectors, ManifestBuilder& builder) {
   LOCKSTEP_ASSIGN_OR_RETURN(const PageBuffer bytes,
-                            EncodeSegment(input, draft, shard, std::move(vectors)));
+                            EncodeSegment(input, builder, shard, std::move(vectors)));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto segment, index::Segment::Open(bytes.GetBytes()));
-  *draft.samples.mutable_segment_answers(shard) = ComputeExpectedAnswers(*segment, draft);
-  LOCKSTEP_ASSIGN_OR_RETURN(*draft.manifest.mutable_segments(shard),
-                            PutSegmentBlobs(store, draft, *segment, bytes.GetStringView()));
+  *builder.samples.mutable_segment_answers(shard) = ComputeExpectedAnswers(*segment, builder);
+  LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_segments(shard),
+                            PutSegmentBlobs(store, builder, *segment, bytes.GetStringView()));
   return absl::OkStatus();
 }
 
 absl::Status BuildGroup(store::Store& store, const BuildInput& input,
                         std::span<const uint32_t> shards, uint64_t working_bytes,
-                        ProgressBar& progress, Draft& draft) {
+                        ProgressBar& progress, ManifestBuilder& builder) {
   std::vector<PageBuffer> vectors;
   std::vector<GatherTarget> targets;
   uint64_t largest_shard_bytes = 1;
@@ -124,15 +128,15 @@ absl::Status BuildGroup(store::Store& store, const BuildInput& input,
     const std::vector<uint32_t>& rows = input.shard_rows[shard];
     LOCKSTEP_ASSIGN_OR_RETURN(
         vectors.emplace_back(),
-        PageBuffer::Allocate(rows.size() * draft.manifest.dimension() * sizeof(float)));
+        PageBuffer::Allocate(rows.size() * builder.manifest.dimension() * sizeof(float)));
     targets.push_back({rows, ViewFloats(vectors.back())});
     largest_shard_bytes = std::max(largest_shard_bytes, EstimateShardBytes(input, shard));
   }
   LOCKSTEP_RETURN_IF_ERROR(
-      GatherVectors(input, manifest::GetSchema(draft.manifest).metric, targets, &progress));
+      GatherVectors(input, manifest::GetSchema(builder.manifest).metric, targets, &progress));
   const auto build_shard = [&](size_t index) {
     const uint32_t shard = shards[index];
-    const absl::Status status = BuildShard(store, input, shard, std::move(vectors[index]), draft);
+    const absl::Status status = BuildShard(store, input, shard, std::move(vectors[index]), builder);
     progress.AddWork(kIndexingWork * input.shard_rows[shard].size());
     return AddContext(status, fmt::format("shard {}", shard));
   };
@@ -154,13 +158,13 @@ absl::Status CheckShardFits(const BuildInput& input, uint32_t shard) {
 
 absl::Status BuildShards(store::Store& store, const BuildInput& input,
                          std::span<const uint32_t> shards, uint64_t memory_limit_bytes,
-                         Draft& draft) {
+                         ManifestBuilder& builder) {
   uint64_t row_count = 0;
   for (const uint32_t shard : shards) {
     LOCKSTEP_RETURN_IF_ERROR(CheckShardFits(input, shard));
     row_count += input.shard_rows[shard].size();
   }
-  if (input.tags.has_value()) draft.manifest.set_has_tags(true);
+  if (input.tags.has_value()) builder.manifest.set_has_tags(true);
   ProgressBar progress("building segments", (1 + kIndexingWork) * row_count);
   const uint64_t group_limit_bytes = memory_limit_bytes / 2;
   while (!shards.empty()) {
@@ -172,7 +176,7 @@ absl::Status BuildShards(store::Store& store, const BuildInput& input,
              group_bytes + EstimateShardBytes(input, shards[group_size]) <= group_limit_bytes);
     LOCKSTEP_RETURN_IF_ERROR(BuildGroup(
         store, input, shards.first(group_size),
-        memory_limit_bytes - std::min(group_bytes, memory_limit_bytes), progress, draft));
+        memory_limit_bytes - std::min(group_bytes, memory_limit_bytes), progress, builder));
     shards = shards.subspan(group_size);
   }
   return absl::OkStatus();

@@ -19,21 +19,22 @@ TEST(ShardBuilderTest, ExpectedAnswersAreEachShardsTrueBestHits) {
   // Rounding gives many tied scores.
   for (const float value : MakeGaussianValues(600, 1)) version.values.push_back(std::round(value));
   const index::MatrixView items{version.values, version.dimension};
-  const Draft draft = LoadDraft(*store, BuildTestVersion(*store, version).manifest).value();
+  const ManifestBuilder builder =
+      LoadManifestBuilder(*store, BuildTestVersion(*store, version).manifest).value();
 
   for (uint32_t shard = 0; shard < version.shard_count; ++shard) {
-    const auto& answers = draft.samples.segment_answers(shard).answers();
+    const auto& answers = builder.samples.segment_answers(shard).answers();
     ASSERT_EQ(answers.size(), 8);
     for (int query = 0; query < answers.size(); ++query) {
       std::vector<index::Hit> expected;
       for (uint64_t id = 0; id < items.GetRowCount(); ++id) {
         if (manifest::GetDefaultShard(id, version.shard_count) != shard) continue;
         expected.push_back(
-            {id, index::ComputeScore(version.metric, draft.GetQueries().GetRow(query),
+            {id, index::ComputeScore(version.metric, builder.GetQueries().GetRow(query),
                                      items.GetRow(id))});
       }
       std::ranges::sort(expected, index::RanksBefore);
-      expected.resize(draft.samples.answer_k());
+      expected.resize(builder.samples.answer_k());
       std::vector<index::Hit> actual(answers[query].ids_size());
       for (size_t rank = 0; rank < actual.size(); ++rank) {
         actual[rank] = {answers[query].ids(rank), answers[query].scores(rank)};

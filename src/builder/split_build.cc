@@ -21,7 +21,7 @@ constexpr uint64_t kMaxRecordBytes = 16 << 20;
 struct LoadedPlan {
   std::string digest;
   uint64_t total_row_count = 0;
-  Draft draft;
+  ManifestBuilder builder;
 };
 
 std::string GetBuildDirectory(const std::string& name) {
@@ -57,13 +57,13 @@ absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name
   LOCKSTEP_RETURN_IF_ERROR(plan.status());
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(manifest::ValidateManifestHeader(plan->manifest()), GetPlanKey(name)));
-  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft, LoadDraft(store, plan->manifest()));
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, plan->manifest()));
   return LoadedPlan{ComputeDigest(plan->SerializeAsString()), plan->total_row_count(),
-                    std::move(draft)};
+                    std::move(builder)};
 }
 
 absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& plan) {
-  internal::Manifest& manifest = plan.draft.manifest;
+  internal::Manifest& manifest = plan.builder.manifest;
   std::vector<uint32_t> missing_shards;
   std::vector<uint32_t> untagged_shards;
   for (const uint32_t shard : ListAllShards(manifest.segments_size())) {
@@ -74,7 +74,7 @@ absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& 
     }
     LOCKSTEP_RETURN_IF_ERROR(part.status());
     *manifest.mutable_segments(shard) = part->segment();
-    *plan.draft.samples.mutable_segment_answers(shard) = part->answers();
+    *plan.builder.samples.mutable_segment_answers(shard) = part->answers();
     if (part->has_tags()) {
       manifest.set_has_tags(true);
     } else {
@@ -134,10 +134,10 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
                             LoadBuildInput(options.files, options.version.shard_count));
   internal::BuildPlan plan;
   plan.set_total_row_count(total_row_count.value_or(input.ids.size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(Draft draft,
-                            CreateDraft(options.version, input, plan.total_row_count()));
-  LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, draft));
-  *plan.mutable_manifest() = draft.manifest;
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
+                            CreateManifestBuilder(options.version, input, plan.total_row_count()));
+  LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
+  *plan.mutable_manifest() = builder.manifest;
   // Shards of an abandoned build of this name may come from other vectors, even with an equal plan.
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, options.version.name));
   return store.PutObject(GetPlanKey(options.version.name), FormatJson(plan),
@@ -147,7 +147,7 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list) {
   LOCKSTEP_ASSIGN_OR_RETURN(LoadedPlan plan, LoadPlan(store, options.version.name));
-  const internal::Manifest& manifest = plan.draft.manifest;
+  const internal::Manifest& manifest = plan.builder.manifest;
   if (!options.version.space.empty() && options.version.space != manifest.space()) {
     return absl::InvalidArgumentError(
         fmt::format("the space is \"{}\", but the build was prepared for space \"{}\"",
@@ -163,12 +163,12 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                     options.files.vectors, input.vectors->GetDimension(), manifest.dimension()));
   }
   LOCKSTEP_RETURN_IF_ERROR(
-      BuildShards(store, input, shards, options.memory_limit_bytes, plan.draft));
+      BuildShards(store, input, shards, options.memory_limit_bytes, plan.builder));
   return RunInParallel(shards.size(), [&](size_t index) {
     internal::BuildPart part;
     part.set_plan_digest(plan.digest);
     *part.mutable_segment() = manifest.segments(shards[index]);
-    *part.mutable_answers() = plan.draft.samples.segment_answers(shards[index]);
+    *part.mutable_answers() = plan.builder.samples.segment_answers(shards[index]);
     part.set_has_tags(input.tags.has_value());
     return store.PutObject(GetPartKey(options.version.name, shards[index]), FormatJson(part),
                            store::PutMode::kReplace);
@@ -183,17 +183,18 @@ absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
   }
   LOCKSTEP_RETURN_IF_ERROR(plan.status());
   LOCKSTEP_RETURN_IF_ERROR(AddParts(store, name, *plan));
-  LOCKSTEP_RETURN_IF_ERROR(CheckUniqueIds(store, plan->draft.manifest));
-  if (plan->draft.quantizer != nullptr) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckUniqueIds(store, plan->builder.manifest));
+  if (plan->builder.quantizer != nullptr) {
     LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
-                              CalibrateDraft(store, plan->draft));
+                              CalibrateVersion(store, plan->builder));
     if (!calibration.beats_exact) {
       return absl::FailedPreconditionError(fmt::format(
           "ivf cannot beat exact on this catalog at recall {}; repeat the build with --index exact",
-          plan->draft.manifest.recall().target()));
+          plan->builder.manifest.recall().target()));
     }
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(manifest::StoredManifest published, PublishDraft(store, plan->draft));
+  LOCKSTEP_ASSIGN_OR_RETURN(manifest::StoredManifest published,
+                            PublishVersion(store, plan->builder));
   // The plan goes first, so that a repeated call never finds it with only some of its shards.
   LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(GetPlanKey(name)));
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, name));

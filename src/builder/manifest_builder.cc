@@ -1,4 +1,4 @@
-#include "builder/draft.h"
+#include "builder/manifest_builder.h"
 
 #include <spdlog/spdlog.h>
 
@@ -47,9 +47,10 @@ absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& opt
                      manifest::SelectSample(input.ids, kExactSampleQueryCount));
 }
 
-absl::Status TrainDraftQuantizer(const BuildInput& input, uint64_t total_row_count, Draft& draft) {
-  const index::Schema schema = manifest::GetSchema(draft.manifest);
-  const uint32_t shard_count = draft.manifest.segments_size();
+absl::Status TrainVersionQuantizer(const BuildInput& input, uint64_t total_row_count,
+                                   ManifestBuilder& builder) {
+  const index::Schema schema = manifest::GetSchema(builder.manifest);
+  const uint32_t shard_count = builder.manifest.segments_size();
   const size_t row_count = index::GetTrainingRowCount(total_row_count, schema.dimension);
   if (input.ids.size() < row_count) {
     return absl::InvalidArgumentError(
@@ -60,10 +61,10 @@ absl::Status TrainDraftQuantizer(const BuildInput& input, uint64_t total_row_cou
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> values,
       ReadVectors(input, schema.metric, manifest::SelectSample(input.ids, row_count)));
-  LOCKSTEP_ASSIGN_OR_RETURN(draft.quantizer,
+  LOCKSTEP_ASSIGN_OR_RETURN(builder.quantizer,
                             index::TrainQuantizer({.schema = schema,
                                                    .rows = {values, schema.dimension},
-                                                   .queries = draft.GetQueries(),
+                                                   .queries = builder.GetQueries(),
                                                    .total_row_count = total_row_count,
                                                    .shard_count = shard_count}));
   return absl::OkStatus();
@@ -81,11 +82,12 @@ absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference&
 
 }  // namespace
 
-absl::StatusOr<Draft> CreateDraft(const VersionOptions& options, const BuildInput& input,
-                                  uint64_t total_row_count) {
+absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& options,
+                                                      const BuildInput& input,
+                                                      uint64_t total_row_count) {
   if (input.ids.empty()) return absl::InvalidArgumentError(input.files.vectors + " has no rows");
-  Draft draft;
-  internal::Manifest& manifest = draft.manifest;
+  ManifestBuilder builder;
+  internal::Manifest& manifest = builder.manifest;
   manifest.set_format_version(manifest::kManifestFormatVersion);
   manifest.set_name(options.name);
   manifest.set_space(options.space);
@@ -94,62 +96,63 @@ absl::StatusOr<Draft> CreateDraft(const VersionOptions& options, const BuildInpu
   manifest.set_dimension(input.vectors->GetDimension());
   for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
     manifest.add_segments();
-    draft.samples.add_segment_answers();
+    builder.samples.add_segment_answers();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> queries, ChooseSampleQueries(options, input));
-  draft.samples.mutable_query_values()->Add(queries.begin(), queries.end());
-  draft.samples.set_answer_k(kAnswerK);
+  builder.samples.mutable_query_values()->Add(queries.begin(), queries.end());
+  builder.samples.set_answer_k(kAnswerK);
   if (options.index_type == index::IndexType::kIvf) {
-    if (draft.GetQueries().GetRowCount() < kMinCalibrationQueryCount) {
+    if (builder.GetQueries().GetRowCount() < kMinCalibrationQueryCount) {
       return absl::InvalidArgumentError(fmt::format(
           "{} has {} rows; --index ivf needs at least {} sample queries, and should have 1000 or "
           "more",
-          options.queries_file, draft.GetQueries().GetRowCount(), kMinCalibrationQueryCount));
+          options.queries_file, builder.GetQueries().GetRowCount(), kMinCalibrationQueryCount));
     }
     manifest.mutable_recall()->set_target(options.target_recall);
-    LOCKSTEP_RETURN_IF_ERROR(TrainDraftQuantizer(input, total_row_count, draft));
+    LOCKSTEP_RETURN_IF_ERROR(TrainVersionQuantizer(input, total_row_count, builder));
   }
-  return draft;
+  return builder;
 }
 
-absl::StatusOr<Draft> LoadDraft(store::Store& store, const internal::Manifest& manifest) {
-  Draft draft{.manifest = manifest};
+absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
+                                                    const internal::Manifest& manifest) {
+  ManifestBuilder builder{.manifest = manifest};
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string samples, store::ReadBlob(store, manifest.samples()));
-  if (!draft.samples.ParseFromString(samples) ||
-      draft.samples.segment_answers_size() != manifest.segments_size()) {
+  if (!builder.samples.ParseFromString(samples) ||
+      builder.samples.segment_answers_size() != manifest.segments_size()) {
     return absl::DataLossError(fmt::format("blob {} is not a sample set of {} shards",
                                            manifest.samples().digest(), manifest.segments_size()));
   }
   if (manifest.has_quantizer()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
                               store::ReadBlob(store, manifest.quantizer()));
-    LOCKSTEP_ASSIGN_OR_RETURN(draft.quantizer, index::Quantizer::Parse(bytes));
+    LOCKSTEP_ASSIGN_OR_RETURN(builder.quantizer, index::Quantizer::Parse(bytes));
   }
-  return draft;
+  return builder;
 }
 
-absl::Status PutSharedBlobs(store::Store& store, Draft& draft) {
-  LOCKSTEP_ASSIGN_OR_RETURN(*draft.manifest.mutable_samples(),
-                            store::PutBlob(store, draft.samples.SerializeAsString()));
-  if (draft.quantizer != nullptr && !draft.manifest.has_quantizer()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(*draft.manifest.mutable_quantizer(),
-                              store::PutBlob(store, draft.quantizer->Serialize()));
+absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder) {
+  LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_samples(),
+                            store::PutBlob(store, builder.samples.SerializeAsString()));
+  if (builder.quantizer != nullptr && !builder.manifest.has_quantizer()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_quantizer(),
+                              store::PutBlob(store, builder.quantizer->Serialize()));
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<index::Calibration> CalibrateDraft(store::Store& store, Draft& draft) {
-  std::vector<std::string> evidence(draft.manifest.segments_size());
+absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store, ManifestBuilder& builder) {
+  std::vector<std::string> evidence(builder.manifest.segments_size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(evidence.size(), [&](size_t shard) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(evidence[shard],
-                              store::ReadBlob(store, draft.manifest.segments(shard).evidence()));
+                              store::ReadBlob(store, builder.manifest.segments(shard).evidence()));
     return absl::OkStatus();
   }));
-  internal::MeasuredRecall& recall = *draft.manifest.mutable_recall();
+  internal::MeasuredRecall& recall = *builder.manifest.mutable_recall();
   LOCKSTEP_ASSIGN_OR_RETURN(
       index::Calibration calibration,
-      index::CalibrateIndex(*draft.quantizer, draft.GetQueries(), evidence, recall.target()));
-  draft.manifest.set_calibration(calibration.bytes);
+      index::CalibrateIndex(*builder.quantizer, builder.GetQueries(), evidence, recall.target()));
+  builder.manifest.set_calibration(calibration.bytes);
   recall.set_k(calibration.recall.k);
   recall.set_query_count(calibration.recall.query_count);
   recall.set_mean(calibration.recall.mean);
@@ -160,12 +163,13 @@ absl::StatusOr<index::Calibration> CalibrateDraft(store::Store& store, Draft& dr
   return calibration;
 }
 
-absl::StatusOr<manifest::StoredManifest> PublishDraft(store::Store& store, Draft& draft) {
-  LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, draft));
-  const std::vector<internal::BlobReference> blobs = manifest::ListBlobs(draft.manifest);
+absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
+                                                        ManifestBuilder& builder) {
+  LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
+  const std::vector<internal::BlobReference> blobs = manifest::ListBlobs(builder.manifest);
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(
       blobs.size(), [&](size_t index) { return CheckBlobExists(store, blobs[index]); }));
-  return manifest::PublishManifest(store, draft.manifest);
+  return manifest::PublishManifest(store, builder.manifest);
 }
 
 }  // namespace lockstep::builder

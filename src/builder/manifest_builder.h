@@ -1,4 +1,4 @@
-// A version under construction, and its first and last steps.
+// The state of a version that is being built, and the first and last steps of a build.
 
 #pragma once
 
@@ -29,7 +29,7 @@ struct VersionOptions {
 };
 
 // `manifest.segments` and `samples.segment_answers` have one element per shard.
-struct Draft {
+struct ManifestBuilder {
   internal::Manifest manifest;
   internal::SampleSet samples;
   // Null for an exact index.
@@ -41,21 +41,24 @@ struct Draft {
   }
 };
 
-// Returns a draft without segments. Chooses the sample queries and, for ivf, trains the quantizer
+// Returns a builder without segments. Chooses the sample queries and, for ivf, trains the quantizer
 // on `input`, which is all or a uniform sample of the `total_row_count` items.
-absl::StatusOr<Draft> CreateDraft(const VersionOptions& options, const BuildInput& input,
-                                  uint64_t total_row_count);
+absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& options,
+                                                      const BuildInput& input,
+                                                      uint64_t total_row_count);
 
-// Returns a draft with the segments, the samples and the quantizer of `manifest`.
-absl::StatusOr<Draft> LoadDraft(store::Store& store, const internal::Manifest& manifest);
+// Returns a builder with the segments, the samples and the quantizer of `manifest`.
+absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
+                                                    const internal::Manifest& manifest);
 
 // Writes the samples and the quantizer, and refers to them in the manifest.
-absl::Status PutSharedBlobs(store::Store& store, Draft& draft);
+absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder);
 
-// Sets the calibration and the measured recall of an ivf draft that has all of its segments.
-absl::StatusOr<index::Calibration> CalibrateDraft(store::Store& store, Draft& draft);
+// Sets the calibration and the measured recall of an ivf version that has all of its segments.
+absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store, ManifestBuilder& builder);
 
 // Publishes the version after checking that the store has every blob of it.
-absl::StatusOr<manifest::StoredManifest> PublishDraft(store::Store& store, Draft& draft);
+absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
+                                                        ManifestBuilder& builder);
 
 }  // namespace lockstep::builder
