@@ -1,1 +1,1 @@
-lockstep_add_module(router DEPENDENCIES lockstep_cluster PkgConfig::nghttp2 ZLIB::ZLIB)
+lockstep_add_module(router DEPENDENCIES lockstep_cluster)

@@ -5,9 +5,9 @@
 #include <list>
 #include <thread>
 
+#include "net/grpc_server/connection.h"
 #include "net/socket.h"
 #include "router/api/grpc_services.h"
-#include "router/api/rpc/connection.h"
 
 namespace lockstep::router {
 namespace {

@@ -1,7 +1,7 @@
 #include "router/api/grpc_services.h"
 
 #include "grpc/health/v1/health.pb.h"
-#include "router/api/rpc/reflection.h"
+#include "net/grpc_server/reflection.h"
 
 namespace lockstep::router {
 namespace {

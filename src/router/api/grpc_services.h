@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "router/api/rpc/session.h"
+#include "net/grpc_server/session.h"
 #include "router/routes_source.h"
 #include "router/worker.h"
 

@@ -1,4 +1,4 @@
-#include "router/api/rpc/encoding.h"
+#include "net/grpc_server/encoding.h"
 
 #include <google/protobuf/io/gzip_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
@@ -6,7 +6,7 @@
 #include "common/testing/assertions.h"
 #include "lockstep/v1/search.pb.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 namespace {
 
 using namespace std::chrono_literals;
@@ -57,4 +57,4 @@ TEST(EncodingTest, EscapesStatusMessages) {
 }
 
 }  // namespace
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

@@ -1,11 +1,11 @@
-#include "router/api/rpc/connection.h"
+#include "net/grpc_server/connection.h"
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
 #include "common/metrics.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 namespace {
 
 namespace asio = boost::asio;
@@ -164,4 +164,4 @@ void Connection::CloseSocket() {
   on_close_();
 }
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

@@ -1,11 +1,11 @@
-#include "router/api/rpc/frame_filter.h"
+#include "net/grpc_server/frame_filter.h"
 
 #include <nghttp2/nghttp2.h>
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 namespace {
 
 constexpr size_t kHeaderBytes = 9;
@@ -54,4 +54,4 @@ void FrameFilter::BeginFrame(std::string_view header) {
       stream_id > last_stream_id_ && (type == NGHTTP2_RST_STREAM || type == NGHTTP2_WINDOW_UPDATE);
 }
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

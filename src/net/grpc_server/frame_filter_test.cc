@@ -1,10 +1,10 @@
-#include "router/api/rpc/frame_filter.h"
+#include "net/grpc_server/frame_filter.h"
 
 #include <nghttp2/nghttp2.h>
 
 #include "common/testing/assertions.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 namespace {
 
 std::string MakeFrame(char type, char stream_id, char size) {
@@ -34,4 +34,4 @@ TEST(FrameFilterTest, RemovesOnlyTheFramesOfUnopenedStreamsWhateverTheChunkSize)
 }
 
 }  // namespace
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

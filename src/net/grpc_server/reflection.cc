@@ -1,10 +1,10 @@
-#include "router/api/rpc/reflection.h"
+#include "net/grpc_server/reflection.h"
 
 #include <google/protobuf/descriptor.pb.h>
 
 #include "grpc/reflection/v1/reflection.pb.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 namespace {
 
 using google::protobuf::FileDescriptor;
@@ -61,4 +61,4 @@ void AddReflectionMethods(const std::vector<const ServiceDescriptor*>& services,
   }
 }
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

@@ -12,7 +12,7 @@
 #include "common/status.h"
 #include "common/time.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 
 // A compression flag and a 32-bit big-endian length.
 inline constexpr size_t kMessagePrefixBytes = 5;
@@ -38,4 +38,4 @@ std::optional<Duration> ParseTimeout(std::string_view text);
 // Returns the grpc-message header, short enough for the header limit of clients.
 std::string EncodeStatusMessage(std::string_view message);
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

@@ -1,11 +1,11 @@
-#include "router/api/rpc/encoding.h"
+#include "net/grpc_server/encoding.h"
 
 #include <zlib.h>
 
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 namespace {
 
 absl::Status MakeOversizeError() {
@@ -85,4 +85,4 @@ std::string EncodeStatusMessage(std::string_view message) {
   return encoded;
 }
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

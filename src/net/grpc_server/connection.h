@@ -9,9 +9,9 @@
 #include <string>
 #include <vector>
 
-#include "router/api/rpc/session.h"
+#include "net/grpc_server/session.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 
 // Moves bytes between a client's socket and a Session. The responses of one turn of the event loop
 // leave in one system call. It keeps itself alive until it closes. Not thread-safe.
@@ -56,4 +56,4 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_closing_ = false;
 };
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

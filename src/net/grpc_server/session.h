@@ -16,11 +16,11 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/status.h"
 #include "common/time.h"
-#include "router/api/rpc/frame_filter.h"
+#include "net/grpc_server/frame_filter.h"
 
 struct nghttp2_session;
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 
 class Session;
 
@@ -131,4 +131,4 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_;
 };
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

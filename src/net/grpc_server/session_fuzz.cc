@@ -3,11 +3,10 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "lockstep/v1/search.pb.h"
-#include "router/api/rpc/reflection.h"
-#include "router/api/rpc/session.h"
-#include "router/core/request_checks.h"
+#include "net/grpc_server/reflection.h"
+#include "net/grpc_server/session.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 namespace {
 
 std::shared_ptr<const MethodTable> MakeMethods() {
@@ -15,7 +14,6 @@ std::shared_ptr<const MethodTable> MakeMethods() {
   methods["/search"].handler = [](const Request& request) -> absl::Status {
     v1::SearchRequest search;
     LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, search));
-    LOCKSTEP_RETURN_IF_ERROR(ValidateRequest(search));
     request.call.SendResponse(search);
     return absl::OkStatus();
   };
@@ -70,10 +68,10 @@ void RunSession(FuzzedDataProvider& input) {
 }
 
 }  // namespace
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
-  lockstep::router::rpc::RunSession(input);
+  lockstep::rpc::RunSession(input);
   return 0;
 }

@@ -1,14 +1,14 @@
-#include "router/api/rpc/session.h"
+#include "net/grpc_server/session.h"
 
 #include <nghttp2/nghttp2.h>
 
 #include <algorithm>
 #include <array>
 
+#include "net/grpc_server/encoding.h"
 #include "net/security.h"
-#include "router/api/rpc/encoding.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 namespace {
 
 // Admission control limits the load. This limit only bounds the memory of a connection.
@@ -361,4 +361,4 @@ void Session::CloseStream(int32_t stream_id) {
   streams_.erase(found);
 }
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

@@ -4,12 +4,12 @@
 
 #include <vector>
 
-#include "router/api/rpc/session.h"
+#include "net/grpc_server/session.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 
 // Adds gRPC's reflection protocol, which describes `services` to tools such as grpcurl.
 void AddReflectionMethods(const std::vector<const google::protobuf::ServiceDescriptor*>& services,
                           MethodTable& methods);
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc

@@ -8,7 +8,7 @@
 #include "absl/functional/function_ref.h"
 #include "common/status.h"
 
-namespace lockstep::router::rpc {
+namespace lockstep::rpc {
 
 // Removes, from a client's HTTP/2 bytes, the RST_STREAM and WINDOW_UPDATE frames of streams that
 // were never opened. The gRPC C library sends those for a call that is cancelled before its headers
@@ -33,4 +33,4 @@ class FrameFilter {
   uint32_t last_stream_id_ = 0;
 };
 
-}  // namespace lockstep::router::rpc
+}  // namespace lockstep::rpc
