@@ -73,8 +73,7 @@ class StubMember {
     server.name = name_;
     server.data_directory /= name_;
     auto member = cluster::Member::Start(
-        {server, is_router ? cluster::kRouterKeyPrefix : cluster::kNodeKeyPrefix,
-         [this](const cluster::TablePointer& table) { PublishReport(*table); }});
+        {server, is_router, [this](const cluster::TablePointer& table) { PublishReport(*table); }});
     LOCKSTEP_CHECK(member.ok());
     {
       const std::scoped_lock lock(mutex_);
@@ -97,10 +96,12 @@ class StubMember {
     if (member_ == nullptr || table.number() < table_number_) return;
     table_number_ = table.number();
     if (std::exchange(epoch_, table.epoch()) != table.epoch()) epoch_time_ = Clock::now();
-    if (is_router_) return member_->PublishReport(MakeRouterReport(table).SerializeAsString());
+    if (is_router_)
+      return member_->PublishReport(cluster::kRouterKeyPrefix,
+                                    MakeRouterReport(table).SerializeAsString());
     internal::NodeReport report = MakeNodeReport(table, name_, index_);
     report.set_resident_set_bytes(++report_count_);
-    member_->PublishReport(report.SerializeAsString());
+    member_->PublishReport(cluster::kNodeKeyPrefix, report.SerializeAsString());
   }
 
   const bool is_router_;

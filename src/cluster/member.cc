@@ -24,7 +24,7 @@ constexpr Duration kPeerFetchInterval = 20ms;
 
 EtcdPriority GetEtcdPriority(const MemberOptions& options) {
   if (!options.server.reserves_etcd_member) return EtcdPriority::kNone;
-  return options.key_prefix == kRouterKeyPrefix ? EtcdPriority::kHigh : EtcdPriority::kLow;
+  return options.is_router ? EtcdPriority::kHigh : EtcdPriority::kLow;
 }
 
 class EtcdMember final : public Member {
@@ -40,8 +40,7 @@ class EtcdMember final : public Member {
           if (!stop_token.stop_requested()) FetchFromPeer(address);
           SleepFor(kPeerFetchInterval, stop_token);
         }),
-        publisher_(etcd_, options_.key_prefix + options_.server.name,
-                   [this] { return PrepareRegistration(); }) {
+        publisher_(etcd_, std::bind_front(&EtcdMember::PrepareRegistration, this)) {
     AdoptInitialTable();
     watcher_ = std::jthread([this](const std::stop_token& stop_token) { WatchTable(stop_token); });
   }
@@ -53,7 +52,9 @@ class EtcdMember final : public Member {
 
   bool IsInitialized() const override { return has_read_etcd_ || GetTable()->number() > 0; }
 
-  void PublishReport(std::string report) override { publisher_.PublishReport(std::move(report)); }
+  void PublishReport(const std::string& key_prefix, std::string report) override {
+    publisher_.PublishReport(key_prefix + options_.server.name, std::move(report));
+  }
 
   void CatchUpFromPeer(const std::string& peer_address) override {
     peer_fetcher_.SubmitValue(peer_address);
@@ -83,15 +84,15 @@ class EtcdMember final : public Member {
         kTableKey, stop_token,
         [this](const EtcdListing& listing) {
           AdoptListing(listing);
-          publisher_.RepublishReport();
+          publisher_.RepublishReports();
         },
         [this](const EtcdEntry& entry) { AdoptTable(ParseEntry(entry)); });
   }
 
   // A router's key appears only while etcd's table is still the one that the router has loaded, so
   // an activation either precedes the registration and is loaded, or sees the router.
-  absl::StatusOr<std::vector<EtcdCondition>> PrepareRegistration() {
-    if (options_.key_prefix != kRouterKeyPrefix) return std::vector<EtcdCondition>();
+  absl::StatusOr<std::vector<EtcdCondition>> PrepareRegistration(const std::string& key) {
+    if (!key.starts_with(kRouterKeyPrefix)) return std::vector<EtcdCondition>();
     LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, etcd_.ListPrefix(kTableKey));
     AdoptListing(listing);
     const auto entry = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);

@@ -12,17 +12,17 @@ namespace lockstep::cluster {
 
 struct MemberOptions {
   ServerOptions server;
-  // kNodeKeyPrefix or kRouterKeyPrefix.
-  std::string key_prefix;
+  // Selects the etcd member with ServerOptions::reserves_etcd_member.
+  bool is_router = false;
   // Called with the first table, if there is one, before Start returns, and then with each table
   // that supersedes it. Calls do not overlap and come in order. It must return promptly.
   //
-  // A router takes a lease only after this callback has returned for etcd's current table.
+  // A router's key appears only after this callback has returned for etcd's current table.
   std::function<void(TablePointer)> on_table;
 };
 
-// The membership of a node or a router: it follows the routing table, saves it in the data
-// directory, and publishes a report under a lease. It works from the saved table while etcd is
+// The membership of a process: it follows the routing table, saves it in the data
+// directory, and publishes reports under a lease. It works from the saved table while etcd is
 // unreachable. Destruction revokes the lease. Thread-safe.
 class Member {
  public:
@@ -35,9 +35,10 @@ class Member {
   // Returns whether the member has a table or has read etcd at least once.
   virtual bool IsInitialized() const = 0;
 
-  // Replaces the serialized report without blocking. Only changes are written, and reports that
-  // arrive during a write are coalesced. No lease is taken before the first report.
-  virtual void PublishReport(std::string report) = 0;
+  // Replaces the serialized report under `key_prefix`, which is kNodeKeyPrefix or kRouterKeyPrefix,
+  // without blocking. Only changes are written, and reports that arrive during a write are
+  // coalesced. All reports share one lease, which is not taken before the first.
+  virtual void PublishReport(const std::string& key_prefix, std::string report) = 0;
 
   // Asks, without blocking, the PeerService at `peer_address` for its table, and adopts that if it
   // is newer. Requests that arrive during a fetch are coalesced.

@@ -53,7 +53,7 @@ class MemberTest : public testing::Test {
         {.server = {.name = "a",
                     .data_directory = directory_.GetPath() / "router",
                     .etcd_endpoints = {address_}},
-         .key_prefix = kRouterKeyPrefix,
+         .is_router = true,
          .on_table = [this](const TablePointer& table) { delivered_epoch_ = table->epoch(); }});
   }
 
@@ -168,7 +168,7 @@ TEST_F(MemberTest, PrefersEtcdToAnOldSavedTable) {
 
 TEST_F(MemberTest, RegistersAgainAfterARevocationAndLeavesOnDestruction) {
   std::unique_ptr<Member> member = StartRouter();
-  member->PublishReport("report");
+  member->PublishReport(kRouterKeyPrefix, "report");
   const int64_t lease_id = WaitForReport("report");
   ASSERT_OK(etcd_.RevokeLease(lease_id));
   EXPECT_THAT(WaitForReport("report"), testing::Not(testing::AnyOf(0, lease_id)));
@@ -179,7 +179,7 @@ TEST_F(MemberTest, RegistersAgainAfterARevocationAndLeavesOnDestruction) {
 TEST_F(MemberTest, KeepsItsEpochWhenEtcdReturnsEmpty) {
   WriteTable(5);
   const std::unique_ptr<Member> member = StartRouter();
-  member->PublishReport("report");
+  member->PublishReport(kRouterKeyPrefix, "report");
   ASSERT_NE(WaitForReport("report"), 0);
   StartEtcd("empty");
   WriteTable(2);

@@ -17,24 +17,23 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-ReportPublisher::ReportPublisher(EtcdClient& etcd, std::string key,
-                                 PrepareRegistration prepare_registration)
+ReportPublisher::ReportPublisher(EtcdClient& etcd, PrepareRegistration prepare_registration)
     : etcd_(etcd),
-      key_(std::move(key)),
       prepare_registration_(std::move(prepare_registration)),
       thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
 
-void ReportPublisher::PublishReport(std::string report) {
+void ReportPublisher::PublishReport(const std::string& key, std::string report) {
   const std::scoped_lock lock(mutex_);
-  if (report_ == report) return;
-  report_ = std::move(report);
-  needs_write_ = true;
+  const auto [entry, is_new] = reports_.try_emplace(key);
+  if (!is_new && entry->second == report) return;
+  entry->second = report;
+  unwritten_reports_[key] = std::move(report);
   changed_.notify_one();
 }
 
-void ReportPublisher::RepublishReport() {
+void ReportPublisher::RepublishReports() {
   const std::scoped_lock lock(mutex_);
-  needs_write_ = report_.has_value();
+  unwritten_reports_ = reports_;
   changed_.notify_one();
 }
 
@@ -43,9 +42,9 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
   TimePoint renewal_time = Clock::now();
   while (!stop_token.stop_requested()) {
     std::unique_lock lock(mutex_);
-    changed_.wait_until(lock, stop_token, renewal_time, [this] { return needs_write_; });
-    const std::optional<std::string> report =
-        std::exchange(needs_write_, false) ? report_ : std::nullopt;
+    changed_.wait_until(lock, stop_token, renewal_time,
+                        [this] { return !unwritten_reports_.empty(); });
+    const std::map<std::string, std::string> reports = std::exchange(unwritten_reports_, {});
     lock.unlock();
     if (stop_token.stop_requested()) break;
 
@@ -54,43 +53,45 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
       renewal_time = Clock::now() + kRenewalInterval;
       if (lease_id_ != 0) status = etcd_.RenewLease(lease_id_);
     }
-    if (status.ok() && report) status = WriteReport(*report);
+    for (const auto& [key, report] : reports) {
+      if (status.ok()) status = WriteReport(key, report);
+    }
     if (status.ok()) continue;
 
     if (absl::IsNotFound(status)) {
-      spdlog::warn("the lease of {} has expired or was revoked", key_);
+      spdlog::warn("the etcd lease has expired or was revoked");
       GetCounter("lockstep_lost_leases_total", "Leases that expired or were revoked.").Increment();
       lease_id_ = 0;
     }
-    key_revision_.reset();
-    RepublishReport();
+    key_revisions_.clear();
+    RepublishReports();
     if (!absl::IsFailedPrecondition(status)) SleepFor(kRetryDelay, stop_token);
   }
   // An unrevoked lease expires by itself.
   if (lease_id_ != 0) etcd_.RevokeLease(lease_id_).IgnoreError();
 }
 
-absl::Status ReportPublisher::WriteReport(const std::string& report) {
+absl::Status ReportPublisher::WriteReport(const std::string& key, const std::string& report) {
   if (lease_id_ == 0) {
     LOCKSTEP_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTimeToLive));
   }
   std::vector<EtcdCondition> conditions;
-  if (!key_revision_) {
-    LOCKSTEP_ASSIGN_OR_RETURN(key_revision_, ReadKeyRevision());
-    LOCKSTEP_ASSIGN_OR_RETURN(conditions, prepare_registration_());
+  if (!key_revisions_.contains(key)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(key_revisions_[key], ReadKeyRevision(key));
+    LOCKSTEP_ASSIGN_OR_RETURN(conditions, prepare_registration_(key));
   }
   // A write that timed out can still arrive later; this condition keeps it from replacing a newer
   // report.
-  conditions.push_back({key_, *key_revision_});
+  conditions.push_back({key, key_revisions_[key]});
   LOCKSTEP_ASSIGN_OR_RETURN(
-      key_revision_,
-      etcd_.PutIf(conditions, {.key = key_, .value = report, .lease_id = lease_id_}));
+      key_revisions_[key],
+      etcd_.PutIf(conditions, {.key = key, .value = report, .lease_id = lease_id_}));
   return absl::OkStatus();
 }
 
-absl::StatusOr<int64_t> ReportPublisher::ReadKeyRevision() {
-  LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, etcd_.ListPrefix(key_));
-  const auto entry = std::ranges::find(listing.entries, key_, &EtcdEntry::key);
+absl::StatusOr<int64_t> ReportPublisher::ReadKeyRevision(const std::string& key) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, etcd_.ListPrefix(key));
+  const auto entry = std::ranges::find(listing.entries, key, &EtcdEntry::key);
   return entry == listing.entries.end() ? 0 : entry->revision;
 }
 

@@ -49,9 +49,8 @@ class Node {
   absl::Status StartServers() {
     const ServerOptions& server = options_.server;
     LOCKSTEP_ASSIGN_OR_RETURN(
-        member_, cluster::Member::Start({.server = server,
-                                         .key_prefix = cluster::kNodeKeyPrefix,
-                                         .on_table = std::bind_front(&Node::AdoptTable, this)}));
+        member_, cluster::Member::Start(
+                     {.server = server, .on_table = std::bind_front(&Node::AdoptTable, this)}));
     LOCKSTEP_ASSIGN_OR_RETURN(
         query_server_,
         QueryServer::Start({.address = server.GetListenAddress(options_.query_port),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/keys.h"
 #include "common/metrics.h"
 #include "common/process.h"
 
@@ -45,7 +46,7 @@ void NodeReporter::PublishReport(internal::NodeReport report) {
   published_content_ = std::move(content);
   published_resident_bytes_ = resident_bytes;
   report.set_resident_set_bytes(resident_bytes);
-  member_.PublishReport(report.SerializeAsString());
+  member_.PublishReport(cluster::kNodeKeyPrefix, report.SerializeAsString());
   UpdateGauges(report);
 }
 

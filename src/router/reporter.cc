@@ -1,5 +1,6 @@
 #include "router/reporter.h"
 
+#include "cluster/keys.h"
 #include "common/metrics.h"
 #include "router/metrics.h"
 
@@ -46,7 +47,7 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
       const internal::RoutingTable& table = *snapshot.routes->table;
       internal::RouterReport report = identity;
       report.MergeFrom(builder_.BuildReport(table, snapshot.blocklist_digest, Clock::now()));
-      member.PublishReport(report.SerializeAsString());
+      member.PublishReport(cluster::kRouterKeyPrefix, report.SerializeAsString());
       epoch_gauge.Set(table.epoch());
       table_gauge.Set(table.number());
     }

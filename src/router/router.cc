@@ -53,7 +53,7 @@ class Router {
                                       }));
     LOCKSTEP_RETURN_IF_ERROR(StartWorkers());
     LOCKSTEP_ASSIGN_OR_RETURN(
-        member_, cluster::Member::Start({server, cluster::kRouterKeyPrefix, [this](auto table) {
+        member_, cluster::Member::Start({server, true, [this](auto table) {
                                            routes_source_->FollowTable(std::move(table));
                                          }}));
     has_member_ = true;
