@@ -17,7 +17,8 @@ using TablePointer = std::shared_ptr<const internal::RoutingTable>;
 bool SupersedesTable(const internal::RoutingTable& candidate,
                      const internal::RoutingTable& current);
 
-// Returns those of the active, previous and next versions that are set, in that order.
+// Returns those of active, previous, previous_upsert, next_upsert and next that are set, in that
+// order.
 std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table);
 
 // Returns null if the table has no node with `name`.

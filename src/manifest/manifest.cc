@@ -91,9 +91,13 @@ index::Schema GetSchema(const internal::Manifest& manifest) {
           .dimension = manifest.dimension()};
 }
 
+uint64_t GetLiveRowCount(const internal::SegmentReference& segment) {
+  return segment.has_changes() ? segment.changes().live_row_count() : segment.row_count();
+}
+
 uint64_t GetRowCount(const internal::Manifest& manifest) {
   uint64_t row_count = 0;
-  for (const auto& segment : manifest.segments()) row_count += segment.row_count();
+  for (const auto& segment : manifest.segments()) row_count += GetLiveRowCount(segment);
   return row_count;
 }
 

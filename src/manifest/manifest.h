@@ -18,6 +18,8 @@ inline constexpr uint32_t kManifestFormatVersion = 1;
 // The most shards of a new version. With 3 replicas on up to 1,500 nodes, its routing table fits in
 // one etcd request.
 inline constexpr uint32_t kMaxShardCount = 1500;
+// Of one shard.
+inline constexpr int kMaxDeltaCount = 8;
 inline constexpr uint64_t kMaxManifestBytes = 16 << 20;
 inline constexpr std::string_view kVersionPrefix = "versions/";
 
@@ -38,6 +40,8 @@ absl::Status ValidateManifestHeader(const internal::Manifest& manifest);
 
 // Requires a manifest from ParseManifest.
 index::Schema GetSchema(const internal::Manifest& manifest);
+// Both count the rows that a search can return.
+uint64_t GetLiveRowCount(const internal::SegmentReference& segment);
 uint64_t GetRowCount(const internal::Manifest& manifest);
 // Both return every blob that their argument refers to.
 std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment);

@@ -2,6 +2,19 @@
 
 namespace lockstep::node {
 
+std::optional<ItemLocation> Replica::FindItem(uint64_t id) const {
+  for (const index::Segment* searched : GetSegments()) {
+    if (const auto row = searched->FindRow(id)) return ItemLocation{searched, *row};
+  }
+  return std::nullopt;
+}
+
+uint64_t Replica::CountStoredRows() const {
+  uint64_t row_count = 0;
+  for (const index::Segment* searched : GetSegments()) row_count += searched->GetRowCount();
+  return row_count;
+}
+
 const ServedVersion* Catalog::FindVersion(std::string_view manifest_digest) const {
   for (const ServedVersion& version : versions) {
     if (version.loaded->digest == manifest_digest) return &version;

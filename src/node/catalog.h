@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +19,11 @@
 
 namespace lockstep::node {
 
+struct ItemLocation {
+  const index::Segment* segment = nullptr;
+  size_t row = 0;
+};
+
 // A verified segment in memory. Immutable once it is in a catalog, apart from `query_count`.
 struct Replica {
   std::span<const std::byte> bytes;
@@ -25,6 +31,17 @@ struct Replica {
   TimePoint load_time;
   // Counted only while a fault is injected.
   mutable std::atomic<uint64_t> query_count = 0;
+  // Empty unless the shard has deltas: `segment` and then those, each without its dead rows.
+  std::vector<const index::Segment*> joined_segments;
+
+  // The segments that a search of the shard covers. An id is live in at most one of them.
+  std::span<const index::Segment* const> GetSegments() const {
+    if (joined_segments.empty()) return {&segment, 1};
+    return joined_segments;
+  }
+  std::optional<ItemLocation> FindItem(uint64_t id) const;
+  // Includes dead rows, which a search scans too.
+  uint64_t CountStoredRows() const;
 };
 
 // A manifest with its sample queries. Immutable, apart from the atomic members.

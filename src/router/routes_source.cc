@@ -5,6 +5,7 @@
 #include "cluster/loaded_manifest.h"
 #include "common/metrics.h"
 #include "common/process.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::router {
 namespace {
@@ -109,7 +110,7 @@ absl::StatusOr<RoutesSource::LoadedVersion> RoutesSource::LoadVersion(
       cluster::LoadManifest(cache_, entry.manifest(), cluster::ChoosePeers(table, "")));
   PreparedVersion prepared;
   for (const internal::SegmentReference& segment : loaded->manifest.segments()) {
-    prepared.row_counts.push_back(segment.row_count());
+    prepared.row_counts.push_back(manifest::GetLiveRowCount(segment));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(prepared.planner,
                             index::QueryPlanner::Create(loaded->schema, loaded->quantizer,

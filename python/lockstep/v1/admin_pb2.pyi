@@ -249,6 +249,7 @@ class Rollout(google.protobuf.message.Message):
     START_TIME_MS_FIELD_NUMBER: builtins.int
     WARM_REPLICA_COUNT_FIELD_NUMBER: builtins.int
     PLANNED_REPLICA_COUNT_FIELD_NUMBER: builtins.int
+    UPSERT_FIELD_NUMBER: builtins.int
     id: builtins.int
     version: typing.Text
     phase: global___RolloutPhase.ValueType
@@ -269,6 +270,9 @@ class Rollout(google.protobuf.message.Message):
     """Progress towards STAGED before activation, and towards COMPLETE after it."""
 
     planned_replica_count: builtins.int
+    upsert: builtins.bool
+    """An upsert of the active version, or the rollback of one. It runs beside any other rollout."""
+
     def __init__(self,
         *,
         id: builtins.int = ...,
@@ -282,9 +286,10 @@ class Rollout(google.protobuf.message.Message):
         start_time_ms: builtins.int = ...,
         warm_replica_count: builtins.int = ...,
         planned_replica_count: builtins.int = ...,
+        upsert: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["options",b"options"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","id",b"id","options",b"options","phase",b"phase","planned_replica_count",b"planned_replica_count","reason",b"reason","rollback",b"rollback","start_time_ms",b"start_time_ms","version",b"version","waiting_for",b"waiting_for","warm_replica_count",b"warm_replica_count"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","id",b"id","options",b"options","phase",b"phase","planned_replica_count",b"planned_replica_count","reason",b"reason","rollback",b"rollback","start_time_ms",b"start_time_ms","upsert",b"upsert","version",b"version","waiting_for",b"waiting_for","warm_replica_count",b"warm_replica_count"]) -> None: ...
 global___Rollout = Rollout
 
 class WaitForRolloutRequest(google.protobuf.message.Message):
@@ -476,6 +481,7 @@ class VersionStatus(google.protobuf.message.Message):
     RECALL_FIELD_NUMBER: builtins.int
     ACTIVATION_EPOCH_FIELD_NUMBER: builtins.int
     MIN_SERVING_REPLICA_COUNT_FIELD_NUMBER: builtins.int
+    DELTA_BYTES_FIELD_NUMBER: builtins.int
     version: typing.Text
     space: typing.Text
     dimension: builtins.int
@@ -500,6 +506,9 @@ class VersionStatus(google.protobuf.message.Message):
     min_serving_replica_count: builtins.int
     """The serving replicas on live nodes of the shard that has the fewest."""
 
+    delta_bytes: builtins.int
+    """The part of `index_bytes` that upserts added and that has not been merged."""
+
     def __init__(self,
         *,
         version: typing.Text = ...,
@@ -513,9 +522,10 @@ class VersionStatus(google.protobuf.message.Message):
         recall: typing.Optional[global___RecallStatus] = ...,
         activation_epoch: builtins.int = ...,
         min_serving_replica_count: builtins.int = ...,
+        delta_bytes: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["recall",b"recall"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","dimension",b"dimension","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","delta_bytes",b"delta_bytes","dimension",b"dimension","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
 global___VersionStatus = VersionStatus
 
 class ReplicaStatus(google.protobuf.message.Message):
@@ -627,6 +637,7 @@ class Activation(google.protobuf.message.Message):
     SPACE_FIELD_NUMBER: builtins.int
     TIME_MS_FIELD_NUMBER: builtins.int
     ROLLBACK_FIELD_NUMBER: builtins.int
+    UPSERT_FIELD_NUMBER: builtins.int
     epoch: builtins.int
     version: typing.Text
     space: typing.Text
@@ -634,6 +645,9 @@ class Activation(google.protobuf.message.Message):
     """Since the Unix epoch, like every time in this file."""
 
     rollback: builtins.bool
+    upsert: builtins.bool
+    """As in Rollout."""
+
     def __init__(self,
         *,
         epoch: builtins.int = ...,
@@ -641,8 +655,9 @@ class Activation(google.protobuf.message.Message):
         space: typing.Text = ...,
         time_ms: builtins.int = ...,
         rollback: builtins.bool = ...,
+        upsert: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","rollback",b"rollback","space",b"space","time_ms",b"time_ms","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","rollback",b"rollback","space",b"space","time_ms",b"time_ms","upsert",b"upsert","version",b"version"]) -> None: ...
 global___Activation = Activation
 
 class ClusterStatus(google.protobuf.message.Message):
@@ -665,6 +680,9 @@ class ClusterStatus(google.protobuf.message.Message):
     REPLICAS_FIELD_NUMBER: builtins.int
     MIN_REPLICAS_FIELD_NUMBER: builtins.int
     WARNINGS_FIELD_NUMBER: builtins.int
+    PREVIOUS_UPSERT_FIELD_NUMBER: builtins.int
+    NEXT_UPSERT_FIELD_NUMBER: builtins.int
+    UPSERT_ROLLOUT_FIELD_NUMBER: builtins.int
     epoch: builtins.int
     """0 until the first activation."""
 
@@ -705,6 +723,20 @@ class ClusterStatus(google.protobuf.message.Message):
     def warnings(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
         """Conditions that need an operator's attention."""
         pass
+    @property
+    def previous_upsert(self) -> global___VersionStatus:
+        """The version before the latest upsert while it is resident, and the upsert being staged. Each is
+        also `previous` or `next`, unless another rollout has a version there.
+        """
+        pass
+    @property
+    def next_upsert(self) -> global___VersionStatus: ...
+    @property
+    def upsert_rollout(self) -> global___Rollout:
+        """The latest rollout that has `upsert` set. It is also `rollout`, unless another rollout is later
+        or is not yet active.
+        """
+        pass
     def __init__(self,
         *,
         epoch: builtins.int = ...,
@@ -725,7 +757,10 @@ class ClusterStatus(google.protobuf.message.Message):
         replicas: builtins.int = ...,
         min_replicas: builtins.int = ...,
         warnings: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        previous_upsert: typing.Optional[global___VersionStatus] = ...,
+        next_upsert: typing.Optional[global___VersionStatus] = ...,
+        upsert_rollout: typing.Optional[global___Rollout] = ...,
         ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["active",b"active","next",b"next","previous",b"previous","rollout",b"rollout"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","epoch",b"epoch","fallback_qps",b"fallback_qps","history",b"history","leader",b"leader","min_replicas",b"min_replicas","next",b"next","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","query_qps",b"query_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","table_number",b"table_number","warnings",b"warnings"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["active",b"active","next",b"next","next_upsert",b"next_upsert","previous",b"previous","previous_upsert",b"previous_upsert","rollout",b"rollout","upsert_rollout",b"upsert_rollout"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","epoch",b"epoch","fallback_qps",b"fallback_qps","history",b"history","leader",b"leader","min_replicas",b"min_replicas","next",b"next","next_upsert",b"next_upsert","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","previous_upsert",b"previous_upsert","query_qps",b"query_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","table_number",b"table_number","upsert_rollout",b"upsert_rollout","warnings",b"warnings"]) -> None: ...
 global___ClusterStatus = ClusterStatus

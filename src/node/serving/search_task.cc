@@ -5,6 +5,7 @@
 
 #include "index/ivf/plan.h"
 #include "index/score.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::node {
 namespace {
@@ -61,9 +62,8 @@ void RecordUse(const LoadedVersion& version, TimePoint now) {
 
 void FillItemVector(const SearchTask& task, internal::SubReply& reply) {
   for (const uint32_t shard : task.query.shards()) {
-    const index::Segment& segment = *task.version->replicas[shard]->segment;
-    if (const auto row = segment.FindRow(task.query.lookup_id())) {
-      const std::span<const float> vector = segment.GetVector(*row);
+    if (const auto item = task.version->replicas[shard]->FindItem(task.query.lookup_id())) {
+      const auto vector = item->segment->GetVector(item->row);
       reply.mutable_item_vector()->Add(vector.begin(), vector.end());
       return;
     }
@@ -131,7 +131,7 @@ bool FinishIfAbandoned(SearchTask& task, TimePoint now) {
 uint64_t CountScanBytes(const SearchTask& task) {
   uint64_t row_count = 0;
   for (const uint32_t shard : task.query.shards()) {
-    row_count += task.version->replicas[shard]->segment->GetRowCount();
+    row_count += task.version->replicas[shard]->CountStoredRows();
   }
   return row_count * task.version->loaded->schema.dimension;
 }
@@ -187,7 +187,7 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
   for (const TaskPointer& task : tasks) shard_count += task->query.shards_size();
   segments_.clear();
   // The queries point into `segments_`, which therefore must not reallocate.
-  segments_.reserve(shard_count);
+  segments_.reserve(shard_count * (1 + manifest::kMaxDeltaCount));
   queries_.clear();
   const bool has_faults = faults_.HasFaults();
   const TimePoint now = has_faults ? Clock::now() : TimePoint();
@@ -197,8 +197,9 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
     for (const uint32_t shard : task->query.shards()) {
       if (!shard_mask.empty() && !shard_mask[shard]) continue;
       const Replica& replica = *task->version->replicas[shard];
-      segments_.push_back(replica.segment);
-      if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now);
+      const auto segments = replica.GetSegments();
+      segments_.insert(segments_.end(), segments.begin(), segments.end());
+      if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now) * segments.size();
     }
     queries_.push_back(MakeSearchQuery(*task, std::span(segments_).subspan(first_index)));
   }
