@@ -129,5 +129,5 @@ def test_warns_unless_every_router_confirms(cluster):
 
 def test_malformed_file_changes_nothing(cluster):
     result = cluster.run_command("blocklist", "add", "--file=-", input="1\n-2\n", expected_status=1)
-    assert "line 2: '-2' is not an id" in result.stderr
+    assert '(line 2): "-2" is not an id' in result.stderr
     assert list_blocked_ids(cluster) == []

@@ -199,7 +199,8 @@ def test_tag_file_ignores_line_ends_spaces_and_byte_order_mark(store, tmp_path):
         run_build(store, vectors=vectors, tags=tags)
     for content, message in [
         (b"tag\na\nb\nc\n", "tags.txt has 4 rows, but"),
-        (b'a\n"b,c"\nd\n', "row 1 (line 2): a tag contains a double quote"),
+        (b'a\n"b,c"\nd\n', "row 1 (line 2): the quoted field could be one tag or several"),
+        (b'a\n"b,c\nd\n', "row 1 (line 2): the double quote"),
         ("a\nb\ncafé\n".encode("latin-1"), "row 2 (line 3): the tag name"),
     ]:
         tags.write_bytes(content)

@@ -153,8 +153,9 @@ def test_config_file_may_have_comments_and_any_line_ends(tmp_path, text):
     [
         ('cluster = \u00a0"a"', "non-ASCII"),
         ("cluster = \u201ca\u201d", "non-ASCII"),
-        ('cluster = "a', "quote is not closed"),
-        ('cluster = ["a",\n[node]', "array is not closed"),
+        ('cluster = "a', "string"),
+        ('cluster = "C:\\data"', "escape"),
+        ('cluster = ["a" "b"]', "array"),
     ],
 )
 def test_malformed_config_line_is_named(tmp_path, line, cause):

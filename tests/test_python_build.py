@@ -72,7 +72,7 @@ def test_refresh_changes_only_its_shards(store):
         ({"vectors": np.array([[1.0], [np.nan]])}, lockstep.BuildError, "row 1"),
         ({"ids": [7, 7]}, lockstep.BuildError, "7"),
         ({"ids": [1, -1]}, ValueError, "ids"),
-        ({"tags": [["a"], ["b,c"]]}, ValueError, "row 1"),
+        ({"tags": [["a"], ["b\nc"]]}, ValueError, "row 1"),
         ({"tags": ["ab", "cd"]}, TypeError, "row 0"),
     ],
 )

@@ -42,22 +42,28 @@ def _save_integers(values: Ids | FilePath, path: Path) -> FilePath:
     return _save_array(convert_ids(values, path.stem), path)
 
 
+def _format_tag(tag: str, row: int) -> str:
+    """Returns a quoted CSV field and its separator."""
+    if not isinstance(tag, str):
+        raise TypeError(f"tags row {row} has the tag {tag!r}; expected a string")
+    if "\n" in tag:
+        raise ValueError(f"tags row {row} has the tag {tag!r}; a tag cannot hold a line break")
+    return '"' + tag.replace('"', '""') + '",'
+
+
 def _save_tags(tags: Iterable[Sequence[str]] | FilePath, path: Path) -> FilePath:
     if isinstance(tags, str | os.PathLike):
         return tags
-    valid_tags: set[str] = set()
+    fields: dict[str, str] = {}
     with path.open("w", encoding="utf-8") as file:
         for row, row_tags in enumerate(tags):
-            if isinstance(row_tags, str):
-                raise TypeError(f"tags row {row} is the string {row_tags!r}; expected a sequence")
-            for tag in set(row_tags) - valid_tags:
-                if not tag or tag != tag.strip() or "," in tag or "\n" in tag:
-                    raise ValueError(
-                        f"tags row {row} has the tag {tag!r}; a tag must be non-empty, without "
-                        "commas, newlines and surrounding whitespace"
-                    )
-                valid_tags.add(tag)
-            file.write(",".join(row_tags) + "\n")
+            if isinstance(row_tags, str | bytes | Mapping):
+                raise TypeError(f"tags row {row} is {row_tags!r}; expected a sequence of strings")
+            for tag in row_tags:
+                if tag not in fields:
+                    fields[tag] = _format_tag(tag, row)
+                file.write(fields[tag])
+            file.write("\n")
     return path
 
 

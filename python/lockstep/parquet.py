@@ -66,6 +66,8 @@ def _read_integers(dataset: Any, column: str) -> NDArray[Any]:
 
 def _read_tags(dataset: Any, column: str) -> Iterator[Sequence[str]]:
     for _, values in _read_column(dataset, column):
+        if pyarrow.types.is_struct(values.type) or pyarrow.types.is_map(values.type):
+            raise TypeError(f"column {column!r} has type {values.type}; expected strings")
         for tags in values.to_pylist():
             yield [tags] if isinstance(tags, str) else tags or []
 

@@ -2,7 +2,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(lockstep ${sources})
 target_compile_definitions(lockstep PRIVATE LOCKSTEP_VERSION="${PROJECT_VERSION}")
-target_link_libraries(lockstep PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(lockstep PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::toml)
 foreach(module net store builder generator node router controller client bench launcher)
   target_link_libraries(lockstep PRIVATE $<TARGET_NAME_IF_EXISTS:lockstep_${module}>)
 endforeach()

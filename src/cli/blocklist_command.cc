@@ -5,12 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "absl/strings/ascii.h"
-#include "absl/strings/escaping.h"
-#include "absl/strings/numbers.h"
-#include "absl/strings/str_split.h"
 #include "cli/admin_runner.h"
-#include "common/file.h"
+#include "cli/id_arguments.h"
 #include "common/process.h"
 
 namespace lockstep::cli {
@@ -20,34 +16,12 @@ using client::AdminClient;
 
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
-constexpr size_t kMaxQuotedBytes = 40;
 
 struct BlocklistFlags {
   std::string action;
   std::vector<std::string> id_arguments;
   std::string file;
 };
-
-absl::StatusOr<uint64_t> ParseId(absl::string_view text) {
-  if (uint64_t id = 0; absl::SimpleAtoi(text, &id)) return id;
-  return absl::InvalidArgumentError(
-      fmt::format("'{}' is not an id: expected an integer from 0 to 2^64 - 1",
-                  absl::CHexEscape(text.substr(0, kMaxQuotedBytes))));
-}
-
-absl::StatusOr<std::vector<uint64_t>> ReadIdFile(const std::string& path) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path == "-" ? "/dev/stdin" : path));
-  std::vector<uint64_t> ids;
-  size_t line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    ++line_number;
-    if (absl::StripAsciiWhitespace(line).empty()) continue;
-    const absl::StatusOr<uint64_t> id = ParseId(line);
-    if (!id.ok()) return AddContext(id.status(), fmt::format("{} line {}", path, line_number));
-    ids.push_back(*id);
-  }
-  return ids;
-}
 
 absl::StatusOr<std::vector<uint64_t>> CollectIds(const BlocklistFlags& flags) {
   std::vector<uint64_t> ids;

@@ -6,6 +6,7 @@
 #include "builder/input/vector_file.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "cli/filter_flags.h"
 #include "client/search_client.h"
 #include "index/types.h"
 #include "net/search_json.h"
@@ -111,6 +112,11 @@ absl::Status RunSearch(const SearchFlags& flags) {
   client::SearchClient client(options);
   if (!flags.item_id) return SearchFile(flags, client);
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::SearchResponse response, client.Search(MakeRequest(flags)));
+  if (!flags.space.empty() && response.space() != flags.space) {
+    return absl::FailedPreconditionError(
+        fmt::format(R"(--space is "{}", but the active version "{}" is in space "{}")", flags.space,
+                    response.version(), response.space()));
+  }
   fmt::print("{}", FormatResponse(response, 0, flags.json));
   return absl::OkStatus();
 }
@@ -118,20 +124,17 @@ absl::Status RunSearch(const SearchFlags& flags) {
 CommandRunner ConfigureSearch(CLI::App& command) {
   const auto flags = std::make_shared<SearchFlags>();
   AddClusterFlags(command, flags->cluster);
-  CLI::Option* space = command.add_option("--space", flags->space, "The space of --queries");
+  CLI::Option* space = command.add_option("--space", flags->space, "The space that must answer");
   CLI::Option* queries =
-      command.add_option("--queries", flags->query_file, "Query vectors: .npy, .fvecs or .fbin")
-          ->needs(space);
+      command.add_option("--queries", flags->query_file, "A file of query vectors")->needs(space);
   command.add_option("--item-id", flags->item_id, "Search with this item's vector")
       ->excludes(queries);
   command.add_option("--k", flags->k, "Items per answer")->check(CLI::Range(1U, index::kMaxK));
   command.add_option("--limit", flags->query_limit, "Search only the first rows of --queries")
       ->default_str("");
-  command.add_option("--all-of", flags->filter.all_of, "Require each of these tags")
-      ->delimiter(',');
-  command.add_option("--any-of", flags->filter.any_of, "Require one of these tags")->delimiter(',');
-  command.add_option("--none-of", flags->filter.none_of, "Omit items with one of these tags")
-      ->delimiter(',');
+  AddTagFlag(command, "--all-of", flags->filter.all_of, "Require each of these tags");
+  AddTagFlag(command, "--any-of", flags->filter.any_of, "Require one of these tags");
+  AddTagFlag(command, "--none-of", flags->filter.none_of, "Omit items with one of these tags");
   command.add_option("--exclude-ids", flags->exclude_ids, "Omit these items")->delimiter(',');
   command.add_option("--min-epoch", flags->min_epoch, "Refuse answers from an older epoch");
   AddDurationFlag(command, "--timeout", flags->timeout, "The timeout of each batch of queries");

@@ -24,14 +24,14 @@ std::string FindField(const std::string& dictionary, const char* pattern) {
 }
 
 absl::StatusOr<ElementType> ParseElementType(const std::string& descriptor) {
-  if (!std::regex_match(descriptor, std::regex("[<>|=](f[248]|[iu][1248])"))) {
+  if (!std::regex_match(descriptor, std::regex("[<>|=]?(f[248]|[iu][1248])"))) {
     return absl::InvalidArgumentError(
         fmt::format("dtype \"{}\" is not supported; expected float16, float32, float64 or an "
                     "integer type",
                     descriptor.empty() ? "structured" : absl::CHexEscape(descriptor)));
   }
-  return ElementType{descriptor[1], static_cast<uint32_t>(descriptor[2] - '0'),
-                     descriptor[0] == '>'};
+  return ElementType{descriptor[descriptor.size() - 2],
+                     static_cast<uint32_t>(descriptor.back() - '0'), descriptor[0] == '>'};
 }
 
 absl::StatusOr<NpyHeader> ParseDictionary(const std::string& dictionary) {

@@ -1,50 +1,86 @@
 #include "builder/input/tag_file.h"
 
-#include <fstream>
+#include <optional>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/strings/ascii.h"
-#include "absl/strings/str_split.h"
-#include "absl/strings/strip.h"
+#include "builder/input/text_lines.h"
+#include "common/text.h"
 #include "manifest/names.h"
 
 namespace lockstep::builder {
 namespace {
 
-absl::Status ValidateTag(const std::string& tag) {
-  // A CSV writer quotes a field that has commas, so quotes could mean one tag or several.
-  if (tag.find('"') != std::string::npos) {
-    return absl::InvalidArgumentError(
-        "a tag contains a double quote; write the tags unquoted, separated by commas");
+// `text` starts with a quote. Removes the field from it.
+absl::StatusOr<std::string> ConsumeQuotedField(std::string_view& text) {
+  std::string field;
+  while (true) {
+    const size_t end = text.find('"', 1);
+    if (end == std::string_view::npos) {
+      return absl::InvalidArgumentError(
+          fmt::format("the double quote in {} is not closed", QuoteText(text)));
+    }
+    field += text.substr(1, end - 1);
+    text.remove_prefix(end + 1);
+    if (!text.starts_with('"')) return field;
+    field += '"';
   }
-  return manifest::ValidateName("tag", tag, kMaxTagBytes);
 }
 
 }  // namespace
 
+absl::Status SplitTags(std::string_view text, std::vector<std::string>& tags) {
+  tags.clear();
+  while (true) {
+    std::string_view field = TrimText(text.substr(0, text.find(',')));
+    if (field.starts_with('"')) {
+      text.remove_prefix(field.data() - text.data());
+      LOCKSTEP_ASSIGN_OR_RETURN(const std::string content, ConsumeQuotedField(text));
+      if (!TrimText(text.substr(0, text.find(','))).empty()) {
+        return absl::InvalidArgumentError(
+            fmt::format("expected a comma after the quoted tag {}, got {}", QuoteText(content),
+                        QuoteText(text)));
+      }
+      tags.push_back(NormalizeText(content));
+    } else {
+      tags.push_back(NormalizeText(field));
+    }
+    const size_t comma = text.find(',');
+    if (comma == std::string_view::npos) return absl::OkStatus();
+    text.remove_prefix(comma + 1);
+  }
+}
+
 absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path) {
-  std::ifstream stream(path);
-  if (!stream) return MakeErrnoStatus("cannot open " + path.string());
   index::RowTags tags{.offsets = {0}};
   absl::flat_hash_map<std::string, uint32_t> name_indexes;
-  std::string line;
-  for (size_t row = 0; std::getline(stream, line); ++row) {
-    const absl::string_view text = row == 0 ? absl::StripPrefix(line, "\xEF\xBB\xBF") : line;
-    for (const absl::string_view field : absl::StrSplit(text, ',', absl::SkipWhitespace())) {
-      const auto [entry, inserted] =
-          name_indexes.try_emplace(absl::StripAsciiWhitespace(field), tags.names.size());
+  std::vector<std::string> fields;
+  bool has_separator = false;
+  std::optional<size_t> first_row_with_comma;
+  LOCKSTEP_RETURN_IF_ERROR(ReadTextLines(path, [&](std::string_view line) {
+    LOCKSTEP_RETURN_IF_ERROR(SplitTags(line, fields));
+    has_separator |= fields.size() > 1;
+    for (const std::string& tag : fields) {
+      if (tag.empty()) continue;
+      const auto [entry, inserted] = name_indexes.try_emplace(tag, tags.names.size());
       if (inserted) {
-        tags.names.push_back(entry->first);
-        if (const absl::Status status = ValidateTag(entry->first); !status.ok()) {
-          return AddContext(status,
-                            fmt::format("{}: row {} (line {})", path.string(), row, row + 1));
+        LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("tag", tag, kMaxTagBytes));
+        tags.names.push_back(tag);
+        if (!first_row_with_comma && tag.find(',') != std::string::npos) {
+          first_row_with_comma = tags.offsets.size() - 1;
         }
       }
       tags.name_indexes.push_back(entry->second);
     }
     tags.offsets.push_back(tags.name_indexes.size());
+    return absl::OkStatus();
+  }));
+  // A CSV export of one column of comma-separated lists has the same form.
+  if (first_row_with_comma && !has_separator) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}: row {} (line {}): the quoted field could be one tag or several; remove "
+                    "the quotes for several, or add a comma after the closing quote for one",
+                    path.string(), *first_row_with_comma, *first_row_with_comma + 1));
   }
-  if (stream.bad()) return MakeErrnoStatus("cannot read " + path.string());
   return tags;
 }
 

@@ -1,11 +1,14 @@
-// The tag file: UTF-8 text whose line r + 1 lists the tags of row r, separated by commas. Spaces
-// around a tag, a byte order mark and CRLF line ends are ignored. An empty line has no tags.
+// The tag file: UTF-8 text whose line r + 1 lists the tags of row r as a CSV record. An empty line
+// has no tags.
 
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <span>
+#include <string>
+#include <string_view>
+#include <vector>
 
 #include "common/status.h"
 #include "index/tag_index.h"
@@ -13,6 +16,10 @@
 namespace lockstep::builder {
 
 inline constexpr size_t kMaxTagBytes = 256;
+
+// Replaces `tags` by the fields of the CSV record `text`, after NormalizeText; empty ones included.
+// A field in double quotes may hold commas, and "" for a quote.
+absl::Status SplitTags(std::string_view text, std::vector<std::string>& tags);
 
 // The result has one offset more than the file has lines.
 absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path);

@@ -24,7 +24,7 @@ struct MatrixLayout {
   uint64_t dimension = 0;
   uint64_t data_offset = 0;
   bool column_major = false;
-  // In .fvecs, each row starts with its dimension as a 32-bit integer.
+  // In .fvecs and .bvecs, each row starts with its dimension as a 32-bit integer.
   uint32_t row_prefix_bytes = 0;
 
   uint64_t GetRowBytes() const { return row_prefix_bytes + dimension * element_type.size_bytes; }
@@ -89,29 +89,36 @@ absl::StatusOr<MatrixLayout> ReadNpyLayout(const File& file) {
                       .column_major = header.fortran_order};
 }
 
-absl::StatusOr<MatrixLayout> ReadFbinLayout(const File& file) {
+absl::StatusOr<MatrixLayout> ReadBinLayout(const File& file, ElementType type) {
   std::array<uint32_t, 2> header{};
   LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(0, std::as_writable_bytes(std::span(header))));
-  return MatrixLayout{.row_count = header[0], .dimension = header[1], .data_offset = 8};
+  return MatrixLayout{
+      .element_type = type, .row_count = header[0], .dimension = header[1], .data_offset = 8};
 }
 
-absl::StatusOr<MatrixLayout> ReadFvecsLayout(const File& file) {
+absl::StatusOr<MatrixLayout> ReadVecsLayout(const File& file, ElementType type) {
   std::array<uint32_t, 1> header{};
   LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(0, std::as_writable_bytes(std::span(header))));
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());
-  MatrixLayout layout{.dimension = header[0], .row_prefix_bytes = 4};
+  MatrixLayout layout{.element_type = type, .dimension = header[0], .row_prefix_bytes = 4};
   layout.row_count = (file_size + layout.GetRowBytes() - 1) / layout.GetRowBytes();
   return layout;
 }
 
 absl::StatusOr<MatrixLayout> ReadLayout(const File& file) {
-  const std::string extension = absl::AsciiStrToLower(file.GetPath().extension().string());
+  // big-ann names a subset like base.fbin.crop_nb_1000000.
+  std::filesystem::path name = absl::AsciiStrToLower(file.GetPath().filename().string());
+  if (name.extension().string().starts_with(".crop_nb_")) name = name.stem();
+  const std::string extension = name.extension().string();
   if (extension == ".npy") return ReadNpyLayout(file);
-  if (extension == ".fbin") return ReadFbinLayout(file);
-  if (extension == ".fvecs") return ReadFvecsLayout(file);
-  return absl::InvalidArgumentError(
-      fmt::format("{} has extension \"{}\", expected .npy, .fvecs or .fbin",
-                  file.GetPath().string(), extension));
+  if (extension == ".fbin" || extension == ".bin") return ReadBinLayout(file, {'f', 4});
+  if (extension == ".u8bin") return ReadBinLayout(file, {'u', 1});
+  if (extension == ".i8bin") return ReadBinLayout(file, {'i', 1});
+  if (extension == ".fvecs") return ReadVecsLayout(file, {'f', 4});
+  if (extension == ".bvecs") return ReadVecsLayout(file, {'u', 1});
+  return absl::InvalidArgumentError(fmt::format(
+      "{} has extension \"{}\", expected .npy, .fvecs, .bvecs, .fbin, .bin, .u8bin or .i8bin",
+      file.GetPath().string(), extension));
 }
 
 class VectorFile final : public RowSource {

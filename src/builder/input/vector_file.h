@@ -12,8 +12,9 @@
 
 namespace lockstep::builder {
 
-// Opens a .npy, .fvecs or .fbin file and checks its size against its header. ReadRows converts to
-// float32 and refuses values that are not finite. A one-dimensional .npy array is one row.
+// Opens a .npy, .fvecs, .bvecs or big-ann file and checks its size against its header. ReadRows
+// converts to float32 and refuses values that are not finite. A one-dimensional .npy array is one
+// row.
 absl::StatusOr<std::unique_ptr<RowSource>> OpenVectorFile(const std::filesystem::path& path);
 
 // Reads an integer .npy array of shape (n,) or (n, 1). Refuses negative values.

@@ -41,7 +41,8 @@ void ReadAsEveryType(const std::filesystem::path& path) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const lockstep::TemporaryDirectory kDirectory;
-  constexpr std::array kFileNames = {"a.fvecs", "a.fbin", "a.npy", "a.npy", "a.npy"};
+  constexpr std::array kFileNames = {"a.fvecs", "a.fbin",  "a.npy",  "a.npy",
+                                     "a.npy",   "a.bvecs", "a.i8bin"};
   if (size < 5) return 0;
   const size_t kind = data[0] % kFileNames.size();
   std::string bytes(reinterpret_cast<const char*>(data + 5), size - 5);

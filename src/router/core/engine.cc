@@ -64,6 +64,7 @@ void Engine::StartCall(SearchCall call, TimePoint now) {
   if (const absl::Status status = AdmitCall(pinned.call, now); !status.ok()) {
     return FinishCall(pinned, status, now);
   }
+  for (auto& request : *pinned.call.batch.mutable_requests()) NormalizeRequest(request);
   RouteCall(pinned, now);
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/text.h"
 #include "index/score.h"
 
 namespace lockstep::router {
@@ -101,6 +102,14 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
                        kMaxExcludedIdCount);
   }
   return ValidateFilter(request.filter());
+}
+
+void NormalizeRequest(v1::SearchRequest& request) {
+  if (!request.has_filter()) return;
+  v1::TagFilter& filter = *request.mutable_filter();
+  for (auto* tags : {filter.mutable_all_of(), filter.mutable_any_of(), filter.mutable_none_of()}) {
+    for (std::string& tag : *tags) tag = NormalizeText(tag);
+  }
 }
 
 absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch) {

@@ -23,6 +23,9 @@ inline constexpr int64_t kMaxBatchHitCount = 4'000'000;
 absl::Status ValidateRequest(const v1::SearchRequest& request);
 absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch);
 
+// Applies NormalizeText to the tags of a valid request, as the builder does to those of the items.
+void NormalizeRequest(v1::SearchRequest& request);
+
 struct VersionChoice {
   // Its manifest may not be loaded yet.
   const VersionRoutes* version = nullptr;
