@@ -1,7 +1,10 @@
 #include "node/serving/search_pool.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
+#include "absl/memory/memory.h"
 #include "common/process.h"
 
 namespace lockstep::node {
@@ -12,6 +15,9 @@ constexpr uint64_t kMinPartScanBytes = 1 << 20;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 // The queue length per thread below which exact sub-queries are never shed.
 constexpr size_t kEfficientExactBatchSize = 32;
+// A quarter of a contended core: ordinary threads preempt bulk work, which still meets its
+// deadlines.
+constexpr int kBulkNiceIncrement = 5;
 
 bool IsExact(const SearchTask& task) {
   return task.version->loaded->schema.type == index::IndexType::kExact;
@@ -58,9 +64,15 @@ struct SearchPool::Batch {
 };
 
 SearchPool::SearchPool(size_t thread_count, const FaultInjector& faults, Callback on_finished)
+    : SearchPool(thread_count, faults, on_finished,
+                 absl::WrapUnique(new SearchPool(thread_count, faults, on_finished, nullptr))) {}
+
+SearchPool::SearchPool(size_t thread_count, const FaultInjector& faults, Callback on_finished,
+                       std::unique_ptr<SearchPool> bulk_pool)
     : thread_count_(thread_count),
       faults_(faults),
       on_finished_(std::move(on_finished)),
+      bulk_pool_(std::move(bulk_pool)),
       admission_(thread_count) {
   for (size_t i = 0; i < thread_count; ++i) threads_.emplace_back([this] { RunThread(); });
 }
@@ -74,6 +86,17 @@ SearchPool::~SearchPool() {
 }
 
 void SearchPool::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now) {
+  const auto is_ordinary = [](const TaskPointer& task) { return !task->query.is_bulk(); };
+  const auto bulk_begin = std::ranges::all_of(tasks, is_ordinary)
+                              ? tasks.end()
+                              : std::ranges::stable_partition(tasks, is_ordinary).begin();
+  EnqueueTasks({tasks.begin(), bulk_begin}, now);
+  bulk_pool_->EnqueueTasks({bulk_begin, tasks.end()}, now);
+  std::erase(tasks, nullptr);
+}
+
+void SearchPool::EnqueueTasks(std::span<TaskPointer> tasks, TimePoint now) {
+  if (tasks.empty()) return;
   {
     const std::lock_guard lock(mutex_);
     for (TaskPointer& task : tasks) {
@@ -88,7 +111,6 @@ void SearchPool::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now) {
     }
     UpdateQueueDelay(now);
   }
-  std::erase(tasks, nullptr);
   work_available_.notify_one();
 }
 
@@ -99,7 +121,8 @@ void SearchPool::UpdateQueueDelay(TimePoint now) {
 }
 
 void SearchPool::RunThread() {
-  SetThreadName("search");
+  SetThreadName(bulk_pool_ ? "search" : "search-bulk");
+  if (!bulk_pool_) std::ignore = nice(kBulkNiceIncrement);
   TaskSearcher searcher(faults_);
   std::unique_lock lock(mutex_);
   while (true) {

@@ -17,7 +17,11 @@ namespace lockstep::node {
 
 // The threads that run long searches, and the short ones for which a connection's own thread had no
 // time. A thread takes what has accumulated as one batch and never waits for more. An exact batch
-// is split by segment among the threads, so that it reads each segment once. Thread-safe.
+// is split by segment among the threads, so that it reads each segment once.
+//
+// Bulk sub-queries have their own queue and threads, which the kernel runs at a lower priority. An
+// ordinary sub-query therefore never waits for a bulk batch, and is never shed for one.
+// Thread-safe.
 class SearchPool {
  public:
   static constexpr size_t kMaxExactBatchSize = 128;
@@ -33,7 +37,7 @@ class SearchPool {
   // Takes the admitted tasks out of `tasks`. Those that remain are finished as OVERLOADED.
   void SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now);
 
-  // The age of the oldest queued task when the queue last changed.
+  // The age of the oldest queued ordinary task when the queue last changed.
   Duration GetQueueDelay() const { return queue_delay_.load(std::memory_order_relaxed); }
 
  private:
@@ -44,6 +48,11 @@ class SearchPool {
     std::vector<bool> shard_mask;
   };
 
+  // The pool for bulk tasks has no `bulk_pool`.
+  SearchPool(size_t thread_count, const FaultInjector& faults, Callback on_finished,
+             std::unique_ptr<SearchPool> bulk_pool);
+
+  void EnqueueTasks(std::span<TaskPointer> tasks, TimePoint now);
   // Requires `mutex_`.
   void UpdateQueueDelay(TimePoint now);
   void RunThread();
@@ -54,6 +63,7 @@ class SearchPool {
   const size_t thread_count_;
   const FaultInjector& faults_;
   const Callback on_finished_;
+  const std::unique_ptr<SearchPool> bulk_pool_;
   std::atomic<Duration> queue_delay_{};
   prometheus::Counter& batch_counter_ =
       GetCounter("lockstep_node_pool_batches_total", "Batches that the search pool ran.");

@@ -77,6 +77,24 @@ TEST_F(SearchPoolTest, AccumulatedExactTasksFormFullBatches) {
   EXPECT_THAT(batch_sizes_, testing::ElementsAre(128, 128, 44));
 }
 
+TEST_F(SearchPoolTest, OrdinaryTaskFinishesWhileEveryBulkThreadIsBusy) {
+  std::atomic<bool> is_bulk_blocked = true;
+  SearchPool pool(1, faults_, [&](std::vector<TaskPointer> tasks) {
+    if (tasks.front()->query.is_bulk()) is_bulk_blocked.wait(true);
+    CollectTasks(std::move(tasks));
+  });
+  std::vector<TaskPointer> tasks = MakeTasks(301);
+  for (size_t i = 0; i < 300; ++i) tasks[i]->query.set_is_bulk(true);
+  EXPECT_FALSE(IsShortSearch(*tasks.front()));
+  pool.SubmitTasks(tasks, Clock::now());
+  EXPECT_TRUE(WaitForTasks(1));
+  EXPECT_EQ(pool.GetQueueDelay(), Duration::zero());
+  is_bulk_blocked = false;
+  is_bulk_blocked.notify_all();
+  ASSERT_TRUE(WaitForTasks(301));
+  EXPECT_THAT(batch_sizes_, testing::ElementsAre(1, 128, 128, 44));
+}
+
 TEST_F(SearchPoolTest, CancelledAndExpiredTasksAreNotSearched) {
   SearchPool pool(1, faults_, MakeCallback());
   std::vector<TaskPointer> tasks = MakeTasks(3);

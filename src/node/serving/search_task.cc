@@ -138,7 +138,7 @@ uint64_t CountScanBytes(const SearchTask& task) {
 
 bool IsShortSearch(const SearchTask& task) {
   const LoadedVersion& version = *task.version->loaded;
-  if (task.query.limit() > kShortSearchLimit) return false;
+  if (task.query.is_bulk() || task.query.limit() > kShortSearchLimit) return false;
   // The size of a plan follows the number of cells that it scans.
   if (version.schema.type == index::IndexType::kIvf && index::HasProbes(task.query.plan()) &&
       task.query.plan().size() <= 2 * version.max_warm_up_plan_bytes) {

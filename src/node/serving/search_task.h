@@ -50,7 +50,7 @@ bool FinishIfAbandoned(SearchTask& task, TimePoint now);
 // The rows of the task's segments times their dimension: the bytes that an exact scan reads.
 uint64_t CountScanBytes(const SearchTask& task);
 
-// Returns whether the search is expected to take well under a millisecond.
+// Returns whether the search is expected to take well under a millisecond, and is not bulk work.
 bool IsShortSearch(const SearchTask& task);
 
 // Adds the result for some of the task's shards to those of the others, and finishes the task.

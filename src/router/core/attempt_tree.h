@@ -40,6 +40,8 @@ struct Attempt {
   // The shards need nothing more from this attempt or its descendants.
   bool is_settled = false;
   bool is_hedge = false;
+  // QueryTask::is_bulk.
+  bool is_bulk = false;
   // 0 in the first round. Later rounds ask for all k hits.
   uint32_t round = 0;
   float minimum_score = kNoMinimumScore;

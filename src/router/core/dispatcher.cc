@@ -10,6 +10,8 @@ namespace {
 // The copies of one shard's search that may be in flight on responsive nodes: three replicas, and
 // one of them again.
 constexpr int kMaxCopyCount = 4;
+// A bulk sub-query on a responsive node is hedged only at this age.
+constexpr Duration kBulkHedgeDelay = std::chrono::milliseconds(250);
 
 size_t EstimateSubQueryBytes(const Query& query) {
   constexpr size_t kFixedBytes = 128;
@@ -59,6 +61,7 @@ void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
     monitor_.PingNode(attempt.node, now);
   }
   if (options_.hedging == HedgingMode::kOff) return;
+  if (attempt.is_bulk && age < kBulkHedgeDelay && !IsSilent(attempt.node, now)) return;
 
   pending_nodes_.clear();
   query.attempts.CollectPendingNodes(leaf, pending_nodes_);
@@ -123,6 +126,7 @@ void Dispatcher::SendAttempt(Query& query, AttemptIndex index, TimePoint now) {
   attempt.state = Attempt::State::kInFlight;
   attempt.request_id = ++last_request_id_;
   attempt.send_time = now;
+  attempt.is_bulk = query.task.is_bulk;
   const bool needs_tie = options_.hedging == HedgingMode::kTied && !attempt.is_hedge;
   attempt.check_time = needs_tie ? now : now + GetHedgeDelay();
   in_flight_.emplace(attempt.request_id, AttemptReference{&query, index});
@@ -170,6 +174,7 @@ void Dispatcher::CancelAttempt(Attempt& attempt, TimePoint now) {
 }
 
 void Dispatcher::RecordLatency(const Attempt& attempt, TimePoint now) {
+  if (attempt.is_bulk) return;
   monitor_.RecordLatency(attempt.node, now - attempt.send_time, now);
   hedge_policy_.RecordLatency(now - attempt.send_time, now);
 }

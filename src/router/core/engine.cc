@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "router/core/call_cost.h"
+
 namespace lockstep::router {
 namespace {
 
@@ -14,9 +16,6 @@ constexpr Duration kMaxCatchUpDuration = std::chrono::seconds(1);
 // etcd normally delivers a table within this time, so a node is asked only after it.
 constexpr Duration kCatchUpInterval = std::chrono::milliseconds(25);
 constexpr int kMaxRestartCount = 4;
-// The requests of one batch that run at once: enough for the nodes to share memory reads, and few
-// enough that other calls do not queue behind the whole batch.
-constexpr int kBatchWindow = 128;
 
 // An explicit timeout counts from the call's arrival. The default counts from `start_time`, so that
 // it does not limit the size of a batch.
@@ -37,6 +36,19 @@ absl::Status NameRequest(const SearchCall& call, int request_index, const absl::
 }
 
 }  // namespace
+
+absl::Status ValidateCall(const SearchCall& call) {
+  for (int index = 0; index < call.batch.requests_size(); ++index) {
+    if (const absl::Status status = ValidateRequest(call.batch.requests(index)); !status.ok()) {
+      return NameRequest(call, index, status);
+    }
+  }
+  return ValidateBatchSize(call.batch);
+}
+
+TimePoint Engine::GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now) {
+  return GetDeadline(call, request_index, call.is_batch ? now : call.arrival_time);
+}
 
 Engine::Engine(const EngineOptions& options, NodeTransport& transport)
     : options_(options),
@@ -61,22 +73,22 @@ void Engine::StartCall(SearchCall call, TimePoint now) {
   pinned.position = std::prev(waiting_calls_.end());
   pinned.wait_start = now;
   if (pinned.call.batch.requests().empty()) return FinishCall(pinned, absl::OkStatus(), now);
-  if (const absl::Status status = AdmitCall(pinned.call, now); !status.ok()) {
+  if (const absl::Status status = AdmitCall(pinned, now); !status.ok()) {
     return FinishCall(pinned, status, now);
   }
   for (auto& request : *pinned.call.batch.mutable_requests()) NormalizeRequest(request);
   RouteCall(pinned, now);
 }
 
-absl::Status Engine::AdmitCall(const SearchCall& call, TimePoint now) {
-  for (int index = 0; index < call.batch.requests_size(); ++index) {
-    if (const absl::Status status = ValidateRequest(call.batch.requests(index)); !status.ok()) {
-      return NameRequest(call, index, status);
-    }
-  }
-  LOCKSTEP_RETURN_IF_ERROR(ValidateBatchSize(call.batch));
-  return admission_.AdmitCall(runner_.GetRunningCount() + waiting_calls_.size() - 1,
-                              GetFirstTimeout(call), now);
+absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
+  const SearchCall& call = pinned.call;
+  if (!call.is_validated) LOCKSTEP_RETURN_IF_ERROR(ValidateCall(call));
+  pinned.is_bulk = IsBulkCall(call.batch);
+  if (pinned.is_bulk) return AdmitBulkCall(now);
+  ordinary_call_time_ = now;
+  return admission_.AdmitCall(
+      runner_.GetRunningCount() - bulk_query_count_ + waiting_calls_.size() - 1,
+      GetFirstTimeout(call), now);
 }
 
 void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
@@ -87,7 +99,7 @@ void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
     wait = Wait::kForLoading;
   } else if (routes_->table->number() >= pinned.awaited_table_number) {
     status = ChooseVersions(pinned, wait);
-    if (status.ok()) return StartQueries(pinned, now);
+    if (status.ok()) return PinCall(pinned, now);
     if (absl::IsFailedPrecondition(status) && !IsTableConfirmed(pinned.wait_start)) {
       status = absl::UnavailableError(fmt::format(
           "the router cannot confirm that its routing table is current, and in it {}", status));
@@ -140,28 +152,32 @@ absl::Status Engine::ChooseVersions(PinnedCall& pinned, Wait& wait) const {
   return absl::OkStatus();
 }
 
-void Engine::StartQueries(PinnedCall& pinned, TimePoint now) {
+void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
+  pinned.routes = routes_;
+  ++pinned_counts_[routes_->table->number()];
+  running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
+  if (pinned.is_bulk) {
+    bulk_calls_.push_back(&pinned);
+    bulk_check_time_ = now;
+    return;
+  }
+  while (pinned.started_count < pinned.call.batch.requests_size()) StartNextQuery(pinned, now);
+}
+
+void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
   const SearchCall& call = pinned.call;
-  if (pinned.routes == nullptr) {
-    pinned.routes = routes_;
-    ++pinned_counts_[routes_->table->number()];
-    running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
-  }
-  const int end = std::min(call.batch.requests_size(), pinned.finished_count + kBatchWindow);
-  for (; pinned.started_count < end; ++pinned.started_count) {
-    const int index = pinned.started_count;
-    runner_.StartQuery(
-        {.call = &pinned,
-         .request_index = index,
-         .request = &call.batch.requests(index),
-         .response = pinned.responses.add_responses(),
-         .routes = pinned.routes.get(),
-         .version = pinned.choices[index].version,
-         .vector = pinned.choices[index].vector,
-         .start_time = call.is_batch ? now : call.arrival_time,
-         .deadline = GetDeadline(call, index, call.is_batch ? now : call.arrival_time),
-         .may_restart = pinned.restart_count < kMaxRestartCount});
-  }
+  const int index = pinned.started_count++;
+  runner_.StartQuery({.call = &pinned,
+                      .request_index = index,
+                      .request = &call.batch.requests(index),
+                      .response = pinned.responses.add_responses(),
+                      .routes = pinned.routes.get(),
+                      .version = pinned.choices[index].version,
+                      .vector = pinned.choices[index].vector,
+                      .start_time = call.is_batch ? now : call.arrival_time,
+                      .deadline = GetQueryDeadline(call, index, now),
+                      .may_restart = pinned.restart_count < kMaxRestartCount,
+                      .is_bulk = pinned.is_bulk});
 }
 
 void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
@@ -182,8 +198,10 @@ void Engine::HandleDisconnect(NodeIndex node, TimePoint now) {
 void Engine::RunDueWork(TimePoint now) {
   monitor_.CheckNodes(now);
   if (now >= wait_end_) RouteWaitingCalls(now);
+  if (now >= bulk_check_time_) FinishAbandonedBulkCalls(now);
   // An outcome can start further queries, and a query can fail as soon as it starts.
   for (bool has_outcomes = true; has_outcomes;) {
+    if (!bulk_calls_.empty()) StartBulkQueries(now);
     runner_.RunDueWork(admission_.IsOverloaded(now), now);
     has_outcomes = false;
     while (const std::optional<QueryOutcome> outcome = runner_.TakeOutcome()) {
@@ -199,11 +217,16 @@ void Engine::RunDueWork(TimePoint now) {
 void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   PinnedCall& pinned = *outcome.call;
   ++pinned.finished_count;
-  // A query waits for one turn of the event loop as a request, and for one as a reply.
-  admission_.RecordCompletion(
-      {outcome.status.code(), outcome.latency, outcome.queue_delay + 2 * work_duration_}, now);
+  if (pinned.is_bulk) {
+    AddBulkLoad(pinned, -1,
+                -EstimateRequestCost(pinned.call.batch.requests(outcome.request_index)));
+  } else {
+    // A query waits for one turn of the event loop as a request, and for one as a reply.
+    admission_.RecordCompletion(
+        {outcome.status.code(), outcome.latency, outcome.queue_delay + 2 * work_duration_}, now);
+  }
   if (outcome.status.ok()) {
-    if (pinned.finished_count < pinned.call.batch.requests_size()) return StartQueries(pinned, now);
+    if (pinned.finished_count < pinned.call.batch.requests_size()) return;
     return FinishCall(pinned, outcome.status, now);
   }
   const uint64_t table_number = pinned.routes->table->number();
@@ -227,6 +250,10 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
 void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
   if (pinned.routes == nullptr) return;
   if (pinned.finished_count < pinned.started_count) runner_.AbortQueries(&pinned, now);
+  if (pinned.is_bulk) {
+    AddBulkLoad(pinned, pinned.finished_count - pinned.started_count, -pinned.running_cost);
+    bulk_calls_.remove(&pinned);
+  }
   pinned.started_count = pinned.finished_count = 0;
   const auto count = pinned_counts_.find(pinned.routes->table->number());
   if (--count->second == 0) {
@@ -246,6 +273,7 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
     if (!pinned.responses.responses(index).missing_shards().empty()) ++statistics_.partial_count;
   }
   UnpinCall(pinned, now);
+  if (pinned.call.finished_batch != nullptr) pinned.call.finished_batch->Swap(&pinned.call.batch);
   pinned.call.on_finish(status, pinned.responses);
   waiting_calls_.erase(pinned.position);
 }
@@ -287,7 +315,7 @@ void Engine::CatchUpWithNodes(TimePoint now) {
 
 TimePoint Engine::GetWakeTime() {
   return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), outbox_.GetFlushTime(),
-                   wait_end_, catch_up_time_});
+                   wait_end_, catch_up_time_, bulk_check_time_});
 }
 
 EngineStatus Engine::GetStatus() const {

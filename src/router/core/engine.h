@@ -32,6 +32,10 @@ struct PinnedCall {
   TimePoint wait_start;
   TimePoint wait_end;
   std::list<PinnedCall>::iterator position;
+  // See call_cost.h.
+  bool is_bulk = false;
+  // For a bulk call: the cost of its queries in flight.
+  int64_t running_cost = 0;
 };
 
 // What one engine contributes to the router's report.
@@ -78,20 +82,32 @@ class Engine {
  private:
   enum class Wait : uint8_t { kNone, kForNewerTable, kForLoading };
 
-  absl::Status AdmitCall(const SearchCall& call, TimePoint now);
+  // The deadline of a request that starts at `now`.
+  static TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now);
+
+  absl::Status AdmitCall(PinnedCall& pinned, TimePoint now);
   // Starts a waiting call, fails it, or leaves it waiting.
   void RouteCall(PinnedCall& pinned, TimePoint now);
   // Returns whether a node has answered after `since`, and none has announced a newer table.
   bool IsTableConfirmed(TimePoint since) const;
   // Changes `wait` unless a newer table may resolve the error.
   absl::Status ChooseVersions(PinnedCall& pinned, Wait& wait) const;
-  void StartQueries(PinnedCall& pinned, TimePoint now);
+  void PinCall(PinnedCall& pinned, TimePoint now);
+  void StartNextQuery(PinnedCall& pinned, TimePoint now);
   void HandleOutcome(const QueryOutcome& outcome, TimePoint now);
   void UnpinCall(PinnedCall& pinned, TimePoint now);
   void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
   void RouteWaitingCalls(TimePoint now);
   uint64_t GetNewestTableNumber() const;
   void CatchUpWithNodes(TimePoint now);
+
+  // In engine_bulk_calls.cc.
+  absl::Status AdmitBulkCall(TimePoint now) const;
+  // Fills the window with the queries of the bulk calls in turn.
+  void StartBulkQueries(TimePoint now);
+  void AddBulkLoad(PinnedCall& pinned, int query_count, int64_t cost);
+  // Finishes the calls that were cancelled, or whose deadline passed outside the window.
+  void FinishAbandonedBulkCalls(TimePoint now);
 
   const EngineOptions options_;
   NodeTransport& transport_;
@@ -113,6 +129,15 @@ class Engine {
   // The number of running calls, by the number of their table.
   std::map<uint64_t, size_t> pinned_counts_;
   uint64_t status_revision_ = 0;
+
+  // The bulk calls among `running_calls_`, in the order of their next turn.
+  std::list<PinnedCall*> bulk_calls_;
+  // Of the bulk queries in flight.
+  int64_t bulk_cost_ = 0;
+  int bulk_query_count_ = 0;
+  TimePoint bulk_check_time_ = TimePoint::max();
+  // When the last ordinary call arrived.
+  TimePoint ordinary_call_time_ = TimePoint::min();
 };
 
 }  // namespace lockstep::router

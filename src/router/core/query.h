@@ -31,6 +31,8 @@ struct QueryTask {
   // If a newer table exists, a shard without a replica fails the query even with allow_partial,
   // so that the caller can restart it.
   bool may_restart = false;
+  // Nodes search it at a lower priority, so its latency says nothing about them.
+  bool is_bulk = false;
 };
 
 // The state of a running query. QueryRunner reuses these objects and their memory.
@@ -59,7 +61,7 @@ struct Query {
 
   uint32_t GetK() const { return task.request->k(); }
   void SortExcludedIds() {
-    std::ranges::sort(exclude_ids);
+    if (!std::ranges::is_sorted(exclude_ids)) std::ranges::sort(exclude_ids);
     exclude_ids.erase(std::ranges::unique(exclude_ids).begin(), exclude_ids.end());
   }
   std::span<const index::Hit> GetHits(const Attempt& attempt) const {

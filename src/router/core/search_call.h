@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <memory>
+#include <string>
 
 #include "common/status.h"
 #include "common/time.h"
@@ -16,9 +19,20 @@ struct SearchCall {
   TimePoint arrival_time;
   // The gRPC deadline.
   TimePoint deadline = TimePoint::max();
+  // ValidateCall has succeeded, on another thread.
+  bool is_validated = false;
+  // Set by any thread when the client has left. Only bulk calls check it; it may be null.
+  std::shared_ptr<const std::atomic<bool>> is_cancelled;
+  // If set, receives `batch` before on_finish, so that another thread can free a large one.
+  v1::BatchSearchRequest* finished_batch = nullptr;
+  // The W3C trace context header; empty if the client sent none.
+  std::string traceparent;
   // Called exactly once, on the engine's thread, and must not call the engine. With an OK status,
   // the second argument has one response per request and may be moved from.
   std::function<void(const absl::Status&, v1::BatchSearchResponse&)> on_finish;
 };
+
+// Checks each request and the size of the batch. Fails with INVALID_ARGUMENT.
+absl::Status ValidateCall(const SearchCall& call);
 
 }  // namespace lockstep::router

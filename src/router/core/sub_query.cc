@@ -65,6 +65,7 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   message.set_manifest_digest(task.version->entry->manifest().digest());
   AppendValues(*message.mutable_shards(), shards);
   message.set_limit(attempt.limit);
+  message.set_is_bulk(task.is_bulk);
   message.set_timeout_microseconds(
       std::max<int64_t>(1, (task.deadline - now) / std::chrono::microseconds(1)));
   if (query.is_lookup) {

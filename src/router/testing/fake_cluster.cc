@@ -72,9 +72,12 @@ void FakeCluster::KillNode(NodeIndex node) {
   ScheduleEvent(kRoundTrip / 2, [this, node] { engine.HandleDisconnect(node, now_); });
 }
 
-const CallResult& FakeCluster::StartCall(const std::vector<v1::SearchRequest>& requests) {
+const CallResult& FakeCluster::StartCall(const std::vector<v1::SearchRequest>& requests,
+                                         std::shared_ptr<const std::atomic<bool>> is_cancelled) {
   CallResult& result = results_.emplace_back();
-  SearchCall call = {.is_batch = requests.size() != 1, .arrival_time = now_};
+  SearchCall call = {.is_batch = requests.size() != 1,
+                     .arrival_time = now_,
+                     .is_cancelled = std::move(is_cancelled)};
   call.batch.mutable_requests()->Add(requests.begin(), requests.end());
   call.on_finish = [this, &result, start = now_](const absl::Status& status,
                                                  v1::BatchSearchResponse& batch) {

@@ -68,7 +68,8 @@ class FakeCluster final : private NodeTransport {
   }
 
   // The result stays valid for the life of the cluster.
-  const CallResult& StartCall(const std::vector<v1::SearchRequest>& requests);
+  const CallResult& StartCall(const std::vector<v1::SearchRequest>& requests,
+                              std::shared_ptr<const std::atomic<bool>> is_cancelled = nullptr);
   const CallResult& WaitForCall(const CallResult& result);
   absl::StatusOr<v1::SearchResponse> RunSearch(const v1::SearchRequest& request);
   // Sends Poisson arrivals, and waits for their results.
