@@ -88,7 +88,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   if (input.ids.empty()) return absl::InvalidArgumentError(input.files.vectors + " has no rows");
   ManifestBuilder builder;
   internal::Manifest& manifest = builder.manifest;
-  manifest.set_format_version(manifest::kManifestFormatVersion);
+  manifest.set_format_version(manifest::kFirstFormatVersion);
   manifest.set_name(options.name);
   manifest.set_space(options.space);
   manifest.set_metric(std::string(index::GetMetricName(options.metric)));

@@ -63,7 +63,10 @@ std::string GetVersionKey(std::string_view name) {
 }
 
 std::string SerializeManifest(const internal::Manifest& manifest) {
-  return FormatJson(manifest, JsonLayout::kIndented);
+  if (std::optional<std::string> bytes = SerializeInFirstFormat(manifest)) return *std::move(bytes);
+  internal::Manifest marked = manifest;
+  marked.set_format_version(std::max(manifest.format_version(), kMaxFormatVersion));
+  return FormatJson(marked, JsonLayout::kIndented);
 }
 
 absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes) {
@@ -76,7 +79,7 @@ absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes) {
 
 absl::Status ValidateManifestHeader(const internal::Manifest& manifest) {
   LOCKSTEP_RETURN_IF_ERROR(
-      ValidateRange("format_version", manifest.format_version(), kManifestFormatVersion));
+      ValidateRange("format_version", manifest.format_version(), kMaxFormatVersion));
   LOCKSTEP_RETURN_IF_ERROR(ValidateName("version", manifest.name()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateName("space", manifest.space()));
   LOCKSTEP_RETURN_IF_ERROR(index::ParseMetric(manifest.metric()).status());
@@ -171,7 +174,8 @@ absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,
   } else {
     LOCKSTEP_RETURN_IF_ERROR(status);
   }
-  return StoredManifest{manifest, std::move(blob)};
+  LOCKSTEP_ASSIGN_OR_RETURN(internal::Manifest published, ParseManifest(bytes));
+  return StoredManifest{std::move(published), std::move(blob)};
 }
 
 }  // namespace lockstep::manifest

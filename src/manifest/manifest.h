@@ -9,12 +9,12 @@
 #include "common/status.h"
 #include "index/types.h"
 #include "lockstep/internal/manifest.pb.h"
+#include "manifest/format_version.h"
 #include "manifest/names.h"
 #include "store/store.h"
 
 namespace lockstep::manifest {
 
-inline constexpr uint32_t kManifestFormatVersion = 1;
 // The most shards of a new version. With 3 replicas on up to 1,500 nodes, its routing table fits in
 // one etcd request.
 inline constexpr uint32_t kMaxShardCount = 1500;
@@ -31,6 +31,7 @@ struct StoredManifest {
 
 std::string GetVersionKey(std::string_view name);
 
+// Raises format_version if the manifest has a field that the first format lacks.
 std::string SerializeManifest(const internal::Manifest& manifest);
 // Validates every field. Fails with DATA_LOSS.
 absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes);

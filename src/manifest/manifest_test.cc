@@ -36,6 +36,15 @@ TEST_F(ManifestTest, ReadReturnsTheDigestOfThePublishedBlob) {
   EXPECT_THAT(ReadManifest(*store_, "v2"), HasError(StatusCode::kNotFound, "does not exist"));
 }
 
+TEST_F(ManifestTest, OnlyAFieldThatTheFirstFormatLacksRaisesTheFormatVersion) {
+  Manifest manifest = published_.manifest;
+  manifest.set_format_version(kFirstFormatVersion);
+  EXPECT_EQ(ParseManifest(SerializeManifest(manifest))->format_version(), kFirstFormatVersion);
+  // Field 99 of a nested message, with the value 1.
+  ASSERT_TRUE(manifest.mutable_segments(0)->MergeFromString("\x98\x06\x01"));
+  EXPECT_EQ(ParseManifest(SerializeManifest(manifest))->format_version(), kMaxFormatVersion);
+}
+
 TEST_F(ManifestTest, EditedOrCopiedManifestIsDataLoss) {
   Manifest manifest = published_.manifest;
   const auto put_as = [&](const char* name) {
@@ -55,7 +64,7 @@ TEST_F(ManifestTest, ParseNamesTheInvalidField) {
     change(manifest);
     EXPECT_THAT(ParseManifest(SerializeManifest(manifest)), HasError(StatusCode::kDataLoss, text));
   };
-  expect_error("format_version is 2", [](Manifest& manifest) { manifest.set_format_version(2); });
+  expect_error("format_version is 3", [](Manifest& manifest) { manifest.set_format_version(3); });
   expect_error("dimension is 0", [](Manifest& manifest) { manifest.set_dimension(0); });
   expect_error("hamming", [](Manifest& manifest) { manifest.set_metric("hamming"); });
   expect_error("quantizer", [](Manifest& manifest) { manifest.set_index_type("ivf"); });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/flat_hash_map.h"
+#include "controller/core/format_check.h"
 
 namespace lockstep::controller {
 namespace {
@@ -34,11 +35,13 @@ std::vector<PlacementNode> ReadNodes(const Draft& draft) {
     const bool lost =
         draft.observations.GetAbsence(node.name(), draft.now) >= draft.options.repair_grace_period;
     const NodeHealth missing_health = lost ? NodeHealth::kLost : NodeHealth::kSuspect;
+    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+    const bool is_too_old = report != nullptr && !CanReadVersions(*report, draft.table);
     nodes.push_back({.name = node.name(),
                      .zone = zones.try_emplace(node.zone(), zones.size()).first->second,
                      .limit_bytes = node.index_memory_limit_bytes(),
                      .health = node.suspect() ? missing_health : NodeHealth::kLive,
-                     .draining = node.draining()});
+                     .draining = node.draining() || is_too_old});
   }
   return nodes;
 }

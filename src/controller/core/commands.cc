@@ -4,6 +4,7 @@
 
 #include "common/units.h"
 #include "controller/core/assignments.h"
+#include "controller/core/format_check.h"
 #include "controller/core/rollout.h"
 #include "controller/core/versions.h"
 #include "controller/planner/dry_run.h"
@@ -82,6 +83,7 @@ absl::Status CheckTableSize(const Draft& draft, const internal::VersionEntry& ve
 
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.
 absl::StatusOr<v1::RolloutPlan> StageVersion(Draft& draft, const internal::VersionEntry& version) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckFormatSupport(draft.reports, version));
   v1::RolloutPlan plan;
   if (!IsSameVersion(version, draft.table.previous()) &&
       !IsSameVersion(version, draft.table.active())) {

@@ -1,5 +1,7 @@
 #include "controller/core/membership.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 
@@ -113,6 +115,13 @@ std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table) {
     if (node.suspect()) names.push_back(node.name());
   }
   return names;
+}
+
+std::string FormatNames(std::span<const std::string> names) {
+  constexpr size_t kMaxListedNameCount = 5;
+  if (names.size() <= kMaxListedNameCount) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.first(kMaxListedNameCount), ", "),
+                     names.size() - kMaxListedNameCount);
 }
 
 std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,9 @@ bool IsFrozen(const internal::RoutingTable& table);
 bool IsUnloading(const Draft& draft);
 
 std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table);
+
+// Lists the first few names, and counts the others.
+std::string FormatNames(std::span<const std::string> names);
 
 // Returns, for each shard of `version`, its routable replicas on live nodes that have its manifest.
 std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,

@@ -1,26 +1,16 @@
 #include "controller/core/rollout.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
-#include <span>
 
 #include "common/units.h"
 #include "controller/core/assignments.h"
 #include "controller/core/capacity_gate.h"
+#include "controller/core/format_check.h"
 #include "controller/core/membership.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
 namespace {
-
-constexpr size_t kMaxListedNameCount = 5;
-
-std::string FormatNames(std::span<const std::string> names) {
-  if (names.size() <= kMaxListedNameCount) return fmt::format("{}", fmt::join(names, ", "));
-  return fmt::format("{} and {} more", fmt::join(names.first(kMaxListedNameCount), ", "),
-                     names.size() - kMaxListedNameCount);
-}
 
 // Returns the first replica report for which `describe` returns a description.
 template <typename Describer>
@@ -39,6 +29,10 @@ std::string DescribeFirstReplica(const Draft& draft, const Describer& describe) 
 
 // Returns why the next version must not become active, or nothing.
 std::string FindRejection(const Draft& draft, const v1::Rollout& rollout) {
+  if (const absl::Status status = CheckFormatSupport(draft.reports, draft.table.next());
+      !status.ok()) {
+    return std::string(status.message());
+  }
   const ShardsByDigest next = IndexShards(draft.table.next());
   const ShardsByDigest active = IndexShards(draft.table.active());
   std::string failure = DescribeFirstReplica(

@@ -61,6 +61,7 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   version.set_space(manifest.space());
   version.set_dimension(manifest.dimension());
   *version.mutable_manifest() = manifest_blob;
+  version.set_format_version(manifest.format_version());
   version.set_metric(manifest.metric());
   version.set_index_type(manifest.index_type());
   if (manifest.has_recall()) *version.mutable_recall() = manifest.recall();

@@ -158,6 +158,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   report.set_table_number(GetTable().number());
   report.set_index_memory_limit_bytes(node.limit_bytes);
   report.set_search_thread_count(1);
+  report.set_max_format_version(node.max_format_version);
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());

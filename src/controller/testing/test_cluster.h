@@ -8,12 +8,14 @@
 #include "controller/core/core.h"
 #include "controller/core/status.h"
 #include "controller/testing/test_versions.h"
+#include "manifest/format_version.h"
 
 namespace lockstep::controller {
 
 struct TestNode {
   std::string zone;
   uint64_t limit_bytes = 0;
+  uint32_t max_format_version = manifest::kMaxFormatVersion;
   bool live = true;
   // The node finishes no load.
   bool stalled = false;
@@ -26,6 +28,8 @@ struct TestNode {
 };
 
 struct TestRouter {
+  TestRouter() { report.set_max_format_version(manifest::kMaxFormatVersion); }
+
   // The router keeps its lease and its last report.
   bool stalled = false;
   bool prepares_versions = true;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/table.h"
+#include "manifest/format_version.h"
 
 namespace lockstep::node {
 namespace {
@@ -198,6 +199,7 @@ bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) cons
 void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_cluster_id(cluster_id_);
   report.set_table_number(table_number_);
+  report.set_max_format_version(manifest::kMaxFormatVersion);
   report.set_index_memory_limit_bytes(limit_bytes_);
   report.set_index_bytes(index_bytes_);
   report.set_peak_index_bytes(peak_index_bytes_);

@@ -64,7 +64,7 @@ class Reconciler {
   // has failed, or that can never fit under the limit, is not.
   bool IsLoadingVersionInUse(const internal::RoutingTable& table) const;
 
-  // Sets the cluster id, the table number, the byte counts and the replicas.
+  // Sets the cluster id, the table number, the format version, the byte counts and the replicas.
   void FillReport(internal::NodeReport& report) const;
 
  private:

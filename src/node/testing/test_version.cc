@@ -17,7 +17,7 @@ constexpr uint32_t kAnswerK = 5;
 TestVersion::TestVersion(const std::string& name, const std::vector<size_t>& row_counts,
                          uint32_t dimension, uint64_t seed)
     : schema_{.dimension = dimension}, digest_(ComputeDigest(name)) {
-  manifest.set_format_version(manifest::kManifestFormatVersion);
+  manifest.set_format_version(manifest::kFirstFormatVersion);
   manifest.set_name(name);
   manifest.set_space(name);
   manifest.set_metric("dot");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/format_version.h"
+
 namespace lockstep::router {
 namespace {
 
@@ -10,7 +12,9 @@ constexpr Duration kWindow = std::chrono::seconds(1);
 }  // namespace
 
 ReportBuilder::ReportBuilder(size_t engine_count, TimePoint now)
-    : statuses_(engine_count), fallback_time_(now), window_start_(now) {}
+    : statuses_(engine_count), fallback_time_(now), window_start_(now) {
+  report_.set_max_format_version(manifest::kMaxFormatVersion);
+}
 
 void ReportBuilder::SetStatus(size_t engine_index, EngineStatus status) {
   statuses_[engine_index] = std::move(status);
