@@ -1,5 +1,7 @@
 #include "node/catalog.h"
 
+#include "node/shard_joiner.h"
+
 namespace lockstep::node {
 
 std::optional<ItemLocation> Replica::FindItem(uint64_t id) const {
@@ -23,7 +25,7 @@ const ServedVersion* Catalog::FindVersion(std::string_view manifest_digest) cons
 }
 
 absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVersion& version,
-                                 uint32_t shard) {
+                                 uint32_t shard, std::optional<int> delta_index) {
   if (segment.GetShard() != shard) {
     return absl::DataLossError(fmt::format("the segment holds shard {}", segment.GetShard()));
   }
@@ -33,7 +35,9 @@ absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVers
                     index::GetIndexTypeName(schema.type), index::GetMetricName(schema.metric),
                     schema.dimension));
   }
-  if (const uint64_t row_count = version.manifest.segments(shard).row_count();
+  const internal::SegmentReference& reference = version.manifest.segments(shard);
+  if (const uint64_t row_count = delta_index ? reference.changes().deltas(*delta_index).row_count()
+                                             : reference.row_count();
       segment.GetRowCount() != row_count) {
     return absl::DataLossError(fmt::format("the segment has {} rows, but its manifest states {}",
                                            segment.GetRowCount(), row_count));
@@ -42,8 +46,9 @@ absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVers
 }
 
 std::vector<ServedVersion> JoinVersions(
-    std::span<const std::shared_ptr<const LoadedVersion>> versions,
-    const ReplicaMap& warm_replicas) {
+    std::span<const std::shared_ptr<const LoadedVersion>> versions, const ReplicaMap& warm_replicas,
+    ShardJoiner& joiner) {
+  joiner.BeginCatalog();
   std::vector<ServedVersion> served_versions;
   for (const auto& version : versions) {
     ServedVersion served{.loaded = version};
@@ -54,10 +59,13 @@ std::vector<ServedVersion> JoinVersions(
       // A reused segment was verified against the manifest of its base only.
       if (!CheckSegmentMatches(*found->second->segment, *version, shard).ok()) continue;
       served.replicas.resize(shard_count);
-      served.replicas[shard] = found->second;
+      served.replicas[shard] = version->manifest.segments(shard).has_changes()
+                                   ? joiner.JoinShard(*version, shard, found->second, warm_replicas)
+                                   : found->second;
     }
     if (!served.replicas.empty()) served_versions.push_back(std::move(served));
   }
+  joiner.EndCatalog();
   return served_versions;
 }
 

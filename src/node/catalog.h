@@ -31,6 +31,8 @@ struct Replica {
   TimePoint load_time;
   // Counted only while a fault is injected.
   mutable std::atomic<uint64_t> query_count = 0;
+  // Of a delta; ascending.
+  std::vector<uint64_t> deleted_ids;
   // Empty unless the shard has deltas: `segment` and then those, each without its dead rows.
   std::vector<const index::Segment*> joined_segments;
 
@@ -83,15 +85,18 @@ struct Catalog {
 
 using ReplicaMap = std::map<std::string, std::shared_ptr<const Replica>>;
 
-// Fails with DATA_LOSS unless `segment` has the shard, schema and row count that `version` states.
+// Fails with DATA_LOSS unless `segment` has the shard, schema and row count that `version` states
+// for the shard's base segment, or for its delta at `delta_index`.
 absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVersion& version,
-                                 uint32_t shard);
+                                 uint32_t shard, std::optional<int> delta_index = std::nullopt);
+
+class ShardJoiner;
 
 // Joins each manifest with the replicas whose digests it lists. The routing table plays no part, so
 // a wrong table cannot make an answer mix versions.
 std::vector<ServedVersion> JoinVersions(
-    std::span<const std::shared_ptr<const LoadedVersion>> versions,
-    const ReplicaMap& warm_replicas);
+    std::span<const std::shared_ptr<const LoadedVersion>> versions, const ReplicaMap& warm_replicas,
+    ShardJoiner& joiner);
 
 // Passes catalogs from the thread that builds them to the threads that search. Thread-safe.
 class CatalogHolder {

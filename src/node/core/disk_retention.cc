@@ -12,10 +12,14 @@ void DiskRetention::RecordManifest(const std::string& manifest_digest,
 
 std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::RoutingTable& table) {
   if (table.number() == 0) return std::nullopt;
+  const uint64_t full_epoch = table.epoch() - table.upsert_count();
   if (active_version_ &&
       active_version_->manifest().digest() != table.active().manifest().digest()) {
-    rollback_version_ = *active_version_;
+    const bool only_upserts = table.upsert_count() > 0 && full_epoch == full_epoch_;
+    upsert_rollback_version_.reset();
+    (only_upserts ? upsert_rollback_version_ : rollback_version_) = *active_version_;
   }
+  full_epoch_ = full_epoch;
   if (table.has_previous()) rollback_version_ = table.previous();
   active_version_ = table.active();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
@@ -23,10 +27,14 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
 
   std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
   if (rollback_version_) versions.push_back(&*rollback_version_);
+  if (upsert_rollback_version_) versions.push_back(&*upsert_rollback_version_);
   RetainedBlobs retained;
   for (const internal::VersionEntry* version : versions) {
     retained.digests.insert(version->manifest().digest());
-    for (const auto& segment : version->segments()) retained.digests.insert(segment.digest());
+    for (const auto& segment : version->segments()) {
+      retained.digests.insert(segment.digest());
+      for (const auto& delta : segment.deltas()) retained.digests.insert(delta.digest());
+    }
   }
   // Outside a rollout, an active segment that is not assigned has moved to another node for good.
   if (!table.has_next() && !table.has_previous()) {

@@ -35,6 +35,10 @@ class DiskRetention {
   std::optional<internal::VersionEntry> active_version_;
   // Unknown after a restart, until the next activation.
   std::optional<internal::VersionEntry> rollback_version_;
+  // The version before the latest upsert, which does not replace `rollback_version_`.
+  std::optional<internal::VersionEntry> upsert_rollback_version_;
+  // Of the last activation that was not an upsert.
+  uint64_t full_epoch_ = 0;
   std::map<std::string, std::vector<std::string>> digests_by_manifest_;
 };
 

@@ -1,6 +1,8 @@
 #include "node/core/reconciler.h"
 
 #include <algorithm>
+#include <array>
+#include <set>
 
 #include "cluster/table.h"
 #include "manifest/format_version.h"
@@ -37,21 +39,35 @@ size_t CountServingPeers(const internal::RoutingTable& table, const std::string&
   });
 }
 
-// Returns the assigned segments in order of urgency: active, previous, then next version.
+// Returns the assigned segments and deltas in order of urgency, which is that of ListVersions.
 std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
                                        const internal::NodeEntry& entry) {
-  AssignmentMap assignments = IndexAssignments(entry);
+  const AssignmentMap assignments = IndexAssignments(entry);
+  std::set<std::string_view> listed_digests;
   std::vector<LoadAction> candidates;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     for (int shard = 0; shard < version->segments_size(); ++shard) {
-      const auto found = assignments.extract(version->segments(shard).digest());
-      if (found.empty() || found.mapped()->draining()) continue;
-      // A routable replica that is not resident was lost in a restart.
-      candidates.push_back({.segment = version->segments(shard),
-                            .shard = static_cast<uint32_t>(shard),
-                            .version_name = version->name(),
-                            .manifest = version->manifest(),
-                            .repair = found.mapped()->repair() || found.mapped()->routable()});
+      const internal::SegmentEntry& segment = version->segments(shard);
+      const auto found = assignments.find(segment.digest());
+      if (found == assignments.end() || found->second->draining()) continue;
+      const auto add_candidate = [&](const auto& blob, std::optional<int> delta_index) {
+        if (!listed_digests.insert(blob.digest()).second) return;
+        // A routable replica that is not resident was lost in a restart.
+        const bool lost = found->second->repair() || found->second->routable();
+        const bool staged = version == &table.next() || version == &table.next_upsert();
+        LoadAction& load =
+            candidates.emplace_back(LoadAction{.shard = static_cast<uint32_t>(shard),
+                                               .version_name = version->name(),
+                                               .manifest = version->manifest(),
+                                               .repair = lost && !(delta_index && staged),
+                                               .delta_index = delta_index});
+        load.segment.set_digest(blob.digest());
+        load.segment.set_size_bytes(blob.size_bytes());
+      };
+      add_candidate(segment, std::nullopt);
+      for (int index = 0; index < segment.deltas_size(); ++index) {
+        add_candidate(segment.deltas(index), index);
+      }
     }
   }
   return candidates;
@@ -60,7 +76,8 @@ std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
 }  // namespace
 
 std::string DescribeLoad(const LoadAction& action) {
-  return fmt::format("shard {} of version {:?}", action.shard, action.version_name);
+  return fmt::format("{}shard {} of version {:?}", action.delta_index ? "a delta of " : "",
+                     action.shard, action.version_name);
 }
 
 Reconciler::Reconciler(std::string node_name, uint64_t index_memory_limit_bytes)
@@ -71,6 +88,7 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   table_number_ = table.number();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return {};
+  assigned_deltas_ = ListAssignedDeltas(table, *entry);
   ReconcileActions actions;
   actions.unloaded_digests = UnloadUnassigned(*entry);
   actions.loads = StartLoads(ListCandidates(table, *entry), now);
@@ -89,13 +107,15 @@ bool Reconciler::IsRestoration(const internal::RoutingTable& table, const LoadAc
 
 std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry& entry) {
   const AssignmentMap assignments = IndexAssignments(entry);
+  const auto is_assigned = [&](const std::string& digest) {
+    return assignments.contains(digest) || assigned_deltas_.digests.contains(digest);
+  };
   std::erase_if(replicas_, [&](const auto& item) {
-    return !item.second.reserved_bytes && !assignments.contains(item.first);
+    return !item.second.reserved_bytes && !is_assigned(item.first);
   });
   std::vector<std::string> digests;
   for (auto& [digest, replica] : replicas_) {
-    if (assignments.contains(digest) || replica.state == internal::REPLICA_STATE_UNLOADING)
-      continue;
+    if (is_assigned(digest) || replica.state == internal::REPLICA_STATE_UNLOADING) continue;
     replica.state = internal::REPLICA_STATE_UNLOADING;
     replica.error.clear();
     digests.push_back(digest);
@@ -104,9 +124,12 @@ std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry&
 }
 
 std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates, TimePoint now) {
-  size_t fetch_count = std::ranges::count_if(replicas_, [](const auto& item) {
-    return item.second.reserved_bytes && item.second.state == internal::REPLICA_STATE_FETCHING;
-  });
+  // Deltas are counted apart, so that an upsert does not wait for the segments of a rollout.
+  std::array<size_t, 2> fetch_counts{};
+  for (const auto& [digest, replica] : replicas_) {
+    fetch_counts[replica.is_delta] +=
+        replica.reserved_bytes && replica.state == internal::REPLICA_STATE_FETCHING;
+  }
   // Segments that could not be fetched go last, so that they do not starve those in the disk cache.
   std::ranges::stable_partition(candidates, [this](const LoadAction& candidate) {
     return replicas_[candidate.segment.digest()].transient_error_count == 0;
@@ -114,8 +137,10 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
   std::vector<LoadAction> loads;
   for (LoadAction& candidate : candidates) {
     Entry& replica = replicas_[candidate.segment.digest()];
+    replica.is_delta = candidate.delta_index.has_value();
+    size_t& fetch_count = fetch_counts[replica.is_delta];
     if (replica.reserved_bytes || replica.retry_time > now) continue;
-    if (fetch_count >= kMaxConcurrentFetchCount) break;
+    if (fetch_count >= kMaxConcurrentFetchCount) continue;
     const uint64_t size_bytes = candidate.segment.size_bytes();
     replica.state = internal::REPLICA_STATE_FETCHING;
     if (size_bytes > limit_bytes_ - index_bytes_) {
@@ -166,6 +191,16 @@ internal::ReplicaState Reconciler::GetState(const std::string& digest) const {
   return found == replicas_.end() ? internal::REPLICA_STATE_UNSPECIFIED : found->second.state;
 }
 
+std::string Reconciler::FindDeltaError(const internal::Manifest& manifest) const {
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    for (const internal::DeltaReference& delta : segment.changes().deltas()) {
+      const std::string& digest = delta.blob().digest();
+      if (GetState(digest) == internal::REPLICA_STATE_FAILED) return replicas_.at(digest).error;
+    }
+  }
+  return "";
+}
+
 std::optional<TimePoint> Reconciler::GetNextRetryTime(TimePoint now) const {
   std::optional<TimePoint> earliest;
   for (const auto& [digest, replica] : replicas_) {
@@ -181,8 +216,11 @@ bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) cons
   if (entry == nullptr) return false;
   uint64_t assigned_bytes = 0;
   for (const LoadAction& candidate : ListCandidates(table, *entry)) {
-    // The candidates of the next version come last.
-    if (candidate.manifest.digest() == table.next().manifest().digest()) break;
+    // The candidates of the staged versions come last.
+    const std::string& digest = candidate.manifest.digest();
+    if (digest == table.next_upsert().manifest().digest() ||
+        digest == table.next().manifest().digest())
+      break;
     assigned_bytes += candidate.segment.size_bytes();
     const auto found = replicas_.find(candidate.segment.digest());
     if (found == replicas_.end()) return true;
@@ -205,10 +243,31 @@ void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_peak_index_bytes(peak_index_bytes_);
   report.clear_replicas();
   for (const auto& [digest, replica] : replicas_) {
+    if (replica.is_delta) continue;
     internal::ReplicaReport& entry = *report.add_replicas();
     entry.set_segment_digest(digest);
     entry.set_state(replica.state);
     entry.set_error(replica.error);
+    if (replica.state == internal::REPLICA_STATE_WARM) AddDeltaStates(entry);
+  }
+}
+
+// A replica is not warm without its required deltas. Any other delta contributes only its error.
+void Reconciler::AddDeltaStates(internal::ReplicaReport& report) const {
+  const auto deltas = assigned_deltas_.by_segment.find(report.segment_digest());
+  if (deltas == assigned_deltas_.by_segment.end()) return;
+  for (const AssignedDelta& delta : deltas->second) {
+    const auto found = replicas_.find(delta.digest);
+    const Entry replica = found == replicas_.end() ? Entry() : found->second;
+    if (replica.state == internal::REPLICA_STATE_WARM) continue;
+    if (report.error().empty()) report.set_error(replica.error);
+    if (!delta.required) continue;
+    if (replica.state == internal::REPLICA_STATE_FAILED) {
+      report.set_state(replica.state);
+      report.set_error(replica.error);
+      return;
+    }
+    report.set_state(internal::REPLICA_STATE_LOADING);
   }
 }
 

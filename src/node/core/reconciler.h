@@ -10,6 +10,7 @@
 #include "common/time.h"
 #include "lockstep/internal/reports.pb.h"
 #include "lockstep/internal/table.pb.h"
+#include "node/core/assigned_deltas.h"
 
 namespace lockstep::node {
 
@@ -22,6 +23,8 @@ struct LoadAction {
   internal::BlobReference manifest;
   // A version in use has lost this replica or lacks redundancy, so the repair rate applies.
   bool repair = false;
+  // Set if `segment` is a delta: its index among those of the shard in `manifest`.
+  std::optional<int> delta_index;
 };
 
 // Names the shard and the version, for messages.
@@ -36,6 +39,9 @@ struct ReconcileActions {
 // Decides which replicas a node loads and unloads, and accounts for their bytes. Each load is
 // followed by SetState calls as it progresses, and ends in exactly one ReleaseReplica call. The
 // caller reconciles again after every call, after every new table, and at GetNextRetryTime.
+//
+// The assignment of a segment includes its deltas in every version of the table. Each is loaded
+// like a segment, but is reported as part of its base segment.
 //
 // No I/O, no clock. Not thread-safe.
 class Reconciler {
@@ -58,6 +64,8 @@ class Reconciler {
 
   // UNSPECIFIED for an unknown replica.
   internal::ReplicaState GetState(const std::string& digest) const;
+  // Returns the error of a FAILED delta of `manifest`, or an empty string.
+  std::string FindDeltaError(const internal::Manifest& manifest) const;
   std::optional<TimePoint> GetNextRetryTime(TimePoint now) const;
 
   // Returns whether a replica of the active or the previous version is still on its way. One that
@@ -75,9 +83,11 @@ class Reconciler {
     std::string error;
     uint32_t transient_error_count = 0;
     TimePoint retry_time;
+    bool is_delta = false;
   };
 
   std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
+  void AddDeltaStates(internal::ReplicaReport& report) const;
   std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, TimePoint now);
   bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
@@ -90,6 +100,7 @@ class Reconciler {
   // Of the last version that a table listed as next.
   std::string staged_manifest_digest_;
   std::map<std::string, Entry> replicas_;
+  AssignedDeltas assigned_deltas_;
 };
 
 // Returns whether the segment belongs to the active version and no other live node serves it: the

@@ -69,6 +69,7 @@ ReplicaManager::~ReplicaManager() {
   for (auto& [digest, thread] : staging_threads_) thread.request_stop();
   changed_condition_.wait(lock, [this] { return staging_threads_.empty(); });
   warm_replicas_.clear();
+  shard_joiner_ = {};
   lock.unlock();
   unmapper_.join();
 }
@@ -144,16 +145,20 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
         std::jthread(std::bind_front(&ReplicaManager::RunStagingThread, this, action));
   }
   const auto versions = versions_.RetainVersions(*table_, now);
-  const auto catalog =
-      std::make_shared<const Catalog>(Catalog{.versions = JoinVersions(versions, warm_replicas_),
-                                              .blocklist = blocklist_,
-                                              .table_number = table_->number()});
+  const auto catalog = std::make_shared<const Catalog>(
+      Catalog{.versions = JoinVersions(versions, warm_replicas_, shard_joiner_),
+              .blocklist = blocklist_,
+              .table_number = table_->number()});
   catalog_.PublishCatalog(catalog);
 
   internal::NodeReport report;
   reconciler_.FillReport(report);
-  for (const auto& version : versions)
-    *report.add_manifests() = ReportManifest(*version, *table_, now);
+  for (const auto& version : versions) {
+    internal::ManifestReport& manifest = *report.add_manifests() =
+        ReportManifest(*version, *table_, now);
+    manifest.set_delta_error(reconciler_.FindDeltaError(version->manifest));
+    shard_joiner_.FillReport(manifest);
+  }
   report.set_fetched_segment_count(fetched_segment_count_);
   caught_up_ = caught_up_ || (blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_));
   return report;

@@ -9,6 +9,7 @@
 
 #include "node/core/disk_retention.h"
 #include "node/replicas/replica_stager.h"
+#include "node/shard_joiner.h"
 
 namespace lockstep::node {
 
@@ -77,6 +78,7 @@ class ReplicaManager {
   std::shared_ptr<const cluster::Blocklist> blocklist_;
   Reconciler reconciler_;
   ReplicaMap warm_replicas_;
+  ShardJoiner shard_joiner_;
   uint64_t fetched_segment_count_ = 0;
   std::map<std::string, std::jthread> staging_threads_;
   // Joined by the next step.

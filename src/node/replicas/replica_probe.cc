@@ -113,9 +113,12 @@ ReplicaProbe::ReplicaProbe(const LoadedVersion& version, const Replica& replica,
       faults_(faults),
       warm_bytes_(std::min(replica.bytes.size(), 2 * kScanWindowBytes)) {}
 
-absl::Status ReplicaProbe::CheckExpectedAnswers() {
+absl::Status ReplicaProbe::CheckExpectedAnswers(const internal::SegmentAnswers& expected) {
   const index::Segment& segment = *replica_.segment;
-  const auto& answers = version_.samples.segment_answers(segment.GetShard()).answers();
+  const auto& answers = expected.answers();
+  if (answers.size() > std::ssize(version_.canary_plans)) {
+    return absl::DataLossError("an expected answer has no sample query");
+  }
   std::vector<index::SearchQuery> queries;
   queries.reserve(answers.size());
   for (int i = 0; i < answers.size(); ++i) {

@@ -17,8 +17,8 @@ class ReplicaProbe {
   // The arguments outlive the probe.
   ReplicaProbe(const LoadedVersion& version, const Replica& replica, const FaultInjector& faults);
 
-  // The canary. Fails with DATA_LOSS unless the replica reproduces the manifest's expected answers.
-  absl::Status CheckExpectedAnswers();
+  // The canary. Fails with DATA_LOSS unless the replica reproduces `expected`.
+  absl::Status CheckExpectedAnswers(const internal::SegmentAnswers& expected);
 
   // Replays the next batch of sample queries, beside a comparable replica of `catalog` if it has
   // one.

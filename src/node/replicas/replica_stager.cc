@@ -5,6 +5,7 @@
 #include "common/metrics.h"
 #include "common/process.h"
 #include "common/units.h"
+#include "manifest/delta.h"
 #include "node/replicas/replica_probe.h"
 
 namespace lockstep::node {
@@ -17,6 +18,16 @@ void CountGateOutcome(const std::string& outcome) {
   GetCounter("lockstep_node_warm_gate_total", "Replicas that left the warm gate, by outcome.",
              {{"outcome", outcome}})
       .Increment();
+}
+
+// Returns null if `manifest` has no such shard or delta.
+const internal::BlobReference* FindBlob(const internal::Manifest& manifest,
+                                        const LoadAction& action) {
+  if (action.shard >= static_cast<uint32_t>(manifest.segments_size())) return nullptr;
+  const internal::SegmentReference& segment = manifest.segments(action.shard);
+  if (!action.delta_index) return &segment.blob();
+  const auto& deltas = segment.changes().deltas();
+  return *action.delta_index < deltas.size() ? &deltas[*action.delta_index].blob() : nullptr;
 }
 
 // The steps before a replica serves, each paced by the node's staging rate.
@@ -33,33 +44,39 @@ class ReplicaStager {
   }
 
   absl::StatusOr<cluster::LoadedBlob> FetchSegment(const LoadedVersion& version) {
-    const auto& segments = version.manifest.segments();
-    if (action_.shard >= static_cast<uint32_t>(segments.size()) ||
-        segments[action_.shard].blob().digest() != action_.segment.digest() ||
-        segments[action_.shard].blob().size_bytes() != action_.segment.size_bytes()) {
+    const internal::BlobReference* blob = FindBlob(version.manifest, action_);
+    if (blob == nullptr || blob->digest() != action_.segment.digest() ||
+        blob->size_bytes() != action_.segment.size_bytes()) {
       return absl::DataLossError("the routing table and the manifest name different segments");
     }
     return environment_.blob_cache.LoadBlob(
-        {.blob = segments[action_.shard].blob(),
+        {.blob = *blob,
          .peer_addresses = cluster::ChoosePeers(*environment_.get_table(), environment_.node_name,
-                                                action_.segment.digest()),
+                                                GetAssignedDigest(version)),
          .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); },
          .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool)});
   }
 
   // Runs the canary and the warm gate, and measures the replica's cost.
   absl::Status AdmitReplica(const LoadedVersion& version, const Replica& replica,
+                            const internal::SegmentAnswers& answers,
                             const StagingEvents& events) const {
     ReplicaProbe probe(version, replica, environment_.faults);
-    LOCKSTEP_RETURN_IF_ERROR(probe.CheckExpectedAnswers());
+    LOCKSTEP_RETURN_IF_ERROR(probe.CheckExpectedAnswers(answers));
     events.on_warming();
-    if (environment_.warm_up.gate_enabled) LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(probe));
+    if (environment_.warm_up.gate_enabled) LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(version, probe));
+    if (action_.delta_index) return absl::OkStatus();
     const Duration start_cpu_time = GetThreadCpuTime();
     probe.MeasureQueryCosts(*environment_.catalog.GetCatalog());
     return PaceWarmUp(start_cpu_time);
   }
 
  private:
+  // A delta is part of the assignment of its base segment.
+  const std::string& GetAssignedDigest(const LoadedVersion& version) const {
+    return version.manifest.segments(action_.shard).blob().digest();
+  }
+
   absl::Status PauseThread(Duration pause) const {
     // A thread cannot raise its priority again, so the load is retried on a new one.
     if (has_idle_priority_ && environment_.pacer.DetectStarvation(
@@ -86,7 +103,7 @@ class ReplicaStager {
         min_pause, environment_.pacer.ChargeWarmUp(cpu_time, action_.repair, Clock::now())));
   }
 
-  absl::Status WaitUntilWarm(ReplicaProbe& probe) const {
+  absl::Status WaitUntilWarm(const LoadedVersion& version, ReplicaProbe& probe) const {
     const WarmUpOptions& options = environment_.warm_up;
     const TimePoint start_time = Clock::now();
     WarmGate gate;
@@ -102,7 +119,7 @@ class ReplicaStager {
       }
       if (elapsed >= std::min(options.sole_replica_timeout, options.timeout) &&
           IsSoleReplica(*environment_.get_table(), environment_.node_name,
-                        action_.segment.digest())) {
+                        GetAssignedDigest(version))) {
         CountGateOutcome("admitted_cold");
         spdlog::warn("{} is admitted cold as the only replica of its shard: {}",
                      DescribeLoad(action_), gate.DescribeRatios());
@@ -143,14 +160,24 @@ absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironm
   events.on_loading(blob.fetched);
   auto owned = std::make_unique<OwnedReplica>();
   owned->buffer = std::move(blob.buffer);
-  auto segment = index::Segment::Open(owned->buffer.GetBytes());
+  manifest::ParsedDelta content{.segment_bytes = owned->buffer.GetBytes()};
+  if (action.delta_index) {
+    LOCKSTEP_ASSIGN_OR_RETURN(content, manifest::ParseDelta(owned->buffer.GetBytes()));
+  } else {
+    *content.trailer.mutable_answers() = version->samples.segment_answers(action.shard);
+  }
+  auto segment = index::Segment::Open(content.segment_bytes);
   if (!segment.ok()) return absl::DataLossError(segment.status().message());
   owned->segment = *std::move(segment);
-  LOCKSTEP_RETURN_IF_ERROR(CheckSegmentMatches(*owned->segment, *version, action.shard));
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckSegmentMatches(*owned->segment, *version, action.shard, action.delta_index));
+  const auto& deleted_ids = content.trailer.deleted_ids();
+  owned->replica.deleted_ids.assign(deleted_ids.begin(), deleted_ids.end());
   owned->replica.bytes = owned->buffer.GetBytes();
   owned->replica.segment = owned->segment.get();
   owned->replica.load_time = Clock::now();
-  LOCKSTEP_RETURN_IF_ERROR(stager.AdmitReplica(*version, owned->replica, events));
+  LOCKSTEP_RETURN_IF_ERROR(
+      stager.AdmitReplica(*version, owned->replica, content.trailer.answers(), events));
   return owned;
 }
 

@@ -326,7 +326,8 @@ EngineStatus Engine::GetStatus() const {
     status.drained_table_number =
         std::min(status.drained_table_number, pinned_counts_.begin()->first);
   }
-  for (const auto* version : {&routes_->active, &routes_->previous, &routes_->next}) {
+  for (const auto* version : {&routes_->active, &routes_->previous, &routes_->next,
+                              &routes_->previous_upsert, &routes_->next_upsert}) {
     if (*version && (*version)->prepared != nullptr && monitor_.IsReachable(**version)) {
       status.prepared_manifest_digests.push_back((*version)->entry->manifest().digest());
     }

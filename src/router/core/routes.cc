@@ -95,6 +95,9 @@ RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& p
   if (table->has_active()) routes->active = build_version(table->active());
   if (table->has_previous()) routes->previous = build_version(table->previous());
   if (table->has_next()) routes->next = build_version(table->next());
+  if (table->has_previous_upsert())
+    routes->previous_upsert = build_version(table->previous_upsert());
+  if (table->has_next_upsert()) routes->next_upsert = build_version(table->next_upsert());
   routes->table = std::move(table);
   routes->blocked_ids = std::move(blocked_ids);
   return routes;

@@ -72,6 +72,8 @@ struct Routes {
   std::optional<VersionRoutes> active;
   std::optional<VersionRoutes> previous;
   std::optional<VersionRoutes> next;
+  std::optional<VersionRoutes> previous_upsert;
+  std::optional<VersionRoutes> next_upsert;
   // Null if no id is blocked.
   std::shared_ptr<const BlockedIds> blocked_ids;
 };

@@ -1,0 +1,30 @@
+// The deltas that a node's assignments imply. No I/O.
+
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "lockstep/internal/table.pb.h"
+
+namespace lockstep::node {
+
+struct AssignedDelta {
+  std::string digest;
+  // It belongs to the first version that lists its base segment, in the order of ListVersions.
+  bool required = false;
+};
+
+struct AssignedDeltas {
+  std::set<std::string> digests;
+  // By the digest of the base segment.
+  std::map<std::string, std::vector<AssignedDelta>> by_segment;
+};
+
+// Returns the deltas that the versions of `table` list for the segments that `node` is assigned.
+AssignedDeltas ListAssignedDeltas(const internal::RoutingTable& table,
+                                  const internal::NodeEntry& node);
+
+}  // namespace lockstep::node
