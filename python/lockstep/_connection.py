@@ -27,14 +27,14 @@ _CHANNEL_OPTIONS = (
 )
 
 
-def _read_addresses(cluster_file: FilePath, role: str) -> list[str]:
+def _read_addresses(cluster_file: FilePath, *roles: str) -> list[str]:
     processes = json.loads(Path(cluster_file).read_bytes())["processes"]
-    return [process["grpc_address"] for process in processes if process["role"] == role]
+    return [process["grpc_address"] for process in processes if process["role"] in roles]
 
 
 def read_router_addresses(cluster_file: FilePath) -> list[str]:
-    """Returns the routers in the cluster.json that `lockstep up` wrote."""
-    return _read_addresses(cluster_file, "router")
+    """Returns the routers and servers in the cluster.json that `lockstep up` wrote."""
+    return _read_addresses(cluster_file, "router", "server")
 
 
 def read_controller_addresses(cluster_file: FilePath) -> list[str]:

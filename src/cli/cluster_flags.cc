@@ -16,7 +16,9 @@ absl::StatusOr<std::vector<std::string>> ReadAddresses(const std::string& cluste
   try {
     const nlohmann::json cluster = nlohmann::json::parse(text);
     for (const nlohmann::json& process : cluster.at("processes")) {
-      if (process.at("role") == role) addresses.push_back(process.at("grpc_address"));
+      if (process.at("role") == role || (role == "router" && process.at("role") == "server")) {
+        addresses.push_back(process.at("grpc_address"));
+      }
     }
   } catch (const nlohmann::json::exception& error) {
     return absl::InvalidArgumentError(

@@ -28,10 +28,16 @@ class UpFlags {
         ->required();
     AddSavedFlag("--store", &ClusterOptions::store_uri,
                  "A directory or s3://bucket/prefix; required for a new cluster");
-    AddCountFlag("--nodes", &ClusterOptions::node_count, kMaxNodeCount, "Number of nodes");
+    CLI::Option* const servers =
+        AddCountFlag("--servers", &ClusterOptions::server_count, kMaxNodeCount,
+                     "Number of servers, in place of nodes and routers")
+            ->default_str("");
+    AddCountFlag("--nodes", &ClusterOptions::node_count, kMaxNodeCount, "Number of nodes")
+        ->excludes(servers);
     AddCountFlag("--replicas", &ClusterOptions::replica_count, kMaxProcessCount,
                  "Replicas of each shard, and number of zones");
-    AddCountFlag("--routers", &ClusterOptions::router_count, kMaxProcessCount, "Number of routers");
+    AddCountFlag("--routers", &ClusterOptions::router_count, kMaxProcessCount, "Number of routers")
+        ->excludes(servers);
     AddCountFlag("--controllers", &ClusterOptions::controller_count, kMaxProcessCount,
                  "Number of controllers");
     AddCountFlag("--etcd-members", &ClusterOptions::etcd_member_count, kMaxEtcdMemberCount,
@@ -46,6 +52,7 @@ class UpFlags {
     MarkSaved(command.add_flag("--enable-fault-injection", options_.enable_fault_injection,
                                "Serve POST /v1/faults on the nodes, for tests"),
               &ClusterOptions::enable_fault_injection);
+    AddRoleFlag("server", &ClusterOptions::server_flags);
     AddRoleFlag("node", &ClusterOptions::node_flags);
     AddRoleFlag("router", &ClusterOptions::router_flags);
     AddRoleFlag("controller", &ClusterOptions::controller_flags);
@@ -58,6 +65,7 @@ class UpFlags {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto saved, launcher::ReadSavedCluster(options_.directory));
     if (saved) {
       for (const auto& restore_value : restorers_) restore_value(saved->options);
+      if (command_.count("--nodes") + command_.count("--routers") > 0) options_.server_count = 0;
     } else if (options_.store_uri.empty()) {
       throw CLI::RequiredError("--store");
     }
@@ -103,7 +111,7 @@ absl::Status RunCluster(ClusterOptions options) {
   if (stop_token.stop_requested()) return absl::OkStatus();
   LOCKSTEP_RETURN_IF_ERROR(cluster.status());
   for (const launcher::ProcessSpec& spec : (*cluster)->ListProcesses()) {
-    if (spec.role != launcher::Role::kController && spec.role != launcher::Role::kRouter) continue;
+    if (spec.role == launcher::Role::kEtcd || spec.role == launcher::Role::kNode) continue;
     spdlog::info("{}: gRPC {}, HTTP {}", spec.name, spec.grpc_address, spec.http_address);
   }
   spdlog::info("the cluster is ready: --cluster {}", (*cluster)->GetClusterFilePath().string());

@@ -3,18 +3,18 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <stop_token>
 #include <string>
+#include <vector>
 
-#include "common/status.h"
-#include "net/server_options.h"
+#include "cluster/runtime.h"
 #include "node/replicas/replica_stager.h"
-#include "node/serving/query_loop.h"
+#include "node/serving/query_server.h"
 
 namespace lockstep::node {
 
 struct NodeOptions {
-  ServerOptions server;
   std::string zone = "default";
   uint16_t query_port = 0;
   uint64_t index_memory_limit_bytes = 0;
@@ -33,7 +33,19 @@ struct NodeOptions {
   bool enable_fault_injection = false;
 };
 
+class Node : public cluster::Role {
+ public:
+  // `runtime` outlives the node.
+  static std::unique_ptr<Node> Create(const NodeOptions& options, cluster::Runtime& runtime);
+
+  // Must precede Runtime::RunRoles. See QueryServerOptions for `shared_contexts`. The result is
+  // valid until StopServing.
+  virtual absl::StatusOr<QueryServer*> StartQueryServer(
+      std::vector<boost::asio::io_context*> shared_contexts) = 0;
+};
+
 // Serves until `stop_token` is stopped, and then drains. Fails only during start-up.
-absl::Status RunNode(const NodeOptions& options, const std::stop_token& stop_token);
+absl::Status RunNode(const ServerOptions& server, const NodeOptions& options,
+                     const std::stop_token& stop_token);
 
 }  // namespace lockstep::node

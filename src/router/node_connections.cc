@@ -16,9 +16,22 @@ void NodeConnections::SetRoutes(RoutesPointer routes) {
   }
   routes_ = std::move(routes);
   links_.resize(routes_->nodes.size());
+  local_index_.reset();
+  for (NodeIndex node = 0; local_node_ != nullptr && node < links_.size(); ++node) {
+    if (routes_->nodes[node].query_address == local_address_) local_index_ = node;
+  }
+}
+
+void NodeConnections::AttachLocalNode(cluster::LocalNode& node, std::string query_address) {
+  local_node_ = &node;
+  local_address_ = std::move(query_address);
+  node.ConnectRouter([this](const internal::ReplyFrame& frame) {
+    if (local_index_) handlers_.on_frame(*local_index_, frame);
+  });
 }
 
 void NodeConnections::SendFrame(NodeIndex node, const internal::RequestFrame& frame) {
+  if (node == local_index_) return local_node_->SubmitFrame(frame);
   if (links_[node].connection == nullptr) OpenConnection(node);
   if (frames::FrameConnection* connection = links_[node].connection.get()) {
     connection->SendFrame(frame);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/local_node.h"
 #include "net/frames/frame_connection.h"
 #include "router/core/outbox.h"
 
@@ -33,6 +34,9 @@ class NodeConnections final : public NodeTransport {
   // Closes, without calling a handler, the connections to addresses that `routes` no longer has.
   void SetRoutes(RoutesPointer routes);
 
+  // Frames for the node at `query_address` go to `node`. Must precede SetRoutes.
+  void AttachLocalNode(cluster::LocalNode& node, std::string query_address);
+
   void SendFrame(NodeIndex node, const internal::RequestFrame& frame) override;
   void FetchTable(NodeIndex node) override;
 
@@ -52,6 +56,10 @@ class NodeConnections final : public NodeTransport {
   const NodeConnectionOptions options_;
   const Handlers handlers_;
   RoutesPointer routes_;
+  cluster::LocalNode* local_node_ = nullptr;
+  std::string local_address_;
+  // Empty while the table does not list `local_address_`.
+  std::optional<NodeIndex> local_index_;
   // Indexed by NodeIndex.
   std::vector<Link> links_;
   // Reused, so that parsing allocates nothing.

@@ -1,23 +1,69 @@
+// The router role: it serves the search API, and scatters each query over the nodes.
+
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
 #include <stop_token>
+#include <thread>
+#include <vector>
 
-#include "common/status.h"
-#include "net/server_options.h"
+#include "cluster/runtime.h"
+#include "router/api/grpc_api.h"
 #include "router/core/options.h"
+#include "router/reporter.h"
+#include "router/routes_source.h"
+#include "router/worker.h"
 
 namespace lockstep::router {
 
 struct RouterOptions {
-  ServerOptions server;
-  // The port of PeerService; 0 takes a free one.
-  uint16_t peer_port = 0;
   uint32_t thread_count = 1;
   EngineOptions engine;
 };
 
+// Owns the parts of a router, and starts and stops them in order.
+class Router final : public cluster::Role {
+ public:
+  // `runtime` outlives the router. Only one role of a process may trim its blob cache.
+  Router(const RouterOptions& options, cluster::Runtime& runtime, bool trims_blob_cache);
+  ~Router() override { StopServing(); }
+
+  // Must precede Runtime::RunRoles.
+  absl::Status StartWorkers();
+  std::span<const std::unique_ptr<Worker>> GetWorkers() const { return workers_; }
+
+  absl::Status StartServing() override;
+  std::vector<HttpRoute> ListHttpRoutes() override;
+  void AnnounceStop() override;
+  void DrainQueries() override;
+  void StopServing() override;
+  void AdoptTable(const cluster::TablePointer& table) override;
+  absl::Status CheckReadiness() const override;
+
+ private:
+  void StartReports();
+  void SubmitHttpCall(SearchCall call);
+  void NotifyRoutesChange();
+
+  const RouterOptions options_;
+  cluster::Runtime& runtime_;
+  Reporter reporter_{options_.thread_count};
+  std::vector<std::unique_ptr<Worker>> workers_;
+  // Declared after `workers_`, because its threads notify them.
+  RoutesSource routes_source_;
+  std::unique_ptr<GrpcApi> grpc_api_;
+  std::atomic<uint64_t> started_http_count_ = 0;
+  std::atomic<uint64_t> finished_http_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  std::jthread report_thread_;
+};
+
 // Serves until `stop_token` is stopped, then finishes the calls in flight.
-absl::Status RunRouter(const RouterOptions& options, const std::stop_token& stop_token);
+absl::Status RunRouter(const ServerOptions& server, uint16_t peer_port,
+                       const RouterOptions& options, const std::stop_token& stop_token);
 
 }  // namespace lockstep::router

@@ -16,8 +16,10 @@ constexpr uint64_t kSpareCacheBytes = 64 << 20;
 
 }  // namespace
 
-RoutesSource::RoutesSource(cluster::BlobCache& cache, std::function<void()> on_change)
+RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
+                           std::function<void()> on_change)
     : cache_(cache),
+      trims_cache_(trims_cache),
       on_change_(std::move(on_change)),
       blocklist_follower_(cache, "", [this](const auto& blocklist) { ApplyBlocklist(blocklist); }),
       version_loader_(
@@ -99,7 +101,7 @@ bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {
     std::erase_if(prepared_versions_, is_unlisted);
   }
   std::erase_if(loaded_versions_, is_unlisted);
-  TrimCache(table);
+  if (trims_cache_) TrimCache(table);
   return has_loaded_all;
 }
 

@@ -25,7 +25,7 @@ class RoutesSource {
   };
 
   // `cache` must outlive the source. `on_change` is called after each new snapshot, on any thread.
-  RoutesSource(cluster::BlobCache& cache, std::function<void()> on_change);
+  RoutesSource(cluster::BlobCache& cache, bool trims_cache, std::function<void()> on_change);
 
   // GetSnapshot reflects `table` when this returns.
   void FollowTable(cluster::TablePointer table);
@@ -54,6 +54,7 @@ class RoutesSource {
   void TrimCache(const internal::RoutingTable& table);
 
   cluster::BlobCache& cache_;
+  const bool trims_cache_;
   const std::function<void()> on_change_;
   std::atomic<uint64_t> revision_ = 0;
 

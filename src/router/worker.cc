@@ -4,13 +4,12 @@
 #include <boost/asio/post.hpp>
 
 #include "common/process.h"
+#include "net/event_loop.h"
 
 namespace lockstep::router {
 namespace {
 
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(50);
-// Keeps continuous input from delaying the engine without bound.
-constexpr int kMaxHandlerCount = 1024;
 
 absl::Status MakeStoppedError() { return absl::UnavailableError("the router is stopping"); }
 
@@ -40,56 +39,71 @@ void Worker::RunLoop() {
   const auto work_guard = boost::asio::make_work_guard(context_);
   while (!context_.stopped()) {
     // Everything that is readable joins one group, and a reply that has arrived needs no hedge.
-    RunReadyHandlers();
+    RunReadyHandlers(context_);
     const TimePoint now = Clock::now();
-    const Duration interval = pacer_.UpdateInterval(now);
-    if (has_work_ || interval > Duration::zero()) RunDueWork(now);
-    if (interval == Duration::zero()) {
-      WaitForEvent();
+    if (now >= GetGroupStartTime()) StartGatheredCalls(now);
+    if (has_work_) RunDueWork(now);
+    if (local_node_ != nullptr && local_node_->HasPendingSearches()) {
+      // The responses that are ready do not wait for the searches.
+      RunReadyHandlers(context_);
+      local_node_->RunPendingSearches();
     } else {
-      // Writes the responses. Packets that arrive during the sleep wake nobody.
-      RunReadyHandlers();
-      std::this_thread::sleep_until(now + interval);
+      WaitForEvent();
     }
   }
   StartSubmittedCalls();
+  StartGatheredCalls(Clock::now());
   engine_.FailCalls(MakeStoppedError(), Clock::now());
 }
 
 void Worker::StopLoop() {
   {
-    const std::scoped_lock lock(inbox_mutex_);
+    const absl::MutexLock lock(&inbox_mutex_);
     is_stopped_ = true;
   }
   context_.stop();
   if (thread_.joinable()) thread_.join();
 }
 
-void Worker::StartCall(SearchCall call) {
+void Worker::AttachLocalNode(cluster::LocalNode& node, std::string query_address) {
+  boost::asio::post(context_, [this, &node, address = std::move(query_address)] {
+    local_node_ = &node;
+    connections_.AttachLocalNode(node, address);
+  });
+}
+
+TimePoint Worker::GetGroupStartTime() const {
+  return gathered_calls_.empty() ? TimePoint::max() : pacer_.GetStartTime(gathered_calls_.size());
+}
+
+void Worker::StartGatheredCalls(TimePoint now) {
   // Because of this check, no call that arrives after a table's publication uses an older one.
   RefreshRoutes();
-  pacer_.RecordCall(engine_.GetCallCount());
-  engine_.StartCall(std::move(call), Clock::now());
+  pacer_.RecordGroup(gathered_calls_.size(), engine_.GetSubQueryLatency(), now);
+  // A call that finishes at once may cause another, which joins the next group.
+  for (SearchCall& call : std::exchange(gathered_calls_, {})) {
+    engine_.StartCall(std::move(call), now);
+  }
   has_work_ = true;
 }
 
 void Worker::SubmitCall(SearchCall call) {
-  std::unique_lock lock(inbox_mutex_);
+  absl::ReleasableMutexLock lock(&inbox_mutex_);
   if (is_stopped_) {
-    lock.unlock();
+    lock.Release();
     v1::BatchSearchResponse no_responses;
     return call.on_finish(MakeStoppedError(), no_responses);
   }
   inbox_.push_back(std::move(call));
   if (inbox_.size() > 1) return;
-  lock.unlock();
+  lock.Release();
   boost::asio::post(context_, [this] { StartSubmittedCalls(); });
 }
 
 void Worker::StartSubmittedCalls() {
   std::vector<SearchCall> calls;
   {
-    const std::scoped_lock lock(inbox_mutex_);
+    const absl::MutexLock lock(&inbox_mutex_);
     calls.swap(inbox_);
   }
   for (SearchCall& call : calls) StartCall(std::move(call));
@@ -109,11 +123,6 @@ void Worker::RefreshRoutes() {
   has_work_ = true;
 }
 
-void Worker::RunReadyHandlers() {
-  for (int count = 0; count < kMaxHandlerCount && context_.poll_one() > 0; ++count) {
-  }
-}
-
 void Worker::RunDueWork(TimePoint now) {
   has_work_ = false;
   engine_.RunDueWork(now);
@@ -130,8 +139,8 @@ void Worker::RunDueWork(TimePoint now) {
 }
 
 void Worker::WaitForEvent() {
-  const TimePoint wake_time =
-      std::min(engine_.GetWakeTime(), has_statistics_ ? statistics_time_ : TimePoint::max());
+  const TimePoint wake_time = std::min({engine_.GetWakeTime(), GetGroupStartTime(),
+                                        has_statistics_ ? statistics_time_ : TimePoint::max()});
   // A timer that is set too early is left alone: moving it costs a system call per group.
   if (wake_time < timer_time_) {
     timer_time_ = wake_time;

@@ -3,10 +3,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "router/core/engine.h"
 #include "router/core/pacer.h"
 #include "router/node_connections.h"
@@ -32,12 +32,15 @@ class Worker {
   boost::asio::io_context& GetContext() { return context_; }
 
   // For the worker's own thread only.
-  void StartCall(SearchCall call);
+  void StartCall(SearchCall call) { gathered_calls_.push_back(std::move(call)); }
   // Replaces the function that is called after the worker has adopted new routes.
   void SetRoutesHandler(std::function<void()> handler) { routes_handler_ = std::move(handler); }
 
   // Thread-safe.
   void SubmitCall(SearchCall call);
+  // The worker's loop then runs the searches of `node`, which stays valid until StopLoop has
+  // returned. Must precede the first routes.
+  void AttachLocalNode(cluster::LocalNode& node, std::string query_address);
   void NotifyRoutesChange();
 
   // Fails the remaining calls, and those submitted later, with UNAVAILABLE, and joins the thread.
@@ -47,7 +50,8 @@ class Worker {
   void RunLoop();
   void StartSubmittedCalls();
   void RefreshRoutes();
-  void RunReadyHandlers();
+  void StartGatheredCalls(TimePoint now);
+  TimePoint GetGroupStartTime() const;
   void RunDueWork(TimePoint now);
   void WaitForEvent();
 
@@ -58,6 +62,9 @@ class Worker {
   NodeConnections connections_;
   Engine engine_;
   Pacer pacer_;
+  // The calls of the next group.
+  std::vector<SearchCall> gathered_calls_;
+  cluster::LocalNode* local_node_ = nullptr;
   std::function<void()> routes_handler_;
   uint64_t routes_revision_ = 0;
   uint64_t status_revision_ = 0;
@@ -67,9 +74,9 @@ class Worker {
   TimePoint timer_time_ = TimePoint::max();
   TimePoint statistics_time_;
 
-  std::mutex inbox_mutex_;
-  std::vector<SearchCall> inbox_;
-  bool is_stopped_ = false;
+  absl::Mutex inbox_mutex_;
+  std::vector<SearchCall> inbox_ ABSL_GUARDED_BY(inbox_mutex_);
+  bool is_stopped_ ABSL_GUARDED_BY(inbox_mutex_) = false;
 
   std::jthread thread_;
 };

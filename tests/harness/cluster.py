@@ -36,7 +36,8 @@ CRASH_PATTERN = re.compile(
 class Cluster:
     """flags are those of `up`, such as nodes=6 or controller_flag=["--repair-grace-period=1s"].
 
-    A flag whose value is None keeps the default of `up`. Use as a context manager.
+    A flag whose value is None keeps the default of `up`. With servers=N, each server is in
+    both nodes and routers, and gets the flags of both roles. Use as a context manager.
     """
 
     def __init__(self, directory, store, credentials=None, **flags):
@@ -46,6 +47,8 @@ class Cluster:
         self.credentials = credentials
         self.search_token = credentials and credentials.search_token
         self.flags = DEFAULT_FLAGS | flags
+        if self.flags.get("servers"):
+            self.flags |= {"nodes": None, "routers": None}
         for name, defaults in DEFAULT_ROLE_FLAGS.items():
             role_flags = [*defaults, *self.flags.get(name, [])]
             self.flags[name] = list({flag.split("=")[0]: flag for flag in role_flags}.values())
@@ -104,8 +107,9 @@ class Cluster:
     def list_processes(self, role):
         return [process for process in self.processes.values() if process.role == role]
 
-    nodes = property(lambda self: self.list_processes("node"))
-    routers = property(lambda self: self.list_processes("router"))
+    servers = property(lambda self: self.list_processes("server"))
+    nodes = property(lambda self: self.list_processes("node") + self.servers)
+    routers = property(lambda self: self.list_processes("router") + self.servers)
     controllers = property(lambda self: self.list_processes("controller"))
     etcd_members = property(lambda self: self.list_processes("etcd"))
 

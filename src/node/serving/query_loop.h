@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
@@ -9,9 +8,10 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "net/frames/frame_connection.h"
+#include "cluster/local_node.h"
 #include "node/catalog.h"
 #include "node/serving/query_statistics.h"
+#include "node/serving/router_session.h"
 #include "node/serving/search_pool.h"
 
 namespace lockstep::node {
@@ -21,14 +21,14 @@ namespace lockstep::node {
 using NewerTableCallback =
     std::function<void(uint64_t table_number, const std::string& peer_address)>;
 
-// The longest that a loop searches before it reads and writes its connections again.
+// The longest that a loop expects to search before it reads and writes its connections again.
 inline constexpr Duration kDefaultInlineTimeSlice = std::chrono::milliseconds(2);
 
-// One thread that owns some router connections. It runs short searches itself, so that a sub-query
-// costs at most one thread wake-up, and passes the rest to the search pool.
+// The sub-queries of one event loop. It searches the short ones that are waiting as one batch on
+// the loop's own thread, which saves two thread wake-ups, and passes the rest to the search pool.
 //
-// The public methods are thread-safe.
-class QueryLoop {
+// The public methods are thread-safe, except those of LocalNode.
+class QueryLoop final : public cluster::LocalNode {
  public:
   static constexpr size_t kMaxFrameQueryCount = 65'536;
 
@@ -43,7 +43,10 @@ class QueryLoop {
     Duration inline_time_slice;
   };
 
-  QueryLoop(uint32_t loop_index, Dependencies dependencies);
+  // Starts a thread of its own if `shared_context` is null. Otherwise the owner of that context
+  // calls RunPendingSearches, and stops its thread before this object is destroyed.
+  QueryLoop(uint32_t loop_index, boost::asio::io_context* shared_context,
+            Dependencies dependencies);
 
   boost::asio::io_context& GetContext() { return context_; }
   size_t GetConnectionCount() const { return connection_count_; }
@@ -54,55 +57,50 @@ class QueryLoop {
   void DeliverTasks(std::vector<TaskPointer> tasks);
   // Sends every router a frame with the stopping flag, which all later frames carry too.
   void AnnounceStopping();
-  // Returns when the thread has ended. Tasks that are delivered afterwards are discarded.
+  // Joins the loop's own thread, if it has one. Tasks that are delivered afterwards are discarded.
   void StopThread();
 
- private:
-  struct Session {
-    std::shared_ptr<frames::FrameConnection> connection;
-    std::string peer_address;
-    // The unfinished tasks by request id, for cancellation.
-    absl::flat_hash_map<uint64_t, SearchTask*> tasks;
-    // The short searches of a request frame form a reply group, even if some of them run in the
-    // pool: a packet costs more than the wait for the last of them.
-    uint64_t frame_count = 0;
-    absl::flat_hash_map<uint64_t, uint32_t> unfinished_counts_by_group;
-    internal::ReplyFrame reply_frame;
-    size_t reply_value_count = 0;
-  };
+  void ConnectRouter(ReplyHandler on_reply) override;
+  void SubmitFrame(const internal::RequestFrame& frame) override;
+  bool HasPendingSearches() const override { return !short_tasks_.empty() || !pool_tasks_.empty(); }
+  void RunPendingSearches() override;
 
+ private:
+  static constexpr uint64_t kLocalSessionId = 0;
+
+  void RunOwnThread();
+  RouterSession& AddSession(uint64_t session_id);
   void OpenSession(boost::asio::ip::tcp::socket socket);
   void CloseSession(uint64_t session_id);
-  void HandleFrame(uint64_t session_id, Session& session, std::string_view payload);
-  void StartTask(uint64_t session_id, Session& session, internal::SubQuery& query,
+  void ReceiveFrame(uint64_t session_id, std::string_view payload);
+  // Takes the sub-queries out of `frame`.
+  void HandleFrame(uint64_t session_id, internal::RequestFrame& frame);
+  void StartTask(uint64_t session_id, RouterSession& session, internal::SubQuery& query,
                  const std::shared_ptr<const Catalog>& catalog, TimePoint now);
-  void RunPendingTasks();
+  // Returns how many of `short_tasks_` to search on this thread.
+  size_t ChooseInlineCount() const;
   void SearchInline(std::span<TaskPointer> tasks);
   void SubmitToPool(TimePoint now);
   void FinishTask(TaskPointer task, TimePoint now);
-  void AddReply(const SearchTask& task, Session& session);
-  void SendDelayedReply(const SearchTask& task, Duration delay);
-  void SendReplyFrame(Session& session);
 
   const uint32_t loop_index_;
   const Dependencies dependencies_;
   std::atomic<size_t> connection_count_ = 0;
-  boost::asio::io_context context_{1};
-  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_;
+  const std::unique_ptr<boost::asio::io_context> own_context_;
+  boost::asio::io_context& context_;
 
   // Used by the loop's thread only.
   TaskSearcher searcher_;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
-  uint64_t next_session_id_ = 0;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<RouterSession>> sessions_;
+  uint64_t last_session_id_ = kLocalSessionId;
   internal::RequestFrame request_frame_;
   std::vector<TaskPointer> short_tasks_;
   std::vector<TaskPointer> pool_tasks_;
   // Finished tasks whose buffers the next sub-queries reuse.
   std::vector<TaskPointer> free_tasks_;
-  // The mean duration of a recent inline search.
-  Duration inline_search_time_{};
+  // A moving average of a short search's share of its batch, on this thread or in the pool.
+  Duration short_search_time_{};
   uint64_t table_number_ = 0;
-  bool run_scheduled_ = false;
   bool stopping_ = false;
   std::jthread thread_;
 };

@@ -38,8 +38,10 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
       .connection_options = {.tls_context = tls_context, .silence_timeout = kSilenceTimeout},
       .on_newer_table = options.on_newer_table,
       .inline_time_slice = options.inline_time_slice};
-  for (uint32_t i = 0; i < options.thread_count; ++i) {
-    server->loops_.push_back(std::make_unique<QueryLoop>(i, dependencies));
+  std::vector<asio::io_context*> contexts = options.shared_contexts;
+  if (contexts.empty()) contexts.resize(options.thread_count);
+  for (uint32_t i = 0; i < contexts.size(); ++i) {
+    server->loops_.push_back(std::make_unique<QueryLoop>(i, contexts[i], dependencies));
   }
   asio::io_context& context = server->loops_.back()->GetContext();
   LOCKSTEP_ASSIGN_OR_RETURN(server->acceptor_, OpenAcceptor(context, options.address));
@@ -54,8 +56,11 @@ QueryServer::~QueryServer() {
   acceptor_.reset();
 }
 
-void QueryServer::DrainQueries(Duration timeout) {
+void QueryServer::AnnounceStopping() {
   for (const auto& loop : loops_) loop->AnnounceStopping();
+}
+
+void QueryServer::DrainQueries(Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   while (CountConnections() > 0 && Clock::now() < deadline) {
     const uint64_t finished_count = statistics_.GetTotals().finished_count;

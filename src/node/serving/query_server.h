@@ -17,6 +17,9 @@ struct QueryServerOptions {
   uint32_t thread_count = 1;
   Duration inline_time_slice = kDefaultInlineTimeSlice;
   NewerTableCallback on_newer_table;
+  // The event loops of this process's router, which stop before the server is destroyed. If there
+  // are none, the server starts `thread_count` loops.
+  std::vector<boost::asio::io_context*> shared_contexts;
 };
 
 // Serves the protocol of frames.proto from the current catalog, from Start until destruction.
@@ -32,8 +35,13 @@ class QueryServer {
 
   uint16_t GetPort() const { return port_; }
 
-  // Tells the routers that the node is stopping, and keeps answering until they send no more
-  // sub-queries and all received ones have finished, or until `timeout` passes.
+  // `loop_index` is an index into QueryServerOptions::shared_contexts.
+  cluster::LocalNode& GetLocalNode(size_t loop_index) { return *loops_.at(loop_index); }
+
+  // Tells the routers that the node is stopping. It keeps answering.
+  void AnnounceStopping();
+  // Waits until the routers send no more sub-queries and all received ones have finished, or until
+  // `timeout` passes.
   void DrainQueries(Duration timeout);
 
  private:

@@ -247,6 +247,7 @@ TEST_F(QueryServerTest, DelayedReplyBlocksNoOther) {
 TEST_F(QueryServerTest, DrainAnnouncesItselfAndKeepsAnswering) {
   client_.SendFrame({});
   EXPECT_FALSE(client_.ReceiveFrame()->stopping());
+  server_->AnnounceStopping();
   server_->DrainQueries(30s);
   EXPECT_TRUE(client_.ReceiveFrame()->stopping());
   EXPECT_EQ(client_.SendQuery(version_.MakeQuery(1, {0})).code(), internal::SUB_REPLY_CODE_OK);

@@ -58,6 +58,7 @@ struct SearchPool::Batch {
   std::vector<TaskPointer> tasks;
   // The number of tasks per part.
   double task_share = 0;
+  TimePoint start_time;
   // Guards the tasks' outcomes and `remaining_part_count`.
   std::mutex mutex;
   size_t remaining_part_count = 0;
@@ -173,6 +174,7 @@ std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
   const size_t max_part_count = exact ? thread_count_ / (1 + queue_.size() / max_batch_size) : 1;
   std::vector<std::vector<bool>> masks(1);
   if (max_part_count > 1) masks = SplitShards(batch->tasks, max_part_count);
+  batch->start_time = now;
   batch->remaining_part_count = masks.size();
   batch->task_share = static_cast<double>(batch->tasks.size()) / masks.size();
   for (std::vector<bool>& mask : masks) parts_.push_back({batch, std::move(mask)});
@@ -187,6 +189,7 @@ void SearchPool::SearchPart(const Part& part, TaskSearcher& searcher) {
     for (size_t i = 0; i < results.size(); ++i) MergeResult(std::move(results[i]), *batch.tasks[i]);
     if (--batch.remaining_part_count > 0) return;
   }
+  RecordSearchTimes(batch.tasks, batch.start_time, Clock::now());
   on_finished_(std::move(batch.tasks));
 }
 

@@ -25,7 +25,7 @@ namespace lockstep::node {
 class SearchPool {
  public:
   static constexpr size_t kMaxExactBatchSize = 128;
-  static constexpr size_t kMaxIvfBatchSize = 16;
+  static constexpr size_t kMaxIvfBatchSize = 64;
 
   // Receives finished tasks, on a pool thread.
   using Callback = std::function<void(std::vector<TaskPointer>)>;
@@ -39,6 +39,8 @@ class SearchPool {
 
   // The age of the oldest queued ordinary task when the queue last changed.
   Duration GetQueueDelay() const { return queue_delay_.load(std::memory_order_relaxed); }
+
+  bool HasBacklog() const { return GetQueueDelay() > Duration::zero(); }
 
  private:
   struct Batch;

@@ -24,6 +24,12 @@ struct SearchTask {
   // Tasks with the same nonzero group send their replies together.
   uint64_t reply_group = 0;
   std::atomic<bool> cancelled = false;
+  // The result of IsShortSearch.
+  bool is_short = false;
+  // The wait for the search, the duration of its batch, and that duration per task.
+  Duration queue_time{};
+  Duration search_time{};
+  Duration search_time_share{};
 
   // Set by PrepareTask. `version` points into `catalog`.
   std::shared_ptr<const Catalog> catalog;
@@ -52,6 +58,15 @@ uint64_t CountScanBytes(const SearchTask& task);
 
 // Returns whether the search is expected to take well under a millisecond, and is not bulk work.
 bool IsShortSearch(const SearchTask& task);
+
+// Sets the times of the tasks of one batch.
+inline void RecordSearchTimes(std::span<const TaskPointer> tasks, TimePoint start, TimePoint end) {
+  for (const TaskPointer& task : tasks) {
+    task->queue_time = start - task->receive_time;
+    task->search_time = end - start;
+    task->search_time_share = task->search_time / std::ssize(tasks);
+  }
+}
 
 // Adds the result for some of the task's shards to those of the others, and finishes the task.
 void MergeResult(absl::StatusOr<index::SearchResult> result, SearchTask& task);

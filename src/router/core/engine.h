@@ -74,6 +74,7 @@ class Engine {
 
   size_t GetCallCount() const { return running_calls_.size() + waiting_calls_.size(); }
   Duration GetHedgeDelay() const { return runner_.GetHedgeDelay(); }
+  Duration GetSubQueryLatency() const { return FromSeconds(monitor_.GetMeanLatency()); }
   Statistics TakeStatistics() { return std::exchange(statistics_, {}); }
   EngineStatus GetStatus() const;
   // Changes whenever the result of GetStatus may have changed.

@@ -53,10 +53,10 @@ struct EngineOptions {
   // Admission control sheds calls whose latency would exceed the lesser of this value and a quarter
   // of the request's timeout.
   Duration overload_latency = Duration::max();
-  // The longest time for which a busy thread gathers calls and replies into one group.
-  Duration batch_interval = std::chrono::milliseconds(1);
+  // The upper bound of the time for which a busy thread gathers calls into one group. See Pacer.
+  Duration batch_interval = std::chrono::milliseconds(3);
   // Up to this many queries of one group go to the same nodes, and so share frames.
-  uint32_t shared_choice_count = 16;
+  uint32_t shared_choice_count = 32;
   // Seeds the choice among equally good replicas.
   uint64_t seed = 1;
 };

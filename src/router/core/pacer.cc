@@ -1,31 +1,24 @@
 #include "router/core/pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lockstep::router {
 namespace {
 
-constexpr Duration kWindow = std::chrono::milliseconds(25);
-// Smaller groups save too little, and larger ones little more.
-constexpr int kMinGroupSize = 2;
-constexpr int kMaxGroupSize = 24;
+constexpr double kDecay = 31.0 / 32;
+// Keeps an idle period from hiding the arrival rate that follows it.
+constexpr Duration kMaxGroupGap = std::chrono::milliseconds(20);
 
 }  // namespace
 
-void Pacer::RecordCall(size_t concurrent_call_count) {
-  ++call_count_;
-  concurrency_sum_ += concurrent_call_count;
-}
-
-Duration Pacer::UpdateInterval(TimePoint now) {
-  if (now - window_start_ < kWindow) return interval_;
-  const Duration arrival_gap = (now - window_start_) / std::max<int64_t>(1, call_count_);
-  const bool is_busy =
-      kMinGroupSize * arrival_gap <= max_interval_ && 2 * concurrency_sum_ >= call_count_;
-  interval_ = is_busy ? std::min(max_interval_, kMaxGroupSize * arrival_gap) : Duration::zero();
-  window_start_ = now;
-  call_count_ = concurrency_sum_ = 0;
-  return interval_;
+void Pacer::RecordGroup(size_t call_count, Duration sub_query_latency, TimePoint now) {
+  const Duration gap = std::min(kMaxGroupGap, now - std::exchange(last_start_time_, now));
+  call_count_ = call_count_ * kDecay + static_cast<double>(call_count);
+  elapsed_seconds_ = elapsed_seconds_ * kDecay + ToSeconds(gap);
+  const Duration interval = std::min(max_interval_, sub_query_latency / 2);
+  const double expected_call_count = call_count_ * ToSeconds(interval) / elapsed_seconds_;
+  next_start_time_ = expected_call_count >= 1 ? now + interval : now;
 }
 
 }  // namespace lockstep::router

@@ -6,26 +6,32 @@
 
 namespace lockstep::router {
 
-// Decides how long a busy event loop lets its input accumulate. A wake-up and a packet each cost
-// about as much as the router's own work for a query, and a group of queries shares them. A thread
-// with little traffic, or with one call at a time, never waits. See journal/router-batching.md.
+// Decides how long an event loop gathers calls into one group, which shares its planning, its
+// packets and its memory reads. Groups start at most every half of a sub-query's latency, so the
+// mean wait is at most a quarter of that latency on any network. A call does not wait if the loop
+// was idle, or if no other call is expected meanwhile. See journal/router-batching.md.
 // Not thread-safe.
 class Pacer {
  public:
+  // Larger groups save little more.
+  static constexpr size_t kMaxGroupSize = 32;
+
   // `max_interval` is EngineOptions::batch_interval.
   explicit Pacer(Duration max_interval) : max_interval_(max_interval) {}
 
-  // `concurrent_call_count` excludes the arriving call.
-  void RecordCall(size_t concurrent_call_count);
-  // Returns the time from the start of one group to the start of the next; zero for no waiting.
-  Duration UpdateInterval(TimePoint now);
+  // Returns when a group of `call_count` calls should start; a time in the past means at once.
+  TimePoint GetStartTime(size_t call_count) const {
+    return call_count >= kMaxGroupSize ? TimePoint() : next_start_time_;
+  }
+  void RecordGroup(size_t call_count, Duration sub_query_latency, TimePoint now);
 
  private:
   const Duration max_interval_;
-  Duration interval_{};
-  TimePoint window_start_;
-  size_t call_count_ = 0;
-  size_t concurrency_sum_ = 0;
+  TimePoint last_start_time_;
+  TimePoint next_start_time_;
+  // Exponentially decayed sums over the recent groups.
+  double call_count_ = 0;
+  double elapsed_seconds_ = 0;
 };
 
 }  // namespace lockstep::router

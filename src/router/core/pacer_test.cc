@@ -7,18 +7,29 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(PacerTest, WaitsOnlyWhileManyConcurrentCallsArrive) {
-  Pacer pacer(1ms);
-  TimePoint now;
-  const auto run_second = [&](int call_count, size_t concurrent_call_count) {
-    for (int call = 0; call < call_count; ++call) pacer.RecordCall(concurrent_call_count);
-    return pacer.UpdateInterval(now += 1s);
-  };
-  EXPECT_EQ(run_second(1000, 5), 0ms);
-  EXPECT_EQ(run_second(5000, 0), 0ms);
-  EXPECT_EQ(run_second(5000, 5), 1ms);
-  EXPECT_EQ(run_second(100'000, 50), 240us);
-  EXPECT_EQ(run_second(0, 0), 0ms);
+// Returns the interval after many groups of one call, `arrival_gap` apart.
+Duration FindInterval(Duration max_interval, Duration arrival_gap, Duration sub_query_latency) {
+  Pacer pacer(max_interval);
+  TimePoint now(1h);
+  for (int group = 0; group < 500; ++group) {
+    now += arrival_gap;
+    pacer.RecordGroup(1, sub_query_latency, now);
+  }
+  EXPECT_LE(pacer.GetStartTime(Pacer::kMaxGroupSize), now);
+  return pacer.GetStartTime(1) - now;
+}
+
+TEST(PacerTest, IntervalFollowsSubQueryLatencyUpToMaximum) {
+  EXPECT_EQ(FindInterval(3ms, 50us, 200us), 100us);
+  EXPECT_EQ(FindInterval(3ms, 50us, 4ms), 2ms);
+  EXPECT_EQ(FindInterval(3ms, 50us, 40ms), 3ms);
+  EXPECT_EQ(FindInterval(0ms, 50us, 4ms), 0ms);
+}
+
+TEST(PacerTest, DoesNotWaitUnlessAnotherCallIsExpected) {
+  EXPECT_EQ(FindInterval(3ms, 500us, 200us), 0ms);
+  // A closed-loop client sends its next call after the last one's latency.
+  EXPECT_EQ(FindInterval(3ms, 4ms, 4ms), 0ms);
 }
 
 }  // namespace

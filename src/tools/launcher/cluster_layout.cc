@@ -13,7 +13,7 @@ using Arguments = std::vector<std::string>;
 // Offsets from ProcessSpec::first_port. etcd serves /health and /metrics on its HTTP port.
 constexpr uint16_t kGrpcPortOffset = 0;
 constexpr uint16_t kHttpPortOffset = 1;
-// etcd's and a router's peer port, and a node's query port.
+// etcd's and a router's peer port, and a node's or a server's query port.
 constexpr uint16_t kInternalPortOffset = 2;
 
 constexpr double kIndexMemoryFraction = 0.8;
@@ -84,6 +84,19 @@ Arguments MakeEtcdArgv(const ClusterOptions& options, const SecretPaths& secrets
   return argv;
 }
 
+// Servers count as nodes.
+uint32_t GetNodeCount(const ClusterOptions& options) {
+  return options.server_count > 0 ? options.server_count : options.node_count;
+}
+
+// Each of `overrides` replaces the flag of the same name.
+void OverrideFlags(Arguments& flags, const Arguments& overrides) {
+  std::erase_if(flags, [&](const std::string& flag) {
+    return std::ranges::find(overrides, GetFlagName(flag), GetFlagName) != overrides.end();
+  });
+  AppendArguments(flags, overrides);
+}
+
 Arguments ListRoleFlags(const ClusterOptions& options, const MachineResources& machine,
                         const ProcessSpec& spec) {
   const uint16_t internal_port = spec.first_port + kInternalPortOffset;
@@ -100,23 +113,19 @@ Arguments ListRoleFlags(const ClusterOptions& options, const MachineResources& m
             FormatFlag("threads", DivideRoundingUp(machine.core_count,
                                                    kCoresPerRouterThread * options.router_count))};
   }
+  const uint32_t node_count = GetNodeCount(options);
   const auto memory_share_bytes =
-      static_cast<uint64_t>(kIndexMemoryFraction * machine.memory_bytes / options.node_count);
+      static_cast<uint64_t>(kIndexMemoryFraction * machine.memory_bytes / node_count);
   Arguments flags = {
       FormatFlag("query-port", internal_port),
       FormatFlag("zone", spec.zone),
-      FormatFlag("threads", DivideRoundingUp(machine.core_count, options.node_count)),
+      FormatFlag("threads", DivideRoundingUp(machine.core_count, node_count)),
       FormatFlag("index-memory-limit", options.index_memory_limit_bytes != 0
                                            ? options.index_memory_limit_bytes
                                            : memory_share_bytes),
   };
   if (options.enable_fault_injection) flags.emplace_back("--enable-fault-injection");
   return flags;
-}
-
-const Arguments& GetExtraFlags(const ClusterOptions& options, Role role) {
-  if (role == Role::kController) return options.controller_flags;
-  return role == Role::kRouter ? options.router_flags : options.node_flags;
 }
 
 Arguments MakeServerArgv(const ClusterOptions& options, const SecretPaths& secrets,
@@ -132,10 +141,10 @@ Arguments MakeServerArgv(const ClusterOptions& options, const SecretPaths& secre
   };
   AppendArguments(flags, ListRoleFlags(options, machine, spec));
   AppendArguments(flags, ListSecurityFlags(secrets));
-  const Arguments& extra_flags = GetExtraFlags(options, spec.role);
-  std::erase_if(flags, [&](const std::string& flag) {
-    return std::ranges::find(extra_flags, GetFlagName(flag), GetFlagName) != extra_flags.end();
-  });
+  if (spec.role == Role::kController) OverrideFlags(flags, options.controller_flags);
+  if (ActsAs(spec, Role::kRouter)) OverrideFlags(flags, options.router_flags);
+  if (ActsAs(spec, Role::kNode)) OverrideFlags(flags, options.node_flags);
+  if (spec.role == Role::kServer) OverrideFlags(flags, options.server_flags);
 
   Arguments argv;
   if (!secrets.store_environment.empty()) {
@@ -143,7 +152,6 @@ Arguments MakeServerArgv(const ClusterOptions& options, const SecretPaths& secre
   }
   AppendArguments(argv, {options.lockstep_binary.string(), std::string(GetRoleName(spec.role))});
   AppendArguments(argv, flags);
-  AppendArguments(argv, extra_flags);
   return argv;
 }
 
@@ -155,10 +163,11 @@ std::string FormatUrl(const std::string& address, const SecretPaths& secrets) {
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options) {
   if (options.store_uri.empty()) return absl::InvalidArgumentError("--store is required");
-  if (options.node_count < options.replica_count) {
+  if (GetNodeCount(options) < options.replica_count) {
     return absl::InvalidArgumentError(
-        fmt::format("--nodes {} is less than --replicas {}: each zone needs a node",
-                    options.node_count, options.replica_count));
+        fmt::format("--{0}s {1} is less than --replicas {2}: each zone needs a {0}",
+                    options.server_count > 0 ? "server" : "node", GetNodeCount(options),
+                    options.replica_count));
   }
   if (options.min_replica_count > options.replica_count) {
     return absl::InvalidArgumentError(fmt::format("--min-replicas {} exceeds --replicas {}",
@@ -176,16 +185,20 @@ absl::Status ValidateClusterOptions(const ClusterOptions& options) {
 
 std::vector<ProcessSpec> ListProcessSpecs(const ClusterOptions& options) {
   std::vector<ProcessSpec> specs;
-  for (const auto& [role, count] : {std::pair(Role::kEtcd, options.etcd_member_count),
-                                    std::pair(Role::kController, options.controller_count),
-                                    std::pair(Role::kRouter, options.router_count),
-                                    std::pair(Role::kNode, options.node_count)}) {
+  const bool has_servers = options.server_count > 0;
+  for (const auto& [role, count] :
+       {std::pair(Role::kEtcd, options.etcd_member_count),
+        std::pair(Role::kController, options.controller_count),
+        std::pair(Role::kRouter, has_servers ? 0 : options.router_count),
+        std::pair(has_servers ? Role::kServer : Role::kNode, GetNodeCount(options))}) {
     for (uint32_t index = 0; index < count; ++index) {
       const std::string name = fmt::format("{}-{}", GetRoleName(role), index);
       specs.push_back({
           .name = name,
           .role = role,
-          .zone = role == Role::kNode ? fmt::format("zone-{}", index % options.replica_count) : "",
+          .zone = role == Role::kNode || role == Role::kServer
+                      ? fmt::format("zone-{}", index % options.replica_count)
+                      : "",
           .data_directory = options.directory / "data" / name,
           .log_path = options.directory / "logs" / (name + ".log"),
       });

@@ -15,6 +15,8 @@ struct ClusterOptions {
   // Holds cluster.json, the data directories and the logs.
   std::filesystem::path directory;
   std::string store_uri;
+  // Above 0, these servers take the place of the nodes and the routers.
+  uint32_t server_count = 0;
   uint32_t node_count = 6;
   // Also the number of zones.
   uint32_t replica_count = 3;
@@ -27,7 +29,8 @@ struct ClusterOptions {
   uint32_t min_replica_count = 0;
   bool enable_fault_injection = false;
   // Arguments for every process of a role, such as "--threads=2". Each replaces the launcher's own
-  // argument of the same name.
+  // argument of the same name. A server also gets the node's and the router's.
+  std::vector<std::string> server_flags;
   std::vector<std::string> node_flags;
   std::vector<std::string> router_flags;
   std::vector<std::string> controller_flags;

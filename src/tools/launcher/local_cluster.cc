@@ -41,7 +41,8 @@ class RunningCluster : public LocalCluster {
   // that the leases are revoked and do not delay the next run.
   ~RunningCluster() override {
     RemoveClusterFile();
-    for (const Role role : {Role::kController, Role::kRouter, Role::kNode, Role::kEtcd}) {
+    for (const Role role :
+         {Role::kController, Role::kRouter, Role::kServer, Role::kNode, Role::kEtcd}) {
       StopRole(role);
     }
   }

@@ -5,14 +5,20 @@
 namespace lockstep::launcher {
 
 std::string_view GetRoleName(Role role) {
-  constexpr std::array<std::string_view, 4> kNames = {"etcd", "controller", "router", "node"};
+  constexpr std::array<std::string_view, 5> kNames = {"etcd", "controller", "router", "node",
+                                                      "server"};
   return kNames.at(static_cast<size_t>(role));
+}
+
+bool ActsAs(const ProcessSpec& spec, Role role) {
+  return spec.role == role ||
+         (spec.role == Role::kServer && (role == Role::kRouter || role == Role::kNode));
 }
 
 std::vector<std::string> ListGrpcAddresses(const std::vector<ProcessSpec>& specs, Role role) {
   std::vector<std::string> addresses;
   for (const ProcessSpec& spec : specs) {
-    if (spec.role == role) addresses.push_back(spec.grpc_address);
+    if (ActsAs(spec, role)) addresses.push_back(spec.grpc_address);
   }
   return addresses;
 }

@@ -8,7 +8,7 @@
 
 namespace lockstep::launcher {
 
-enum class Role { kEtcd, kController, kRouter, kNode };
+enum class Role { kEtcd, kController, kRouter, kNode, kServer };
 
 // Returns the role's name in cluster.json.
 std::string_view GetRoleName(Role role);
@@ -18,7 +18,7 @@ struct ProcessSpec {
   // "<role>-<index>".
   std::string name;
   Role role = Role::kNode;
-  // Empty unless the process is a node.
+  // Empty unless the process is a node or a server.
   std::string zone;
   std::filesystem::path data_directory;
   std::filesystem::path log_path;
@@ -30,6 +30,10 @@ struct ProcessSpec {
   std::vector<std::string> argv;
 };
 
+// A server also acts as a router and as a node.
+bool ActsAs(const ProcessSpec& spec, Role role);
+
+// Of the processes that act as `role`.
 std::vector<std::string> ListGrpcAddresses(const std::vector<ProcessSpec>& specs, Role role);
 
 }  // namespace lockstep::launcher

@@ -1,0 +1,115 @@
+#include "cluster/runtime.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/process.h"
+#include "store/store.h"
+
+namespace lockstep::cluster {
+namespace {
+
+constexpr Duration kPeerCallGracePeriod = std::chrono::milliseconds(100);
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(RuntimeOptions options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(File lock, LockDirectory(options.server.data_directory));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto store, store::OpenStore(options.server.store_uri));
+  std::unique_ptr<Runtime> runtime(
+      new Runtime(std::move(options), std::move(lock), std::move(store)));
+  const ServerOptions& server = runtime->GetServerOptions();
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      runtime->peer_server_,
+      StartGrpcServer(
+          server.GetListenAddress(runtime->options_.peer_port), server.security, Audience::kCluster,
+          [&](grpc::ServerBuilder& builder) { builder.RegisterService(&runtime->peer_service_); }));
+  return runtime;
+}
+
+Runtime::Runtime(RuntimeOptions options, File directory_lock, std::unique_ptr<store::Store> store)
+    : options_(std::move(options)),
+      directory_lock_(std::move(directory_lock)),
+      store_(std::move(store)),
+      blob_cache_(options_.server.data_directory / "blobs", *store_, options_.server.security),
+      peer_service_([this] { return GetTable(); }, blob_cache_,
+                    std::bind_front(&Runtime::PaceUpload, this)) {}
+
+Runtime::~Runtime() { StopPeerService(); }
+
+absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& stop_token) {
+  roles_ = std::move(roles);
+  absl::Status status = StartRoles();
+  if (status.ok()) {
+    WaitForStop(stop_token);
+    spdlog::info("draining the queries in flight");
+    for (Role* role : roles_) role->AnnounceStop();
+    for (Role* role : roles_) role->DrainQueries();
+  }
+  http_server_.reset();
+  StopPeerService();
+  for (Role* role : roles_) role->StopServing();
+  // The lease ends only now that no query can start.
+  member_.reset();
+  return status;
+}
+
+absl::Status Runtime::StartRoles() {
+  const ServerOptions& server = options_.server;
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      member_, Member::Start({.server = server,
+                              .is_router = options_.has_router,
+                              .on_table = std::bind_front(&Runtime::AdoptTable, this)}));
+  has_joined_ = true;
+  std::vector<HttpRoute> routes;
+  for (Role* role : roles_) {
+    LOCKSTEP_RETURN_IF_ERROR(role->StartServing());
+    std::ranges::move(role->ListHttpRoutes(), std::back_inserter(routes));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      http_server_, HttpServer::Start({.address = server.GetListenAddress(server.http_port),
+                                       .security = server.security,
+                                       .routes = std::move(routes),
+                                       .check_readiness = [this] { return CheckReadiness(); },
+                                       .thread_count = options_.http_thread_count}));
+  spdlog::info("{:?} serves HTTP on port {}", server.name, http_server_->GetPort());
+  return absl::OkStatus();
+}
+
+std::string Runtime::GetPeerAddress() const {
+  return options_.server.GetAdvertisedAddress(peer_server_.port);
+}
+
+void Runtime::CatchUpFromPeer(const std::string& peer_address) {
+  if (has_joined_) member_->CatchUpFromPeer(peer_address);
+}
+
+void Runtime::AdoptTable(const TablePointer& table) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    table_ = table;
+  }
+  for (Role* role : roles_) role->AdoptTable(table);
+}
+
+TablePointer Runtime::GetTable() const {
+  const absl::MutexLock lock(&mutex_);
+  return table_;
+}
+
+void Runtime::PaceUpload(size_t chunk_bytes) {
+  if (!has_joined_) return;
+  for (Role* role : roles_) role->PaceUpload(chunk_bytes);
+}
+
+absl::Status Runtime::CheckReadiness() const {
+  for (const Role* role : roles_) LOCKSTEP_RETURN_IF_ERROR(role->CheckReadiness());
+  return absl::OkStatus();
+}
+
+void Runtime::StopPeerService() {
+  if (const auto server = std::move(peer_server_.server)) {
+    StopGrpcServer(*server, kPeerCallGracePeriod);
+  }
+}
+
+}  // namespace lockstep::cluster

@@ -1,0 +1,96 @@
+// What the router and the node of one process share.
+
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "absl/synchronization/mutex.h"
+#include "cluster/blob_cache.h"
+#include "cluster/member.h"
+#include "cluster/peer_service.h"
+#include "net/grpc.h"
+#include "net/http/http_server.h"
+#include "net/server_options.h"
+
+namespace lockstep::cluster {
+
+// A router or a node. Runtime::RunRoles calls the first five methods once each, in this order, and
+// StopServing also after a failed start. The others are thread-safe.
+class Role {
+ public:
+  virtual ~Role() = default;
+
+  // The runtime has a member by now, and AdoptTable has had the first table if there is one.
+  virtual absl::Status StartServing() = 0;
+  virtual std::vector<HttpRoute> ListHttpRoutes() = 0;
+  // Tells clients and other processes to go elsewhere, and keeps answering. Does not block.
+  virtual void AnnounceStop() = 0;
+  // Waits, for a bounded time, until the queries in flight have finished.
+  virtual void DrainQueries() = 0;
+  // On return, no thread of the role runs a query or uses the member.
+  virtual void StopServing() = 0;
+
+  // See MemberOptions::on_table.
+  virtual void AdoptTable(const TablePointer& table) = 0;
+  virtual absl::Status CheckReadiness() const = 0;
+  // See PeerService::ChunkCallback.
+  virtual void PaceUpload(size_t /*chunk_bytes*/) {}
+};
+
+struct RuntimeOptions {
+  ServerOptions server;
+  // The port of PeerService; 0 takes a free one.
+  uint16_t peer_port = 0;
+  bool has_router = false;
+  uint32_t http_thread_count = 1;
+};
+
+// Owns a process's data directory, blob cache, routing table, lease, PeerService and HTTP port.
+// Thread-safe, apart from RunRoles.
+class Runtime {
+ public:
+  static absl::StatusOr<std::unique_ptr<Runtime>> Open(RuntimeOptions options);
+  ~Runtime();
+
+  // Joins the cluster, serves until `stop_token` is stopped, drains and leaves. Each step visits
+  // `roles` in order. Fails only during start-up. Call it once.
+  absl::Status RunRoles(std::vector<Role*> roles, const std::stop_token& stop_token);
+
+  const ServerOptions& GetServerOptions() const { return options_.server; }
+  BlobCache& GetBlobCache() { return blob_cache_; }
+  std::string GetPeerAddress() const;
+  // Valid from Role::StartServing to Role::StopServing.
+  Member& GetMember() { return *member_; }
+  // Member::CatchUpFromPeer, or nothing before the process has joined.
+  void CatchUpFromPeer(const std::string& peer_address);
+
+ private:
+  Runtime(RuntimeOptions options, File directory_lock, std::unique_ptr<store::Store> store);
+
+  absl::Status StartRoles();
+  void AdoptTable(const TablePointer& table);
+  TablePointer GetTable() const;
+  void PaceUpload(size_t chunk_bytes);
+  absl::Status CheckReadiness() const;
+  void StopPeerService();
+
+  const RuntimeOptions options_;
+  const File directory_lock_;
+  const std::unique_ptr<store::Store> store_;
+  BlobCache blob_cache_;
+  mutable absl::Mutex mutex_;
+  TablePointer table_ ABSL_GUARDED_BY(mutex_) = std::make_shared<const internal::RoutingTable>();
+  std::vector<Role*> roles_;
+  std::unique_ptr<Member> member_;
+  // Publishes `roles_` and `member_` to the threads that started before them.
+  std::atomic<bool> has_joined_ = false;
+  PeerService peer_service_;
+  GrpcServer peer_server_;
+  std::unique_ptr<HttpServer> http_server_;
+};
+
+}  // namespace lockstep::cluster

@@ -1,0 +1,91 @@
+#include "node/serving/router_session.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+namespace lockstep::node {
+namespace {
+
+namespace asio = boost::asio;
+
+// A larger frame is sent at once, and its memory is not kept for reuse.
+constexpr size_t kMaxReplyFrameValueCount = 32'768;
+
+void FillTimedReply(const SearchTask& task, internal::SubReply& reply) {
+  FillReply(task, reply);
+  constexpr std::chrono::microseconds kUnit(1);
+  reply.set_queue_microseconds(task.queue_time / kUnit);
+  reply.set_search_microseconds(task.search_time / kUnit);
+}
+
+}  // namespace
+
+void RouterSession::AddTask(SearchTask& task) {
+  unfinished_tasks_[task.query.request_id()] = &task;
+  if (!task.is_short || connection_ == nullptr) return;
+  task.reply_group = frame_count_;
+  ++unfinished_counts_by_group_[task.reply_group];
+}
+
+void RouterSession::CancelTask(uint64_t request_id) {
+  const auto found = unfinished_tasks_.find(request_id);
+  if (found != unfinished_tasks_.end()) found->second->cancelled = true;
+}
+
+void RouterSession::FinishTask(const SearchTask& task, Duration injected_delay) {
+  unfinished_tasks_.erase(task.query.request_id());
+  if (!task.cancelled && injected_delay > Duration()) {
+    SendDelayedReply(task, injected_delay);
+  } else if (!task.cancelled) {
+    internal::SubReply& reply = *reply_frame_.add_replies();
+    FillTimedReply(task, reply);
+    reply_value_count_ += 1 + reply.ids_size() + reply.item_vector_size();
+    if (connection_ != nullptr && reply_value_count_ > kMaxReplyFrameValueCount) SendReplyFrame();
+  }
+  if (task.reply_group != 0) {
+    const auto group = unfinished_counts_by_group_.find(task.reply_group);
+    if (--group->second > 0) return;
+    unfinished_counts_by_group_.erase(group);
+  }
+  if (!reply_frame_.replies().empty()) RequestFlush();
+}
+
+void RouterSession::SendDelayedReply(const SearchTask& task, Duration delay) {
+  internal::SubReply reply;
+  FillTimedReply(task, reply);
+  auto timer = std::make_shared<asio::steady_timer>(context_, delay);
+  timer->async_wait([timer, weak_session = weak_from_this(),
+                     reply = std::move(reply)](const boost::system::error_code&) mutable {
+    const std::shared_ptr<RouterSession> session = weak_session.lock();
+    if (session == nullptr) return;
+    *session->reply_frame_.add_replies() = std::move(reply);
+    session->RequestFlush();
+  });
+}
+
+void RouterSession::RequestFlush() {
+  if (connection_ != nullptr) return connection_->RequestFlush();
+  if (std::exchange(is_local_flush_scheduled_, true)) return;
+  asio::post(context_, [session = shared_from_this()] {
+    session->is_local_flush_scheduled_ = false;
+    session->SendReplyFrame();
+  });
+}
+
+void RouterSession::SendReplyFrame() {
+  complete_frame_(reply_frame_);
+  if (connection_ != nullptr) {
+    connection_->SendFrame(reply_frame_);
+  } else {
+    on_local_reply_(reply_frame_);
+  }
+  reply_frame_.Clear();
+  if (std::exchange(reply_value_count_, 0) > kMaxReplyFrameValueCount) reply_frame_ = {};
+}
+
+void RouterSession::CloseConnection() {
+  connection_->Close();
+  for (const auto& [request_id, task] : unfinished_tasks_) task->cancelled = true;
+}
+
+}  // namespace lockstep::node

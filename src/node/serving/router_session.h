@@ -1,0 +1,68 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <memory>
+#include <string>
+
+#include "absl/container/flat_hash_map.h"
+#include "cluster/local_node.h"
+#include "net/frames/frame_connection.h"
+#include "node/serving/search_task.h"
+
+namespace lockstep::node {
+
+// The node's end of one router thread's sub-queries: the unfinished tasks, and the replies that
+// have not been sent. Used on one event loop's thread.
+class RouterSession : public std::enable_shared_from_this<RouterSession> {
+ public:
+  // Sets the fields of a frame that describe the node.
+  using FrameCompleter = std::function<void(internal::ReplyFrame&)>;
+
+  RouterSession(boost::asio::io_context& context, FrameCompleter complete_frame)
+      : context_(context), complete_frame_(std::move(complete_frame)) {}
+
+  // Exactly one of these is called, before any other method. The connection's on_flush must call
+  // SendReplyFrame.
+  void SetConnection(std::shared_ptr<frames::FrameConnection> connection) {
+    connection_ = std::move(connection);
+  }
+  void SetLocalRouter(cluster::LocalNode::ReplyHandler on_reply) {
+    on_local_reply_ = std::move(on_reply);
+  }
+
+  // Starts a new reply group.
+  void StartFrame() { ++frame_count_; }
+  // The short searches of a request frame form a reply group, even if some of them run in the pool:
+  // a packet costs more than the wait for the last of them.
+  void AddTask(SearchTask& task);
+  void CancelTask(uint64_t request_id);
+  // Replies after `injected_delay`, unless the task was cancelled. It need not have been added.
+  void FinishTask(const SearchTask& task, Duration injected_delay);
+
+  // Schedules SendReplyFrame.
+  void RequestFlush();
+  void SendReplyFrame();
+  // Cancels all tasks.
+  void CloseConnection();
+
+  // The router's PeerService, or empty if the router has not named it.
+  std::string peer_address;
+
+ private:
+  void SendDelayedReply(const SearchTask& task, Duration delay);
+
+  boost::asio::io_context& context_;
+  const FrameCompleter complete_frame_;
+  // Null for the router of this process.
+  std::shared_ptr<frames::FrameConnection> connection_;
+  cluster::LocalNode::ReplyHandler on_local_reply_;
+  bool is_local_flush_scheduled_ = false;
+  // By request id.
+  absl::flat_hash_map<uint64_t, SearchTask*> unfinished_tasks_;
+  uint64_t frame_count_ = 0;
+  absl::flat_hash_map<uint64_t, uint32_t> unfinished_counts_by_group_;
+  internal::ReplyFrame reply_frame_;
+  size_t reply_value_count_ = 0;
+};
+
+}  // namespace lockstep::node

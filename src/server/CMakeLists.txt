@@ -1,0 +1,1 @@
+lockstep_add_module(server DEPENDENCIES lockstep_node lockstep_router)
