@@ -1,32 +1,34 @@
 #include "client/call_dispatcher.h"
 
 #include <algorithm>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <deque>
+#include <thread>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/synchronization/mutex.h"
+#include "client/router_channel.h"
 #include "common/process.h"
-#include "net/grpc.h"
 
 namespace lockstep::client {
 namespace {
 
+namespace asio = boost::asio;
+
+// The sockets are read between turns, so that a backlog of new calls cannot starve the replies.
 constexpr size_t kMaxCallsPerTurn = 64;
-// Twice the longest backoff of a channel.
+// Over twice the longest backoff of a channel.
 constexpr Duration kMaxConnectionWait = std::chrono::seconds(2);
-// After packet loss, TCP's retransmission backoff can stall a connection for far longer than the
-// loss lasted. A new connection has no backoff.
-constexpr KeepaliveOptions kKeepalive = {.interval_ms = 1000, .timeout_ms = 2000};
 
-bool IsConnected(const std::shared_ptr<grpc::Channel>& channel) {
-  return channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
-}
+enum class AttemptKind { kNormal, kProbe, kWaitForConnection };
 
-}  // namespace
-
-struct CallDispatcher::Call {
+struct Call {
   UnaryCall unary;
   CallInfo info;
   absl::InlinedVector<size_t, 4> used_routers;
-  absl::InlinedVector<Attempt*, 4> running_attempts;
+  absl::InlinedVector<uint64_t, 4> running_attempt_ids;
   // Routers whose attempt failed for lack of a connection.
   absl::InlinedVector<size_t, 4> disconnected_routers;
   // If no attempt succeeds, the first error that a router sent is reported, else the first other.
@@ -35,220 +37,267 @@ struct CallDispatcher::Call {
   bool finished = false;
 };
 
-CallDispatcher::CallDispatcher(const std::vector<std::string>& router_addresses,
-                               const Security& security, const HedgingOptions& hedging)
-    : token_(security.search_token), policy_(router_addresses.size(), hedging) {
-  LOCKSTEP_CHECK(!router_addresses.empty());
-  for (const std::string& address : router_addresses) {
-    channels_.push_back(CreateChannel(address, security, {}, kKeepalive));
-    stubs_.emplace_back(channels_.back());
-  }
-  thread_ = std::thread([this] { RunEventLoop(); });
-}
+struct Attempt {
+  std::shared_ptr<Call> call;
+  size_t router = 0;
+  AttemptKind kind = AttemptKind::kNormal;
+  TimePoint deadline;
+};
 
-CallDispatcher::~CallDispatcher() {
-  {
-    const std::scoped_lock lock(mutex_);
-    stopping_ = true;
-    WakeEventLoop();
-  }
-  thread_.join();
-}
+struct HedgeCandidate {
+  TimePoint last_attempt_time;
+  std::shared_ptr<Call> call;
+};
 
-void CallDispatcher::SubmitCall(UnaryCall call) {
-  const std::scoped_lock lock(mutex_);
-  submitted_calls_.push_back(std::move(call));
-  WakeEventLoop();
-}
-
-void CallDispatcher::WaitForConnections(Duration timeout) {
-  const auto deadline = std::chrono::system_clock::now() + timeout;
-  for (const auto& channel : channels_) channel->GetState(/*try_to_connect=*/true);
-  for (const auto& channel : channels_) channel->WaitForConnected(deadline);
-}
-
-void CallDispatcher::WakeEventLoop() {
-  if (!is_sleeping_ || std::exchange(wake_pending_, true)) return;
-  wake_alarm_.Set(&completion_queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), this);
-}
-
-// A completion queue reads its sockets only while it is empty. Each turn therefore drains it: else
-// a steady flow of new calls would starve the replies, and a pause of this process would look like
-// a pause of the routers.
-void CallDispatcher::RunEventLoop() {
-  SetThreadName("search-client");
-  const auto is_finished = [](const Attempt& attempt) { return attempt.call->finished; };
-  while (true) {
-    for (UnaryCall& unary : TakeSubmittedCalls()) StartCall(std::move(unary));
-    while (HandleNextEvent(gpr_inf_past(GPR_CLOCK_MONOTONIC))) {
+class AsioCallDispatcher final : public CallDispatcher {
+ public:
+  AsioCallDispatcher(const std::vector<std::string>& router_addresses, const Security& security,
+                     const HedgingOptions& hedging)
+      : policy_(router_addresses.size(), hedging), has_connected_(router_addresses.size()) {
+    LOCKSTEP_CHECK(!router_addresses.empty());
+    for (size_t router = 0; router < router_addresses.size(); ++router) {
+      ChannelHandlers handlers{
+          .on_result = [this](const UnaryResult& result) { HandleResult(result); },
+          .on_connect =
+              [this, router] {
+                const absl::MutexLock lock(&mutex_);
+                has_connected_[router] = true;
+              }};
+      channels_.emplace_back(context_, router_addresses[router], security, std::move(handlers))
+          .Connect();
     }
-    StartDueHedges();
-
-    std::unique_lock lock(mutex_);
-    if (!submitted_calls_.empty()) continue;
-    if (stopping_ && std::ranges::all_of(attempts_, is_finished)) break;
-    is_sleeping_ = true;
-    lock.unlock();
-    HandleNextEvent(GetNextHedgeTime());
+    thread_ = std::thread([this, work = asio::make_work_guard(context_)] {
+      SetThreadName("search-client");
+      context_.run();
+    });
   }
-  for (Attempt& attempt : attempts_) attempt.context.TryCancel();
-  completion_queue_.Shutdown();
-  while (HandleNextEvent(gpr_inf_future(GPR_CLOCK_MONOTONIC))) {
+
+  ~AsioCallDispatcher() override {
+    asio::post(context_, [this] {
+      is_stopping_ = true;
+      StopIfIdle();
+    });
+    thread_.join();
   }
-}
 
-bool CallDispatcher::HandleNextEvent(gpr_timespec deadline) {
-  void* tag = nullptr;
-  bool succeeded = false;
-  if (completion_queue_.AsyncNext(&tag, &succeeded, deadline) != grpc::CompletionQueue::GOT_EVENT) {
-    return false;
+  void SubmitCall(UnaryCall call) override {
+    const absl::MutexLock lock(&mutex_);
+    submitted_calls_.push_back(std::move(call));
+    if (submitted_calls_.size() == 1) asio::post(context_, [this] { StartSubmittedCalls(); });
   }
-  if (tag == this) {
-    const std::scoped_lock lock(mutex_);
-    wake_pending_ = is_sleeping_ = false;
-  } else {
-    HandleAttemptResult(*static_cast<Attempt*>(tag));
+
+  void ScheduleTask(TimePoint time, std::function<void()> task) override {
+    const auto timer = std::make_shared<asio::steady_timer>(context_, time);
+    timer->async_wait([timer, task = std::move(task)](const auto&) { task(); });
   }
-  return true;
-}
 
-std::vector<UnaryCall> CallDispatcher::TakeSubmittedCalls() {
-  const std::scoped_lock lock(mutex_);
-  is_sleeping_ = false;
-  const auto end = submitted_calls_.begin() + std::min(submitted_calls_.size(), kMaxCallsPerTurn);
-  std::vector<UnaryCall> calls(std::make_move_iterator(submitted_calls_.begin()),
-                               std::make_move_iterator(end));
-  submitted_calls_.erase(submitted_calls_.begin(), end);
-  return calls;
-}
-
-void CallDispatcher::StartCall(UnaryCall unary) {
-  const TimePoint now = Clock::now();
-  // An overloaded client spends its time on calls that can still succeed.
-  if (now - unary.submit_time > (unary.deadline - unary.submit_time) / 2) {
-    grpc::ByteBuffer no_response;
-    return unary.on_result(
-        absl::DeadlineExceededError("the call waited half of its timeout in the client's queue"),
-        no_response, {.send_time = now});
+  void WaitForConnections(Duration timeout) override {
+    const auto have_all_connected = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+      return std::ranges::count(has_connected_, false) == 0;
+    };
+    const absl::MutexLock lock(&mutex_);
+    mutex_.AwaitWithTimeout(absl::Condition(&have_all_connected), absl::FromChrono(timeout));
   }
-  const auto call = std::make_shared<Call>();
-  call->unary = std::move(unary);
-  call->info.send_time = now;
-  const size_t router = policy_.ChooseFirstRouter(now);
-  StartAttempt(call, router, AttemptKind::kNormal);
-  if (const std::optional<size_t> probed_router = policy_.ChooseProbeRouter(router, now)) {
-    StartAttempt(call, *probed_router, AttemptKind::kProbe);
+
+ private:
+  std::vector<UnaryCall> TakeSubmittedCalls() {
+    const absl::MutexLock lock(&mutex_);
+    const auto end = submitted_calls_.begin() + std::min(submitted_calls_.size(), kMaxCallsPerTurn);
+    std::vector<UnaryCall> calls(std::make_move_iterator(submitted_calls_.begin()),
+                                 std::make_move_iterator(end));
+    submitted_calls_.erase(submitted_calls_.begin(), end);
+    if (!submitted_calls_.empty()) asio::post(context_, [this] { StartSubmittedCalls(); });
+    return calls;
   }
-  hedge_candidates_.push_back({now, call});
-}
 
-void CallDispatcher::StartAttempt(const std::shared_ptr<Call>& call, size_t router,
-                                  AttemptKind kind) {
-  const TimePoint now = Clock::now();
-  policy_.RecordAttemptStart(router, now);
-  Attempt& attempt = attempts_.emplace_front();
-  attempt.position = attempts_.begin();
-  attempt.call = call;
-  attempt.router = router;
-  attempt.kind = kind;
-  call->used_routers.push_back(router);
-  call->running_attempts.push_back(&attempt);
-
-  Duration timeout = call->unary.deadline - now;
-  if (kind == AttemptKind::kWaitForConnection) {
-    attempt.context.set_wait_for_ready(true);
-    timeout = std::min(timeout, kMaxConnectionWait);
+  void StartSubmittedCalls() {
+    for (UnaryCall& unary : TakeSubmittedCalls()) StartCall(std::move(unary));
+    UpdateTimer();
+    StopIfIdle();
   }
-  PrepareCall(attempt.context, timeout, token_);
-  attempt.reader = stubs_[router].PrepareUnaryCall(&attempt.context, *call->unary.method,
-                                                   call->unary.request, &completion_queue_);
-  attempt.reader->StartCall();
-  attempt.reader->Finish(&attempt.response, &attempt.status, &attempt);
-}
 
-void CallDispatcher::HandleAttemptResult(Attempt& attempt) {
-  const TimePoint now = Clock::now();
-  const std::shared_ptr<Call> call = attempt.call;
-  const size_t router = attempt.router;
-  const AttemptKind kind = attempt.kind;
-  absl::Status status = FromGrpcStatus(attempt.status);
-  grpc::ByteBuffer response;
-  response.Swap(&attempt.response);
-  call->running_attempts.erase(std::ranges::find(call->running_attempts, &attempt));
-  attempts_.erase(attempt.position);
+  void StopIfIdle() {
+    if (!is_stopping_ || unfinished_call_count_ > 0) return;
+    const absl::MutexLock lock(&mutex_);
+    if (submitted_calls_.empty()) context_.stop();
+  }
 
-  policy_.RecordAttemptResult(router, status.code(), now);
-  if (call->finished) return;
-  if (IsTransient(status.code()) || absl::IsDeadlineExceeded(status)) {
-    const bool is_connected = IsConnected(channels_[router]);
+  void StartCall(UnaryCall unary) {
+    const TimePoint now = Clock::now();
+    // An overloaded client spends its time on calls that can still succeed.
+    if (now - unary.submit_time > (unary.deadline - unary.submit_time) / 2) {
+      return unary.on_result(
+          absl::DeadlineExceededError("the call waited half of its timeout in the client's queue"),
+          {.send_time = now});
+    }
+    const auto call = std::make_shared<Call>();
+    call->unary = std::move(unary);
+    call->info.send_time = now;
+    ++unfinished_call_count_;
+    const size_t router = policy_.ChooseFirstRouter(now);
+    StartAttempt(call, router, AttemptKind::kNormal, now);
+    if (const std::optional<size_t> probed_router = policy_.ChooseProbeRouter(router, now)) {
+      StartAttempt(call, *probed_router, AttemptKind::kProbe, now);
+    }
+    hedge_candidates_.push_back({now, call});
+  }
+
+  void StartAttempt(const std::shared_ptr<Call>& call, size_t router, AttemptKind kind,
+                    TimePoint now) {
+    const bool waits = kind == AttemptKind::kWaitForConnection;
+    const TimePoint deadline =
+        std::min(call->unary.deadline, waits ? now + kMaxConnectionWait : TimePoint::max());
+    const uint64_t id = next_attempt_id_++;
+    policy_.RecordAttemptStart(router, now);
+    attempts_[id] = {call, router, kind, deadline};
+    deadlines_.emplace(deadline, id);
+    call->used_routers.push_back(router);
+    call->running_attempt_ids.push_back(id);
+    channels_[router].StartRequest({id, call->unary.method, {call, &call->unary.body}, deadline},
+                                   waits);
+  }
+
+  Attempt RemoveAttempt(uint64_t id, absl::StatusCode code, TimePoint now) {
+    Attempt attempt = std::move(attempts_.extract(id).mapped());
+    deadlines_.erase({attempt.deadline, id});
+    auto& running_ids = attempt.call->running_attempt_ids;
+    running_ids.erase(std::ranges::find(running_ids, id));
+    policy_.RecordAttemptResult(attempt.router, code, now);
+    return attempt;
+  }
+
+  void HandleResult(const UnaryResult& result) {
+    if (!attempts_.contains(result.id)) return;
+    const TimePoint now = Clock::now();
+    const absl::Status& status = result.payload.status();
+    const auto [call, router, kind, deadline] = RemoveAttempt(result.id, status.code(), now);
+    if (call->finished) return;
+    call->info.router = router;
+    if (!IsTransient(status.code()) && !absl::IsDeadlineExceeded(status)) {
+      return FinishCall(*call, result.payload, now);
+    }
+    const bool is_connected = channels_[router].IsConnected();
     (is_connected ? call->router_error : call->transport_error).Update(status);
     if (!is_connected && kind != AttemptKind::kWaitForConnection) {
       call->disconnected_routers.push_back(router);
     }
-    if (RetryCall(call, status.code())) return;
-    status = call->router_error.ok() ? call->transport_error : call->router_error;
+    if (RetryCall(call, status.code(), now)) return UpdateTimer();
+    FinishCall(*call, call->router_error.ok() ? call->transport_error : call->router_error, now);
   }
 
-  call->finished = true;
-  call->info.router = router;
-  if (status.ok()) policy_.RecordCallLatency(now - call->info.send_time);
-  std::exchange(call->unary.on_result, nullptr)(std::move(status), response, call->info);
-  for (Attempt* redundant_attempt : call->running_attempts) {
-    if (redundant_attempt->kind != AttemptKind::kProbe) redundant_attempt->context.TryCancel();
-  }
-}
-
-bool CallDispatcher::RetryCall(const std::shared_ptr<Call>& call, absl::StatusCode code) {
-  const TimePoint now = Clock::now();
-  if (now >= call->unary.deadline) return false;
-  if (const auto router = policy_.ChooseRetryRouter(call->used_routers, code, now)) {
-    ++call->info.retry_count;
-    StartAttempt(call, *router, AttemptKind::kNormal);
-  }
-  const bool has_connection = std::ranges::any_of(channels_, IsConnected);
-  if (!has_connection && call->running_attempts.empty()) RetryDisconnectedRouters(call);
-  // A router that may be gone for good does not delay the error of a connected one.
-  return std::ranges::any_of(call->running_attempts, [&](const Attempt* attempt) {
-    return attempt->kind != AttemptKind::kWaitForConnection || !has_connection ||
-           IsConnected(channels_[attempt->router]);
-  });
-}
-
-// A router that has restarted fails attempts at once while its channel is in reconnection backoff.
-void CallDispatcher::RetryDisconnectedRouters(const std::shared_ptr<Call>& call) {
-  for (const size_t router : std::exchange(call->disconnected_routers, {})) {
-    ++call->info.retry_count;
-    StartAttempt(call, router, AttemptKind::kWaitForConnection);
-  }
-}
-
-void CallDispatcher::StartDueHedges() {
-  const TimePoint now = Clock::now();
-  while (!hedge_candidates_.empty() &&
-         hedge_candidates_.front().last_attempt_time + policy_.GetHedgeDelay() <= now) {
-    const std::shared_ptr<Call> call = std::move(hedge_candidates_.front().call);
-    hedge_candidates_.pop_front();
-    // A call that a router has shed is not hedged: the cluster is saturated.
-    if (call->finished || absl::IsResourceExhausted(call->router_error)) continue;
-    if (call->used_routers.size() >= channels_.size()) {
-      RetryDisconnectedRouters(call);
-    } else if (const auto router = policy_.ChooseHedgeRouter(call->used_routers, now)) {
-      ++call->info.hedge_count;
-      StartAttempt(call, *router, AttemptKind::kNormal);
+  void FinishCall(Call& call, const absl::StatusOr<std::string>& payload, TimePoint now) {
+    call.finished = true;
+    --unfinished_call_count_;
+    if (payload.ok()) policy_.RecordCallLatency(now - call.info.send_time);
+    std::exchange(call.unary.on_result, nullptr)(payload, call.info);
+    for (const auto running_ids = call.running_attempt_ids; const uint64_t id : running_ids) {
+      if (attempts_.at(id).kind == AttemptKind::kProbe) continue;
+      channels_[RemoveAttempt(id, absl::StatusCode::kCancelled, now).router].CancelRequest(id);
     }
-    hedge_candidates_.push_back({now, call});
+    StopIfIdle();
   }
-}
 
-gpr_timespec CallDispatcher::GetNextHedgeTime() {
-  while (!hedge_candidates_.empty() && hedge_candidates_.front().call->finished) {
-    hedge_candidates_.pop_front();
+  // Returns whether the call has an attempt left after a transient failure.
+  bool RetryCall(const std::shared_ptr<Call>& call, absl::StatusCode code, TimePoint now) {
+    if (now >= call->unary.deadline) return false;
+    if (const auto router = policy_.ChooseRetryRouter(call->used_routers, code, now)) {
+      ++call->info.retry_count;
+      StartAttempt(call, *router, AttemptKind::kNormal, now);
+    }
+    const bool has_connection = std::ranges::any_of(channels_, &RouterChannel::IsConnected);
+    if (!has_connection && call->running_attempt_ids.empty()) RetryDisconnectedRouters(call, now);
+    // A router that may be gone for good does not delay the error of a connected one.
+    return std::ranges::any_of(call->running_attempt_ids, [&](uint64_t id) {
+      const Attempt& attempt = attempts_.at(id);
+      return attempt.kind != AttemptKind::kWaitForConnection || !has_connection ||
+             channels_[attempt.router].IsConnected();
+    });
   }
-  if (hedge_candidates_.empty()) return gpr_inf_future(GPR_CLOCK_MONOTONIC);
-  const std::chrono::nanoseconds delay =
-      hedge_candidates_.front().last_attempt_time + policy_.GetHedgeDelay() - Clock::now();
-  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                      gpr_time_from_nanos(delay.count(), GPR_TIMESPAN));
+
+  // A router that has restarted fails attempts at once while its channel is in backoff.
+  void RetryDisconnectedRouters(const std::shared_ptr<Call>& call, TimePoint now) {
+    for (const size_t router : std::exchange(call->disconnected_routers, {})) {
+      ++call->info.retry_count;
+      StartAttempt(call, router, AttemptKind::kWaitForConnection, now);
+    }
+  }
+
+  void ExpireAttempts(TimePoint now) {
+    while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+      const uint64_t id = deadlines_.begin()->second;
+      channels_[attempts_.at(id).router].CancelRequest(id);
+      HandleResult({id, absl::DeadlineExceededError("no router replied before the deadline")});
+    }
+  }
+
+  TimePoint GetNextHedgeTime() {
+    while (!hedge_candidates_.empty() && hedge_candidates_.front().call->finished) {
+      hedge_candidates_.pop_front();
+    }
+    if (hedge_candidates_.empty()) return TimePoint::max();
+    return hedge_candidates_.front().last_attempt_time + policy_.GetHedgeDelay();
+  }
+
+  void StartDueHedges(TimePoint now) {
+    while (GetNextHedgeTime() <= now) {
+      const std::shared_ptr<Call> call = std::move(hedge_candidates_.front().call);
+      hedge_candidates_.pop_front();
+      // A call that a router has shed is not hedged: the cluster is saturated.
+      if (absl::IsResourceExhausted(call->router_error)) continue;
+      if (call->used_routers.size() >= channels_.size()) {
+        RetryDisconnectedRouters(call, now);
+      } else if (const auto router = policy_.ChooseHedgeRouter(call->used_routers, now)) {
+        ++call->info.hedge_count;
+        StartAttempt(call, *router, AttemptKind::kNormal, now);
+      }
+      hedge_candidates_.push_back({now, call});
+    }
+  }
+
+  // Setting the timer costs a system call, so it is only moved forward, and may fire early.
+  void UpdateTimer() {
+    const TimePoint time = std::min(
+        GetNextHedgeTime(), deadlines_.empty() ? TimePoint::max() : deadlines_.begin()->first);
+    if (time >= timer_expiry_) return;
+    timer_expiry_ = time;
+    timer_.expires_at(time);
+    timer_.async_wait([this](const boost::system::error_code& error) {
+      if (error) return;
+      timer_expiry_ = TimePoint::max();
+      const TimePoint now = Clock::now();
+      ExpireAttempts(now);
+      StartDueHedges(now);
+      UpdateTimer();
+    });
+  }
+
+  asio::io_context context_{1};
+  std::deque<RouterChannel> channels_;
+  AttemptPolicy policy_;
+  absl::flat_hash_map<uint64_t, Attempt> attempts_;
+  // The deadline and the id of each attempt.
+  absl::btree_set<std::pair<TimePoint, uint64_t>> deadlines_;
+  std::deque<HedgeCandidate> hedge_candidates_;
+  asio::steady_timer timer_{context_};
+  TimePoint timer_expiry_ = TimePoint::max();
+  uint64_t next_attempt_id_ = 0;
+  size_t unfinished_call_count_ = 0;
+  bool is_stopping_ = false;
+
+  absl::Mutex mutex_;
+  // StartSubmittedCalls is scheduled while this is not empty.
+  std::deque<UnaryCall> submitted_calls_ ABSL_GUARDED_BY(mutex_);
+  std::vector<bool> has_connected_ ABSL_GUARDED_BY(mutex_);
+
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<CallDispatcher> CallDispatcher::Create(
+    const std::vector<std::string>& router_addresses, const Security& security,
+    const HedgingOptions& hedging) {
+  return std::make_unique<AsioCallDispatcher>(router_addresses, security, hedging);
 }
 
 }  // namespace lockstep::client

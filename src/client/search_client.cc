@@ -1,10 +1,8 @@
 #include "client/search_client.h"
 
-#include <grpcpp/impl/codegen/proto_utils.h>
-
 #include <future>
 
-#include "net/grpc.h"
+#include "net/grpc_server/encoding.h"
 
 namespace lockstep::client {
 namespace {
@@ -28,12 +26,11 @@ uint64_t GetResponseEpoch(const v1::BatchSearchResponse& response) {
 }
 
 template <typename Response>
-absl::StatusOr<Response> ParseResponse(const absl::Status& status, grpc::ByteBuffer& bytes) {
-  LOCKSTEP_RETURN_IF_ERROR(status);
+absl::StatusOr<Response> ParseResponse(const absl::StatusOr<std::string>& payload) {
+  LOCKSTEP_RETURN_IF_ERROR(payload.status());
   Response response;
-  LOCKSTEP_RETURN_IF_ERROR(
-      FromGrpcStatus(grpc::SerializationTraits<Response>::Deserialize(&bytes, &response)));
-  return response;
+  if (response.ParseFromString(*payload)) return response;
+  return absl::InternalError(fmt::format("the response is not a valid {}", response.GetTypeName()));
 }
 
 template <typename Response, typename Starter>
@@ -49,25 +46,24 @@ absl::StatusOr<Response> WaitForResponse(Starter start_call) {
 
 SearchClient::SearchClient(const SearchClientOptions& options)
     : automatic_min_epoch_(options.automatic_min_epoch),
-      dispatcher_(options.router_addresses, options.security, options.hedging) {}
+      owned_dispatcher_(
+          CallDispatcher::Create(options.router_addresses, options.security, options.hedging)) {}
 
 template <typename Request, typename Response>
-void SearchClient::StartCall(const std::string& method, const Request& request, Duration timeout,
+void SearchClient::StartCall(std::string_view method, const Request& request, Duration timeout,
                              uint64_t min_epoch, ReplyCallback<Response> callback) {
   const TimePoint now = Clock::now();
-  UnaryCall call{.method = &method, .submit_time = now, .deadline = now + timeout + kReplyMargin};
-  bool owns_buffer = false;
-  // Serialization fails only above 2 GiB. The router then refuses the empty request.
-  grpc::SerializationTraits<Request>::Serialize(request, &call.request, &owns_buffer);
+  UnaryCall call{.method = method, .submit_time = now, .deadline = now + timeout + kReplyMargin};
+  rpc::AppendMessage(request, call.body);
   call.on_result = [this, min_epoch, callback = std::move(callback)](
-                       const absl::Status& status, grpc::ByteBuffer& bytes, const CallInfo& info) {
-    Reply<Response> reply{ParseResponse<Response>(status, bytes), info, min_epoch};
+                       const absl::StatusOr<std::string>& payload, const CallInfo& info) {
+    Reply<Response> reply{ParseResponse<Response>(payload), info, min_epoch};
     if (reply.response.ok() && GetResponseEpoch(*reply.response) > highest_epoch_) {
       highest_epoch_ = GetResponseEpoch(*reply.response);
     }
     callback(std::move(reply));
   };
-  dispatcher_.SubmitCall(std::move(call));
+  dispatcher_->SubmitCall(std::move(call));
 }
 
 void SearchClient::RaiseMinEpoch(v1::SearchRequest& request) const {
@@ -78,14 +74,14 @@ void SearchClient::RaiseMinEpoch(v1::SearchRequest& request) const {
 
 void SearchClient::StartSearch(v1::SearchRequest request,
                                ReplyCallback<v1::SearchResponse> callback) {
-  static const std::string method = "/lockstep.v1.SearchService/Search";
+  constexpr std::string_view kMethod = "/lockstep.v1.SearchService/Search";
   RaiseMinEpoch(request);
-  StartCall(method, request, GetTimeout(request), request.min_epoch(), std::move(callback));
+  StartCall(kMethod, request, GetTimeout(request), request.min_epoch(), std::move(callback));
 }
 
 void SearchClient::StartBatchSearch(v1::BatchSearchRequest request,
                                     ReplyCallback<v1::BatchSearchResponse> callback) {
-  static const std::string method = "/lockstep.v1.SearchService/BatchSearch";
+  constexpr std::string_view kMethod = "/lockstep.v1.SearchService/BatchSearch";
   Duration timeout = request.requests().empty() ? kDefaultTimeout : Duration::zero();
   uint64_t min_epoch = 0;
   for (v1::SearchRequest& member : *request.mutable_requests()) {
@@ -93,7 +89,7 @@ void SearchClient::StartBatchSearch(v1::BatchSearchRequest request,
     timeout = std::max(timeout, GetTimeout(member));
     min_epoch = std::max(min_epoch, member.min_epoch());
   }
-  StartCall(method, request, timeout, min_epoch, std::move(callback));
+  StartCall(kMethod, request, timeout, min_epoch, std::move(callback));
 }
 
 absl::StatusOr<v1::SearchResponse> SearchClient::Search(v1::SearchRequest request) {
@@ -107,9 +103,9 @@ absl::StatusOr<v1::BatchSearchResponse> SearchClient::BatchSearch(v1::BatchSearc
 }
 
 absl::StatusOr<v1::EpochInfo> SearchClient::GetEpoch() {
-  static const std::string method = "/lockstep.v1.SearchService/GetEpoch";
+  constexpr std::string_view kMethod = "/lockstep.v1.SearchService/GetEpoch";
   return WaitForResponse<v1::EpochInfo>([&](auto callback) {
-    StartCall(method, v1::GetEpochRequest(), kDefaultTimeout, 0, std::move(callback));
+    StartCall(kMethod, v1::GetEpochRequest(), kDefaultTimeout, 0, std::move(callback));
   });
 }
 

@@ -37,7 +37,7 @@ using ReplyCallback = std::function<void(Reply<Response>)>;
 
 // Balances calls over the routers, hedges slow calls and fails over. A call ends within the
 // request's timeout_ms plus 50 ms. Thread-safe. A client uses one thread; use several clients for
-// more than about 5,000 calls per second. The destructor waits for the calls in progress.
+// more than about 20,000 calls per second. The destructor waits for the calls in progress.
 class SearchClient {
  public:
   explicit SearchClient(const SearchClientOptions& options);
@@ -51,18 +51,25 @@ class SearchClient {
                         ReplyCallback<v1::BatchSearchResponse> callback);
 
   // Optional: keeps the time to connect out of the first calls' latency.
-  void WaitForConnections(Duration timeout) { dispatcher_.WaitForConnections(timeout); }
+  void WaitForConnections(Duration timeout) { dispatcher_->WaitForConnections(timeout); }
+  // Runs `task` on the client's thread at `time`, unless the client is destroyed first. A call that
+  // starts there needs no thread handoff. Like a callback, the task must not block.
+  void ScheduleTask(TimePoint time, std::function<void()> task) {
+    dispatcher_->ScheduleTask(time, std::move(task));
+  }
 
  private:
   template <typename Request, typename Response>
-  void StartCall(const std::string& method, const Request& request, Duration timeout,
+  void StartCall(std::string_view method, const Request& request, Duration timeout,
                  uint64_t min_epoch, ReplyCallback<Response> callback);
   void RaiseMinEpoch(v1::SearchRequest& request) const;
 
   const bool automatic_min_epoch_;
   // Written only by the dispatcher's thread.
   std::atomic<uint64_t> highest_epoch_ = 0;
-  CallDispatcher dispatcher_;
+  std::unique_ptr<CallDispatcher> owned_dispatcher_;
+  // Stays valid for callbacks while the destructor of owned_dispatcher_ waits for them.
+  CallDispatcher* dispatcher_ = owned_dispatcher_.get();
 };
 
 }  // namespace lockstep::client

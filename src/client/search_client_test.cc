@@ -26,7 +26,8 @@ class FakeRouter final : public v1::SearchService::Service {
     WaitUntil([&] { return !paused || context->IsCancelled(); });
     if (requires_token) return ToGrpcStatus(CheckCallToken(*context, "secret"));
     response->set_epoch(7);
-    return ToGrpcStatus(absl::Status(code, "injected"));
+    response->mutable_scores()->Resize(request->k(), 1);
+    return ToGrpcStatus(absl::Status(code, "injected 100% é"));
   }
 
   std::atomic<int> call_count = 0;
@@ -129,25 +130,47 @@ TEST_F(SearchClientTest, SendsTheHighestEpochAndTheToken) {
 }
 
 TEST_F(SearchClientTest, BacklogOfCallsDoesNotStarveReplies) {
-  constexpr int kCallCount = 2000;
-  int reply_count = 0;
-  TimePoint first_reply_time;
-  TimePoint last_send_time;
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + std::chrono::seconds(20);
+  std::optional<absl::Status> reply_status;
   {
-    SearchClient client(options_);
-    ASSERT_OK(client.Search(MakeRequest()));
-    // Submitting from a callback queues all calls before the client's thread starts any.
-    client.StartSearch(MakeRequest(), [&](const auto&) {
-      for (int call = 0; call < kCallCount; ++call) {
-        client.StartSearch(MakeRequest(), [&](const auto& reply) {
-          if (reply_count++ == 0) first_reply_time = Clock::now();
-          last_send_time = std::max(last_send_time, reply.info.send_time);
-        });
-      }
-    });
+    auto dispatcher = CallDispatcher::Create(options_.router_addresses, {}, {});
+    // Each of these calls expires in the queue and submits the next, so the queue is never empty.
+    std::function<void()> submit_expired_call = [&] {
+      dispatcher->SubmitCall({.submit_time = start_time,
+                              .deadline = start_time,
+                              .on_result = [&](const auto&, const auto&) {
+                                if (!reply_status && Clock::now() < deadline) submit_expired_call();
+                              }});
+    };
+    std::atomic<bool> has_reply = false;
+    for (int call = 0; call < 2000; ++call) submit_expired_call();
+    dispatcher->SubmitCall({"/lockstep.v1.SearchService/Search", std::string(5, '\0'), start_time,
+                            deadline, [&](const auto& payload, const auto&) {
+                              reply_status = payload.status();
+                              has_reply = true;
+                            }});
+    EXPECT_TRUE(WaitUntil([&] { return has_reply.load(); }));
+    dispatcher.reset();
   }
-  EXPECT_EQ(reply_count, kCallCount);
-  EXPECT_LT(first_reply_time, last_send_time);
+  ASSERT_OK(reply_status.value_or(absl::UnknownError("no reply")));
+}
+
+TEST_F(SearchClientTest, CarriesLargeMessagesAndEncodedErrors) {
+  SearchClient client(options_);
+  v1::SearchRequest request = MakeRequest();
+  request.set_k(100'000);
+  request.add_vectors()->mutable_values()->Resize(1'000'000, 1);
+  const auto response = client.Search(request);
+  ASSERT_OK(response);
+  EXPECT_EQ(response->scores_size(), 100'000);
+  first_->code = second_->code = StatusCode::kInvalidArgument;
+  EXPECT_THAT(client.Search(MakeRequest()), HasError(StatusCode::kInvalidArgument, "100% é"));
+}
+
+TEST(SearchClientAddressTest, ReportsAnInvalidAddress) {
+  SearchClient client({.router_addresses = {"no-port"}});
+  EXPECT_THAT(client.Search(MakeRequest()), HasError(StatusCode::kInvalidArgument, "no-port"));
 }
 
 TEST_F(SearchClientTest, DestructorWaitsForEveryCallback) {

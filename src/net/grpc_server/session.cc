@@ -6,6 +6,7 @@
 #include <array>
 
 #include "net/grpc_server/encoding.h"
+#include "net/grpc_server/http2.h"
 #include "net/security.h"
 
 namespace lockstep::rpc {
@@ -18,17 +19,6 @@ constexpr size_t kMaxInputBytes = 2 * kMaxRequestBytes;
 constexpr size_t kMaxOutputBytes = 256 << 20;
 // nghttp2 closes a connection that cancels over 33 calls a second, as a hedging client does.
 constexpr uint64_t kMaxResetsPerSecond = 1'000'000;
-
-std::string_view ToText(const uint8_t* data, size_t size) {
-  return {reinterpret_cast<const char*>(data), size};
-}
-
-nghttp2_nv MakeHeader(std::string_view name, std::string_view value) {
-  const auto get_bytes = [](std::string_view text) {
-    return reinterpret_cast<uint8_t*>(const_cast<char*>(text.data()));
-  };
-  return {get_bytes(name), get_bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
-}
 
 // Passes to `submit` the response headers, the trailers for `status`, or both.
 template <typename Submit>

@@ -1,8 +1,9 @@
 #include "tools/bench/load_generator.h"
 
 #include <cmath>
-#include <thread>
+#include <deque>
 
+#include "absl/synchronization/notification.h"
 #include "common/process.h"
 #include "tools/bench/outcome_collector.h"
 #include "tools/bench/report.h"
@@ -13,10 +14,14 @@ namespace {
 
 constexpr double kCallsPerSecondPerClient = 5000;
 constexpr Duration kConnectTimeout = std::chrono::milliseconds(500);
+constexpr Duration kStopCheckInterval = std::chrono::milliseconds(100);
+// A sender that is behind its schedule reads replies after this many calls.
+constexpr int kMaxCallsPerTurn = 64;
 // A progress line waits this long for the replies of its interval.
 constexpr Duration kProgressDelay = std::chrono::milliseconds(250);
 
-// Sends one client's share of the load. The destructor waits for the replies.
+// Sends one client's share of the load from that client's thread, so that no call waits for a
+// thread handoff. The destructor waits for the replies.
 class Sender {
  public:
   Sender(const LoadOptions& options, const QuerySet& queries, uint32_t index,
@@ -31,23 +36,38 @@ class Sender {
 
   void WaitForConnections() { client_.WaitForConnections(kConnectTimeout); }
 
-  void SendCalls(double call_rate, TimePoint start_time, const std::stop_token& stop_token) {
-    SetThreadName("bench-sender");
-    ArrivalProcess arrivals(call_rate, options_.bursts);
-    for (Duration offset = arrivals.DrawArrival(random_); offset < options_.duration;
-         offset = arrivals.DrawArrival(random_)) {
-      const Duration delay = start_time + offset - Clock::now();
-      if (delay > Duration::zero()) SleepFor(delay, stop_token);
-      if (stop_token.stop_requested()) return;
-      if (options_.batch_size == 1) {
-        SendSearch(start_time + offset);
-      } else {
-        SendBatchSearch(start_time + offset);
-      }
-    }
+  void StartSending(double call_rate, TimePoint start_time, const std::stop_token& stop_token) {
+    arrivals_.emplace(call_rate, options_.bursts);
+    next_offset_ = arrivals_->DrawArrival(random_);
+    start_time_ = start_time;
+    stop_token_ = stop_token;
+    ScheduleNextTurn();
   }
 
+  void WaitUntilSent() { all_sent_.WaitForNotification(); }
+
  private:
+  void ScheduleNextTurn() {
+    if (next_offset_ >= options_.duration || stop_token_.stop_requested()) {
+      return all_sent_.Notify();
+    }
+    client_.ScheduleTask(std::min(start_time_ + next_offset_, Clock::now() + kStopCheckInterval),
+                         [this] { SendDueCalls(); });
+  }
+
+  void SendDueCalls() {
+    const Duration end_offset = std::min(Clock::now() - start_time_, options_.duration);
+    for (int count = 0; count < kMaxCallsPerTurn && next_offset_ < end_offset; ++count) {
+      if (options_.batch_size == 1) {
+        SendSearch(start_time_ + next_offset_);
+      } else {
+        SendBatchSearch(start_time_ + next_offset_);
+      }
+      next_offset_ = arrivals_->DrawArrival(random_);
+    }
+    ScheduleNextTurn();
+  }
+
   v1::SearchRequest MakeRequest(const QueryKey& query) const {
     v1::SearchRequest request;
     request.set_k(options_.k);
@@ -94,6 +114,11 @@ class Sender {
   const QuerySet& queries_;
   std::function<void(const QueryOutcome&)> on_outcome_;
   std::mt19937_64 random_;
+  std::optional<ArrivalProcess> arrivals_;
+  TimePoint start_time_;
+  Duration next_offset_{};
+  std::stop_token stop_token_;
+  absl::Notification all_sent_;
   client::SearchClient client_;
 };
 
@@ -126,13 +151,9 @@ Duration RunSenders(const LoadOptions& options, std::deque<Sender>& senders,
                     const OutcomeCollector& collector, TimePoint start_time,
                     const std::stop_token& stop_token) {
   const double call_rate = options.qps / options.batch_size / senders.size();
-  std::vector<std::jthread> threads;
-  threads.reserve(senders.size());
-  for (Sender& sender : senders) {
-    threads.emplace_back([&] { sender.SendCalls(call_rate, start_time, stop_token); });
-  }
+  for (Sender& sender : senders) sender.StartSending(call_rate, start_time, stop_token);
   if (options.on_progress) ReportProgress(options, collector, start_time, stop_token);
-  threads.clear();
+  for (Sender& sender : senders) sender.WaitUntilSent();
   if (!stop_token.stop_requested()) return options.duration;
   return std::clamp(Clock::now() - start_time, Duration::zero(), options.duration);
 }

@@ -27,7 +27,7 @@ void OutcomeCollector::AddOutcome(const QueryOutcome& outcome) {
   const bool is_late = latency > options_.late_threshold;
   const size_t index = (outcome.scheduled_time - start_time_) / interval_duration_;
 
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (index >= result_.intervals.size()) result_.intervals.resize(index + 1);
   IntervalResult& interval = result_.intervals[index];
   interval.send_lag.AddLatency(outcome.call.send_time - outcome.scheduled_time);
@@ -54,19 +54,19 @@ void OutcomeCollector::AddOutcome(const QueryOutcome& outcome) {
 }
 
 IntervalResult OutcomeCollector::GetInterval(size_t index) const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return index < result_.intervals.size() ? result_.intervals[index] : IntervalResult();
 }
 
 RunResult OutcomeCollector::GetResult() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   RunResult result = result_;
   consistency_checker_.CheckLengths(result.checks);
   return result;
 }
 
 std::vector<SampledAnswer> OutcomeCollector::ListSamples() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return sampler_.ListSamples();
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <mutex>
-
+#include "absl/synchronization/mutex.h"
 #include "tools/bench/answer_sampler.h"
 #include "tools/bench/load_generator.h"
 #include "tools/bench/query_outcome.h"
@@ -29,10 +28,10 @@ class OutcomeCollector {
   const TimePoint start_time_;
   const Duration interval_duration_;
 
-  mutable std::mutex mutex_;
-  RunResult result_;
-  ConsistencyChecker consistency_checker_;
-  AnswerSampler sampler_;
+  mutable absl::Mutex mutex_;
+  RunResult result_ ABSL_GUARDED_BY(mutex_);
+  ConsistencyChecker consistency_checker_ ABSL_GUARDED_BY(mutex_);
+  AnswerSampler sampler_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::bench

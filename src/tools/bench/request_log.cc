@@ -25,6 +25,7 @@ absl::StatusOr<std::unique_ptr<RequestLog>> RequestLog::Create(
   log->k_ = k;
   log->clock_offset_ =
       std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+  const absl::MutexLock lock(&log->mutex_);
   log->stream_.open(path);
   if (!log->stream_) return MakeErrnoStatus(path);
   return log;
@@ -59,12 +60,12 @@ void RequestLog::WriteOutcome(const QueryOutcome& outcome) {
     record["scores"] = EncodeArray(response->scores());
   }
   const std::string line = record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   stream_ << line << '\n';
 }
 
 absl::Status RequestLog::FlushFile() {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (stream_.flush()) return absl::OkStatus();
   return absl::DataLossError(fmt::format("writing {} failed", path_));
 }

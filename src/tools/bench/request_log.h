@@ -2,10 +2,10 @@
 
 #include <fstream>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "tools/bench/query_outcome.h"
 
 namespace lockstep::bench {
@@ -32,8 +32,8 @@ class RequestLog {
   uint32_t k_ = 0;
   // The Unix time at which Clock is zero.
   Duration clock_offset_{};
-  std::mutex mutex_;
-  std::ofstream stream_;
+  absl::Mutex mutex_;
+  std::ofstream stream_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::bench
