@@ -9,9 +9,9 @@
 
 #include "builder/input/vector_file.h"
 #include "index/ivf/training.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "index/searcher.h"
-#include "index/segment_builder.h"
+#include "index/segment/segment_builder.h"
 #include "manifest/id_hash.h"
 #include "tools/generator/generator.h"
 

@@ -11,7 +11,7 @@
 #include "common/page_buffer.h"
 #include "common/status.h"
 #include "index/ivf/calibration.h"
-#include "index/segment.h"
+#include "index/segment/segment.h"
 #include "index/testing/test_ivf_version.h"
 
 namespace lockstep::experiments {

@@ -14,7 +14,7 @@
 #include "design_input.h"
 #include "index/ivf/projection_training.h"
 #include "index/searcher.h"
-#include "index/segment_builder.h"
+#include "index/segment/segment_builder.h"
 #include "tools/generator/generator.h"
 
 namespace lockstep::experiments {

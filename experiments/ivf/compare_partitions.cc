@@ -11,7 +11,7 @@
 #include "design_input.h"
 #include "index/ivf/cell_assigner.h"
 #include "index/ivf/kmeans.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::experiments {
 namespace {

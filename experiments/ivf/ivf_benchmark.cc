@@ -12,7 +12,7 @@
 #include <random>
 
 #include "catalog.h"
-#include "index/id_set.h"
+#include "index/filter/id_set.h"
 #include "index/query_planner.h"
 #include "index/searcher.h"
 

@@ -6,7 +6,7 @@
 #include "common/parallel.h"
 #include "index/ivf/calibration.h"
 #include "index/ivf/training.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "manifest/id_list.h"
 
 namespace lockstep::builder {

@@ -8,8 +8,8 @@
 #include "common/process.h"
 #include "common/units.h"
 #include "index/ivf/calibration.h"
-#include "index/score.h"
-#include "index/segment_builder.h"
+#include "index/kernels/score.h"
+#include "index/segment/segment_builder.h"
 #include "manifest/byte_view.h"
 #include "manifest/space_check.h"
 

@@ -4,7 +4,7 @@
 
 #include "builder/testing/test_version.h"
 #include "common/testing/assertions.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "manifest/id_hash.h"
 #include "store/testing/test_store.h"
 

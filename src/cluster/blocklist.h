@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/id_set.h"
+#include "index/filter/id_set.h"
 
 namespace lockstep::cluster {
 

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <limits>
 
-#include "index/excluded_ids.h"
+#include "index/filter/excluded_ids.h"
 
 namespace lockstep::index {
 namespace {

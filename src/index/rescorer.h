@@ -4,9 +4,9 @@
 #include <span>
 #include <vector>
 
-#include "index/instruction_set.h"
-#include "index/score.h"
-#include "index/segment.h"
+#include "index/kernels/instruction_set.h"
+#include "index/kernels/score.h"
+#include "index/segment/segment.h"
 #include "index/types.h"
 
 namespace lockstep::index {

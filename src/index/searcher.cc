@@ -4,8 +4,8 @@
 
 #include "index/exact/exact_searcher.h"
 #include "index/ivf/ivf_searcher.h"
-#include "index/score.h"
-#include "index/segment.h"
+#include "index/kernels/score.h"
+#include "index/segment/segment.h"
 
 namespace lockstep::index {
 namespace {

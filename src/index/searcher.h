@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/instruction_set.h"
+#include "index/kernels/instruction_set.h"
 #include "index/types.h"
 
 namespace lockstep::index {

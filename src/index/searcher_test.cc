@@ -13,9 +13,9 @@
 #include "common/metrics.h"
 #include "common/testing/assertions.h"
 #include "index/exact/segment_scanner.h"
-#include "index/id_set.h"
+#include "index/filter/id_set.h"
+#include "index/kernels/score.h"
 #include "index/query_planner.h"
-#include "index/score.h"
 #include "index/testing/test_segment.h"
 
 namespace lockstep::index {

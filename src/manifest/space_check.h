@@ -9,7 +9,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/status.h"
-#include "index/segment.h"
+#include "index/segment/segment.h"
 #include "store/store.h"
 
 namespace lockstep::manifest {

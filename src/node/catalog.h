@@ -15,7 +15,7 @@
 #include "cluster/loaded_manifest.h"
 #include "common/time.h"
 #include "index/query_planner.h"
-#include "index/segment.h"
+#include "index/segment/segment.h"
 
 namespace lockstep::node {
 

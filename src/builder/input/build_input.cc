@@ -7,7 +7,7 @@
 #include "builder/input/tag_file.h"
 #include "builder/input/vector_file.h"
 #include "common/parallel.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "manifest/id_hash.h"
 #include "manifest/id_list.h"
 

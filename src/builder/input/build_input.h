@@ -13,7 +13,7 @@
 #include "builder/input/row_source.h"
 #include "builder/progress_bar.h"
 #include "common/status.h"
-#include "index/tag_index.h"
+#include "index/filter/tag_index.h"
 #include "index/types.h"
 
 namespace lockstep::builder {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/tag_index.h"
+#include "index/filter/tag_index.h"
 
 namespace lockstep::builder {
 

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "index/excluded_ids.h"
+#include "index/filter/excluded_ids.h"
 
 namespace lockstep::index {
 namespace {

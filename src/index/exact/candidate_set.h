@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "index/exact/lower_bound_selector.h"
-#include "index/instruction_set.h"
+#include "index/kernels/instruction_set.h"
 #include "index/rescorer.h"
 #include "index/types.h"
 

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "index/exact/scan_kernel.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {

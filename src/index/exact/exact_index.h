@@ -8,9 +8,9 @@
 
 #include "common/status.h"
 #include "index/exact/quantization.h"
-#include "index/segment_builder.h"
-#include "index/segment_file.h"
-#include "index/segment_index.h"
+#include "index/segment/segment_builder.h"
+#include "index/segment/segment_file.h"
+#include "index/segment/segment_index.h"
 
 namespace lockstep::index {
 

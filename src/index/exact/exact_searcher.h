@@ -7,8 +7,8 @@
 #include "common/status.h"
 #include "index/exact/candidate_set.h"
 #include "index/exact/segment_scanner.h"
-#include "index/instruction_set.h"
-#include "index/segment.h"
+#include "index/kernels/instruction_set.h"
+#include "index/segment/segment.h"
 #include "index/types.h"
 
 namespace lockstep::index {

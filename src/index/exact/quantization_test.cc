@@ -8,7 +8,7 @@
 
 #include "index/exact/exact_index.h"
 #include "index/exact/scan_kernel.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "index/testing/test_segment.h"
 
 namespace lockstep::index {

@@ -6,7 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "index/instruction_set.h"
+#include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 

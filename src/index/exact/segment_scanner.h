@@ -7,8 +7,8 @@
 #include "index/exact/candidate_set.h"
 #include "index/exact/quantization.h"
 #include "index/exact/scan_kernel.h"
-#include "index/instruction_set.h"
-#include "index/segment.h"
+#include "index/kernels/instruction_set.h"
+#include "index/segment/segment.h"
 
 namespace lockstep::index {
 

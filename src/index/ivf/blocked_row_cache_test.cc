@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "index/id_set.h"
+#include "index/filter/id_set.h"
 
 namespace lockstep::index {
 namespace {

@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "index/instruction_set.h"
 #include "index/ivf/projection.h"
 #include "index/ivf/table_memory.h"
+#include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 

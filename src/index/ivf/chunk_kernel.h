@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <span>
 
-#include "index/instruction_set.h"
+#include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 

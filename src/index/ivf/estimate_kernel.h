@@ -8,10 +8,10 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "index/instruction_set.h"
 #include "index/ivf/projection.h"
 #include "index/ivf/row_code.h"
 #include "index/ivf/selection.h"
+#include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 

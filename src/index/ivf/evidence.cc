@@ -14,9 +14,9 @@
 #include "index/ivf/ivf_index.h"
 #include "index/ivf/ivf_planner.h"
 #include "index/ivf/row_scanner.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "index/searcher.h"
-#include "index/segment_builder.h"
+#include "index/segment/segment_builder.h"
 
 namespace lockstep::index {
 namespace {

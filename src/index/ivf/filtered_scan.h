@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
-#include "index/instruction_set.h"
+#include "index/filter/tag_index.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/row_scanner.h"
-#include "index/tag_index.h"
+#include "index/kernels/instruction_set.h"
 #include "index/types.h"
 
 namespace lockstep::index {

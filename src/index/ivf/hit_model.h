@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
-#include "index/instruction_set.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/quantizer.h"
+#include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 

@@ -11,9 +11,9 @@
 #include "index/ivf/blocked_row_cache.h"
 #include "index/ivf/list_directory.h"
 #include "index/ivf/quantizer.h"
-#include "index/segment_builder.h"
-#include "index/segment_file.h"
-#include "index/segment_index.h"
+#include "index/segment/segment_builder.h"
+#include "index/segment/segment_file.h"
+#include "index/segment/segment_index.h"
 
 namespace lockstep::index {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "index/filter/tag_index.h"
 #include "index/ivf/hit_model.h"
-#include "index/tag_index.h"
 
 namespace lockstep::index {
 namespace {

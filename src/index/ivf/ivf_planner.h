@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/instruction_set.h"
 #include "index/ivf/effort.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/quantizer.h"
+#include "index/kernels/instruction_set.h"
 #include "index/query_planner.h"
 
 namespace lockstep::index {

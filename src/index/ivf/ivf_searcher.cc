@@ -4,7 +4,7 @@
 #include <cmath>
 #include <limits>
 
-#include "index/excluded_ids.h"
+#include "index/filter/excluded_ids.h"
 #include "index/ivf/ivf_index.h"
 #include "index/ivf/ivf_planner.h"
 

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/instruction_set.h"
 #include "index/ivf/filtered_scan.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/row_scanner.h"
+#include "index/kernels/instruction_set.h"
 #include "index/rescorer.h"
 #include "index/types.h"
 

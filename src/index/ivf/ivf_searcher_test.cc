@@ -6,9 +6,9 @@
 #include <random>
 
 #include "common/testing/assertions.h"
-#include "index/id_set.h"
+#include "index/filter/id_set.h"
 #include "index/ivf/ivf_planner.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
 

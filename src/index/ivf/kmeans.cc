@@ -11,7 +11,7 @@
 #include <random>
 
 #include "index/ivf/cell_assigner.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {

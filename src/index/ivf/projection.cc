@@ -5,9 +5,9 @@
 #include <cmath>
 #include <numeric>
 
-#include "index/instruction_set.h"
 #include "index/ivf/row_code.h"
-#include "index/score.h"
+#include "index/kernels/instruction_set.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "index/ivf/binary_format.h"
 #include "index/ivf/row_code.h"
-#include "index/segment_file.h"
+#include "index/segment/segment_file.h"
 
 namespace lockstep::index {
 namespace {

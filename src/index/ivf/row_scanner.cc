@@ -4,8 +4,8 @@
 #include <array>
 #include <cstring>
 
-#include "index/excluded_ids.h"
-#include "index/id_set.h"
+#include "index/filter/excluded_ids.h"
+#include "index/filter/id_set.h"
 #include "index/ivf/ivf_index.h"
 
 namespace lockstep::index {

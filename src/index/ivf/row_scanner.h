@@ -5,12 +5,12 @@
 #include <span>
 #include <vector>
 
-#include "index/instruction_set.h"
 #include "index/ivf/estimate_kernel.h"
 #include "index/ivf/ivf_index.h"
 #include "index/ivf/plan.h"
 #include "index/ivf/quantizer.h"
-#include "index/segment.h"
+#include "index/kernels/instruction_set.h"
+#include "index/segment/segment.h"
 
 namespace lockstep::index {
 

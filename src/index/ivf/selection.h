@@ -8,7 +8,7 @@
 #include <limits>
 #include <span>
 
-#include "index/instruction_set.h"
+#include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 

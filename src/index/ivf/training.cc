@@ -9,7 +9,7 @@
 
 #include "index/ivf/kmeans.h"
 #include "index/ivf/projection_training.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "absl/random/gaussian_distribution.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {

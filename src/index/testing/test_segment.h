@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "common/page_buffer.h"
-#include "index/segment.h"
-#include "index/segment_builder.h"
+#include "index/segment/segment.h"
+#include "index/segment/segment_builder.h"
 #include "index/types.h"
 
 namespace lockstep::index {

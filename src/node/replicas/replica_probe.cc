@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/process.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::node {

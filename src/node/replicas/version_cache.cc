@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "index/kernels/score.h"
 #include "index/query_planner.h"
-#include "index/score.h"
 
 namespace lockstep::node {
 namespace {

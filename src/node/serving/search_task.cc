@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "index/ivf/plan.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::node {

@@ -6,7 +6,7 @@
 #include "common/file.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 #include "manifest/id_hash.h"
 #include "tools/bench/answer_sampler.h"
 #include "tools/generator/generator.h"

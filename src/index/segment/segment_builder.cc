@@ -1,4 +1,4 @@
-#include "index/segment_builder.h"
+#include "index/segment/segment_builder.h"
 
 #include <algorithm>
 #include <iterator>
@@ -7,9 +7,9 @@
 
 #include "index/exact/exact_index.h"
 #include "index/ivf/ivf_index.h"
-#include "index/score.h"
-#include "index/segment_file.h"
-#include "index/segment_index.h"
+#include "index/kernels/score.h"
+#include "index/segment/segment_file.h"
+#include "index/segment/segment_index.h"
 
 namespace lockstep::index {
 namespace {

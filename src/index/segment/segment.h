@@ -7,9 +7,9 @@
 #include <span>
 
 #include "common/status.h"
-#include "index/segment_file.h"
-#include "index/segment_index.h"
-#include "index/tag_index.h"
+#include "index/filter/tag_index.h"
+#include "index/segment/segment_file.h"
+#include "index/segment/segment_index.h"
 #include "index/types.h"
 
 namespace lockstep::index {

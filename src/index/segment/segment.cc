@@ -1,4 +1,4 @@
-#include "index/segment.h"
+#include "index/segment/segment.h"
 
 #include <algorithm>
 

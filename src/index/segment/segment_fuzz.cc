@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "index/searcher.h"
-#include "index/segment.h"
+#include "index/segment/segment.h"
 #include "index/testing/test_ivf_version.h"
 
 namespace lockstep::index {

@@ -1,4 +1,4 @@
-#include "index/instruction_set.h"
+#include "index/kernels/instruction_set.h"
 
 #include <spdlog/spdlog.h>
 

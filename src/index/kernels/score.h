@@ -7,7 +7,7 @@
 #include <span>
 
 #include "common/status.h"
-#include "index/instruction_set.h"
+#include "index/kernels/instruction_set.h"
 #include "index/types.h"
 
 namespace lockstep::index {

@@ -1,10 +1,10 @@
-#include "index/tag_index.h"
+#include "index/filter/tag_index.h"
 
 #include <algorithm>
 #include <bit>
 #include <map>
 
-#include "index/instruction_set.h"
+#include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 namespace {

@@ -1,4 +1,4 @@
-#include "index/score.h"
+#include "index/kernels/score.h"
 
 #include <gtest/gtest.h>
 

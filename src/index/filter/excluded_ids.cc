@@ -1,6 +1,6 @@
-#include "index/excluded_ids.h"
+#include "index/filter/excluded_ids.h"
 
-#include "index/id_set.h"
+#include "index/filter/id_set.h"
 
 namespace lockstep::index {
 namespace {

@@ -1,4 +1,4 @@
-#include "index/segment.h"
+#include "index/segment/segment.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 
 #include "common/digest.h"
 #include "common/testing/assertions.h"
-#include "index/segment_builder.h"
+#include "index/segment/segment_builder.h"
 #include "index/testing/test_segment.h"
 
 namespace lockstep::index {

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "index/segment_file.h"
+#include "index/segment/segment_file.h"
 
 namespace lockstep::index {
 

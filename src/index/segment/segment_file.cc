@@ -1,4 +1,4 @@
-#include "index/segment_file.h"
+#include "index/segment/segment_file.h"
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/segment_file.h"
+#include "index/segment/segment_file.h"
 #include "index/types.h"
 
 namespace lockstep::index {

@@ -5,7 +5,7 @@
 
 #include "common/page_buffer.h"
 #include "common/status.h"
-#include "index/tag_index.h"
+#include "index/filter/tag_index.h"
 #include "index/types.h"
 
 namespace lockstep::index {

@@ -1,4 +1,4 @@
-#include "index/id_set.h"
+#include "index/filter/id_set.h"
 
 #include <gtest/gtest.h>
 

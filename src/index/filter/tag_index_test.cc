@@ -1,4 +1,4 @@
-#include "index/tag_index.h"
+#include "index/filter/tag_index.h"
 
 #include <gtest/gtest.h>
 
