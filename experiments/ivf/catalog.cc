@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "builder/input/vector_file.h"
+#include "index/filter/passing_rows.h"
 #include "index/ivf/training.h"
 #include "index/kernels/score.h"
 #include "index/searcher.h"
@@ -181,13 +182,13 @@ std::vector<std::vector<index::Hit>> FindTrueHits(const Catalog& catalog, size_t
   tbb::parallel_for(size_t{0}, catalog.segments.size(), [&](size_t shard) {
     const index::Segment& segment = *catalog.segments[shard];
     std::vector<uint64_t> bitmap;
-    segment.GetTags().EvaluateFilter(filter != nullptr ? *filter : index::TagFilter(), bitmap);
+    index::FindPassingRows(segment, filter, bitmap);
     std::vector<uint64_t> ids;
     std::vector<float> values;
     for (size_t row = 0; row < segment.GetRowCount(); ++row) {
       if ((bitmap[row / 64] >> row % 64 & 1) == 0) continue;
       ids.push_back(segment.GetIds()[row]);
-      values.insert(values.end(), segment.GetVector(row).begin(), segment.GetVector(row).end());
+      std::ranges::copy(segment.GetVector(row), std::back_inserter(values));
     }
     const index::Schema schema = {catalog.schema.metric, index::IndexType::kExact,
                                   catalog.schema.dimension};

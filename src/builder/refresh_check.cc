@@ -108,7 +108,7 @@ absl::Status AddSegmentVectors(store::Store& store, const internal::BlobReferenc
     if (!row.has_value()) {
       return absl::DataLossError(fmt::format("segment {} lacks id {}", blob.digest(), id));
     }
-    vectors[id].assign(segment->GetVector(*row).begin(), segment->GetVector(*row).end());
+    vectors[id] = segment->GetVector(*row);
   }
   return absl::OkStatus();
 }

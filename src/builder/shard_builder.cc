@@ -33,15 +33,15 @@ uint64_t EstimateShardBytes(const BuildInput& input, uint32_t shard) {
 internal::SegmentAnswers ComputeExpectedAnswers(const index::Segment& segment,
                                                 const ManifestBuilder& builder) {
   const index::MatrixView queries = builder.GetQueries();
-  const index::ScoreFunction compute_score =
-      index::GetScoreFunction(segment.GetSchema().metric, index::GetInstructionSet());
+  const index::ScoreFunction compute_score = index::GetScoreFunction(
+      segment.GetSchema().metric, index::GetInstructionSet(), segment.GetVectorType());
   std::vector<std::vector<index::Hit>> best_hits(
       std::min(kAnsweredQueryCount, queries.GetRowCount()));
   for (size_t row = 0; row < segment.GetRowCount(); ++row) {
     for (size_t query = 0; query < best_hits.size(); ++query) {
       const index::Hit hit{segment.GetIds()[row],
                            compute_score(queries.GetRow(query).data(),
-                                         segment.GetVector(row).data(), queries.dimension)};
+                                         segment.GetVectorBytes(row).data(), queries.dimension)};
       std::vector<index::Hit>& hits = best_hits[query];
       if (hits.size() == builder.samples.answer_k()) {
         if (!index::RanksBefore(hit, hits.back())) continue;

@@ -10,17 +10,18 @@
 namespace lockstep::index {
 namespace {
 
-constexpr size_t kFloatsPerCacheLine = 16;
+constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kPrefetchDistance = 8;
 constexpr size_t kMaxEarlyRowCount = 1024;
 // The hardware prefetcher takes over for the rest of a longer vector.
-constexpr size_t kMaxPrefetchedFloatCount = 256;
+constexpr size_t kMaxPrefetchedBytes = 1024;
 
-void PrefetchRow(const RowReference& row, size_t dimension) {
-  const size_t count = std::min(dimension, kMaxPrefetchedFloatCount);
-  for (size_t i = 0; i < count; i += kFloatsPerCacheLine) __builtin_prefetch(row.vector + i);
-  if (dimension % kFloatsPerCacheLine != 0) __builtin_prefetch(row.vector + count - 1);
-  __builtin_prefetch(row.id);
+void PrefetchRow(const RowReference& row) {
+  const std::span<const std::byte> bytes = row.GetVectorBytes();
+  const size_t size = std::min(bytes.size(), kMaxPrefetchedBytes);
+  for (size_t i = 0; i < size; i += kCacheLineBytes) __builtin_prefetch(&bytes[i]);
+  if (size % kCacheLineBytes != 0) __builtin_prefetch(&bytes[size - 1]);
+  __builtin_prefetch(&row.GetId());
 }
 
 // A closure, unlike a function pointer, is inlined into the algorithms.
@@ -64,7 +65,8 @@ std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> h
 void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set) {
   query_ = &query;
   instruction_set_ = instruction_set;
-  compute_score_ = GetScoreFunction(metric, instruction_set);
+  score_functions_ = {GetScoreFunction(metric, instruction_set, VectorType::kFloat32),
+                      GetScoreFunction(metric, instruction_set, VectorType::kFloat16)};
   cutoff_ = {.id = std::numeric_limits<uint64_t>::max(), .score = query.minimum_score};
   hits_.clear();
   selected_count_ = 0;
@@ -75,16 +77,18 @@ void Rescorer::AddHits(std::span<const RowReference> rows) {
   const size_t required_count = GetRequiredHitCount();
   // Nearly every row needs page walks, and a tight loop overlaps the most of them.
   for (const RowReference& row : rows.first(std::min(rows.size(), kMaxEarlyRowCount))) {
-    __builtin_prefetch(row.vector);
-    __builtin_prefetch(row.id);
+    __builtin_prefetch(row.GetVectorBytes().data());
+    __builtin_prefetch(&row.GetId());
   }
   for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) {
-    PrefetchRow(rows[i], vector.size());
+    PrefetchRow(rows[i]);
   }
   for (size_t i = 0; i < rows.size(); ++i) {
-    if (i + kPrefetchDistance < rows.size())
-      PrefetchRow(rows[i + kPrefetchDistance], vector.size());
-    const Hit hit = {*rows[i].id, compute_score_(vector.data(), rows[i].vector, vector.size())};
+    if (i + kPrefetchDistance < rows.size()) PrefetchRow(rows[i + kPrefetchDistance]);
+    const ScoreFunction compute_score =
+        score_functions_[static_cast<size_t>(rows[i].segment->GetVectorType())];
+    const Hit hit = {rows[i].GetId(),
+                     compute_score(vector.data(), rows[i].GetVectorBytes().data(), vector.size())};
     if (!CanChangeResult(hit)) continue;
     hits_.emplace_back(hit.id, hit.score);
     if (hits_.size() >= 2 * required_count + kIdBatchSize) SelectBestHits();

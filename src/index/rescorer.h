@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -11,15 +12,13 @@
 
 namespace lockstep::index {
 
-// The addresses of one row of a segment.
 struct RowReference {
-  const float* vector;
-  const uint64_t* id;
-};
+  const Segment* segment;
+  uint32_t row;
 
-inline RowReference GetRowReference(const Segment& segment, size_t row) {
-  return {segment.GetVector(row).data(), &segment.GetIds()[row]};
-}
+  const uint64_t& GetId() const { return segment->GetIds()[row]; }
+  std::span<const std::byte> GetVectorBytes() const { return segment->GetVectorBytes(row); }
+};
 
 // The last stage of every search: computes the true scores of one query's candidates and keeps the
 // best, applying the query's limit, minimum_score, exclude_ids and blocked_ids, but not its filter.
@@ -50,7 +49,8 @@ class Rescorer {
 
   const SearchQuery* query_ = nullptr;
   InstructionSet instruction_set_ = InstructionSet::kPortable;
-  ScoreFunction compute_score_ = nullptr;
+  // By VectorType.
+  std::array<ScoreFunction, 2> score_functions_ = {};
   // A hit is kept unless it ranks after this one.
   Hit cutoff_;
   // Unordered. The first `selected_count_` are known not to be excluded.

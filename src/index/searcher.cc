@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "index/brute_force.h"
 #include "index/exact/exact_searcher.h"
 #include "index/ivf/ivf_searcher.h"
 #include "index/kernels/score.h"
@@ -63,11 +64,13 @@ std::vector<absl::StatusOr<SearchResult>> Searcher::Search(std::span<const Searc
   for (size_t i = 0; i < queries.size(); ++i) {
     if (queries[i].segments.empty()) continue;
     if (schema == nullptr) schema = &queries[i].segments.front()->GetSchema();
-    if (absl::Status status = ValidateQuery(queries[i], *schema); status.ok()) {
+    if (absl::Status status = ValidateQuery(queries[i], *schema); !status.ok()) {
+      results[i] = std::move(status);
+    } else if (queries[i].is_brute_force) {
+      results[i] = ScoreAllRows(queries[i], GetInstructionSet());
+    } else {
       valid_queries.push_back(queries[i]);
       result_indexes.push_back(i);
-    } else {
-      results[i] = std::move(status);
     }
   }
   if (valid_queries.empty()) return results;

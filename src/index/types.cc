@@ -18,6 +18,18 @@ absl::StatusOr<IndexType> ParseIndexType(std::string_view name) {
   return absl::InvalidArgumentError(fmt::format("index type '{}' is not exact or ivf", name));
 }
 
+absl::StatusOr<VectorType> ParseVectorType(std::string_view name) {
+  for (const VectorType type : {VectorType::kFloat32, VectorType::kFloat16}) {
+    if (name == GetVectorTypeName(type)) return type;
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("vector type '{}' is not float32 or float16", name));
+}
+
+std::string_view GetVectorTypeName(VectorType type) {
+  return type == VectorType::kFloat32 ? "float32" : "float16";
+}
+
 std::string_view GetMetricName(Metric metric) {
   switch (metric) {
     case Metric::kDot:

@@ -20,11 +20,17 @@ class IdSet;
 
 enum class Metric : uint8_t { kDot, kCosine, kL2 };
 enum class IndexType : uint8_t { kExact, kIvf };
+// How a segment stores its vectors. The segments of one version may differ in it.
+enum class VectorType : uint8_t { kFloat32, kFloat16 };
 
 absl::StatusOr<Metric> ParseMetric(std::string_view name);
 absl::StatusOr<IndexType> ParseIndexType(std::string_view name);
+absl::StatusOr<VectorType> ParseVectorType(std::string_view name);
 std::string_view GetMetricName(Metric metric);
 std::string_view GetIndexTypeName(IndexType type);
+std::string_view GetVectorTypeName(VectorType type);
+
+inline size_t GetValueSizeBytes(VectorType type) { return type == VectorType::kFloat16 ? 2 : 4; }
 
 // What all segments of one version have in common.
 struct Schema {
@@ -85,6 +91,8 @@ struct SearchQuery {
   std::span<const uint64_t> blocked_ids;
   // Optional: the same ids as blocked_ids. A long list is much slower to search.
   const IdSet* blocked_id_set = nullptr;
+  // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
+  bool is_brute_force = false;
 };
 
 struct SearchResult {

@@ -91,7 +91,7 @@ std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
 internal::Fingerprint ComputeFingerprint(const index::Segment& segment) {
   internal::Fingerprint fingerprint;
   for (const uint32_t row : SelectSample(segment.GetIds(), kFingerprintRowCount)) {
-    const std::span<const float> vector = segment.GetVector(row);
+    const std::vector<float> vector = segment.GetVector(row);
     fingerprint.add_ids(segment.GetIds()[row]);
     fingerprint.mutable_values()->Add(vector.begin(), vector.end());
   }

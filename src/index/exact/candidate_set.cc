@@ -49,7 +49,7 @@ void CandidateSet::AddLowerBounds() {
   }
   improving_candidates_.resize(count);
   EraseExcludedIds(*query_, improving_candidates_, 0,
-                   [](const Candidate& candidate) { return *candidate.row.id; });
+                   [](const Candidate& candidate) { return candidate.row.GetId(); });
   for (const Candidate& candidate : improving_candidates_) {
     lower_bounds_.AddValue(candidate.lower_bound);
   }

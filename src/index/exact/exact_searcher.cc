@@ -1,12 +1,12 @@
 #include "index/exact/exact_searcher.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <iterator>
 
 #include "absl/container/flat_hash_map.h"
 #include "common/metrics.h"
+#include "index/filter/passing_rows.h"
 
 namespace lockstep::index {
 namespace {
@@ -132,7 +132,6 @@ void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric met
   states_.resize(std::max(states_.size(), queries.size()));
   for (size_t i = 0; i < queries.size(); ++i) {
     states_[i].candidates.StartQuery(queries[i], metric, instruction_set_);
-    states_[i].passing_rows.clear();
     states_[i].scanned_row_count = 0;
   }
   for (const auto& [segment, query_indexes] : GroupQueriesBySegment(queries)) {
@@ -152,8 +151,9 @@ void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric met
 void ExactSearcher::SearchOrQueueScan(const Segment& segment, ScanExtent extent,
                                       const SearchQuery& query, QueryState& state) {
   size_t passing_count = segment.GetRowCount();
-  if (HasConditions(query.filter)) {
-    passing_count = segment.GetTags().EvaluateFilter(*query.filter, state.passing_rows);
+  state.passing_rows.clear();
+  if (CanRejectRows(segment, query.filter)) {
+    passing_count = FindPassingRows(segment, query.filter, state.passing_rows);
   }
   if (passing_count == 0) return;
   // A sample may omit a segment, which only lowers the estimate.
@@ -169,11 +169,7 @@ void ExactSearcher::SearchOrQueueScan(const Segment& segment, ScanExtent extent,
 
 void ExactSearcher::RescorePassingRows(const Segment& segment, QueryState& state) {
   rescored_rows_.clear();
-  for (size_t i = 0; i < state.passing_rows.size(); ++i) {
-    for (uint64_t word = state.passing_rows[i]; word != 0; word &= word - 1) {
-      rescored_rows_.push_back(GetRowReference(segment, i * 64 + std::countr_zero(word)));
-    }
-  }
+  VisitBits(state.passing_rows, [&](uint32_t row) { rescored_rows_.push_back({&segment, row}); });
   state.candidates.GetRescorer().RescoreRows(rescored_rows_);
   state.scanned_row_count += rescored_rows_.size();
 }
@@ -184,10 +180,8 @@ void ExactSearcher::RescoreLowestIds(const Segment& segment, QueryState& state) 
   Rescorer& rescorer = state.candidates.GetRescorer();
   for (const uint32_t row : segment.GetRowsById()) {
     if (!rescorer.CanChangeResult({.id = segment.GetIds()[row], .score = 0})) break;
-    if (!state.passing_rows.empty() && ((state.passing_rows[row / 64] >> (row % 64)) & 1) == 0) {
-      continue;
-    }
-    const RowReference reference = GetRowReference(segment, row);
+    if (!state.passing_rows.empty() && !HasBit(state.passing_rows, row)) continue;
+    const RowReference reference = {&segment, row};
     rescorer.RescoreRows({&reference, 1});
     ++state.scanned_row_count;
   }

@@ -1,25 +1,16 @@
 #include "index/filter/tag_index.h"
 
 #include <algorithm>
-#include <bit>
-#include <map>
-
-#include "index/kernels/instruction_set.h"
+#include <numeric>
 
 namespace lockstep::index {
 namespace {
 
 static_assert(sizeof(TagIndex::Entry) == 24);
 
-size_t GetWordCount(size_t row_count) { return (row_count + 63) / 64; }
-
 // A tag is stored in the smaller form: 1 bit per row of the segment, or 32 bits per tagged row.
 bool UsesBitmap(size_t tagged_row_count, size_t row_count) {
   return tagged_row_count * 32 >= row_count;
-}
-
-void SetBits(std::span<const uint32_t> rows, std::span<uint64_t> bitmap) {
-  for (const uint32_t row : rows) bitmap[row / 64] |= uint64_t{1} << (row % 64);
 }
 
 bool IsRangeInside(uint64_t offset, uint64_t count, size_t size) {
@@ -42,9 +33,6 @@ absl::Status ValidateRowTags(const RowTags& tags, size_t row_count) {
   return absl::OkStatus();
 }
 
-using RowsByTag = std::map<std::string_view, std::vector<uint32_t>>;
-
-// Each list of rows is ascending and not empty.
 RowsByTag InvertTags(const RowTags& tags, std::span<const uint32_t> input_rows) {
   RowsByTag rows_by_tag;
   std::vector<std::vector<uint32_t>*> rows_by_name_index(tags.names.size());
@@ -67,12 +55,16 @@ absl::StatusOr<std::vector<Section>> EncodeTags(const RowTags& tags,
     LOCKSTEP_RETURN_IF_ERROR(ValidateRowTags(tags, input_rows.size()));
     rows_by_tag = InvertTags(tags, input_rows);
   }
+  return EncodeRowsByTag(std::move(rows_by_tag), input_rows.size());
+}
+
+std::vector<Section> EncodeRowsByTag(RowsByTag rows_by_tag, size_t row_count) {
   std::vector<TagIndex::Entry> entries;
   std::string names;
   std::vector<uint32_t> row_lists;
   std::vector<uint64_t> bitmaps;
-  for (const auto& [name, rows] : rows_by_tag) {
-    const bool uses_bitmap = UsesBitmap(rows.size(), input_rows.size());
+  for (auto& [name, rows] : rows_by_tag) {
+    const bool uses_bitmap = UsesBitmap(rows.size(), row_count);
     const size_t data_offset = uses_bitmap ? bitmaps.size() : row_lists.size();
     entries.push_back({.name_offset = names.size(),
                        .data_offset = data_offset,
@@ -80,9 +72,10 @@ absl::StatusOr<std::vector<Section>> EncodeTags(const RowTags& tags,
                        .row_count = static_cast<uint32_t>(rows.size())});
     names += name;
     if (uses_bitmap) {
-      bitmaps.resize(data_offset + GetWordCount(input_rows.size()));
+      bitmaps.resize(data_offset + GetWordCount(row_count));
       SetBits(rows, std::span(bitmaps).subspan(data_offset));
     } else {
+      std::ranges::sort(rows);
       row_lists.insert(row_lists.end(), rows.begin(), rows.end());
     }
   }
@@ -136,11 +129,11 @@ std::string_view TagIndex::GetName(const Entry& entry) const {
   return {names_.data() + entry.name_offset, entry.name_size};
 }
 
-const TagIndex::Entry* TagIndex::FindEntry(std::string_view name, size_t& next_index) const {
+std::optional<size_t> TagIndex::FindTag(std::string_view name, size_t& next_tag) const {
   const auto get_name = [this](const Entry& entry) { return GetName(entry); };
   std::span<const Entry> range = entries_;
-  if (next_index > 0 && GetName(entries_[next_index - 1]) < name) {
-    range = range.subspan(next_index);
+  if (next_tag > 0 && GetName(entries_[next_tag - 1]) < name) {
+    range = range.subspan(next_tag);
     size_t step = 1;
     for (; step < range.size() && GetName(range[step - 1]) < name; step *= 2) {
       range = range.subspan(step);
@@ -149,72 +142,32 @@ const TagIndex::Entry* TagIndex::FindEntry(std::string_view name, size_t& next_i
   }
   const auto entry = std::ranges::lower_bound(range, name, {}, get_name);
   const bool is_found = entry != range.end() && GetName(*entry) == name;
-  next_index = std::to_address(entry) - entries_.data() + (is_found ? 1 : 0);
-  return is_found ? &*entry : nullptr;
+  next_tag = std::to_address(entry) - entries_.data() + (is_found ? 1 : 0);
+  return is_found ? std::optional(next_tag - 1) : std::nullopt;
 }
 
-std::optional<PassingRows> TagIndex::FindStoredBitmap(std::span<const std::string> names) const {
-  size_t next_index = 0;
-  const Entry* const entry = names.size() == 1 ? FindEntry(names.front(), next_index) : nullptr;
-  if (entry == nullptr || !UsesBitmap(entry->row_count, row_count_)) return std::nullopt;
-  return PassingRows{bitmaps_.subspan(entry->data_offset, GetWordCount(row_count_)),
-                     entry->row_count};
-}
-
-std::span<const uint64_t> TagIndex::FindTaggedRows(std::span<const std::string> names,
-                                                   std::span<uint64_t> scratch) const {
-  if (const auto stored = FindStoredBitmap(names)) return stored->bitmap;
-  std::ranges::fill(scratch, 0);
-  size_t next_index = 0;
-  for (const std::string& name : names) {
-    const Entry* const entry = FindEntry(name, next_index);
-    if (entry == nullptr) continue;
-    if (UsesBitmap(entry->row_count, row_count_)) {
-      std::ranges::transform(scratch, bitmaps_.subspan(entry->data_offset, scratch.size()),
-                             scratch.begin(), std::bit_or());
-    } else {
-      SetBits(rows_.subspan(entry->data_offset, entry->row_count), scratch);
-    }
+TaggedRows TagIndex::GetRows(size_t tag) const {
+  const Entry& entry = entries_[tag];
+  if (UsesBitmap(entry.row_count, row_count_)) {
+    return {.bitmap = bitmaps_.subspan(entry.data_offset, GetWordCount(row_count_)),
+            .row_count = entry.row_count};
   }
-  return scratch;
+  return {.rows = rows_.subspan(entry.data_offset, entry.row_count), .row_count = entry.row_count};
 }
 
-size_t TagIndex::EvaluateFilter(const TagFilter& filter, std::vector<uint64_t>& bitmap) const {
-  // The second half is scratch memory for the rows that have a tag of one condition.
-  const size_t word_count = GetWordCount(row_count_);
-  bitmap.resize(2 * word_count);
-  const std::span<uint64_t> passing = std::span(bitmap).first(word_count);
-  std::ranges::fill(passing, ~uint64_t{0});
-  if (row_count_ % 64 != 0) passing.back() = (uint64_t{1} << (row_count_ % 64)) - 1;
-  size_t passing_count = row_count_;
-  const auto apply_condition = [&](std::span<const std::string> names, bool must_be_tagged) {
-    if (names.empty() || passing_count == 0) return;
-    const auto tagged = FindTaggedRows(names, std::span(bitmap).last(word_count));
-    const uint64_t inversion = must_be_tagged ? 0 : ~uint64_t{0};
-    passing_count = CallVectorized(GetInstructionSet(), [=] {
-      size_t count = 0;
-      for (size_t i = 0; i < word_count; ++i) {
-        passing[i] &= tagged[i] ^ inversion;
-        count += std::popcount(passing[i]);
-      }
-      return count;
-    });
-  };
-  for (const std::string& name : filter.all_of) apply_condition({&name, 1}, true);
-  apply_condition(filter.any_of, true);
-  apply_condition(filter.none_of, false);
-  bitmap.resize(word_count);
-  return passing_count;
-}
-
-PassingRows TagIndex::FindPassingRows(const TagFilter& filter,
-                                      std::vector<uint64_t>& scratch) const {
-  if (filter.none_of.empty() && filter.all_of.size() + filter.any_of.size() == 1) {
-    const auto stored = FindStoredBitmap(filter.all_of.empty() ? filter.any_of : filter.all_of);
-    if (stored.has_value()) return *stored;
+RowTags TagIndex::DecodeTags() const {
+  RowTags tags = {.offsets = std::vector<uint64_t>(row_count_ + 1)};
+  for (size_t tag = 0; tag < GetTagCount(); ++tag) {
+    tags.names.emplace_back(GetName(tag));
+    GetRows(tag).VisitRows([&](uint32_t row) { ++tags.offsets[row + 1]; });
   }
-  const size_t row_count = EvaluateFilter(filter, scratch);
-  return {scratch, row_count};
+  std::partial_sum(tags.offsets.begin(), tags.offsets.end(), tags.offsets.begin());
+  tags.name_indexes.resize(tags.offsets.back());
+  std::vector<uint64_t> next_offsets = tags.offsets;
+  for (size_t tag = 0; tag < GetTagCount(); ++tag) {
+    GetRows(tag).VisitRows([&](uint32_t row) { tags.name_indexes[next_offsets[row]++] = tag; });
+  }
+  return tags;
 }
 
 }  // namespace lockstep::index

@@ -1,8 +1,9 @@
-// The tags of a segment's rows, stored per tag, and the evaluation of filters on them.
+// The tags of a segment's rows, stored per tag.
 
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/filter/bitmap.h"
 #include "index/segment/segment_file.h"
 #include "index/types.h"
 
@@ -28,16 +30,23 @@ struct RowTags {
 absl::StatusOr<std::vector<Section>> EncodeTags(const RowTags& tags,
                                                 std::span<const uint32_t> input_rows);
 
-// Returns whether `filter`, which may be null, can reject a row.
-inline bool HasConditions(const TagFilter* filter) {
-  return filter != nullptr &&
-         !(filter->all_of.empty() && filter->any_of.empty() && filter->none_of.empty());
-}
+// Each list of rows is not empty, has no repeated row, and may be in any order.
+using RowsByTag = std::map<std::string_view, std::vector<uint32_t>>;
 
-struct PassingRows {
-  // One word per 64 rows, with bit r % 64 of word r / 64 set if row r passes.
+// Returns the tag sections of `row_count` rows.
+std::vector<Section> EncodeRowsByTag(RowsByTag rows_by_tag, size_t row_count);
+
+// The rows that have one tag: a bitmap or an ascending list, and the other is empty.
+struct TaggedRows {
   std::span<const uint64_t> bitmap;
+  std::span<const uint32_t> rows;
   size_t row_count = 0;
+
+  template <typename Visit>
+  void VisitRows(Visit visit) const {
+    VisitBits(bitmap, visit);
+    for (const uint32_t row : rows) visit(row);
+  }
 };
 
 // A view of the tag sections of a segment. Thread-safe.
@@ -54,23 +63,20 @@ class TagIndex {
 
   static absl::StatusOr<TagIndex> Open(const SegmentFile& file);
 
-  // Makes `bitmap` that of the rows that pass `filter` (see PassingRows), and returns their number.
-  // Many tags are found faster if they are in ascending order.
-  size_t EvaluateFilter(const TagFilter& filter, std::vector<uint64_t>& bitmap) const;
-  // As EvaluateFilter, but returns a stored bitmap instead of `scratch` if one is the result.
-  PassingRows FindPassingRows(const TagFilter& filter, std::vector<uint64_t>& scratch) const;
+  // Tags are numbered in ascending order of name.
+  size_t GetTagCount() const { return entries_.size(); }
+  std::string_view GetName(size_t tag) const { return GetName(entries_[tag]); }
+  TaggedRows GetRows(size_t tag) const;
+  // Returns nothing if no row has the tag. Searches from `next_tag` on with growing steps, unless
+  // `name` comes earlier, and updates it.
+  std::optional<size_t> FindTag(std::string_view name, size_t& next_tag) const;
+
+  // Returns the tags of every row.
+  RowTags DecodeTags() const;
 
  private:
   absl::Status ValidateEntry(size_t index) const;
   std::string_view GetName(const Entry& entry) const;
-  // Returns null if no row has the tag. Searches from `next_index` on with growing steps, unless
-  // `name` comes earlier, and updates it.
-  const Entry* FindEntry(std::string_view name, size_t& next_index) const;
-  // Returns the stored bitmap of the rows that have a tag of `names`, or nothing if there is none.
-  std::optional<PassingRows> FindStoredBitmap(std::span<const std::string> names) const;
-  // Returns the bitmap of the rows that have a tag of `names`: a stored one, or `scratch`.
-  std::span<const uint64_t> FindTaggedRows(std::span<const std::string> names,
-                                           std::span<uint64_t> scratch) const;
 
   size_t row_count_ = 0;
   std::span<const Entry> entries_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "index/filter/filter_matcher.h"
+#include "index/filter/passing_rows.h"
 #include "index/testing/test_segment.h"
 
 namespace lockstep::index {
@@ -46,10 +48,19 @@ TEST(TagIndexTest, FindsThePassingRowsOfRandomFilters) {
       expected[row / 64] |= uint64_t{1} << (row % 64);
       ++expected_count;
     }
-    const PassingRows passing = shard.segment->GetTags().FindPassingRows(filter, scratch);
-    ASSERT_EQ(std::vector(passing.bitmap.begin(), passing.bitmap.end()), expected)
-        << "seed " << seed;
-    ASSERT_EQ(passing.row_count, expected_count) << "seed " << seed;
+    ASSERT_EQ(FindPassingRows(*shard.segment, &filter, scratch), expected_count) << "seed " << seed;
+    ASSERT_EQ(scratch, expected) << "seed " << seed;
+
+    FilterMatcher matcher;
+    matcher.StartFilter(shard.segment->GetFilterIndex(), &filter);
+    ASSERT_GE(matcher.GetMaxPassingCount(), expected_count) << "seed " << seed;
+    for (int i = 0; i < 10; ++i) {
+      const size_t first_word = random() % (expected.size() - 1);
+      std::vector<uint64_t> masks(2);
+      matcher.FillMasks(first_word, masks);
+      ASSERT_EQ(masks, std::vector({expected[first_word], expected[first_word + 1]}))
+          << "seed " << seed;
+    }
   }
 }
 

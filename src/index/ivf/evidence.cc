@@ -139,8 +139,8 @@ class EvidenceCollector {
     std::vector<uint64_t> rows(row_count);
     std::iota(rows.begin(), rows.end(), first_row);
     const uint32_t dimension = queries_.dimension;
-    const std::span<const float> values =
-        segment_->GetVectors().values.subspan(first_row * dimension, row_count * dimension);
+    std::vector<float> values(row_count * dimension);
+    segment_->ReadVectors(first_row, values);
     LOCKSTEP_ASSIGN_OR_RETURN(
         const PageBuffer bytes,
         BuildSegment({.schema = {segment_->GetSchema().metric, IndexType::kExact, dimension},

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "index/filter/passing_rows.h"
 #include "index/ivf/hit_model.h"
 #include "index/ivf/ivf_index.h"
 
@@ -82,8 +83,6 @@ std::optional<float> FilteredScan::FindHitThreshold() {
 }
 
 double FilteredScan::EvaluateFilter() {
-  const TagFilter no_filter;
-  const TagFilter& filter = query_->filter != nullptr ? *query_->filter : no_filter;
   const size_t segment_count = query_->segments.size();
   scratch_bitmaps_.resize(std::max(scratch_bitmaps_.size(), segment_count));
   passing_bitmaps_.resize(segment_count);
@@ -91,9 +90,8 @@ double FilteredScan::EvaluateFilter() {
   size_t row_count = 0;
   for (size_t i = 0; i < segment_count; ++i) {
     const Segment& segment = *query_->segments[i];
-    const PassingRows passing = segment.GetTags().FindPassingRows(filter, scratch_bitmaps_[i]);
-    passing_bitmaps_[i] = passing.bitmap;
-    passing_row_count_ += passing.row_count;
+    passing_row_count_ += FindPassingRows(segment, query_->filter, scratch_bitmaps_[i]);
+    passing_bitmaps_[i] = scratch_bitmaps_[i];
     row_count += segment.GetRowCount();
   }
   return static_cast<double>(passing_row_count_) / std::max<size_t>(row_count, 1);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "index/filter/tag_index.h"
+#include "index/filter/filter_matcher.h"
 #include "index/ivf/hit_model.h"
 
 namespace lockstep::index {

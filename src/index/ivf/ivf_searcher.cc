@@ -5,6 +5,8 @@
 #include <limits>
 
 #include "index/filter/excluded_ids.h"
+#include "index/filter/filter_matcher.h"
+#include "index/filter/passing_rows.h"
 #include "index/ivf/ivf_index.h"
 #include "index/ivf/ivf_planner.h"
 
@@ -46,7 +48,10 @@ absl::StatusOr<SearchResult> IvfSearcher::Search(const SearchQuery& query,
   LOCKSTEP_RETURN_IF_ERROR(ParsePlan(query.plan, *quantizer, plan_));
   scanned_row_count_ = 0;
   std::optional<SearchResult> result;
-  if (plan_.mode == ScanMode::kProbes && !HasConditions(query.filter)) {
+  if (plan_.mode == ScanMode::kProbes &&
+      std::ranges::none_of(query.segments, [&](const Segment* segment) {
+        return CanRejectRows(*segment, query.filter);
+      })) {
     result = SearchProbes(query, *quantizer);
   }
   if (!result.has_value()) result = SearchFilteredRows(query, *quantizer);
@@ -118,7 +123,7 @@ SearchResult IvfSearcher::RescoreCandidates(const SearchQuery& query, const Quan
                                             std::span<const EstimatedRow> candidates) {
   rows_.resize(candidates.size());
   std::ranges::transform(candidates, rows_.begin(), [](const EstimatedRow& candidate) {
-    return GetRowReference(*candidate.segment, candidate.row);
+    return RowReference{candidate.segment, candidate.row};
   });
   const SearchQuery unlimited = {.vector = query.vector,
                                  .limit = static_cast<uint32_t>(rows_.size()),

@@ -21,17 +21,24 @@ template <Term kTerm, typename Value>
   sum += kTerm == Term::kProduct ? left * right : (left - right) * (left - right);
 }
 
+template <typename Value>
+[[gnu::always_inline]] inline void LoadLanes(const Value* values, Lanes& lanes) {
+  Value __attribute__((vector_size(kLaneCount * sizeof(Value)))) stored;
+  std::memcpy(&stored, values, sizeof(stored));
+  lanes = __builtin_convertvector(stored, Lanes);
+}
+
 // Sums whole groups of 16 elements by lane, then the lanes pairwise, then the remaining elements.
-template <Term kTerm>
-[[gnu::always_inline]] inline float SumTerms(const float* left, const float* right,
+template <Term kTerm, typename Left, typename Right>
+[[gnu::always_inline]] inline float SumTerms(const Left* left, const Right* right,
                                              size_t dimension) {
   Lanes sums = {};
   size_t i = 0;
   for (; i + kLaneCount <= dimension; i += kLaneCount) {
     Lanes left_lanes;
     Lanes right_lanes;
-    std::memcpy(&left_lanes, left + i, sizeof(Lanes));
-    std::memcpy(&right_lanes, right + i, sizeof(Lanes));
+    LoadLanes(left + i, left_lanes);
+    LoadLanes(right + i, right_lanes);
     AddTerm<kTerm>(left_lanes, right_lanes, sums);
   }
   const auto eight = __builtin_shufflevector(sums, sums, 0, 1, 2, 3, 4, 5, 6, 7) +
@@ -39,7 +46,7 @@ template <Term kTerm>
   const auto four = __builtin_shufflevector(eight, eight, 0, 1, 2, 3) +
                     __builtin_shufflevector(eight, eight, 4, 5, 6, 7);
   float sum = (four[0] + four[2]) + (four[1] + four[3]);
-  for (; i < dimension; ++i) AddTerm<kTerm>(left[i], right[i], sum);
+  for (; i < dimension; ++i) AddTerm<kTerm, float>(left[i], right[i], sum);
   return sum;
 }
 
@@ -48,13 +55,16 @@ float DivideByNorms(double product, double query_squared_norm, double item_squar
   return norms == 0 ? 0 : static_cast<float>(std::clamp(product / norms, -1.0, 1.0));
 }
 
-double SumProductsInDouble(const float* left, const float* right, size_t dimension) {
+template <typename Left, typename Right>
+double SumProductsInDouble(const Left* left, const Right* right, size_t dimension) {
   double sum = 0;
-  for (size_t i = 0; i < dimension; ++i) sum += double{left[i]} * right[i];
+  for (size_t i = 0; i < dimension; ++i)
+    sum += static_cast<double>(left[i]) * static_cast<double>(right[i]);
   return sum;
 }
 
-[[gnu::always_inline]] inline float ComputeCosine(const float* query, const float* item,
+template <typename Value>
+[[gnu::always_inline]] inline float ComputeCosine(const float* query, const Value* item,
                                                   size_t dimension) {
   const float query_squared_norm = SumTerms<Term::kProduct>(query, query, dimension);
   const float item_squared_norm = SumTerms<Term::kProduct>(item, item, dimension);
@@ -67,31 +77,40 @@ double SumProductsInDouble(const float* left, const float* right, size_t dimensi
                        item_squared_norm);
 }
 
-template <Metric kMetric>
-[[gnu::always_inline]] inline float ComputeScorePortable(const float* query, const float* item,
+template <Metric kMetric, typename Value>
+[[gnu::always_inline]] inline float ComputeScorePortable(const float* query, const void* values,
                                                          size_t dimension) {
+  const auto* const item = static_cast<const Value*>(values);
   if (kMetric == Metric::kDot) return SumTerms<Term::kProduct>(query, item, dimension);
   if (kMetric == Metric::kCosine) return ComputeCosine(query, item, dimension);
   // A subtraction, because a negation would give equal vectors the score -0.
   return 0 - SumTerms<Term::kSquaredDifference>(query, item, dimension);
 }
 
-template <Metric kMetric>
-LOCKSTEP_TARGET_AVX2 float ComputeScoreAvx2(const float* query, const float* item,
+template <Metric kMetric, typename Value>
+LOCKSTEP_TARGET_AVX2 float ComputeScoreAvx2(const float* query, const void* item,
                                             size_t dimension) {
-  return ComputeScorePortable<kMetric>(query, item, dimension);
+  return ComputeScorePortable<kMetric, Value>(query, item, dimension);
 }
 
-template <Metric kMetric>
-LOCKSTEP_TARGET_AVX512 float ComputeScoreAvx512(const float* query, const float* item,
+template <Metric kMetric, typename Value>
+LOCKSTEP_TARGET_AVX512 float ComputeScoreAvx512(const float* query, const void* item,
                                                 size_t dimension) {
-  return ComputeScorePortable<kMetric>(query, item, dimension);
+  return ComputeScorePortable<kMetric, Value>(query, item, dimension);
 }
 
-template <Metric kMetric>
+template <Metric kMetric, typename Value>
 ScoreFunction SelectScoreFunction(InstructionSet instruction_set) {
-  return SelectKernel<ScoreFunction>(instruction_set, ComputeScorePortable<kMetric>,
-                                     ComputeScoreAvx2<kMetric>, ComputeScoreAvx512<kMetric>);
+  return SelectKernel<ScoreFunction>(instruction_set, ComputeScorePortable<kMetric, Value>,
+                                     ComputeScoreAvx2<kMetric, Value>,
+                                     ComputeScoreAvx512<kMetric, Value>);
+}
+
+template <typename Value>
+ScoreFunction SelectMetricFunction(Metric metric, InstructionSet instruction_set) {
+  if (metric == Metric::kDot) return SelectScoreFunction<Metric::kDot, Value>(instruction_set);
+  if (metric == Metric::kL2) return SelectScoreFunction<Metric::kL2, Value>(instruction_set);
+  return SelectScoreFunction<Metric::kCosine, Value>(instruction_set);
 }
 
 }  // namespace
@@ -117,10 +136,10 @@ float ComputeScore(Metric metric, std::span<const float> query, std::span<const 
   return GetScoreFunction(metric, GetInstructionSet())(query.data(), item.data(), query.size());
 }
 
-ScoreFunction GetScoreFunction(Metric metric, InstructionSet instruction_set) {
-  if (metric == Metric::kDot) return SelectScoreFunction<Metric::kDot>(instruction_set);
-  if (metric == Metric::kCosine) return SelectScoreFunction<Metric::kCosine>(instruction_set);
-  return SelectScoreFunction<Metric::kL2>(instruction_set);
+ScoreFunction GetScoreFunction(Metric metric, InstructionSet instruction_set,
+                               VectorType item_type) {
+  return item_type == VectorType::kFloat16 ? SelectMetricFunction<Float16>(metric, instruction_set)
+                                           : SelectMetricFunction<float>(metric, instruction_set);
 }
 
 double GetScoreRoundingError(size_t dimension) {

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "common/status.h"
+#include "index/kernels/float16.h"
 #include "index/kernels/instruction_set.h"
 #include "index/types.h"
 
@@ -22,9 +23,11 @@ absl::Status ValidateVector(Metric metric, std::span<const float> vector);
 // distance of two valid vectors of one dimension.
 float ComputeScore(Metric metric, std::span<const float> query, std::span<const float> item);
 
-// ComputeScore without its dispatch, for loops.
-using ScoreFunction = float (*)(const float* query, const float* item, size_t dimension);
-ScoreFunction GetScoreFunction(Metric metric, InstructionSet instruction_set);
+// ComputeScore without its dispatch, for loops. `item` has values of `item_type`, and a float16
+// item gets the score of the equal float32 one.
+using ScoreFunction = float (*)(const float* query, const void* item, size_t dimension);
+ScoreFunction GetScoreFunction(Metric metric, InstructionSet instruction_set,
+                               VectorType item_type = VectorType::kFloat32);
 
 // A score differs from its value in real arithmetic by at most
 //   GetScoreRoundingError(dimension) * magnitude + kScoreUnderflowError,

@@ -4,6 +4,7 @@
 
 #include "index/exact/exact_index.h"
 #include "index/ivf/ivf_index.h"
+#include "index/kernels/float16.h"
 
 namespace lockstep::index {
 namespace {
@@ -33,23 +34,46 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte
   std::unique_ptr<Segment> segment(new Segment);
   segment->properties_ = file.GetProperties();
   const size_t row_count = segment->properties_.row_count;
-  const uint32_t dimension = segment->GetSchema().dimension;
-  segment->vectors_.dimension = dimension;
+  segment->vector_size_bytes_ =
+      segment->GetSchema().dimension * GetValueSizeBytes(segment->GetVectorType());
   LOCKSTEP_ASSIGN_OR_RETURN(segment->ids_, file.GetArray<uint64_t>(SectionKind::kIds, row_count));
-  LOCKSTEP_ASSIGN_OR_RETURN(segment->vectors_.values,
-                            file.GetArray<float>(SectionKind::kVectors, row_count * dimension));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      segment->vectors_,
+      file.GetArray<std::byte>(SectionKind::kVectors, row_count * segment->vector_size_bytes_));
   LOCKSTEP_ASSIGN_OR_RETURN(segment->rows_by_id_,
                             file.GetArray<uint32_t>(SectionKind::kRowsById, row_count));
   LOCKSTEP_RETURN_IF_ERROR(ValidateIdLookup(segment->rows_by_id_, segment->ids_));
-  LOCKSTEP_ASSIGN_OR_RETURN(segment->tags_, TagIndex::Open(file));
+  LOCKSTEP_ASSIGN_OR_RETURN(segment->filter_index_, FilterIndex::Open(file));
   LOCKSTEP_ASSIGN_OR_RETURN(segment->index_, OpenIndex(file));
   return segment;
+}
+
+std::unique_ptr<Segment> Segment::WithDeletedRows(std::span<const uint32_t> rows) const {
+  auto view = std::make_unique<Segment>(*this);
+  view->deleted_rows_.assign(rows.empty() ? 0 : GetWordCount(GetRowCount()), 0);
+  SetBits(rows, view->deleted_rows_);
+  return view;
+}
+
+std::vector<float> Segment::GetVector(size_t row) const {
+  std::vector<float> values(GetSchema().dimension);
+  ReadVectors(row, values);
+  return values;
+}
+
+void Segment::ReadVectors(size_t first_row, std::span<float> values) const {
+  const std::byte* const bytes = GetVectorBytes(first_row).data();
+  if (GetVectorType() == VectorType::kFloat16) {
+    ConvertValues({reinterpret_cast<const Float16*>(bytes), values.size()}, values.data());
+  } else {
+    std::copy_n(reinterpret_cast<const float*>(bytes), values.size(), values.begin());
+  }
 }
 
 std::optional<size_t> Segment::FindRow(uint64_t id) const {
   const auto found =
       std::ranges::lower_bound(rows_by_id_, id, {}, [this](uint32_t row) { return ids_[row]; });
-  if (found == rows_by_id_.end() || ids_[*found] != id) return std::nullopt;
+  if (found == rows_by_id_.end() || ids_[*found] != id || IsDeleted(*found)) return std::nullopt;
   return *found;
 }
 

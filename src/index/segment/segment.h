@@ -5,9 +5,11 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "common/status.h"
-#include "index/filter/tag_index.h"
+#include "index/filter/bitmap.h"
+#include "index/filter/filter_index.h"
 #include "index/segment/segment_file.h"
 #include "index/segment/segment_index.h"
 #include "index/types.h"
@@ -21,18 +23,32 @@ class Segment {
   // a search relies on; a damaged file gives DATA_LOSS.
   static absl::StatusOr<std::unique_ptr<Segment>> Open(std::span<const std::byte> bytes);
 
+  // Returns a view of the same bytes in which `rows`, and no others, are deleted: no search returns
+  // them, and FindRow does not find them. The other accessors still include them.
+  std::unique_ptr<Segment> WithDeletedRows(std::span<const uint32_t> rows) const;
+
   const Schema& GetSchema() const { return properties_.schema; }
   uint32_t GetShard() const { return properties_.shard; }
   size_t GetRowCount() const { return ids_.size(); }
   // By row. The index type chooses the row order, so the ids are not sorted.
   std::span<const uint64_t> GetIds() const { return ids_; }
   // The values are those given to the builder, for every metric.
-  std::span<const float> GetVector(size_t row) const { return vectors_.GetRow(row); }
-  MatrixView GetVectors() const { return vectors_; }
+  std::vector<float> GetVector(size_t row) const;
+  // Fills `values` with the vectors of consecutive rows.
+  void ReadVectors(size_t first_row, std::span<float> values) const;
+  VectorType GetVectorType() const { return properties_.vector_type; }
+  // The stored values of a row, for a ScoreFunction.
+  std::span<const std::byte> GetVectorBytes(size_t row) const {
+    return {vectors_.data() + row * vector_size_bytes_, vector_size_bytes_};
+  }
   std::optional<size_t> FindRow(uint64_t id) const;
   // All rows, in ascending order of id.
   std::span<const uint32_t> GetRowsById() const { return rows_by_id_; }
-  const TagIndex& GetTags() const { return tags_; }
+  const FilterIndex& GetFilterIndex() const { return filter_index_; }
+  const TagIndex& GetTags() const { return filter_index_.tags; }
+  // A bitmap; empty if no row is deleted.
+  std::span<const uint64_t> GetDeletedRows() const { return deleted_rows_; }
+  bool IsDeleted(size_t row) const { return !deleted_rows_.empty() && HasBit(deleted_rows_, row); }
 
   // `Index` is the view class of the schema's index type.
   template <typename Index>
@@ -45,10 +61,12 @@ class Segment {
 
   SegmentProperties properties_;
   std::span<const uint64_t> ids_;
-  MatrixView vectors_;
+  std::span<const std::byte> vectors_;
+  size_t vector_size_bytes_ = 0;
   std::span<const uint32_t> rows_by_id_;
-  TagIndex tags_;
-  std::unique_ptr<const SegmentIndex> index_;
+  FilterIndex filter_index_;
+  std::shared_ptr<const SegmentIndex> index_;
+  std::vector<uint64_t> deleted_rows_;
 };
 
 }  // namespace lockstep::index

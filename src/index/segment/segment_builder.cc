@@ -35,6 +35,10 @@ absl::Status ValidateInput(const SegmentInput& input) {
     const absl::Status status = ValidateVector(input.schema.metric, input.vectors.GetRow(row));
     if (!status.ok()) return AddContext(status, fmt::format("id {}", input.ids[row]));
   }
+  if (input.vector_type == VectorType::kFloat16 && !FitsFloat16(input.vectors.values)) {
+    return absl::InvalidArgumentError(
+        fmt::format("shard {} has a value that float16 does not hold exactly", input.shard));
+  }
   return absl::OkStatus();
 }
 
@@ -75,17 +79,25 @@ absl::StatusOr<PageBuffer> WriteFile(const SegmentInput& input, const EncodedInd
   sizes.reserve(index.sections.size() + 1);
   for (const Section& section : index.sections)
     sizes.push_back({section.kind, section.bytes.size()});
-  sizes.push_back({SectionKind::kVectors, input.vectors.values.size_bytes()});
+  sizes.push_back(
+      {SectionKind::kVectors, input.vectors.values.size() * GetValueSizeBytes(input.vector_type)});
   const SegmentProperties properties = {.schema = input.schema,
                                         .shard = input.shard,
-                                        .row_count = static_cast<uint32_t>(input.ids.size())};
+                                        .row_count = static_cast<uint32_t>(input.ids.size()),
+                                        .vector_type = input.vector_type};
   LOCKSTEP_ASSIGN_OR_RETURN(SegmentFileWriter writer, SegmentFileWriter::Create(properties, sizes));
   for (size_t i = 0; i < index.sections.size(); ++i) {
     std::ranges::copy(index.sections[i].bytes, writer.GetSectionBytes(i).begin());
   }
-  auto output = writer.GetSectionBytes(index.sections.size()).begin();
+  std::byte* output = writer.GetSectionBytes(index.sections.size()).data();
   for (const uint32_t input_row : index.input_rows) {
-    output = std::ranges::copy(std::as_bytes(input.vectors.GetRow(input_row)), output).out;
+    const std::span<const float> vector = input.vectors.GetRow(input_row);
+    if (input.vector_type == VectorType::kFloat16) {
+      ConvertValues(vector, reinterpret_cast<Float16*>(output));
+    } else {
+      std::ranges::copy(std::as_bytes(vector), output);
+    }
+    output += vector.size() * GetValueSizeBytes(input.vector_type);
   }
   return writer.FinishFile();
 }

@@ -18,6 +18,8 @@ struct SegmentInput {
   uint32_t shard = 0;
   std::span<const uint64_t> ids;
   MatrixView vectors;
+  // For kFloat16, all `vectors` must fit it exactly (see RoundToFloat16).
+  VectorType vector_type = VectorType::kFloat32;
   const RowTags* tags = nullptr;
   // Required for `ivf`.
   const Quantizer* quantizer = nullptr;

@@ -27,7 +27,8 @@ struct Header {
   uint32_t dimension;
   uint32_t shard;
   uint32_t row_count;
-  std::array<uint32_t, 3> reserved;
+  uint32_t vector_type;
+  std::array<uint32_t, 2> reserved;
 };
 static_assert(sizeof(Header) == 64);
 
@@ -107,6 +108,9 @@ absl::StatusOr<SegmentProperties> ParseProperties(const Header& header) {
   if (header.index_type > static_cast<uint32_t>(IndexType::kIvf)) {
     return MakeDataLoss("the segment has the unknown index type {}", header.index_type);
   }
+  if (header.vector_type > static_cast<uint32_t>(VectorType::kFloat16)) {
+    return MakeDataLoss("the segment has the unknown vector type {}", header.vector_type);
+  }
   if (header.dimension < 1 || header.dimension > kMaxDimension) {
     return MakeDataLoss("the segment's dimension {} is not between 1 and {}", header.dimension,
                         kMaxDimension);
@@ -115,7 +119,8 @@ absl::StatusOr<SegmentProperties> ParseProperties(const Header& header) {
                                       .type = static_cast<IndexType>(header.index_type),
                                       .dimension = header.dimension},
                            .shard = header.shard,
-                           .row_count = header.row_count};
+                           .row_count = header.row_count,
+                           .vector_type = static_cast<VectorType>(header.vector_type)};
 }
 
 // The sections must tile the file, so that a checksum covers every byte.
@@ -161,7 +166,8 @@ absl::StatusOr<SegmentFileWriter> SegmentFileWriter::Create(const SegmentPropert
       .index_type = static_cast<uint32_t>(properties.schema.type),
       .dimension = properties.schema.dimension,
       .shard = properties.shard,
-      .row_count = properties.row_count};
+      .row_count = properties.row_count,
+      .vector_type = static_cast<uint32_t>(properties.vector_type)};
   std::ranges::copy(table, GetMutableTable(writer.buffer_.GetBytes()).begin());
   return writer;
 }
@@ -197,6 +203,10 @@ absl::StatusOr<SegmentFile> SegmentFile::Parse(std::span<const std::byte> bytes)
   LOCKSTEP_ASSIGN_OR_RETURN(file.properties_, ParseProperties(GetHeader(bytes)));
   LOCKSTEP_RETURN_IF_ERROR(ValidateSections(bytes));
   return file;
+}
+
+bool SegmentFile::HasSection(SectionKind kind) const {
+  return std::ranges::count(GetTable(bytes_), kind, &TableEntry::kind) > 0;
 }
 
 absl::StatusOr<std::span<const std::byte>> SegmentFile::GetSectionBytes(

@@ -40,6 +40,7 @@ struct SegmentProperties {
   Schema schema;
   uint32_t shard = 0;
   uint32_t row_count = 0;
+  VectorType vector_type = VectorType::kFloat32;
 };
 
 // The content of a section before it is written.
@@ -92,6 +93,8 @@ class SegmentFile {
   static absl::StatusOr<SegmentFile> Parse(std::span<const std::byte> bytes);
 
   const SegmentProperties& GetProperties() const { return properties_; }
+
+  bool HasSection(SectionKind kind) const;
 
   // Returns a section as an array, which must have `expected_count` elements if that is given.
   template <typename Element>

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "index/kernels/instruction_set.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// Returns the true hits of a valid query with at least one segment, of any index type, by reading
+// the vector of every row that passes its filter. Thread-safe.
+SearchResult ScoreAllRows(const SearchQuery& query, InstructionSet instruction_set);
+
+}  // namespace lockstep::index

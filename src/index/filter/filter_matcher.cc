@@ -1,0 +1,95 @@
+#include "index/filter/filter_matcher.h"
+
+#include <algorithm>
+
+namespace lockstep::index {
+namespace {
+
+// Each term costs a search per FillMasks call, so a clause with more is evaluated once, whole.
+constexpr size_t kMaxLazyTermCount = 8;
+
+// Returns the index of the first element of the ascending `rows` that is at least `row`. The search
+// takes time logarithmic in the distance from `start_index`, if the result is not before it.
+size_t FindFirstRow(std::span<const uint32_t> rows, size_t row, size_t start_index) {
+  size_t begin = start_index > 0 && rows[start_index - 1] >= row ? 0 : start_index;
+  size_t step = 16;
+  for (; begin + step < rows.size() && rows[begin + step] < row; step *= 2) begin += step;
+  const auto range = rows.subspan(begin, std::min(step, rows.size() - begin));
+  return begin + (std::ranges::lower_bound(range, row) - range.begin());
+}
+
+}  // namespace
+
+void FilterMatcher::StartFilter(const FilterIndex& index, const TagFilter* filter) {
+  index_ = &index;
+  max_passing_count_ = index.row_count;
+  terms_.clear();
+  clauses_.clear();
+  merged_bitmaps_.clear();
+  if (filter == nullptr) return;
+  for (const std::string& name : filter->all_of) AddClause({&name, 1}, false);
+  AddClause(filter->any_of, false);
+  AddClause(filter->none_of, true);
+}
+
+void FilterMatcher::AddClause(std::span<const std::string> names, bool is_negated) {
+  if (names.empty() || max_passing_count_ == 0) return;
+  const size_t first_term = terms_.size();
+  size_t next_tag = 0;
+  size_t total_count = 0;
+  size_t max_count = 0;
+  for (const std::string& name : names) {
+    const std::optional<size_t> tag = index_->tags.FindTag(name, next_tag);
+    if (!tag.has_value()) continue;
+    terms_.push_back({index_->tags.GetRows(*tag)});
+    total_count += terms_.back().tagged.row_count;
+    max_count = std::max(max_count, terms_.back().tagged.row_count);
+  }
+  max_passing_count_ =
+      std::min(max_passing_count_, is_negated ? index_->row_count - max_count : total_count);
+  if (terms_.size() - first_term > kMaxLazyTermCount) MergeTerms(first_term);
+  clauses_.push_back({first_term, terms_.size(), is_negated});
+}
+
+void FilterMatcher::MergeTerms(size_t first_term) {
+  std::vector<uint64_t>& bitmap = merged_bitmaps_.emplace_back(GetWordCount(index_->row_count));
+  for (Term& term : std::span(terms_).subspan(first_term)) AddTermMasks(term, 0, bitmap);
+  terms_.resize(first_term);
+  terms_.push_back({.tagged = {.bitmap = bitmap}});
+}
+
+void FilterMatcher::AddTermMasks(Term& term, size_t first_word, std::span<uint64_t> masks) {
+  if (!term.tagged.bitmap.empty()) {
+    const uint64_t* const words = term.tagged.bitmap.data() + first_word;
+    for (size_t i = 0; i < masks.size(); ++i) masks[i] |= words[i];
+    return;
+  }
+  const std::span<const uint32_t> rows = term.tagged.rows;
+  term.cursor = FindFirstRow(rows, 64 * first_word, term.cursor);
+  for (size_t i = term.cursor; i < rows.size() && rows[i] / 64 - first_word < masks.size(); ++i) {
+    masks[rows[i] / 64 - first_word] |= uint64_t{1} << (rows[i] % 64);
+  }
+}
+
+void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) {
+  std::ranges::fill(masks, max_passing_count_ == 0 ? 0 : ~uint64_t{0});
+  if (max_passing_count_ == 0 || masks.empty()) return;
+  if (64 * (first_word + masks.size()) > index_->row_count) {
+    masks.back() = (uint64_t{1} << (index_->row_count % 64)) - 1;
+  }
+  for (const Clause& clause : clauses_) {
+    clause_masks_.assign(masks.size(), 0);
+    for (size_t i = clause.first_term; i < clause.end_term; ++i) {
+      AddTermMasks(terms_[i], first_word, clause_masks_);
+    }
+    const uint64_t inversion = clause.is_negated ? ~uint64_t{0} : 0;
+    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= clause_masks_[i] ^ inversion;
+  }
+}
+
+void FilterMatcher::FillBitmap(std::vector<uint64_t>& bitmap) {
+  bitmap.resize(GetWordCount(index_->row_count));
+  FillMasks(0, bitmap);
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "index/filter/filter_index.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// Returns whether `filter`, which may be null, can reject a row.
+inline bool HasConditions(const TagFilter* filter) {
+  return filter != nullptr &&
+         !(filter->all_of.empty() && filter->any_of.empty() && filter->none_of.empty());
+}
+
+// Evaluates a filter on ranges of rows, in time proportional to the range, so that a scan of a few
+// lists never evaluates a whole segment. Not thread-safe.
+class FilterMatcher {
+ public:
+  // `index` outlives the following calls. `filter` may be null. Many tags are found faster if they
+  // are in ascending order.
+  void StartFilter(const FilterIndex& index, const TagFilter* filter);
+
+  // No more rows than this pass.
+  size_t GetMaxPassingCount() const { return max_passing_count_; }
+
+  // Sets bit i of `masks[j]` if row 64 * (first_word + j) + i passes. The words are inside the
+  // index. Calls in ascending order of `first_word` are the fastest.
+  void FillMasks(size_t first_word, std::span<uint64_t> masks);
+
+  // Makes `bitmap` the masks of all rows.
+  void FillBitmap(std::vector<uint64_t>& bitmap);
+
+ private:
+  struct Term {
+    TaggedRows tagged;
+    // For a row list: the index at which the last search in it ended.
+    size_t cursor = 0;
+  };
+
+  // A row passes if it has a tag of `terms_[first_term, end_term)`, or none of them if negated.
+  struct Clause {
+    size_t first_term;
+    size_t end_term;
+    bool is_negated;
+  };
+
+  void AddClause(std::span<const std::string> names, bool is_negated);
+  // Replaces the terms from `first_term` on with one bitmap of their union.
+  void MergeTerms(size_t first_term);
+  static void AddTermMasks(Term& term, size_t first_word, std::span<uint64_t> masks);
+
+  const FilterIndex* index_ = nullptr;
+  size_t max_passing_count_ = 0;
+  std::vector<Term> terms_;
+  std::vector<Clause> clauses_;
+  std::vector<std::vector<uint64_t>> merged_bitmaps_;
+  std::vector<uint64_t> clause_masks_;
+};
+
+}  // namespace lockstep::index
