@@ -150,7 +150,7 @@ absl::StatusOr<Catalog> BuildCatalog(const CatalogOptions& options) {
     const index::RowTags tags =
         options.has_tags ? MakeTags(shard_rows[shard], vectors) : index::RowTags();
     catalog.segment_bytes[shard] = GetValue(index::BuildSegment(
-        {catalog.schema, shard, shard_rows[shard], vectors, &tags, catalog.quantizer.get()}));
+        {catalog.schema, shard, shard_rows[shard], vectors, {}, &tags, catalog.quantizer.get()}));
   });
   // In order, so that the shards of one node share list directories as they do in its own process.
   for (uint32_t shard = 0; shard < options.shard_count; ++shard) {

@@ -9,6 +9,7 @@
 #include "builder/refresh_check.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
+#include "builder/vector_storage.h"
 #include "common/process.h"
 
 namespace lockstep::builder {
@@ -90,6 +91,7 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                             LoadBuildInput(options.files, base.manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
   builder.manifest.set_name(options.version.name);
+  if (options.version.vector_type) SetVectorType(options.version.vector_type, {}, builder.manifest);
   builder.manifest.set_base_name(base.manifest.name());
   builder.manifest.set_base_manifest_digest(base.blob.digest());
   LOCKSTEP_RETURN_IF_ERROR(

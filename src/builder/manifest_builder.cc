@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "builder/input/vector_file.h"
+#include "builder/vector_storage.h"
 #include "common/parallel.h"
 #include "index/ivf/calibration.h"
 #include "index/ivf/training.h"
@@ -14,6 +15,8 @@ namespace {
 
 // Enough to warm a replica. An ivf version keeps all calibration queries, for its refreshes.
 constexpr size_t kExactSampleQueryCount = 512;
+// The rows that show the precision and the scale of the input.
+constexpr size_t kCheckedRowCount = 256;
 constexpr uint32_t kAnswerK = 10;
 
 absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t query_count,
@@ -101,6 +104,13 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> queries, ChooseSampleQueries(options, input));
   builder.samples.mutable_query_values()->Add(queries.begin(), queries.end());
   builder.samples.set_answer_k(kAnswerK);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::vector<float> sample_values,
+      ReadVectors(input, options.metric, manifest::SelectSample(input.ids, kCheckedRowCount)));
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(index::ValidateCatalogNorms(options.metric, {sample_values, manifest.dimension()}),
+                 input.files.vectors));
+  SetVectorType(options.vector_type, sample_values, manifest);
   if (options.index_type == index::IndexType::kIvf) {
     if (builder.GetQueries().GetRowCount() < kMinCalibrationQueryCount) {
       return absl::InvalidArgumentError(fmt::format(

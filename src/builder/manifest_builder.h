@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "builder/input/build_input.h"
@@ -23,6 +24,8 @@ struct VersionOptions {
   uint32_t shard_count = 48;
   index::Metric metric = index::Metric::kDot;
   index::IndexType index_type = index::IndexType::kExact;
+  // A full version without one never loses precision, and a refresh keeps that of its base.
+  std::optional<index::VectorType> vector_type;
   // Required for ivf. Without it, the sample queries are drawn from the items.
   std::string queries_file;
   double target_recall = 0.95;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "builder/input/tag_file.h"
+#include "builder/vector_storage.h"
 #include "common/page_buffer.h"
 #include "common/parallel.h"
 #include "common/process.h"
@@ -72,10 +73,13 @@ absl::StatusOr<PageBuffer> EncodeSegment(const BuildInput& input, const Manifest
   std::vector<uint64_t> ids(rows.size());
   std::ranges::transform(rows, ids.begin(), [&](uint32_t row) { return input.ids[row]; });
   const index::RowTags tags = input.tags ? SelectRowTags(*input.tags, rows) : index::RowTags{};
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::VectorType vector_type,
+                            RoundToVectorType(builder.manifest, ids, ViewFloats(vectors)));
   return index::BuildSegment({.schema = manifest::GetSchema(builder.manifest),
                               .shard = shard,
                               .ids = ids,
                               .vectors = {ViewFloats(vectors), builder.manifest.dimension()},
+                              .vector_type = vector_type,
                               .tags = &tags,
                               .quantizer = builder.quantizer.get()});
 }

@@ -19,6 +19,7 @@ struct BuildFlags {
   std::optional<uint32_t> shard_count;
   std::optional<std::string> metric;
   std::optional<std::string> index_type;
+  std::optional<std::string> vector_type;
   std::optional<double> target_recall;
 
   std::optional<std::string> base_name;
@@ -93,6 +94,9 @@ absl::Status CompleteVersionOptions(BuildFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(version.metric, index::ParseMetric(flags.metric.value_or("dot")));
   LOCKSTEP_ASSIGN_OR_RETURN(version.index_type,
                             index::ParseIndexType(flags.index_type.value_or("exact")));
+  if (flags.vector_type.has_value()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(version.vector_type, index::ParseVectorType(*flags.vector_type));
+  }
   return absl::OkStatus();
 }
 
@@ -165,6 +169,11 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
       ->check(CLI::IsMember({"dot", "cosine", "l2"}));
   command.add_option("--index", flags.index_type, "Index type (default: exact)")
       ->check(CLI::IsMember({"exact", "ivf"}));
+  command
+      .add_option(
+          "--vector-type", flags.vector_type,
+          "How vectors are stored (default: float16 if that holds them exactly, else float32)")
+      ->check(CLI::IsMember({"float32", "float16"}));
   command.add_option("--queries", flags.options.version.queries_file,
                      "Sample queries for calibration and warming; a refresh uses its base's");
   command.add_option("--recall", flags.target_recall, "Mean recall target of ivf (default: 0.95)")

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/segment.h"
+#include "index/segment/segment.h"
 #include "lockstep/internal/manifest.pb.h"
 
 namespace lockstep::manifest {

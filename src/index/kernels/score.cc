@@ -4,6 +4,8 @@
 #include <cmath>
 #include <cstring>
 
+#include "common/median.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -129,6 +131,29 @@ absl::Status ValidateVector(Metric metric, std::span<const float> vector) {
       "the vector's norm {:g} is above the maximum {:g}; its {} scores could overflow float32",
       std::sqrt(SumProductsInDouble(vector.data(), vector.data(), vector.size())), kMaxNorm,
       GetMetricName(metric)));
+}
+
+absl::Status ValidateQueryVector(Metric metric, std::span<const float> vector) {
+  LOCKSTEP_RETURN_IF_ERROR(ValidateVector(metric, vector));
+  if (metric != Metric::kDot || ComputeScore(metric, vector, vector) >= kMinNorm * kMinNorm) {
+    return absl::OkStatus();
+  }
+  return ValidateCatalogNorms(metric, {vector, static_cast<uint32_t>(vector.size())});
+}
+
+absl::Status ValidateCatalogNorms(Metric metric, MatrixView sample_rows) {
+  std::vector<double> norms;
+  for (size_t row = 0; row < sample_rows.GetRowCount(); ++row) {
+    const float* const values = sample_rows.GetRow(row).data();
+    const double norm = std::sqrt(SumProductsInDouble(values, values, sample_rows.dimension));
+    if (norm > 0) norms.push_back(norm);
+  }
+  if (metric == Metric::kCosine || norms.empty()) return absl::OkStatus();
+  const double median = ComputeMedian(std::move(norms));
+  if (median >= kMinNorm) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "the vector norm {:g} is below the minimum {:g}; {} scores would underflow float32", median,
+      kMinNorm, GetMetricName(metric)));
 }
 
 float ComputeScore(Metric metric, std::span<const float> query, std::span<const float> item) {

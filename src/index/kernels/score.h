@@ -19,6 +19,16 @@ inline constexpr double kMaxNorm = 1e18;
 // Returns INVALID_ARGUMENT if `vector` has a non-finite value, or a norm above kMaxNorm.
 absl::Status ValidateVector(Metric metric, std::span<const float> vector);
 
+// The smallest Euclidean norm of a typical vector. Products of two smaller ones underflow.
+inline constexpr double kMinNorm = 1e-18;
+
+// ValidateVector, and for `dot` INVALID_ARGUMENT if the norm is positive but below kMinNorm.
+absl::Status ValidateQueryVector(Metric metric, std::span<const float> vector);
+
+// Returns INVALID_ARGUMENT if the scores of the valid `sample_rows` would underflow: for `dot` and
+// `l2`, if most of their positive norms are below kMinNorm.
+absl::Status ValidateCatalogNorms(Metric metric, MatrixView sample_rows);
+
 // Returns the dot product, the cosine (0 if either vector is zero), or the negative squared
 // distance of two valid vectors of one dimension.
 float ComputeScore(Metric metric, std::span<const float> query, std::span<const float> item);

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/text.h"
-#include "index/score.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::router {
 namespace {
@@ -36,7 +36,8 @@ absl::Status ValidateQueryVector(const v1::SearchRequest& request, int position)
                        vector.values_size(), index::kMaxDimension);
   }
   // The conditions on values are the same for every metric.
-  if (const absl::Status status = index::ValidateVector(index::Metric::kDot, GetValues(vector));
+  if (const absl::Status status =
+          index::ValidateQueryVector(index::Metric::kDot, GetValues(vector));
       !status.ok()) {
     return MakeInvalid("vectors[{}]: {}", position, status);
   }
