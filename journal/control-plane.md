@@ -54,7 +54,8 @@ After 200 cutovers etcd's database had grown from 1.3 to 7.5 MB, and the control
 The database held 10 s of writes, so its size followed the highest rate of cutovers. Compaction by table count
 removes that dependence. The controller's growth is jemalloc's caches in its 72 threads. `dirty_decay_ms:0`
 alone left 10 of the 12 MB, and `tcache:false` alone 3. The setting is per executable, and routers and nodes
-share this one, so the caches stay. The test compares cutovers 200 and 400.
+share this one, so the caches stay. The controller no longer compacts, because that also discarded the history of
+other applications in a shared etcd; `lockstep etcd` has etcd compact itself every 5 s. The test compares cutovers 200 and 400.
 
 ## What the store adds
 

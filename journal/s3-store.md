@@ -22,11 +22,37 @@ and only shards run in parallel.
 | A conditional write gives 412 if the key exists, and 409 in a race | 412 is `ALREADY_EXISTS`; 409 is repeated |
 | A missing key gives 403 without `s3:ListBucket` | The permission is documented, and 403 is never `NOT_FOUND` |
 
-Two more precautions: the response to `HEAD` has no body to tell a missing key from a missing
-bucket, so `GetObjectInfo` lists one key instead; and since older servers do not honour
-`If-None-Match: *`, a conditional write checks for the key first.
+The response to `HEAD` has no body to tell a missing key from a missing bucket, so `GetObjectInfo` lists
+one key instead.
 
 The client has run against MinIO and a scripted server only, not against Amazon S3.
+
+## Servers that ignore If-None-Match
+
+The first design listed the key before a conditional write. Two builds that reached the write together
+both succeeded, with different content under one name.
+
+| Option | Result |
+|---|---|
+| Read the key back after the write | Rejected: the first writer can read before the second writes |
+| Also send Google's `x-goog-if-generation-match` | Rejected: it covers one vendor, and could be tested only against a mock |
+| Refuse such a server | Safe, but it breaks stores that work with one writer |
+| Always take a claim (write an object, then list) | Safe, but four more requests for each takedown, and a killed controller blocks the next one for a minute |
+| Test the server once per process, and take a claim only if it fails the test | Chosen: one more request per process on a conforming server |
+
+With random backoff alone, two writers whose requests stay in step could withdraw forever, so the lower
+claim key stays and only the higher one withdraws.
+
+## Credentials
+
+`aws-c-auth` implements the whole chain, but Debian 12 does not have it, and a build must work without
+conda-forge. Its default chain also ends at the instance metadata service, which Lockstep must not contact
+unasked. The four sources are a few HTTP requests on libcurl. Role chaining and single sign-on are left to
+`credential_process`; a profile that needs them is refused, because falling through would sign as another
+identity.
+
+Object Lock needs an upload checksum. `x-amz-checksum-sha256` would be free, since the digest exists, but it
+changes the multipart protocol and older servers do not know it. `Content-MD5` works everywhere.
 
 ## Retries
 

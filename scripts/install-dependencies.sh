@@ -3,6 +3,8 @@
 # Programs that are not installed system-wide go to .tools/bin.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+# shellcheck source=scripts/debian_packages.sh
+source scripts/debian_packages.sh
 tools_directory=$PWD/.tools
 mkdir -p "$tools_directory/bin"
 
@@ -30,14 +32,24 @@ install_packages() {
 
 # Takes one program out of a Debian package. Installing the package would start a system service.
 unpack_program() {
-  local package=$1 program=$2 download_directory
-  [[ -x $tools_directory/bin/$program ]] && return
+  local package=$1 program=$2 installed_name=${3:-$2}
+  [[ -x $tools_directory/bin/$installed_name ]] && return
   update_package_index
-  download_directory=$(mktemp -d)
-  (cd "$download_directory" && apt-get -qq download "$package" && dpkg -x ./*.deb content)
-  mv "$download_directory/content/usr/bin/$program" "$tools_directory/bin/"
-  rm -r "$download_directory"
+  run_in_temporary_directory download_program "$package" "$program" "$installed_name"
 }
+
+download_program() {
+  apt-get -qq download "$1"
+  dpkg -x ./*.deb content
+  mv "content/usr/bin/$2" "$tools_directory/bin/$3"
+}
+
+run_in_temporary_directory() (
+  directory=$(mktemp -d)
+  trap 'rm -r "$directory"' EXIT
+  cd "$directory"
+  "$@"
+)
 
 # The conda-forge Python tests the client against current grpcio and protobuf, and reads Parquet.
 install_conda_tools() {
@@ -54,10 +66,11 @@ install_conda_tools() {
 }
 
 install_packages scripts/packages.txt
-unpack_program etcd-server etcd
+[[ -d $tools_directory/etcd-licenses ]] || run_in_temporary_directory download_etcd "$tools_directory"
 if [[ ${1:-} == --tests ]]; then
   install_packages scripts/test-packages.txt
-  unpack_program etcd-client etcdctl
+  # The etcd of release 0.1.0, for the upgrade test.
+  unpack_program etcd-server etcd etcd-3.4
   unpack_program prometheus prometheus
   unpack_program prometheus promtool
   install_conda_tools

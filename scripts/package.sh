@@ -1,14 +1,17 @@
 #!/usr/bin/env bash
-# Packages build/release/lockstep, its libraries and etcd. Run scripts/build.sh first.
+# Packages build/release/lockstep, its libraries, etcd and the Python client.
+# Run scripts/build.sh first.
 #
 # Usage: scripts/package.sh [OUTPUT_DIRECTORY]   (default: dist)
-# Writes the relocatable tree lockstep/, an archive of it, and a Debian package.
+# Writes the relocatable tree lockstep/, an archive of it, a Debian package and a wheel.
 set -euo pipefail
 output_directory=$(realpath -m "${1:-$(dirname "$0")/../dist}")
 cd "$(dirname "$0")/.."
 program=build/release/lockstep
 release=$("$program" -V | cut -d' ' -f2)
 tree=$output_directory/lockstep
+# ldd does not show the code that headers contribute.
+mapfile -t compiled_in_packages < <(grep -e '-dev$' scripts/packages.txt | grep -vE 'benchmark|gmock|gtest')
 
 # The C library stays the host's: it must match the host's loader and name service modules.
 list_libraries() {
@@ -19,16 +22,38 @@ list_library_packages() {
   list_libraries | sed 's|.*/|*/|' | xargs dpkg-query --search | cut -d: -f1 | sort -u
 }
 
+# Debian's copyright files refer to the full texts in /usr/share/common-licenses.
+write_licenses() {
+  local package directory=$tree/share/licenses
+  for package in $(list_library_packages) "${compiled_in_packages[@]}"; do
+    cp -L "/usr/share/doc/$package/copyright" "$directory/$package"
+  done
+  cp -r .tools/etcd-licenses "$directory/etcd"
+  cp -rL /usr/share/common-licenses "$directory/"
+  # The LGPL requires the way to the source of each library.
+  # shellcheck disable=SC2016,SC2046
+  dpkg-query --show -f '${Package}: apt-get source ${source:Package}=${source:Version}\n' \
+    $(list_library_packages) "${compiled_in_packages[@]}" >"$directory/SOURCES"
+}
+
+# Builds from a copy, because setuptools writes into the source directory.
+write_wheel() {
+  local source_directory=$output_directory/wheel-source
+  rm -rf "$source_directory"
+  mkdir "$source_directory"
+  cp -r python/lockstep python/pyproject.toml LICENSE "$source_directory"
+  /usr/bin/python3 -m pip wheel --quiet --no-deps --no-index --no-build-isolation \
+    --wheel-dir "$output_directory" "$source_directory"
+  rm -r "$source_directory"
+}
+
 write_tree() {
-  local package
   rm -rf "$tree"
   mkdir -p "$tree"/{lib,libexec,share/licenses}
   llvm-strip-19 --strip-debug -o "$tree/lockstep" "$program"
-  cp build/release/libexec/etcd "$tree/libexec/"
+  cp .tools/bin/{etcd,etcdctl,etcdutl} "$tree/libexec/"
   list_libraries | xargs install -m 644 -t "$tree/lib"
-  for package in $(list_library_packages); do
-    cp -L "/usr/share/doc/$package/copyright" "$tree/share/licenses/$package"
-  done
+  write_licenses
   # Unlike RUNPATH, RPATH also applies to the libraries' own dependencies.
   # shellcheck disable=SC2016
   patchelf --force-rpath --set-rpath '$ORIGIN/lib' "$tree/lockstep"
@@ -51,3 +76,4 @@ write_debian_package() {
 write_tree
 tar -C "$output_directory" -czf "$output_directory/lockstep-$release-linux-x86_64.tar.gz" lockstep
 write_debian_package
+write_wheel

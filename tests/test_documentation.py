@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import sys
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -41,12 +42,24 @@ def client_source(tmp_path):
     return shutil.copytree(REPOSITORY / "python", tmp_path / "source/python", ignore=ignored)
 
 
-def test_pipeline_runs_on_the_release_archive_and_the_wheel(tmp_path, client_source):
+def assert_licenses_are_complete(release, wheel_path):
+    licenses = release / "share/licenses"
+    texts = [path.read_text(errors="replace") for path in licenses.rglob("*") if path.is_file()]
+    for name in set(re.findall(r"/usr/share/common-licenses/([\w.-]*\w)", "".join(texts))):
+        assert list(licenses.glob(f"common-licenses/{name}*")), name
+    for pattern in ["libcli11*", "libeigen*", "nlohmann*", "etcd/etcd-server", "etcd/*bbolt*"]:
+        assert list(licenses.glob(pattern)), pattern
+    assert any(name.endswith("/LICENSE") for name in zipfile.ZipFile(wheel_path).namelist())
+
+
+def test_pipeline_runs_on_the_release_archive_and_the_wheel(tmp_path):
     distribution = tmp_path / "dist"
     run_program(REPOSITORY / "scripts/package.sh", distribution)
     shutil.unpack_archive(next(distribution.glob("*.tar.gz")), tmp_path / "opt")
-    pip_wheel = [sys.executable, "-m", "pip", "wheel", "--no-deps", *PIP_FLAGS]
-    run_program(*pip_wheel, "--wheel-dir", distribution, client_source)
+    release = tmp_path / "opt/lockstep"
+    assert_licenses_are_complete(release, next(distribution.glob("*.whl")))
+    for program in ["etcdctl", "etcdutl"]:
+        run_program(release / "libexec" / program, "version")
     client_directory = install_client(tmp_path / "venv", next(distribution.glob("*.whl")))
     shutil.rmtree(distribution)
     run_examples("docs/pipeline.md", tmp_path, [tmp_path / "opt/lockstep", client_directory])

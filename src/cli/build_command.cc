@@ -13,7 +13,7 @@ namespace {
 
 struct BuildFlags {
   std::string store_uri;
-  Duration retry_period = std::chrono::minutes(1);
+  Duration retry_period = store::kBatchRetryPeriod;
   builder::BuildOptions options;
   // A refresh has to tell these from their defaults.
   std::optional<uint32_t> shard_count;

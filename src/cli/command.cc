@@ -5,9 +5,12 @@
 #include "absl/strings/ascii.h"
 #include "common/file.h"
 #include "common/units.h"
+#include "manifest/names.h"
 
 namespace lockstep::cli {
 namespace {
+
+constexpr size_t kMaxHostNameBytes = 255;
 
 std::vector<const Command*>& GetRegistry() {
   static std::vector<const Command*> commands;
@@ -107,6 +110,7 @@ void AddServerFlags(CLI::App& command, ServerOptions& options) {
 
 absl::Status CompleteServerOptions(ServerOptions& options) {
   if (options.name.empty()) options.name = boost::asio::ip::host_name();
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("process", options.name, kMaxHostNameBytes));
   if (options.advertise_host.empty()) {
     const bool is_wildcard = options.listen_host == "0.0.0.0" || options.listen_host == "::";
     options.advertise_host = is_wildcard ? boost::asio::ip::host_name() : options.listen_host;

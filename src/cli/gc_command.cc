@@ -10,6 +10,7 @@ namespace {
 
 struct GcFlags {
   std::string store_uri;
+  Duration retry_period = store::kBatchRetryPeriod;
   builder::CollectionOptions options;
 };
 
@@ -28,7 +29,8 @@ absl::StatusOr<builder::ClusterReferences> GetReferences(client::AdminClient& ad
 }
 
 absl::Status RunGc(client::AdminClient& admin, const GcFlags& flags) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store, store::OpenStore(flags.store_uri));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store,
+                            store::OpenStore(flags.store_uri, flags.retry_period));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
                             store::LockStore(*unlocked_store, store::LockRole::kCollector));
   LOCKSTEP_ASSIGN_OR_RETURN(
@@ -48,6 +50,8 @@ CommandRunner ConfigureGc(CLI::App& command) {
   command.add_option("--store", flags->store_uri, "The cluster's store")->required();
   AddDurationFlag(command, "--min-age", flags->options.min_age,
                   "Keep versions that were published more recently");
+  AddDurationFlag(command, "--retry-period", flags->retry_period,
+                  "How long to repeat a failed S3 request");
   command.add_option("--keep", flags->options.kept_versions, "Further versions to keep");
   command.add_flag("--dry-run", flags->options.dry_run, "Only print what would be deleted");
   command.add_flag("--ignore-other-clusters", flags->options.ignore_other_clusters,

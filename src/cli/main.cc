@@ -1,14 +1,16 @@
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
+#include <oneapi/tbb/global_control.h>
 #include <sys/resource.h>
 #include <sysexits.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <map>
+#include <regex>
 
 #include "cli/command.h"
 #include "cli/flag_sources.h"
+#include "common/logging.h"
+#include "common/process.h"
 
 // jemalloc reads this symbol. Without a background thread it never returns the memory of threads
 // that have ended.
@@ -19,10 +21,27 @@ namespace {
 
 constexpr int kUsageExitStatus = 2;
 
+// For a Service named lockstep-grpc, Kubernetes sets LOCKSTEP_GRPC_PORT=tcp://HOST:PORT in every
+// pod of the namespace. Such a variable is not a value for the flag of that name.
+void RemoveKubernetesServiceVariables() {
+  const std::regex service_variable(R"((LOCKSTEP_\w*PORT)=(tcp|udp|sctp)://)");
+  std::vector<std::string> names;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    std::cmatch match;
+    if (std::regex_search(*variable, match, service_variable,
+                          std::regex_constants::match_continuous)) {
+      names.push_back(match[1]);
+    }
+  }
+  for (const std::string& name : names) unsetenv(name.c_str());
+}
+
 void ConfigureProcess() {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("lockstep"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
-  spdlog::cfg::load_env_levels();
+  ConfigureLogging();
+  RemoveKubernetesServiceVariables();
+  // By itself, TBB follows the affinity mask but not a CPU quota.
+  static const tbb::global_control parallelism(tbb::global_control::max_allowed_parallelism,
+                                               GetAvailableCoreCount());
   std::signal(SIGPIPE, SIG_IGN);
   // A router holds one connection per node and thread, which passes the usual soft limit of 1,024.
   rlimit descriptor_limit{};

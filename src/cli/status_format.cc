@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/time/time.h"
+#include "common/logging.h"
 #include "common/units.h"
 #include "net/enum_names.h"
 
@@ -51,10 +52,11 @@ nlohmann::ordered_json ConvertValue(const Message& message, const FieldDescripto
 }
 
 // Aligns the columns. Every row has the same number of cells.
-std::string FormatTable(const Table& rows) {
+std::string FormatTable(Table rows) {
   std::vector<size_t> widths(rows.front().size());
-  for (const auto& row : rows) {
+  for (auto& row : rows) {
     for (size_t column = 0; column < row.size(); ++column) {
+      row[column] = EscapeControlCharacters(row[column]);
       widths[column] = std::max(widths[column], row[column].size());
     }
   }

@@ -101,8 +101,6 @@ TEST_F(MemberTest, ConditionalWritesAndLeasesFollowTheContract) {
   EXPECT_TRUE(absl::IsNotFound(etcd_.RenewLease(lease_id)));
   EXPECT_TRUE(absl::IsNotFound(etcd_.PutIf({}, entry).status()));
   EXPECT_OK(etcd_.RevokeLease(lease_id));
-  EXPECT_OK(etcd_.CompactHistory(*revision));
-  EXPECT_OK(etcd_.CompactHistory(*revision));
 }
 
 // Two unrelated etcd servers stand for two members, so that a value shows which one was read.

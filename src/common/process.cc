@@ -10,26 +10,13 @@
 #include <boost/asio/signal_set.hpp>
 #include <cmath>
 #include <condition_variable>
-#include <filesystem>
 #include <fstream>
 #include <thread>
-#include <vector>
+
+#include "common/cgroup.h"
 
 namespace lockstep {
 namespace {
-
-// Returns the cgroup v2 directory of this process and its ancestors, whose limits all apply.
-std::vector<std::filesystem::path> ListCgroupDirectories() {
-  std::vector<std::filesystem::path> directories = {"/sys/fs/cgroup"};
-  std::ifstream membership("/proc/self/cgroup");
-  for (std::string line; std::getline(membership, line);) {
-    if (!line.starts_with("0::/")) continue;
-    for (const auto& name : std::filesystem::path(line.substr(4))) {
-      directories.push_back(directories.back() / name);
-    }
-  }
-  return directories;
-}
 
 Duration ReadClock(clockid_t clock) {
   timespec time{};
@@ -64,25 +51,14 @@ struct ShutdownListener {
 uint32_t GetAvailableCoreCount() {
   cpu_set_t mask;
   sched_getaffinity(0, sizeof(mask), &mask);
-  double core_count = CPU_COUNT(&mask);
-  for (const auto& directory : ListCgroupDirectories()) {
-    double quota = 0;
-    double period = 0;
-    if (std::ifstream(directory / "cpu.max") >> quota >> period) {
-      core_count = std::min(core_count, std::ceil(quota / period));
-    }
-  }
-  return static_cast<uint32_t>(core_count);
+  const double core_count = CPU_COUNT(&mask);
+  return static_cast<uint32_t>(
+      std::min(core_count, std::ceil(ReadCgroupCoreLimit().value_or(core_count))));
 }
 
 uint64_t GetAvailableMemoryBytes() {
-  uint64_t size_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  for (const auto& directory : ListCgroupDirectories()) {
-    if (uint64_t limit = 0; std::ifstream(directory / "memory.max") >> limit) {
-      size_bytes = std::min(size_bytes, limit);
-    }
-  }
-  return size_bytes;
+  const uint64_t size_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return std::min(size_bytes, ReadCgroupMemoryLimit().value_or(size_bytes));
 }
 
 uint64_t GetResidentSetBytes() {

@@ -2,7 +2,7 @@
 
 #include "common/digest.h"
 #include "store/directory_store.h"
-#include "store/s3_store.h"
+#include "store/s3/s3_store.h"
 
 namespace lockstep::store {
 

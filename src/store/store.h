@@ -23,6 +23,8 @@ inline constexpr std::string_view kBlobPrefix = "blobs/";
 inline constexpr std::string_view kControlPrefix = "control/";
 // Short, because servers have other sources and their own retry loops.
 inline constexpr Duration kDefaultRetryPeriod = std::chrono::seconds(2);
+// For `build` and `gc`, which have minutes of work to lose.
+inline constexpr Duration kBatchRetryPeriod = std::chrono::minutes(1);
 
 // The part of the range beyond the end of the object is ignored.
 struct ByteRange {

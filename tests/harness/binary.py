@@ -38,9 +38,12 @@ def format_flags(flags):
 
 
 def make_environment(variables=None):
-    """Returns the environment without the caller's LOCKSTEP_* settings, plus variables."""
-    inherited = {key: value for key, value in os.environ.items() if not key.startswith("LOCKSTEP_")}
-    return inherited | (variables or {})
+    """Returns the environment without the caller's LOCKSTEP_* and AWS settings, plus variables."""
+    inherited = {
+        key: value for key, value in os.environ.items() if not key.startswith(("LOCKSTEP_", "AWS_"))
+    }
+    shared_files = {"AWS_CONFIG_FILE": os.devnull, "AWS_SHARED_CREDENTIALS_FILE": os.devnull}
+    return inherited | shared_files | (variables or {})
 
 
 def start_lockstep(*arguments, environment=None, **popen_options):

@@ -18,4 +18,5 @@ def restore_etcd_member(member, snapshot_path):
     """Writes the data directory, which must be absent, of a stopped member."""
     names = ["name", "data-dir", "initial-cluster", "initial-advertise-peer-urls"]
     flags = [get_flag(member, name) for name in names]
-    run_etcdctl(member, "snapshot", "restore", snapshot_path, *flags)
+    argv = [find_tool("etcdutl"), "snapshot", "restore", snapshot_path, *flags]
+    subprocess.run(argv, capture_output=True, check=True, timeout=60)

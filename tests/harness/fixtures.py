@@ -8,6 +8,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.credentials import Credentials
+from harness.mock_s3 import MockS3
 from harness.servers import run_minio
 from harness.store import Store
 
@@ -59,6 +60,12 @@ def s3_store(tmp_path):
     """A Store on a MinIO server of its own."""
     with run_minio(tmp_path / "minio") as minio_store:
         yield minio_store
+
+
+@pytest.fixture
+def mock_s3():
+    with MockS3() as server:
+        yield server
 
 
 @pytest.fixture(scope="session")

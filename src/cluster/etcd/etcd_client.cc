@@ -22,6 +22,7 @@ constexpr Duration kProgressInterval = 500ms;
 constexpr Duration kWatchSilenceTimeout = 2s;
 constexpr Duration kRelistDelay = 100ms;
 constexpr Duration kFailbackInterval = 10s;
+constexpr Duration kRefusalLogInterval = 10s;
 
 // Makes a member that has lost its leader fail the call, and end a watch, instead of waiting.
 void RequireLeader(grpc::ClientContext& context) { context.AddMetadata("hasleader", "true"); }
@@ -44,6 +45,15 @@ bool IsDecided(const grpc::Status& status) {
   return status.ok() || status.error_code() == grpc::StatusCode::NOT_FOUND ||
          status.error_code() == grpc::StatusCode::INVALID_ARGUMENT ||
          status.error_code() == grpc::StatusCode::OUT_OF_RANGE;
+}
+
+// Callers treat the error as an outage and retry silently, but only an operator can free etcd's
+// space.
+void LogRefusal(const grpc::Status& status) {
+  static std::atomic<TimePoint> next_log_time = TimePoint::min();
+  if (Clock::now() < next_log_time.load()) return;
+  next_log_time = Clock::now() + kRefusalLogInterval;
+  spdlog::error("etcd refuses a request: {}", status.error_message());
 }
 
 size_t ChooseMember(EtcdPriority priority, size_t member_count) {
@@ -98,6 +108,7 @@ struct EtcdClient::Endpoint {
   etcd::KV::Stub keys{channel};
   etcd::Lease::Stub leases{channel};
   etcd::Watch::Stub watches{channel};
+  etcd::Maintenance::Stub maintenance{channel};
 };
 
 EtcdClient::EtcdClient(const std::vector<std::string>& endpoints, const Security& security,
@@ -127,6 +138,7 @@ absl::Status EtcdClient::CallAnyMember(const Call& call) {
       current_index_ = index;
       return AddContext(FromGrpcStatus(status), "etcd");
     }
+    if (status.error_code() == grpc::StatusCode::RESOURCE_EXHAUSTED) LogRefusal(status);
     errors.push_back(fmt::format("{}: {}", endpoints_[index]->address, status.error_message()));
   }
   GetCounter("lockstep_etcd_failed_calls_total", "Calls that no etcd member answered.").Increment();
@@ -210,15 +222,18 @@ absl::Status EtcdClient::RevokeLease(int64_t lease_id) {
   return absl::IsNotFound(status) ? absl::OkStatus() : status;
 }
 
-absl::Status EtcdClient::CompactHistory(int64_t revision) {
-  etcd::CompactionRequest request;
-  request.set_revision(revision);
-  etcd::CompactionResponse response;
-  const absl::Status status = CallAnyMember([&](Endpoint& endpoint, grpc::ClientContext& context) {
-    return endpoint.keys.Compact(&context, request, &response);
-  });
-  // OUT_OF_RANGE: the revision is already compacted, or etcd was restored to an older one.
-  return absl::IsOutOfRange(status) ? absl::OkStatus() : status;
+std::vector<EtcdMemberStatus> EtcdClient::CheckMembers() {
+  std::vector<EtcdMemberStatus> members;
+  for (const std::unique_ptr<Endpoint>& endpoint : endpoints_) {
+    grpc::ClientContext context;
+    PrepareCall(context, kCallTimeout);
+    etcd::StatusResponse response;
+    const bool has_answered = endpoint->maintenance.Status(&context, {}, &response).ok();
+    members.push_back({endpoint->address, has_answered
+                                              ? fmt::to_string(fmt::join(response.errors(), "; "))
+                                              : "no answer"});
+  }
+  return members;
 }
 
 bool EtcdClient::IsPreferredMemberAvailable() {

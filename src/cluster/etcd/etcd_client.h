@@ -36,6 +36,12 @@ struct EtcdCondition {
   int64_t revision = 0;
 };
 
+struct EtcdMemberStatus {
+  std::string address;
+  // Empty if the member answers, follows a leader and has no alarm.
+  std::string error;
+};
+
 // etcd sends each table to its watchers in no particular order, which takes about 100 ms for 1,000
 // nodes. So one member, the first by address, can serve only the processes that an activation waits
 // for (journal/control-plane.md).
@@ -69,8 +75,9 @@ class EtcdClient {
   absl::Status RenewLease(int64_t lease_id);
   // Deletes the lease's keys. Succeeds if the lease has already expired.
   absl::Status RevokeLease(int64_t lease_id);
-  // Discards the history before `revision`.
-  absl::Status CompactHistory(int64_t revision);
+
+  // Asks each member for its status, and returns them in the order of their addresses.
+  std::vector<EtcdMemberStatus> CheckMembers();
 
   // Calls `on_listing` with all keys under `prefix`, then `on_change` for each later change, in
   // order and on the calling thread. After any break of the stream it lists again. Returns when

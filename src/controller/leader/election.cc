@@ -21,9 +21,10 @@ Election::Election(cluster::EtcdClient& etcd, const EtcdMirror& mirror, std::str
       thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
 
 bool Election::IsElected(const cluster::EtcdEntry& leader) const {
-  return leader.revision != 0 && leader.lease_id == lease_id_ &&
-         Clock::now() < lease_deadline_.load();
+  return leader.revision != 0 && leader.lease_id == lease_id_ && HasLease();
 }
+
+bool Election::HasLease() const { return Clock::now() < lease_deadline_.load(); }
 
 void Election::RunLoop(const std::stop_token& stop_token) {
   SetThreadName("election");

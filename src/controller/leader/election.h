@@ -18,6 +18,8 @@ class Election {
 
   // Returns whether `leader`, the entry of the leader key, is under this controller's valid lease.
   bool IsElected(const cluster::EtcdEntry& leader) const;
+  // Returns whether etcd has renewed this controller's lease within its time to live.
+  bool HasLease() const;
 
  private:
   void RunLoop(const std::stop_token& stop_token);

@@ -18,9 +18,6 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kMirrorTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 5s;
-// The history of etcd is compacted after this time or this many tables, whichever comes first.
-constexpr Duration kCompactionInterval = 5s;
-constexpr uint32_t kTablesPerCompaction = 32;
 
 int64_t GetWallTimeMs() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
@@ -95,7 +92,6 @@ void Leader::RunLoop(const std::stop_token& stop_token) {
     const absl::Status status = RunStep();
     if (!status.ok() && status != last_status) spdlog::info("{}", status);
     last_status = status;
-    if (status.ok()) CompactHistory();
     // Reports of a large cluster arrive continuously. The pause batches them and admits commands.
     SleepFor(std::min(GetThreadCpuTime() - start_cpu_time, kTickInterval), stop_token);
     SleepFor(write_pacer_.GetDelay(Clock::now()), stop_token);
@@ -114,19 +110,13 @@ absl::Status Leader::RunStep() {
   return FinishStep(std::move(step), std::move(decision));
 }
 
-// Keeps the history since the compaction before, so that watchers that lag less keep their streams.
-void Leader::CompactHistory() {
-  if (Clock::now() < compaction_time_ && uncompacted_table_count_ < kTablesPerCompaction) return;
-  uncompacted_table_count_ = 0;
-  compaction_time_ = Clock::now() + kCompactionInterval;
-  const int64_t revision = std::exchange(compaction_revision_, mirror_.GetRevision());
-  if (revision == 0) return;
-  if (const absl::Status status = etcd_.CompactHistory(revision); !status.ok()) {
-    spdlog::warn("cannot compact the history of etcd: {}", status);
-  }
-}
-
 absl::Status Leader::MakeStandbyError() const {
+  // Without a quorum, the mirror keeps the last leader although that may be dead.
+  if (!election_.HasLease()) {
+    return absl::UnavailableError(fmt::format(
+        "controller {} knows no leader: it cannot renew a lease, so etcd may have no quorum",
+        server_.name));
+  }
   const std::string leader = mirror_.GetLeader().value;
   return absl::UnavailableError(
       leader.empty() || leader == server_.name
@@ -224,7 +214,6 @@ absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTa
     return absl::UnavailableError(fmt::format("cannot write the table: {}", revision.status()));
   }
   term_->written_revision = *revision;
-  ++uncompacted_table_count_;
   write_pacer_.RecordWrite(table.ByteSizeLong(), table.nodes_size() + view.router_lease_ids.size(),
                            Clock::now());
   return absl::OkStatus();

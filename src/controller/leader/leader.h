@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -71,7 +70,6 @@ class Leader {
 
   void RunLoop(const std::stop_token& stop_token);
   absl::Status RunStep();
-  void CompactHistory();
   absl::Status MakeStandbyError() const;
 
   // These require `step_mutex_`.
@@ -97,10 +95,6 @@ class Leader {
   LeaderStatePointer state_;
 
   WritePacer write_pacer_;
-  std::atomic<uint32_t> uncompacted_table_count_ = 0;
-  // Used by `thread_` only.
-  TimePoint compaction_time_;
-  int64_t compaction_revision_ = 0;
   std::jthread thread_;
 };
 

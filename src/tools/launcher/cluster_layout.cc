@@ -64,9 +64,6 @@ Arguments MakeEtcdArgv(const ClusterOptions& options, const SecretPaths& secrets
       FormatFlag("initial-advertise-peer-urls", GetEtcdPeerUrl(spec, secrets)),
       FormatFlag("initial-cluster", absl::StrJoin(members, ",")),
       FormatFlag("initial-cluster-token", options.directory.string()),
-      // Only the newest value of a key is read, and every entry holds a whole table or report.
-      "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=1m",
       "--snapshot-count=1000",
       // A member that returns from a pause does not depose the leader.
       "--pre-vote",

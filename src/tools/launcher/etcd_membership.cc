@@ -235,6 +235,13 @@ absl::Status ExecuteEtcdMember(const fs::path& etcd_binary, std::vector<std::str
     unsetenv("ETCD_INITIAL_CLUSTER_STATE");
     arguments.push_back("--initial-cluster-state=" + state);
   }
+  // Lockstep reads only the newest value of a key, and every revision holds a whole table or
+  // report. A later flag overrides these.
+  if (FindSetting(arguments, "auto-compaction-mode").empty() &&
+      FindSetting(arguments, "auto-compaction-retention").empty()) {
+    arguments.insert(arguments.begin(),
+                     {"--auto-compaction-mode=periodic", "--auto-compaction-retention=5s"});
+  }
   arguments.insert(arguments.begin(), etcd_binary.string());
   std::vector<char*> argv(arguments.size() + 1);
   std::ranges::transform(arguments, argv.begin(), [](std::string& text) { return text.data(); });

@@ -26,6 +26,7 @@ absl::StatusOr<std::filesystem::path> FindEtcdBinary(const std::filesystem::path
 // log first waits until one of these holds:
 // - A quorum has removed it and added it under a new id. It then joins that cluster.
 // - Every other member waits here too. Together they start a new cluster.
+// Unless compaction is configured, the member keeps about 5 s of history.
 // The settings are read from --NAME=VALUE in `arguments`, or else from etcd's ETCD_* variables.
 absl::Status ExecuteEtcdMember(const std::filesystem::path& etcd_binary,
                                std::vector<std::string> arguments);

@@ -2,34 +2,20 @@
 
 #pragma once
 
-#include <curl/curl.h>
-
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "common/status.h"
 #include "common/time.h"
+#include "store/s3/curl_objects.h"
+#include "store/s3/s3_config.h"
 #include "store/store.h"
 
 namespace lockstep::store {
-
-struct S3Config {
-  // Such as https://s3.us-east-1.amazonaws.com. The bucket is part of the path.
-  std::string endpoint_url;
-  std::string region;
-  std::string access_key_id;
-  std::string secret_access_key;
-  // Both are optional.
-  std::string session_token;
-  std::string ca_bundle_path;
-};
-
-// Reads the AWS_* variables. Fails if they hold no credentials.
-absl::StatusOr<S3Config> ReadS3ConfigFromEnvironment();
 
 struct S3Request {
   std::string method;
@@ -49,6 +35,10 @@ struct S3Response {
   // Set, like `http_status`, before the first call of the consumer.
   std::string etag;
   std::string body;
+  // The Code of an error document.
+  std::string error_code;
+  // Set if the server names the region of the bucket.
+  std::string bucket_region;
 };
 
 // Keeps connections open between requests. Thread-safe.
@@ -62,18 +52,20 @@ class S3Client {
   absl::Status SendRequest(const S3Request& request, S3Response& response);
 
  private:
-  using Handle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
-
-  Handle AcquireHandle();
-  void ConfigureHandle(CURL* handle, const S3Request& request) const;
+  absl::Status SendSignedRequest(const S3Request& request, const Credentials& credentials,
+                                 S3Response& response);
+  CurlHandle AcquireHandle();
+  void ConfigureHandle(CURL* handle, const S3Request& request,
+                       const Credentials& credentials) const;
   std::string FormatUrl(const S3Request& request) const;
 
   const S3Config config_;
   const std::string bucket_;
   const Duration stall_timeout_;
+  CredentialCache credential_cache_;
 
-  std::mutex mutex_;
-  std::vector<Handle> idle_handles_;
+  absl::Mutex mutex_;
+  std::vector<CurlHandle> idle_handles_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::store

@@ -7,7 +7,7 @@
 
 #include "common/status.h"
 #include "common/time.h"
-#include "store/s3_client.h"
+#include "store/s3/s3_client.h"
 #include "store/store.h"
 
 namespace lockstep::store {

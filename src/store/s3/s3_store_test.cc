@@ -1,6 +1,6 @@
 // Faults that a real server cannot produce on demand. tests/test_s3.py runs against MinIO.
 
-#include "store/s3_store.h"
+#include "store/s3/s3_store.h"
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
@@ -56,9 +56,11 @@ class S3StoreTest : public ::testing::Test {
     responses_ = std::move(responses);
     AcceptConnection();
     server_ = std::async(std::launch::async, [this] { context_.run(); });
-    store_ = OpenS3Store("s3://bucket/prefix", {.config = {url, "region", "key", "secret", "token"},
-                                                .retry_period = std::chrono::seconds(2),
-                                                .part_bytes = 4})
+    store_ = OpenS3Store(
+                 "s3://bucket/prefix",
+                 {.config = {url, "region", [] { return Credentials{"key", "secret", "token"}; }},
+                  .retry_period = std::chrono::seconds(2),
+                  .part_bytes = 4})
                  .value();
     return *store_;
   }
@@ -143,7 +145,8 @@ TEST_F(S3StoreTest, FollowsPagesIncludingEmptyOnes) {
 }
 
 TEST_F(S3StoreTest, ConditionalPutIsRepeatedAfterAConflict) {
-  Store& store = StartServer({FormatPage("", ""), FormatError(409, "ConditionalRequestConflict"),
+  Store& store = StartServer({FormatError(412, "PreconditionFailed"),
+                              FormatError(409, "ConditionalRequestConflict"),
                               FormatError(412, "PreconditionFailed")});
   EXPECT_THAT(store.PutObject("key", "abc", PutMode::kIfAbsent),
               HasError(StatusCode::kAlreadyExists, "412"));

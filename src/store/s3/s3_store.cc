@@ -1,8 +1,9 @@
-#include "store/s3_store.h"
+#include "store/s3/s3_store.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 #include <optional>
 #include <pugixml.hpp>
 #include <span>
@@ -12,7 +13,9 @@
 #include "absl/random/random.h"
 #include "absl/strings/str_split.h"
 #include "absl/time/time.h"
+#include "common/backoff.h"
 #include "common/metrics.h"
+#include "store/s3/write_claim.h"
 
 namespace lockstep::store {
 namespace {
@@ -22,6 +25,8 @@ constexpr size_t kMaxPageKeyCount = 1000;
 constexpr Duration kMinStallTimeout = std::chrono::seconds(10);
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(5);
+// An empty object on which a writer tests whether the server honours If-None-Match.
+constexpr const char* kPreconditionProbeKey = "precondition-probe";
 
 // Exponential backoff with jitter, for `period` after the first failure.
 class RetrySchedule {
@@ -32,18 +37,18 @@ class RetrySchedule {
   bool WaitForRetry(const absl::Status& status) {
     if (!absl::IsUnavailable(status)) return false;
     if (!deadline_.has_value()) deadline_ = Clock::now() + period_;
-    if (Clock::now() + delay_ > *deadline_) return false;
+    const Duration delay = backoff_.TakeDelay();
+    if (Clock::now() + delay > *deadline_) return false;
     GetCounter("lockstep_store_retries_total", "S3 requests repeated after a transient error")
         .Increment();
     spdlog::warn("retrying: {}", status);
-    std::this_thread::sleep_for(delay_ * absl::Uniform(absl::BitGen(), 0.5, 1.0));
-    delay_ = std::min(2 * delay_, kMaxRetryDelay);
+    std::this_thread::sleep_for(delay * absl::Uniform(absl::BitGen(), 0.5, 1.0));
     return true;
   }
 
  private:
   Duration period_;
-  Duration delay_ = kFirstRetryDelay;
+  Backoff backoff_{kFirstRetryDelay, kMaxRetryDelay};
   std::optional<TimePoint> deadline_;
 };
 
@@ -52,11 +57,6 @@ absl::StatusOr<pugi::xml_node> ParseXml(const S3Response& response, const char* 
   const bool parsed = document.load_buffer(response.body.data(), response.body.size());
   if (parsed && !document.child(root_name).empty()) return document.child(root_name);
   return absl::UnavailableError(fmt::format("the S3 server's response is not a {}", root_name));
-}
-
-std::vector<std::string> GetPutHeaders(PutMode mode) {
-  if (mode == PutMode::kIfAbsent) return {"If-None-Match: *"};
-  return {};
 }
 
 class S3Store final : public Store {
@@ -113,23 +113,17 @@ class S3Store final : public Store {
   }
 
   absl::Status PutObject(const std::string& key, std::string_view bytes, PutMode mode) override {
-    // Some servers ignore If-None-Match. With them, only simultaneous writers can overwrite.
     if (mode == PutMode::kIfAbsent) {
-      absl::Status status = GetObjectInfo(key).status();
-      if (status.ok()) return absl::AlreadyExistsError(fmt::format("{} exists in {}", key, uri_));
-      if (!absl::IsNotFound(status)) return status;
+      LOCKSTEP_ASSIGN_OR_RETURN(const bool has_preconditions, HasPreconditions());
+      return has_preconditions ? SendConditionalPut(key, bytes) : PutUnderClaim(key, bytes);
     }
     if (bytes.size() <= part_bytes_) {
-      return SendWithRetries({.method = "PUT",
-                              .key = prefix_ + key,
-                              .headers = GetPutHeaders(mode),
-                              .body = bytes})
-          .status();
+      return SendWithRetries({.method = "PUT", .key = prefix_ + key, .body = bytes}).status();
     }
     // A completion that failed, or whose response was lost, may have ended the upload.
     RetrySchedule schedule(retry_period_);
     while (true) {
-      absl::Status status = PutMultipartObject(prefix_ + key, bytes, mode);
+      absl::Status status = PutMultipartObject(prefix_ + key, bytes);
       if (!schedule.WaitForRetry(status)) return status;
     }
   }
@@ -168,7 +162,50 @@ class S3Store final : public Store {
     }
   }
 
-  absl::Status PutMultipartObject(const std::string& key, std::string_view bytes, PutMode mode) {
+  // One request, of up to 5 GiB: servers honour the header on fewer multipart uploads.
+  absl::Status SendConditionalPut(const std::string& key, std::string_view bytes) {
+    return SendWithRetries({.method = "PUT",
+                            .key = prefix_ + key,
+                            .headers = {"If-None-Match: *"},
+                            .body = bytes})
+        .status();
+  }
+
+  // Returns whether the server refuses a conditional write of an existing key. One that ignores the
+  // header reports nothing, so only a test reveals it.
+  absl::StatusOr<bool> HasPreconditions() {
+    for (int attempt = 0; attempt < 2 && !has_preconditions_; ++attempt) {
+      const absl::Status status = SendConditionalPut(kPreconditionProbeKey, "");
+      if (absl::IsUnimplemented(status)) break;
+      if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+      if (!status.ok()) has_preconditions_ = true;
+    }
+    return has_preconditions_.load();
+  }
+
+  absl::Status PutUnderClaim(const std::string& key, std::string_view bytes) {
+    WriteClaim claim(*this, key);
+    bool is_write_pending = false;
+    const auto put_once = [&]() -> absl::Status {
+      LOCKSTEP_RETURN_IF_ERROR(claim.AcquireClaim());
+      absl::Status status = GetObjectInfo(key).status();
+      if (status.ok()) return absl::AlreadyExistsError(fmt::format("{} exists in {}", key, uri_));
+      if (!absl::IsNotFound(status)) return status;
+      LOCKSTEP_RETURN_IF_ERROR(claim.CheckHeld());
+      S3Response response;
+      status =
+          client_.SendRequest({.method = "PUT", .key = prefix_ + key, .body = bytes}, response);
+      is_write_pending = absl::IsUnavailable(status);
+      return status;
+    };
+    RetrySchedule schedule(retry_period_);
+    absl::Status status = put_once();
+    while (schedule.WaitForRetry(status)) status = put_once();
+    if (!is_write_pending || absl::IsAlreadyExists(status)) claim.ReleaseClaim();
+    return status;
+  }
+
+  absl::Status PutMultipartObject(const std::string& key, std::string_view bytes) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         S3Response response,
         SendWithRetries({.method = "POST", .key = key, .query = {{"uploads", ""}}}));
@@ -176,7 +213,7 @@ class S3Store final : public Store {
     LOCKSTEP_ASSIGN_OR_RETURN(const pugi::xml_node result,
                               ParseXml(response, "InitiateMultipartUploadResult", document));
     const std::string upload_id = result.child_value("UploadId");
-    absl::Status status = UploadParts(key, upload_id, bytes, mode);
+    absl::Status status = UploadParts(key, upload_id, bytes);
     if (!status.ok()) {
       // The bucket's lifecycle rule has to remove the parts if this fails too.
       client_
@@ -188,7 +225,7 @@ class S3Store final : public Store {
   }
 
   absl::Status UploadParts(const std::string& key, const std::string& upload_id,
-                           std::string_view bytes, PutMode mode) {
+                           std::string_view bytes) {
     const size_t part_bytes = std::max(part_bytes_, bytes.size() / kMaxPartCount + 1);
     pugi::xml_document document;
     pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
@@ -207,12 +244,9 @@ class S3Store final : public Store {
     std::ostringstream body;
     document.save(body, "", pugi::format_raw);
     S3Response response;
-    LOCKSTEP_RETURN_IF_ERROR(client_.SendRequest({.method = "POST",
-                                                  .key = key,
-                                                  .query = {{"uploadId", upload_id}},
-                                                  .headers = GetPutHeaders(mode),
-                                                  .body = body.view()},
-                                                 response));
+    LOCKSTEP_RETURN_IF_ERROR(client_.SendRequest(
+        {.method = "POST", .key = key, .query = {{"uploadId", upload_id}}, .body = body.view()},
+        response));
     return ParseXml(response, "CompleteMultipartUploadResult", document).status();
   }
 
@@ -230,6 +264,8 @@ class S3Store final : public Store {
       LOCKSTEP_ASSIGN_OR_RETURN(const pugi::xml_node page,
                                 ParseXml(response, "ListBucketResult", document));
       for (const pugi::xml_node entry : page.children("Contents")) {
+        // Consoles and file system gateways represent a directory by such an object.
+        if (std::string_view(entry.child_value("Key")).ends_with('/')) continue;
         LOCKSTEP_ASSIGN_OR_RETURN(objects.emplace_back(), ParseListEntry(entry));
       }
       if (!page.child("IsTruncated").text().as_bool()) break;
@@ -259,6 +295,7 @@ class S3Store final : public Store {
   const Duration retry_period_;
   const size_t part_bytes_;
   S3Client client_;
+  std::atomic<bool> has_preconditions_ = false;
 };
 
 }  // namespace

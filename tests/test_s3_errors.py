@@ -1,0 +1,106 @@
+"""Documented responses and known deviations of S3 servers, from a mock."""
+
+import base64
+import contextlib
+import hashlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from harness import make_catalog
+from harness.mock_s3 import make_error
+
+
+def ignore_precondition(request):
+    del request.headers["If-None-Match"]
+
+
+def refuse_precondition(request):
+    return "If-None-Match" in request.headers and make_error(501, "NotImplemented")
+
+
+@pytest.mark.parametrize("deviation", [ignore_precondition, refuse_precondition])
+def test_one_of_two_builds_publishes_a_name_without_preconditions(mock_s3, deviation):
+    # Holds each write of the name until the other build writes it too, or has had time to.
+    barrier = threading.Barrier(2, timeout=2)
+
+    def intercept_request(request):
+        if request.method == "PUT" and request.path.startswith("/bucket/versions/"):
+            with contextlib.suppress(threading.BrokenBarrierError):
+                barrier.wait()
+        return deviation(request)
+
+    def run_build(seed):
+        return store.run_build("v1", make_catalog(100, seed=seed), expected_status=None)
+
+    mock_s3.intercept_request = intercept_request
+    store = mock_s3.make_store()
+    with ThreadPoolExecutor() as executor:
+        results = list(executor.map(run_build, [0, 1]))
+    assert sorted(result.returncode for result in results) == [0, 1]
+    assert "already exists" in results[0].stderr + results[1].stderr
+    # The stored content is that of the build that succeeded.
+    assert [run_build(seed).returncode for seed in (0, 1)] == [item.returncode for item in results]
+    assert not [key for key in mock_s3.objects if key.startswith("claims/")]
+
+
+def test_claim_of_a_killed_build_blocks_a_name_until_it_expires(mock_s3):
+    mock_s3.intercept_request = ignore_precondition
+    store, claim_key = mock_s3.make_store(), "claims/versions/v1.json/0"
+    mock_s3.put_object(claim_key, b"")
+    result = store.run_build("v1", make_catalog(100), retry_period="200ms", expected_status=1)
+    assert f"another writer holds {claim_key}" in result.stderr
+    mock_s3.objects[claim_key] = (b"", datetime.now(UTC) - timedelta(minutes=2))
+    store.run_build("v1", make_catalog(100))
+
+
+@pytest.mark.parametrize("code", ["ThrottlingException", "KMS.ThrottlingException", "BadDigest"])
+def test_transient_client_errors_are_retried(mock_s3, code):
+    errors = [make_error(400, code)]
+    mock_s3.intercept_request = lambda request: errors and errors.pop()
+    mock_s3.make_store().build_version("v1", make_catalog(100))
+    assert not errors
+
+
+def test_wrong_region_names_the_right_one(mock_s3):
+    redirect = make_error(301, "PermanentRedirect", x_amz_bucket_region="eu-north-1")
+    mock_s3.intercept_request = lambda request: redirect
+    result = mock_s3.make_store().run_build("v1", make_catalog(100), expected_status=1)
+    assert "set AWS_REGION=eu-north-1" in result.stderr
+
+
+def test_uploads_carry_the_checksum_that_object_lock_requires(mock_s3):
+    def require_checksum(request):
+        expected = base64.b64encode(hashlib.md5(request.body).digest()).decode()
+        is_refused = request.method == "PUT" and request.headers["Content-MD5"] != expected
+        return is_refused and make_error(400, "InvalidRequest")
+
+    mock_s3.intercept_request = require_checksum
+    mock_s3.make_store().build_version("v1", make_catalog(100))
+    assert "versions/v1.json" in mock_s3.objects
+
+
+def test_gc_ignores_directory_markers_and_outlasts_throttling(mock_s3, start_cluster):
+    for prefix in ["blobs/", "builds/", "control/", "control/other/", "locks/", "versions/"]:
+        mock_s3.put_object(prefix, b"")
+    store = mock_s3.make_store()
+    for seed, name in enumerate(["unused", "v1"]):
+        store.build_version(name, make_catalog(seed=seed))
+    cluster = start_cluster(store=store)
+    cluster.run_command("rollout", "v1")
+    throttled_times = []
+
+    def throttle_deletions(request):
+        if request.method != "DELETE":
+            return None
+        throttled_times.append(time.monotonic())
+        # Longer than the retry period of servers.
+        return throttled_times[-1] - throttled_times[0] < 3 and make_error(503, "SlowDown")
+
+    mock_s3.intercept_request = throttle_deletions
+    arguments = ["gc", f"--store={store.uri}", "--min-age=0s"]
+    result = cluster.run_command(*arguments, environment=store.environment)
+    assert 'deleted version "unused"' in result.stdout
+    assert [key for key in mock_s3.objects if key.startswith("locks/")] == ["locks/"]
