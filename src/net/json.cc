@@ -2,6 +2,8 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include "net/parsed_size.h"
+
 namespace lockstep {
 
 std::string FormatJson(const google::protobuf::Message& message, JsonLayout layout) {
@@ -15,6 +17,8 @@ std::string FormatJson(const google::protobuf::Message& message, JsonLayout layo
 }
 
 absl::Status ParseJson(std::string_view text, google::protobuf::Message& message) {
+  // Protobuf's parser takes time and memory for every level, however deep.
+  LOCKSTEP_RETURN_IF_ERROR(EstimateParsedJsonBytes(text, SIZE_MAX).status());
   const auto status =
       google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &message);
   if (status.ok()) return absl::OkStatus();

@@ -8,18 +8,23 @@
 namespace lockstep::rpc {
 namespace {
 
-absl::Status MakeOversizeError() {
+absl::Status MakeOversizeError(size_t max_bytes) {
   return absl::ResourceExhaustedError(
-      fmt::format("the request message exceeds {} bytes", kMaxRequestBytes));
+      fmt::format("the request message exceeds {} bytes", max_bytes));
 }
 
 }  // namespace
 
-absl::StatusOr<std::optional<EncodedMessage>> TakeMessage(std::string_view& input) {
-  if (input.size() < kMessagePrefixBytes) return std::nullopt;
-  const size_t length =
-      boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(input.data()) + 1);
-  if (length > kMaxRequestBytes) return MakeOversizeError();
+size_t GetAnnouncedSize(std::string_view input) {
+  if (input.size() < kMessagePrefixBytes) return kMessagePrefixBytes;
+  return kMessagePrefixBytes +
+         boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(input.data()) + 1);
+}
+
+absl::StatusOr<std::optional<EncodedMessage>> TakeMessage(std::string_view& input,
+                                                          size_t max_bytes) {
+  const size_t length = GetAnnouncedSize(input) - kMessagePrefixBytes;
+  if (length > max_bytes) return MakeOversizeError(max_bytes);
   if (input.size() < kMessagePrefixBytes + length) return std::nullopt;
   const EncodedMessage message = {input[0] != 0, input.substr(kMessagePrefixBytes, length)};
   input.remove_prefix(kMessagePrefixBytes + length);
@@ -35,14 +40,14 @@ void AppendMessage(const google::protobuf::MessageLite& message, std::string& ou
   message.SerializeWithCachedSizesToArray(prefix + kMessagePrefixBytes);
 }
 
-absl::StatusOr<std::string> DecompressPayload(std::string_view payload) {
+absl::StatusOr<std::string> DecompressPayload(std::string_view payload, size_t max_bytes) {
   constexpr int kDetectFormat = 32;
   constexpr size_t kChunkBytes = 16 << 10;
   z_stream stream = {.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(payload.data())),
                      .avail_in = static_cast<uInt>(payload.size())};
   int result = inflateInit2(&stream, MAX_WBITS + kDetectFormat);
   std::string output;
-  while (result == Z_OK && stream.total_out <= kMaxRequestBytes) {
+  while (result == Z_OK && stream.total_out <= max_bytes) {
     output.resize(stream.total_out + kChunkBytes);
     stream.next_out = reinterpret_cast<Bytef*>(output.data() + stream.total_out);
     stream.avail_out = kChunkBytes;
@@ -50,7 +55,7 @@ absl::StatusOr<std::string> DecompressPayload(std::string_view payload) {
   }
   output.resize(stream.total_out);
   inflateEnd(&stream);
-  if (output.size() > kMaxRequestBytes) return MakeOversizeError();
+  if (output.size() > max_bytes) return MakeOversizeError(max_bytes);
   if (result != Z_STREAM_END) {
     return absl::InvalidArgumentError("the compressed request is neither valid gzip nor deflate");
   }

@@ -18,15 +18,15 @@ TEST(EncodingTest, TakesAMessageOnlyWhenItIsComplete) {
   AppendMessage(request, bytes);
   for (size_t size = 0; size < bytes.size(); ++size) {
     std::string_view prefix = std::string_view(bytes).substr(0, size);
-    EXPECT_FALSE(TakeMessage(prefix).value());
+    EXPECT_FALSE(TakeMessage(prefix, 100).value());
     EXPECT_EQ(prefix.size(), size);
   }
   bytes += "rest";
   std::string_view input = bytes;
-  EXPECT_EQ(TakeMessage(input).value()->payload, request.SerializeAsString());
+  EXPECT_EQ(TakeMessage(input, 100).value()->payload, request.SerializeAsString());
   EXPECT_EQ(input, "rest");
   input = "\x01\xff\xff\xff\xff";
-  EXPECT_THAT(TakeMessage(input), HasError(absl::StatusCode::kResourceExhausted, "exceeds"));
+  EXPECT_THAT(TakeMessage(input, 100), HasError(absl::StatusCode::kResourceExhausted, "exceeds"));
 }
 
 TEST(EncodingTest, DecompressesOnlyAWholeStream) {
@@ -38,9 +38,11 @@ TEST(EncodingTest, DecompressesOnlyAWholeStream) {
     google::protobuf::io::GzipOutputStream stream(&output);
     ASSERT_TRUE(vector.SerializeToZeroCopyStream(&stream));
   }
-  EXPECT_EQ(DecompressPayload(compressed).value(), vector.SerializeAsString());
-  EXPECT_FALSE(DecompressPayload(compressed.substr(0, compressed.size() / 2)).ok());
-  EXPECT_FALSE(DecompressPayload("plain").ok());
+  EXPECT_EQ(DecompressPayload(compressed, 1 << 20).value(), vector.SerializeAsString());
+  EXPECT_THAT(DecompressPayload(compressed, 400'000),
+              HasError(absl::StatusCode::kResourceExhausted, "exceeds"));
+  EXPECT_FALSE(DecompressPayload(compressed.substr(0, compressed.size() / 2), 1 << 20).ok());
+  EXPECT_FALSE(DecompressPayload("plain", 100).ok());
 }
 
 TEST(EncodingTest, ParsesTimeouts) {

@@ -57,7 +57,7 @@ void AddReflectionMethods(const std::vector<const ServiceDescriptor*>& services,
                           MethodTable& methods) {
   for (const char* version : {"v1", "v1alpha"}) {
     methods[fmt::format("/grpc.reflection.{}.ServerReflection/ServerReflectionInfo", version)] = {
-        .is_client_streaming = true, .handler = std::bind_front(AnswerRequest, services)};
+        .kind = MethodKind::kBidirectional, .handler = std::bind_front(AnswerRequest, services)};
   }
 }
 

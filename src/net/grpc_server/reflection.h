@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "net/grpc_server/session.h"
+#include "net/grpc_server/method.h"
 
 namespace lockstep::rpc {
 

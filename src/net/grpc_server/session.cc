@@ -5,28 +5,28 @@
 #include <algorithm>
 #include <array>
 
-#include "net/grpc_server/encoding.h"
 #include "net/grpc_server/http2.h"
-#include "net/security.h"
+#include "net/listener/refusals.h"
 
 namespace lockstep::rpc {
 namespace {
 
-// Admission control limits the load. This limit only bounds the memory of a connection.
+// Admission control limits the load. The memory budget bounds the open streams too.
 constexpr uint32_t kMaxStreamCount = 20'000;
 constexpr int32_t kWindowBytes = 16 << 20;
-constexpr size_t kMaxInputBytes = 2 * kMaxRequestBytes;
-constexpr size_t kMaxOutputBytes = 256 << 20;
+// A client that does not read its responses is not read either.
+constexpr size_t kMaxQueuedFrameCount = 4096;
 // nghttp2 closes a connection that cancels over 33 calls a second, as a hedging client does.
 constexpr uint64_t kMaxResetsPerSecond = 1'000'000;
 
-// Passes to `submit` the response headers, the trailers for `status`, or both.
+// Passes to `submit` the response headers unless `http_status` is empty, and the trailers unless
+// `status` is null.
 template <typename Submit>
-void SubmitHeaders(bool is_first, const absl::Status* status, const Submit& submit) {
-  std::array<nghttp2_nv, 4> headers{};
+void SubmitHeaders(std::string_view http_status, const absl::Status* status, const Submit& submit) {
+  std::array<nghttp2_nv, 5> headers{};
   size_t count = 0;
-  if (is_first) {
-    headers[count++] = MakeHeader(":status", "200");
+  if (!http_status.empty()) {
+    headers[count++] = MakeHeader(":status", http_status);
     headers[count++] = MakeHeader("content-type", "application/grpc");
   }
   std::string code;
@@ -36,6 +36,9 @@ void SubmitHeaders(bool is_first, const absl::Status* status, const Submit& subm
     message = EncodeStatusMessage({status->message().data(), status->message().size()});
     headers[count++] = MakeHeader("grpc-status", code);
     if (!message.empty()) headers[count++] = MakeHeader("grpc-message", message);
+    if (absl::IsUnimplemented(*status)) {
+      headers[count++] = MakeHeader("grpc-accept-encoding", "identity,deflate,gzip");
+    }
   }
   submit(headers.data(), count);
 }
@@ -46,39 +49,16 @@ absl::Status MakeProtocolError(ssize_t code) {
 
 }  // namespace
 
-void Call::SendMessage(const google::protobuf::MessageLite& message) const {
-  if (const auto session = session_.lock()) session->SendMessage(stream_id_, message);
-}
-
-void Call::FinishCall(const absl::Status& status) const {
-  if (const auto session = session_.lock()) session->FinishCall(stream_id_, status);
-}
-
-void Call::SendResponse(const google::protobuf::MessageLite& message) const {
-  SendMessage(message);
-  FinishCall(absl::OkStatus());
-}
-
-bool Call::IsOpen() const {
-  const auto session = session_.lock();
-  return session != nullptr && session->FindStream(stream_id_) != nullptr;
-}
-
-absl::Status ParseRequest(const Request& request, google::protobuf::MessageLite& message) {
-  if (message.ParseFromArray(request.message.data(), static_cast<int>(request.message.size()))) {
-    return absl::OkStatus();
-  }
-  return absl::InvalidArgumentError(
-      fmt::format("the request is not a valid {}", message.GetTypeName()));
-}
-
-// The functions that nghttp2 calls. `user_data` is the Session.
+// `user_data` is the Session.
 struct Session::Callbacks {
   static Session& GetSession(void* user_data) { return *static_cast<Session*>(user_data); }
 
   static int BeginHeaders(nghttp2_session*, const nghttp2_frame* frame, void* user_data) {
     if (frame->headers.cat == NGHTTP2_HCAT_REQUEST) {
-      GetSession(user_data).streams_.try_emplace(frame->hd.stream_id);
+      Session& session = GetSession(user_data);
+      session.streams_.try_emplace(frame->hd.stream_id);
+      session.headers_.is_post = session.headers_.has_grpc_content_type = false;
+      session.headers_.authorization.clear();
     }
     return 0;
   }
@@ -101,10 +81,8 @@ struct Session::Callbacks {
     if (header.type != NGHTTP2_HEADERS && header.type != NGHTTP2_DATA) return 0;
     Stream* stream = session.FindStream(header.stream_id);
     if (stream == nullptr) return 0;
-    if (header.type == NGHTTP2_HEADERS) {
-      if (const absl::Status status = session.CheckHeaders(*stream); !status.ok()) {
-        session.FinishCall(header.stream_id, status);
-      }
+    if (header.type == NGHTTP2_HEADERS && frame->headers.cat == NGHTTP2_HCAT_REQUEST) {
+      session.FinishHeaders(header.stream_id, *stream);
     }
     if ((header.flags & NGHTTP2_FLAG_END_STREAM) != 0)
       session.ReceiveEnd(header.stream_id, *stream);
@@ -164,9 +142,11 @@ struct Session::Callbacks {
   }
 };
 
-Session::Session(std::shared_ptr<const MethodTable> methods, std::function<void()> on_output)
+Session::Session(std::shared_ptr<const MethodTable> methods, SessionHost& host,
+                 MemoryBudget& budget)
     : methods_(std::move(methods)),
-      on_output_(std::move(on_output)),
+      host_(host),
+      memory_(budget),
       session_(Callbacks::CreateSession(this), nghttp2_session_del) {
   const std::array<nghttp2_settings_entry, 3> settings = {
       {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxStreamCount},
@@ -176,6 +156,16 @@ Session::Session(std::shared_ptr<const MethodTable> methods, std::function<void(
   nghttp2_session_set_local_window_size(session_.get(), NGHTTP2_FLAG_NONE, 0, kWindowBytes);
 }
 
+Session::~Session() {
+  for (const auto& [stream_id, stream] : streams_) {
+    if (stream.is_closed != nullptr) *stream.is_closed = true;
+  }
+}
+
+bool Session::AcceptsInput() const {
+  return nghttp2_session_get_outbound_queue_size(session_.get()) < kMaxQueuedFrameCount;
+}
+
 absl::Status Session::ReceiveBytes(std::string_view bytes, TimePoint now) {
   receive_time_ = now;
   LOCKSTEP_RETURN_IF_ERROR(filter_.FilterBytes(bytes, [this](std::string_view kept) {
@@ -183,7 +173,7 @@ absl::Status Session::ReceiveBytes(std::string_view bytes, TimePoint now) {
         session_.get(), reinterpret_cast<const uint8_t*>(kept.data()), kept.size());
     return result < 0 ? MakeProtocolError(result) : absl::OkStatus();
   }));
-  if (nghttp2_session_want_write(session_.get()) != 0 || IsFinished()) on_output_();
+  if (nghttp2_session_want_write(session_.get()) != 0 || IsFinished()) host_.ScheduleWrite();
   return absl::OkStatus();
 }
 
@@ -200,14 +190,14 @@ absl::Status Session::TakeOutput(std::string& output, size_t max_bytes) {
 
 void Session::AnnounceShutdown() {
   nghttp2_submit_shutdown_notice(session_.get());
-  on_output_();
+  host_.ScheduleWrite();
 }
 
 void Session::RefuseNewCalls() {
   nghttp2_submit_goaway(session_.get(), NGHTTP2_FLAG_NONE,
                         nghttp2_session_get_last_proc_stream_id(session_.get()), NGHTTP2_NO_ERROR,
                         nullptr, 0);
-  on_output_();
+  host_.ScheduleWrite();
 }
 
 bool Session::IsFinished() const {
@@ -220,106 +210,68 @@ Session::Stream* Session::FindStream(int32_t stream_id) {
   return found != streams_.end() ? &found->second : nullptr;
 }
 
-void Session::ReceiveHeader(Stream& stream, std::string_view name, std::string_view value) {
-  constexpr size_t kMaxAuthorizationBytes = 8192;
-  if (name == ":path") {
-    if (const auto found = methods_->find(value); found != methods_->end()) {
-      stream.method = &found->second;
-    }
-  } else if (name == "content-type") {
-    stream.has_grpc_content_type = value.starts_with("application/grpc");
-  } else if (name == "grpc-timeout") {
-    if (const std::optional<Duration> timeout = ParseTimeout(value)) {
-      stream.deadline = receive_time_ + *timeout;
-    }
-  } else if (name == "authorization") {
-    stream.authorization = value.substr(0, kMaxAuthorizationBytes);
+absl::Status Session::ChargeBytes(size_t& part, size_t size_bytes) {
+  const size_t total_bytes = charged_bytes_ - part + size_bytes;
+  if (absl::Status status = memory_.Resize(total_bytes); !status.ok()) {
+    return CountRefusal(Protocol::kGrpc, RefusalReason::kMemoryLimit, std::move(status));
   }
-}
-
-absl::Status Session::CheckHeaders(const Stream& stream) const {
-  if (stream.method == nullptr) return absl::UnimplementedError("the router has no such method");
-  if (!stream.has_grpc_content_type) {
-    return absl::InvalidArgumentError("content-type must be application/grpc");
-  }
-  if (output_bytes_ > kMaxOutputBytes) {
-    return absl::ResourceExhaustedError(
-        fmt::format("the client has not read {} bytes of responses", output_bytes_));
-  }
-  return CheckAuthorization(stream.authorization, stream.method->token);
-}
-
-absl::Status Session::ReceiveData(int32_t stream_id, Stream& stream, std::string_view chunk) {
-  // A message that arrives in one chunk is parsed in place.
-  input_bytes_ -= stream.input.size();
-  std::string buffer = std::exchange(stream.input, {});
-  if (!buffer.empty()) chunk = buffer.append(chunk);
-  while (stream.accepts_input) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<EncodedMessage> message, TakeMessage(chunk));
-    if (!message) break;
-    std::string decompressed;
-    if (message->is_compressed) {
-      LOCKSTEP_ASSIGN_OR_RETURN(decompressed, DecompressPayload(message->payload));
-    }
-    stream.accepts_input = stream.method->is_client_streaming;
-    LOCKSTEP_RETURN_IF_ERROR(
-        stream.method->handler({Call(weak_from_this(), stream_id),
-                                message->is_compressed ? decompressed : message->payload,
-                                receive_time_, stream.deadline}));
-  }
-  if (!stream.accepts_input) return absl::OkStatus();
-  if (input_bytes_ + chunk.size() > kMaxInputBytes) {
-    return absl::ResourceExhaustedError(
-        fmt::format("the incomplete requests of the connection exceed {} bytes", kMaxInputBytes));
-  }
-  input_bytes_ += chunk.size();
-  stream.input = chunk.size() == buffer.size() ? std::move(buffer) : std::string(chunk);
+  charged_bytes_ = total_bytes;
+  part = size_bytes;
   return absl::OkStatus();
-}
-
-void Session::ReceiveEnd(int32_t stream_id, Stream& stream) {
-  if (!stream.accepts_input) return;
-  FinishCall(stream_id, stream.method->is_client_streaming && stream.input.empty()
-                            ? absl::OkStatus()
-                            : absl::InvalidArgumentError("the request message is incomplete"));
-}
-
-void Session::DiscardInput(Stream& stream) {
-  stream.accepts_input = false;
-  input_bytes_ -= std::exchange(stream.input, {}).size();
 }
 
 void Session::SendMessage(int32_t stream_id, const google::protobuf::MessageLite& message) {
   Stream* stream = FindStream(stream_id);
   if (stream == nullptr || stream->is_finished) return;
-  if (output_bytes_ > kMaxOutputBytes) return FinishCall(stream_id, CheckHeaders(*stream));
-  output_bytes_ -= stream->output.size();
+  const size_t previous_size = stream->output.size();
   AppendMessage(message, stream->output);
-  output_bytes_ += stream->output.size();
-  if (std::exchange(stream->has_sent_headers, true)) {
+  SubmitOutput(stream_id, *stream, previous_size);
+}
+
+void Session::SendEncodedMessage(int32_t stream_id, std::string message) {
+  Stream* stream = FindStream(stream_id);
+  if (stream == nullptr || stream->is_finished) return;
+  const nghttp2_extpri priority = {.urgency = NGHTTP2_EXTPRI_URGENCY_LOW};
+  nghttp2_session_change_extpri_stream_priority(session_.get(), stream_id, &priority, 1);
+  ChargeBytes(stream->request_bytes, 0).IgnoreError();
+  stream->output = std::move(message);
+  SubmitOutput(stream_id, *stream, 0);
+}
+
+void Session::SubmitOutput(int32_t stream_id, Stream& stream, size_t previous_size) {
+  if (const absl::Status status = ChargeBytes(stream.output_bytes, stream.output.size());
+      !status.ok()) {
+    stream.output.resize(previous_size);
+    stream.output.shrink_to_fit();
+    return FinishCall(stream_id, status);
+  }
+  if (std::exchange(stream.has_sent_headers, true)) {
     nghttp2_session_resume_data(session_.get(), stream_id);
   } else {
-    SubmitHeaders(true, nullptr, [&](const nghttp2_nv* headers, size_t count) {
+    SubmitHeaders("200", nullptr, [&](const nghttp2_nv* headers, size_t count) {
       const nghttp2_data_provider provider = {.read_callback = Callbacks::ReadOutput};
       nghttp2_submit_response(session_.get(), stream_id, headers, count, &provider);
     });
   }
-  on_output_();
+  host_.ScheduleWrite();
 }
 
-void Session::FinishCall(int32_t stream_id, const absl::Status& status) {
+void Session::FinishCall(int32_t stream_id, const absl::Status& status,
+                         std::string_view http_status) {
   Stream* stream = FindStream(stream_id);
   if (stream == nullptr || std::exchange(stream->is_finished, true)) return;
-  DiscardInput(*stream);
+  if (absl::IsInvalidArgument(status)) query_surplus_ -= 2;
+  stream->accepts_input = false;
+  if (!stream->input.empty()) std::string().swap(stream->input);
   if (stream->has_sent_headers) {
     stream->status = status;
     nghttp2_session_resume_data(session_.get(), stream_id);
   } else {
-    SubmitHeaders(true, &status, [&](const nghttp2_nv* headers, size_t count) {
+    SubmitHeaders(http_status, &status, [&](const nghttp2_nv* headers, size_t count) {
       nghttp2_submit_response(session_.get(), stream_id, headers, count, nullptr);
     });
   }
-  on_output_();
+  host_.ScheduleWrite();
 }
 
 ssize_t Session::ReadOutput(int32_t stream_id, std::span<uint8_t> buffer, uint32_t& flags) {
@@ -330,11 +282,11 @@ ssize_t Session::ReadOutput(int32_t stream_id, std::span<uint8_t> buffer, uint32
   stream->sent_bytes += size;
   if (stream->sent_bytes < stream->output.size()) return static_cast<ssize_t>(size);
 
-  output_bytes_ -= std::exchange(stream->sent_bytes, 0);
+  stream->sent_bytes = stream->waiting_tick_count = 0;
   stream->output.clear();
   if (stream->is_finished) {
     flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
-    SubmitHeaders(false, &stream->status, [&](const nghttp2_nv* headers, size_t count) {
+    SubmitHeaders({}, &stream->status, [&](const nghttp2_nv* headers, size_t count) {
       nghttp2_submit_trailer(session_.get(), stream_id, headers, count);
     });
   } else if (size == 0) {
@@ -346,8 +298,10 @@ ssize_t Session::ReadOutput(int32_t stream_id, std::span<uint8_t> buffer, uint32
 void Session::CloseStream(int32_t stream_id) {
   const auto found = streams_.find(stream_id);
   if (found == streams_.end()) return;
-  DiscardInput(found->second);
-  output_bytes_ -= found->second.output.size();
+  const Stream& stream = found->second;
+  if (stream.is_closed != nullptr) *stream.is_closed = true;
+  charged_bytes_ -= stream.fixed_bytes + stream.request_bytes + stream.output_bytes;
+  memory_.Shrink(charged_bytes_);
   streams_.erase(found);
 }
 

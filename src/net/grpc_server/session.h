@@ -3,131 +3,108 @@
 
 #pragma once
 
-#include <google/protobuf/message_lite.h>
-
-#include <cstdint>
-#include <functional>
-#include <map>
-#include <memory>
 #include <span>
-#include <string>
-#include <string_view>
 
 #include "absl/container/flat_hash_map.h"
-#include "common/status.h"
-#include "common/time.h"
+#include "net/grpc_server/encoding.h"
 #include "net/grpc_server/frame_filter.h"
+#include "net/grpc_server/method.h"
+#include "net/listener/protocol_session.h"
 
 struct nghttp2_session;
 
 namespace lockstep::rpc {
 
-class Session;
-
-// A handle for answering one call, on the session's thread. It may outlive the call and the
-// session; its methods then do nothing.
-class Call {
- public:
-  Call(std::weak_ptr<Session> session, int32_t stream_id)
-      : session_(std::move(session)), stream_id_(stream_id) {}
-
-  void SendMessage(const google::protobuf::MessageLite& message) const;
-  void FinishCall(const absl::Status& status) const;
-  // Sends the only message of a unary call, and the OK status.
-  void SendResponse(const google::protobuf::MessageLite& message) const;
-  bool IsOpen() const;
-
- private:
-  std::weak_ptr<Session> session_;
-  int32_t stream_id_;
-};
-
-struct Request {
-  Call call;
-  // One serialized message, valid during the handler.
-  std::string_view message;
-  TimePoint arrival_time;
-  TimePoint deadline;
-};
-
-// Fails with INVALID_ARGUMENT.
-absl::Status ParseRequest(const Request& request, google::protobuf::MessageLite& message);
-
-struct Method {
-  // The bearer token that the method requires; empty for none.
-  std::string token;
-  // The handler receives every message, and the call succeeds when the client has sent its last.
-  // Otherwise it receives the first, and finishes the call.
-  bool is_client_streaming = false;
-  // An error finishes the call.
-  std::function<absl::Status(const Request&)> handler;
-};
-
-// Keyed by path, such as "/lockstep.v1.SearchService/Search".
-using MethodTable = std::map<std::string, Method, std::less<>>;
-
 // One HTTP/2 connection. Must be owned by a shared_ptr. Not thread-safe.
-class Session : public std::enable_shared_from_this<Session> {
+class Session final : public ProtocolSession, public std::enable_shared_from_this<Session> {
  public:
-  // `on_output` is called when TakeOutput may have more bytes, and must not call the session.
-  Session(std::shared_ptr<const MethodTable> methods, std::function<void()> on_output);
+  Session(std::shared_ptr<const MethodTable> methods, SessionHost& host,
+          MemoryBudget& budget = MemoryBudget::GetProcessBudget());
+  ~Session() override;
 
-  // Calls the handlers of the requests that `bytes` completes. An error is fatal to the connection.
-  absl::Status ReceiveBytes(std::string_view bytes, TimePoint now);
-  // Appends the bytes to send, until `output` has `max_bytes`. An error is fatal to the connection.
-  absl::Status TakeOutput(std::string& output, size_t max_bytes);
-
-  // Tells the client to start no more calls. Those that are on their way are still served.
-  void AnnounceShutdown();
-  // Refuses further calls. The session is finished when the accepted ones are.
-  void RefuseNewCalls();
-  bool IsFinished() const;
-  // Returns whether the client has sent its settings.
-  bool HasStarted() const { return has_settings_; }
-  bool HasIncompleteMessage() const { return input_bytes_ > 0; }
+  absl::Status ReceiveBytes(std::string_view bytes, TimePoint now) override;
+  bool AcceptsInput() const override;
+  int TakeQuerySurplus() override { return std::exchange(query_surplus_, 0); }
+  absl::Status TakeOutput(std::string& output, size_t max_bytes) override;
+  bool IsFinished() const override;
+  Duration GetLingerTime() const override { return std::chrono::milliseconds(250); }
+  bool CheckProgress(bool has_received_bytes) override;
+  void HandleTimer(TimePoint now) override;
+  void AnnounceShutdown() override;
+  void RefuseNewCalls() override;
 
  private:
   friend class Call;
+  // The functions that nghttp2 calls.
   struct Callbacks;
+
+  enum class Encoding : uint8_t { kIdentity, kZlib, kUnsupported };
+
+  // Of the header block that is being received. HTTP/2 does not interleave these.
+  struct RequestHeaders {
+    bool is_post = false;
+    bool has_grpc_content_type = false;
+    std::string authorization;
+  };
 
   struct Stream {
     // Null for an unknown path.
     const Method* method = nullptr;
-    std::string authorization;
-    bool has_grpc_content_type = false;
     TimePoint deadline = TimePoint::max();
-    // The beginning of a message that spans chunks.
-    std::string input;
+    std::string traceparent;
+    Encoding encoding = Encoding::kIdentity;
     bool accepts_input = true;
-    std::string output;
-    size_t sent_bytes = 0;
     bool has_sent_headers = false;
     bool is_finished = false;
+    // The calls of CheckProgress that found a message incomplete or unread.
+    uint8_t waiting_tick_count = 0;
+    // The beginning of a message that spans chunks.
+    std::string input;
+    std::string output;
+    size_t sent_bytes = 0;
+    // The stream's parts of `charged_bytes_`.
+    size_t fixed_bytes = 0;
+    size_t request_bytes = 0;
+    size_t output_bytes = 0;
     absl::Status status;
+    // Null unless a handler watches it.
+    std::shared_ptr<std::atomic<bool>> is_closed;
   };
+
+  // In session_input.cc.
+  void ReceiveHeader(Stream& stream, std::string_view name, std::string_view value);
+  void FinishHeaders(int32_t stream_id, Stream& stream);
+  absl::Status ReceiveData(int32_t stream_id, Stream& stream, std::string_view chunk);
+  absl::Status CallHandler(int32_t stream_id, Stream& stream, EncodedMessage message,
+                           std::string* buffer);
+  void ReceiveEnd(int32_t stream_id, Stream& stream);
+  void RequestWake(TimePoint time);
 
   // The pointer is valid until the next stream opens.
   Stream* FindStream(int32_t stream_id);
-  void ReceiveHeader(Stream& stream, std::string_view name, std::string_view value);
-  absl::Status CheckHeaders(const Stream& stream) const;
-  absl::Status ReceiveData(int32_t stream_id, Stream& stream, std::string_view chunk);
-  void ReceiveEnd(int32_t stream_id, Stream& stream);
-  void DiscardInput(Stream& stream);
+  // Changes `part`, one of a stream's, to `size_bytes`, unless the memory budget refuses.
+  absl::Status ChargeBytes(size_t& part, size_t size_bytes);
   void SendMessage(int32_t stream_id, const google::protobuf::MessageLite& message);
-  void FinishCall(int32_t stream_id, const absl::Status& status);
+  void SendEncodedMessage(int32_t stream_id, std::string message);
+  // Submits what was appended to the stream's output, or ends the call if memory is short.
+  void SubmitOutput(int32_t stream_id, Stream& stream, size_t previous_size);
+  void FinishCall(int32_t stream_id, const absl::Status& status,
+                  std::string_view http_status = "200");
   // Copies the stream's output to `buffer` and returns its length, as nghttp2's read callback does.
   ssize_t ReadOutput(int32_t stream_id, std::span<uint8_t> buffer, uint32_t& flags);
   void CloseStream(int32_t stream_id);
 
   const std::shared_ptr<const MethodTable> methods_;
-  const std::function<void()> on_output_;
+  SessionHost& host_;
   FrameFilter filter_;
+  RequestHeaders headers_;
   absl::flat_hash_map<int32_t, Stream> streams_;
-  // Summed over the streams.
-  size_t input_bytes_ = 0;
-  size_t output_bytes_ = 0;
+  size_t charged_bytes_ = 0;
+  MemoryReservation memory_;
+  int query_surplus_ = 0;
   bool has_settings_ = false;
   TimePoint receive_time_;
+  TimePoint wake_time_ = TimePoint::max();
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_;
 };
 

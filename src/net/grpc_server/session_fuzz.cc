@@ -5,6 +5,7 @@
 #include "lockstep/v1/search.pb.h"
 #include "net/grpc_server/reflection.h"
 #include "net/grpc_server/session.h"
+#include "net/testing/fake_session_host.h"
 
 namespace lockstep::rpc {
 namespace {
@@ -36,8 +37,13 @@ std::string MakeFrame(char type, char flags, char stream_id, const std::string& 
 
 std::string MakeHeaderBlock(const std::string& path, const std::string& timeout) {
   const std::vector<std::pair<std::string, std::string>> headers = {
-      {":method", "POST"}, {":scheme", "http"},       {":authority", "router"},
-      {":path", path},     {"grpc-timeout", timeout}, {"content-type", "application/grpc"}};
+      {":method", "POST"},
+      {":scheme", "http"},
+      {":authority", "router"},
+      {":path", path},
+      {"grpc-encoding", "gzip"},
+      {"grpc-timeout", timeout},
+      {"content-type", "application/grpc"}};
   std::string block;
   for (const auto& [name, value] : headers) {
     block += fmt::format("{}{:c}{}{:c}{}", '\0', name.size(), name, value.size(), value);
@@ -47,7 +53,8 @@ std::string MakeHeaderBlock(const std::string& path, const std::string& timeout)
 
 void RunSession(FuzzedDataProvider& input) {
   static const std::shared_ptr<const MethodTable> methods = MakeMethods();
-  const auto session = std::make_shared<Session>(methods, [] {});
+  FakeSessionHost host;
+  const auto session = std::make_shared<Session>(methods, host);
   const auto exchange_bytes = [&](const std::string& bytes) {
     std::string output;
     return session->ReceiveBytes(bytes, {}).ok() && session->TakeOutput(output, 1 << 20).ok();

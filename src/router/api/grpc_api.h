@@ -19,6 +19,8 @@ class GrpcApi {
   virtual ~GrpcApi() = default;
 
   virtual uint16_t GetPort() const = 0;
+  // Makes health checks fail from now on. Searches are still served.
+  virtual void ReportNotServing() = 0;
   // Tells clients to use another router, and waits up to `timeout` for the calls in flight.
   virtual void DrainCalls(Duration timeout) = 0;
 };

@@ -1,7 +1,11 @@
 #include "router/api/grpc_services.h"
 
+#include <boost/asio/post.hpp>
+
 #include "grpc/health/v1/health.pb.h"
+#include "net/grpc_server/encoding.h"
 #include "net/grpc_server/reflection.h"
+#include "router/core/call_cost.h"
 
 namespace lockstep::router {
 namespace {
@@ -9,13 +13,16 @@ namespace {
 using grpc::health::v1::HealthCheckRequest;
 using grpc::health::v1::HealthCheckResponse;
 
+constexpr size_t kMaxSearchRequestBytes = 64 << 20;
+
 const google::protobuf::ServiceDescriptor* GetSearchService() {
   return v1::SearchRequest::descriptor()->file()->service(0);
 }
 
-HealthCheckResponse DescribeHealth(bool is_serving) {
+HealthCheckResponse DescribeHealth(bool is_known, bool is_serving) {
   HealthCheckResponse response;
   response.set_status(is_serving ? HealthCheckResponse::SERVING : HealthCheckResponse::NOT_SERVING);
+  if (!is_known) response.set_status(HealthCheckResponse::SERVICE_UNKNOWN);
   return response;
 }
 
@@ -24,8 +31,9 @@ absl::Status MakeDrainingError() { return absl::UnavailableError("the router is 
 }  // namespace
 
 GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
-                           const std::string& token)
-    : worker_(worker), routes_source_(routes_source) {
+                           const BulkCallRunner& bulk_runner, const std::string& token)
+    : worker_(worker), routes_source_(routes_source), bulk_runner_(bulk_runner) {
+  using enum rpc::MethodKind;
   const auto bind_method = [this](auto method, auto... arguments) {
     return std::bind_front(method, this, arguments...);
   };
@@ -35,22 +43,30 @@ GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
   const std::string search = "/lockstep.v1.SearchService/";
   const std::string health = "/grpc.health.v1.Health/";
   rpc::MethodTable methods = {
-      {search + "Search", {token, false, bind_method(&GrpcServices::StartSearch, false)}},
-      {search + "BatchSearch", {token, false, bind_method(&GrpcServices::StartSearch, true)}},
-      {search + "GetEpoch", {token, false, bind_method(&GrpcServices::AnswerGetEpoch)}},
-      {search + "WatchEpoch", {token, false, watch_epoch}},
+      {search + "Search",
+       {token, kQuery, bind_method(&GrpcServices::StartSearch, false), kMaxSearchRequestBytes}},
+      {search + "BatchSearch",
+       {token, kQuery, bind_method(&GrpcServices::StartSearch, true), kMaxSearchRequestBytes}},
+      {search + "GetEpoch", {token, kUnary, bind_method(&GrpcServices::AnswerGetEpoch)}},
+      {search + "WatchEpoch", {token, kServerStreaming, watch_epoch}},
       {health + "Check", {.handler = bind_method(&GrpcServices::AnswerHealth, false)}},
-      {health + "Watch", {.handler = bind_method(&GrpcServices::AnswerHealth, true)}}};
+      {health + "Watch",
+       {.kind = kServerStreaming, .handler = bind_method(&GrpcServices::AnswerHealth, true)}}};
   rpc::AddReflectionMethods(
       {GetSearchService(), HealthCheckRequest::descriptor()->file()->service(0)}, methods);
   methods_ = std::make_shared<const rpc::MethodTable>(std::move(methods));
 }
 
 absl::Status GrpcServices::StartSearch(bool is_batch, const rpc::Request& request) {
-  SearchCall call = {
-      .is_batch = is_batch, .arrival_time = request.arrival_time, .deadline = request.deadline};
-  LOCKSTEP_RETURN_IF_ERROR(is_batch ? ParseRequest(request, call.batch)
-                                    : ParseRequest(request, *call.batch.add_requests()));
+  SearchCall call = {.is_batch = is_batch,
+                     .arrival_time = request.arrival_time,
+                     .deadline = request.deadline,
+                     .traceparent = std::string(request.traceparent)};
+  if (!request.IsLarge()) LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, AddRequestMessage(call)));
+  if (request.IsLarge() || IsBulkCall(call.batch)) {
+    StartBulkSearch(std::move(call), request);
+    return absl::OkStatus();
+  }
   call.on_finish = [is_batch, rpc_call = request.call](const absl::Status& status,
                                                        const v1::BatchSearchResponse& batch) {
     if (!status.ok()) return rpc_call.FinishCall(status);
@@ -59,6 +75,32 @@ absl::Status GrpcServices::StartSearch(bool is_batch, const rpc::Request& reques
   };
   worker_.StartCall(std::move(call));
   return absl::OkStatus();
+}
+
+void GrpcServices::StartBulkSearch(SearchCall call, const rpc::Request& request) const {
+  const bool is_batch = call.is_batch;
+  call.is_cancelled = request.call.WatchCancellation();
+  BulkJob job = {.protocol = Protocol::kGrpc,
+                 .call = std::move(call),
+                 .input_bytes = request.is_compressed ? SIZE_MAX : request.message.size(),
+                 .submit_call = std::bind_front(&Worker::SubmitCall, &worker_),
+                 .encoded_hit_bytes = sizeof(uint64_t) + sizeof(float)};
+  if (request.IsLarge()) {
+    job.parse_request = std::bind_front(&rpc::DetachedMessage::ParseMessage,
+                                        std::make_shared<rpc::DetachedMessage>(request));
+  }
+  job.encode_response = [is_batch](const v1::BatchSearchResponse& batch) {
+    std::string output;
+    is_batch ? rpc::AppendMessage(batch, output) : rpc::AppendMessage(batch.responses(0), output);
+    return output;
+  };
+  job.send_response = [&context = worker_.GetContext(),
+                       rpc_call = request.call](absl::StatusOr<std::string> response) {
+    boost::asio::post(context, [rpc_call, response = std::move(response)]() mutable {
+      rpc_call.SendEncodedResponse(std::move(response));
+    });
+  };
+  bulk_runner_.StartJob(std::move(job));
 }
 
 absl::Status GrpcServices::AnswerGetEpoch(const rpc::Request& request) const {
@@ -72,16 +114,10 @@ absl::Status GrpcServices::AnswerHealth(bool is_watch, const rpc::Request& reque
   LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, question));
   const bool is_known =
       question.service().empty() || question.service() == GetSearchService()->full_name();
-  if (is_known && is_watch) return AddWatcher({request.call, true});
-  if (is_known) {
-    request.call.SendResponse(DescribeHealth(IsServing()));
-  } else if (is_watch) {
-    HealthCheckResponse response;
-    response.set_status(HealthCheckResponse::SERVICE_UNKNOWN);
-    request.call.SendResponse(response);
-  } else {
-    return absl::NotFoundError("the router has no such service");
-  }
+  if (is_watch)
+    return AddWatcher({request.call, is_known ? Topic::kHealth : Topic::kUnknownService});
+  if (!is_known) return absl::NotFoundError("the router has no such service");
+  request.call.SendResponse(DescribeHealth(is_known, IsServing()));
   return absl::OkStatus();
 }
 
@@ -101,7 +137,9 @@ void GrpcServices::NotifyWatcher(Watcher& watcher) const {
     if (watcher.sent != bytes) watcher.call.SendMessage(message);
     watcher.sent = std::move(bytes);
   };
-  if (watcher.watches_health) return send_if_changed(DescribeHealth(IsServing()));
+  if (watcher.topic != Topic::kEpoch) {
+    return send_if_changed(DescribeHealth(watcher.topic == Topic::kHealth, IsServing()));
+  }
   if (const absl::StatusOr<v1::EpochInfo> info = routes_source_.GetEpochInfo(); info.ok()) {
     send_if_changed(*info);
   }
@@ -111,9 +149,14 @@ void GrpcServices::NotifyWatchers() {
   for (Watcher& watcher : watchers_) NotifyWatcher(watcher);
 }
 
+void GrpcServices::ReportNotServing() {
+  is_stopping_ = true;
+  NotifyWatchers();
+}
+
 void GrpcServices::StartDraining() {
   is_draining_ = true;
-  NotifyWatchers();
+  ReportNotServing();
   for (const Watcher& watcher : watchers_) watcher.call.FinishCall(MakeDrainingError());
   watchers_.clear();
 }

@@ -4,7 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "net/grpc_server/session.h"
+#include "net/grpc_server/method.h"
+#include "router/api/bulk_call_runner.h"
 #include "router/routes_source.h"
 #include "router/worker.h"
 
@@ -15,34 +16,42 @@ namespace lockstep::router {
 class GrpcServices {
  public:
   // The references must stay valid until the worker has stopped.
-  GrpcServices(Worker& worker, const RoutesSource& routes_source, const std::string& token);
+  GrpcServices(Worker& worker, const RoutesSource& routes_source, const BulkCallRunner& bulk_runner,
+               const std::string& token);
 
   const std::shared_ptr<const rpc::MethodTable>& GetMethods() const { return methods_; }
+  Worker& GetWorker() const { return worker_; }
 
   // Sends what has changed to the calls of WatchEpoch and of the health service's Watch.
   void NotifyWatchers();
-  // Reports NOT_SERVING from now on, and ends all watches.
+  void ReportNotServing();
+  // Also ends all watches.
   void StartDraining();
 
  private:
+  enum class Topic : uint8_t { kEpoch, kHealth, kUnknownService };
+
   struct Watcher {
     rpc::Call call;
-    bool watches_health = false;
+    Topic topic = Topic::kEpoch;
     // The serialized message that was sent last.
     std::optional<std::string> sent;
   };
 
   absl::Status StartSearch(bool is_batch, const rpc::Request& request);
+  void StartBulkSearch(SearchCall call, const rpc::Request& request) const;
   absl::Status AnswerGetEpoch(const rpc::Request& request) const;
   absl::Status AnswerHealth(bool is_watch, const rpc::Request& request);
   absl::Status AddWatcher(Watcher watcher);
   void NotifyWatcher(Watcher& watcher) const;
-  bool IsServing() const { return !is_draining_ && routes_source_.GetRevision() > 0; }
+  bool IsServing() const { return !is_stopping_ && routes_source_.GetRevision() > 0; }
 
   Worker& worker_;
   const RoutesSource& routes_source_;
+  const BulkCallRunner& bulk_runner_;
   std::shared_ptr<const rpc::MethodTable> methods_;
   std::vector<Watcher> watchers_;
+  bool is_stopping_ = false;
   bool is_draining_ = false;
 };
 

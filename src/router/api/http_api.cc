@@ -3,23 +3,73 @@
 #include <nlohmann/json.hpp>
 
 #include "net/json.h"
+#include "net/parsed_size.h"
 #include "net/search_json.h"
+#include "router/api/bulk_call_runner.h"
+#include "router/core/call_cost.h"
 
 namespace lockstep::router {
 namespace {
 
-void HandleSearch(const HttpApiBackend& backend, bool is_batch, const std::string& body,
-                  HttpResponder respond) {
-  SearchCall call{.is_batch = is_batch, .arrival_time = Clock::now()};
-  if (const absl::Status status = is_batch ? ParseSearchJson(body, call.batch)
-                                           : ParseSearchJson(body, *call.batch.add_requests());
-      !status.ok()) {
-    return respond(MakeErrorResponse(status));
+constexpr size_t kMaxSearchBodyBytes = 32 << 20;
+// A larger body is parsed on another thread than the event loop.
+constexpr size_t kMaxInlineBodyBytes = 64 << 10;
+// A quoted 64-bit id, a score and their commas.
+constexpr size_t kJsonHitBytes = 38;
+
+std::string FormatResponse(bool is_batch, const v1::BatchSearchResponse& batch) {
+  return is_batch ? FormatSearchJson(batch) : FormatSearchJson(batch.responses(0));
+}
+
+absl::StatusOr<size_t> ParseLargeBody(const std::string& body, google::protobuf::Message& request,
+                                      MemoryReservation& memory) {
+  absl::StatusOr<size_t> size_bytes = EstimateParsedJsonBytes(body, kMaxParsedRequestBytes);
+  LOCKSTEP_RETURN_IF_ERROR(CountBadRequest(Protocol::kHttp, size_bytes.status()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      CountRefusal(Protocol::kHttp, RefusalReason::kMemoryLimit, memory.Resize(*size_bytes)));
+  LOCKSTEP_RETURN_IF_ERROR(CountBadRequest(Protocol::kHttp, ParseSearchJson(body, request)));
+  return size_bytes;
+}
+
+BulkJob MakeBulkJob(const HttpApiBackend& backend, SearchCall call, std::string body,
+                    HttpResponder respond) {
+  const bool is_batch = call.is_batch;
+  call.is_cancelled = respond.is_cancelled;
+  BulkJob job = {.protocol = Protocol::kHttp,
+                 .call = std::move(call),
+                 .input_bytes = body.size(),
+                 .submit_call = backend.submit_call,
+                 .encoded_hit_bytes = kJsonHitBytes,
+                 .encode_response = std::bind_front(FormatResponse, is_batch)};
+  if (body.size() > kMaxInlineBodyBytes) {
+    job.parse_request = std::bind_front(ParseLargeBody, std::move(body));
+  }
+  job.send_response = [respond = std::move(respond)](absl::StatusOr<std::string> response) {
+    respond(response.ok() ? HttpResponse{.body = *std::move(response)}
+                          : MakeErrorResponse(response.status()));
+  };
+  return job;
+}
+
+void HandleSearch(const HttpApiBackend& backend,
+                  const std::shared_ptr<const BulkCallRunner>& bulk_runner, bool is_batch,
+                  std::string body, HttpResponder respond) {
+  SearchCall call{.is_batch = is_batch,
+                  .arrival_time = Clock::now(),
+                  .traceparent = std::move(respond.traceparent)};
+  const bool is_large = body.size() > kMaxInlineBodyBytes;
+  if (!is_large) {
+    const absl::Status status = ParseSearchJson(body, AddRequestMessage(call));
+    if (!status.ok()) return respond(MakeErrorResponse(CountBadRequest(Protocol::kHttp, status)));
+  }
+  if (is_large || IsBulkCall(call.batch)) {
+    return bulk_runner->StartJob(
+        MakeBulkJob(backend, std::move(call), std::move(body), std::move(respond)));
   }
   call.on_finish = [is_batch, respond = std::move(respond)](const absl::Status& status,
                                                             v1::BatchSearchResponse& batch) {
     if (!status.ok()) return respond(MakeErrorResponse(status));
-    respond({.body = is_batch ? FormatSearchJson(batch) : FormatSearchJson(batch.responses(0))});
+    respond({.body = FormatResponse(is_batch, batch)});
   };
   backend.submit_call(std::move(call));
 }
@@ -39,8 +89,10 @@ std::vector<HttpRoute> MakeApiRoutes(const HttpApiBackend& backend, const std::s
     respond(info.ok() ? HttpResponse{.body = FormatEpoch(*info)}
                       : MakeErrorResponse(info.status()));
   };
-  return {{"POST", "/v1/search", token, std::bind_front(HandleSearch, backend, false)},
-          {"POST", "/v1/batch_search", token, std::bind_front(HandleSearch, backend, true)},
+  const auto search =
+      std::bind_front(HandleSearch, backend, std::make_shared<const BulkCallRunner>());
+  return {{"POST", "/v1/search", token, std::bind_front(search, false), kMaxSearchBodyBytes},
+          {"POST", "/v1/batch_search", token, std::bind_front(search, true), kMaxSearchBodyBytes},
           {"GET", "/v1/epoch", token, get_epoch}};
 }
 

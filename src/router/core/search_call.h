@@ -32,6 +32,12 @@ struct SearchCall {
   std::function<void(const absl::Status&, v1::BatchSearchResponse&)> on_finish;
 };
 
+// Returns the message into which the call's request is parsed.
+inline google::protobuf::Message& AddRequestMessage(SearchCall& call) {
+  if (call.is_batch) return call.batch;
+  return *call.batch.add_requests();
+}
+
 // Checks each request and the size of the batch. Fails with INVALID_ARGUMENT.
 absl::Status ValidateCall(const SearchCall& call);
 
