@@ -101,6 +101,9 @@ void AddRouterFlags(CLI::App& command, uint16_t& peer_port, router::RouterOption
   AddDurationFlag(command, "--overload-latency", options.engine.overload_latency,
                   "Under overload, shed the requests whose latency would exceed this")
       ->default_str("a quarter of the request's timeout");
+  AddDurationFlag(command, "--drain-delay", options.drain_delay,
+                  "After SIGTERM, fail health checks and keep serving for this long, so that load "
+                  "balancers can leave");
   const std::string group = command.option_defaults()->get_group();
   command.option_defaults()->group(kComparisonGroup);
   AddPolicyFlags(command, options.engine);

@@ -7,6 +7,7 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "common/units.h"
+#include "net/resolver.h"
 
 namespace lockstep::client {
 namespace {
@@ -63,10 +64,7 @@ void ClientConnection::SpawnTask(asio::awaitable<void> task) {
 }
 
 asio::awaitable<void> ClientConnection::OpenAndRead(Address address, size_t first_endpoint) {
-  tcp::resolver resolver(socket_.get_executor());
-  const auto results =
-      co_await resolver.async_resolve(address.host, std::to_string(address.port), use_awaitable);
-  std::vector<tcp::endpoint> endpoints(results.begin(), results.end());
+  Endpoints endpoints = co_await AwaitEndpoints(socket_.get_executor(), address, use_awaitable);
   if (!IsOpen()) co_return;
   std::ranges::rotate(endpoints, endpoints.begin() + first_endpoint % endpoints.size());
   co_await asio::async_connect(socket_, endpoints, use_awaitable);

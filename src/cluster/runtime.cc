@@ -9,6 +9,7 @@ namespace lockstep::cluster {
 namespace {
 
 constexpr Duration kPeerCallGracePeriod = std::chrono::milliseconds(100);
+constexpr Duration kHttpDrainTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -43,7 +44,10 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
     WaitForStop(stop_token);
     spdlog::info("draining the queries in flight");
     for (Role* role : roles_) role->AnnounceStop();
+    if (!WasInterrupted()) SleepFor(options_.drain_delay, {});
+    const TimePoint deadline = Clock::now() + kHttpDrainTimeout;
     for (Role* role : roles_) role->DrainQueries();
+    http_server_->DrainCalls(deadline);
   }
   http_server_.reset();
   StopPeerService();

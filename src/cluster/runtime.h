@@ -47,6 +47,8 @@ struct RuntimeOptions {
   uint16_t peer_port = 0;
   bool has_router = false;
   uint32_t http_thread_count = 1;
+  // The time between Role::AnnounceStop and Role::DrainQueries. SIGINT skips it.
+  Duration drain_delay{};
 };
 
 // Owns a process's data directory, blob cache, routing table, lease, PeerService and HTTP port.

@@ -87,11 +87,18 @@ Duration GetThreadRunQueueTime() {
   return std::chrono::nanoseconds(run_queue_nanoseconds);
 }
 
+namespace {
+std::atomic<int> shutdown_signal = 0;
+}  // namespace
+
+bool WasInterrupted() { return shutdown_signal == SIGINT; }
+
 std::stop_token GetShutdownToken() {
   // Never destroyed, because its thread runs until a signal arrives.
   static ShutdownListener* const listener = [] {
     auto* const created = new ShutdownListener();
-    created->signals.async_wait([created](boost::system::error_code, int) {
+    created->signals.async_wait([created](boost::system::error_code, int signal_number) {
+      shutdown_signal = signal_number;
       created->signals.clear();
       created->source.request_stop();
     });

@@ -30,6 +30,8 @@ Duration GetThreadRunQueueTime();
 // Returns a token that SIGTERM and SIGINT stop, and from then on those signals no longer end the
 // process; a second signal does.
 std::stop_token GetShutdownToken();
+// Returns whether SIGINT, and not SIGTERM, stopped that token.
+bool WasInterrupted();
 
 // Returns false if `stop_token` was stopped before `duration` passed.
 bool SleepFor(Duration duration, const std::stop_token& stop_token);

@@ -12,8 +12,6 @@ namespace lockstep::router {
 namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::seconds(10);
-// Longer than the HTTP server needs to write a response that is ready.
-constexpr Duration kHttpQuietPeriod = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -54,18 +52,12 @@ std::vector<HttpRoute> Router::ListHttpRoutes() {
                        runtime_.GetServerOptions().security.search_token);
 }
 
-void Router::AnnounceStop() { is_stopping_ = true; }
-
-// HTTP requests are answered throughout, while /readyz tells load balancers to leave.
-void Router::DrainQueries() {
-  const TimePoint deadline = Clock::now() + kDrainTimeout;
-  grpc_api_->DrainCalls(kDrainTimeout);
-  uint64_t finished_count = 0;
-  do {
-    finished_count = finished_http_count_;
-    std::this_thread::sleep_for(kHttpQuietPeriod);
-  } while (started_http_count_ != finished_count && Clock::now() < deadline);
+void Router::AnnounceStop() {
+  is_stopping_ = true;
+  grpc_api_->ReportNotServing();
 }
+
+void Router::DrainQueries() { grpc_api_->DrainCalls(kDrainTimeout); }
 
 void Router::StopServing() {
   report_thread_ = {};
@@ -93,11 +85,6 @@ void Router::StartReports() {
 }
 
 void Router::SubmitHttpCall(SearchCall call) {
-  call.on_finish = [this, on_finish = std::move(call.on_finish)](
-                       const absl::Status& status, v1::BatchSearchResponse& responses) {
-    on_finish(status, responses);
-    ++finished_http_count_;
-  };
   workers_[started_http_count_++ % workers_.size()]->SubmitCall(std::move(call));
 }
 
@@ -112,7 +99,8 @@ absl::Status RunRouter(const ServerOptions& server, uint16_t peer_port,
                             cluster::Runtime::Open({.server = server,
                                                     .peer_port = peer_port,
                                                     .has_router = true,
-                                                    .http_thread_count = options.thread_count}));
+                                                    .http_thread_count = options.thread_count,
+                                                    .drain_delay = options.drain_delay}));
   Router router(options, *runtime, /*trims_blob_cache=*/true);
   LOCKSTEP_RETURN_IF_ERROR(router.StartWorkers());
   return runtime->RunRoles({&router}, stop_token);

@@ -23,6 +23,8 @@ namespace lockstep::router {
 struct RouterOptions {
   uint32_t thread_count = 1;
   EngineOptions engine;
+  // After SIGTERM, the ports stay open this long while health checks fail.
+  Duration drain_delay = std::chrono::seconds(5);
 };
 
 // Owns the parts of a router, and starts and stops them in order.
@@ -57,7 +59,6 @@ class Router final : public cluster::Role {
   RoutesSource routes_source_;
   std::unique_ptr<GrpcApi> grpc_api_;
   std::atomic<uint64_t> started_http_count_ = 0;
-  std::atomic<uint64_t> finished_http_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::jthread report_thread_;
 };

@@ -119,7 +119,7 @@ class Deployment(contextlib.AbstractContextManager):
                 "insecure": True,
             }
             flags |= {
-                "router": {"peer_port": INTERNAL_PORT},
+                "router": {"peer_port": INTERNAL_PORT, "drain_delay": "500ms"},
                 "node": {"query_port": INTERNAL_PORT, "zone": server.zone},
             }.get(server.role, {})
             server.argv = [BINARY, server.role, *format_flags(flags | flags_by_role[server.role])]

@@ -9,6 +9,7 @@
 
 #include "common/units.h"
 #include "net/frames/frame_codec.h"
+#include "net/resolver.h"
 
 namespace lockstep::frames {
 namespace {
@@ -40,14 +41,9 @@ class AsioFrameConnection final : public FrameConnection,
       tls_stream_->set_verify_callback(asio::ssl::host_name_verification(address.host));
     }
     ScheduleTick();
-    error_code not_numeric;
-    const asio::ip::address ip = asio::ip::make_address(address.host, not_numeric);
-    if (!not_numeric) return ConnectToAny(std::vector{tcp::endpoint(ip, address.port)});
-    auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-    resolver->async_resolve(address.host, std::to_string(address.port),
-                            MakeContinuation("resolve", [this, resolver](const auto& results) {
-                              ConnectToAny(results);
-                            }));
+    ResolveAddress(socket_.get_executor(), address,
+                   MakeContinuation(
+                       "resolve", [this](const Endpoints& endpoints) { ConnectToAny(endpoints); }));
   }
 
   void StartServer() {
@@ -118,7 +114,6 @@ class AsioFrameConnection final : public FrameConnection,
     });
   }
 
-  template <typename Endpoints>
   void ConnectToAny(const Endpoints& endpoints) {
     asio::async_connect(
         socket_, endpoints,

@@ -1,8 +1,6 @@
 #include "node/serving/query_server.h"
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 
 #include "net/socket.h"
 
@@ -14,8 +12,6 @@ using namespace std::chrono_literals;
 
 // Longer than a router's own timeout, so that a paused router finds its connections open.
 constexpr Duration kSilenceTimeout = 30s;
-// An accept fails at once for as long as the process has no free descriptor.
-constexpr Duration kAcceptRetryDelay = 100ms;
 // Covers the sub-queries that a router sent before it saw the stopping flag.
 constexpr Duration kDrainQuietPeriod = 100ms;
 
@@ -44,9 +40,9 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
     server->loops_.push_back(std::make_unique<QueryLoop>(i, contexts[i], dependencies));
   }
   asio::io_context& context = server->loops_.back()->GetContext();
-  LOCKSTEP_ASSIGN_OR_RETURN(server->acceptor_, OpenAcceptor(context, options.address));
-  server->port_ = server->acceptor_->local_endpoint().port();
-  asio::post(context, [raw_server = server.get()] { raw_server->AcceptNextConnection(); });
+  LOCKSTEP_ASSIGN_OR_RETURN(server->acceptor_, Acceptor::Open(context, options.address));
+  server->port_ = server->acceptor_->GetPort();
+  server->StartAccepting();
   return server;
 }
 
@@ -69,20 +65,14 @@ void QueryServer::DrainQueries(Duration timeout) {
   }
 }
 
-void QueryServer::AcceptNextConnection() {
-  // The loop is chosen after the accept, when the connection counts are current.
-  acceptor_->async_wait(asio::socket_base::wait_read, [this](boost::system::error_code error) {
-    QueryLoop& loop = **std::ranges::min_element(loops_, {}, &QueryLoop::GetConnectionCount);
-    asio::ip::tcp::socket socket(loop.GetContext());
-    if (!error) std::ignore = acceptor_->non_blocking(true, error);
-    if (!error) std::ignore = acceptor_->accept(socket, error);
-    if (!error) loop.AdoptSocket(std::move(socket));
-    if (!error || error == asio::error::would_block) return AcceptNextConnection();
-    GetCounter("lockstep_node_accept_errors_total", "Failed accepts on the query port.")
-        .Increment();
-    auto timer = std::make_shared<asio::steady_timer>(acceptor_->get_executor(), kAcceptRetryDelay);
-    timer->async_wait([this, timer](const boost::system::error_code&) { AcceptNextConnection(); });
-  });
+void QueryServer::StartAccepting() {
+  const auto choose_context = [this]() -> asio::io_context& {
+    chosen_loop_ = std::ranges::min_element(loops_, {}, &QueryLoop::GetConnectionCount)->get();
+    return chosen_loop_->GetContext();
+  };
+  acceptor_->StartAccepting({choose_context, [this](asio::ip::tcp::socket socket) {
+                               chosen_loop_->AdoptSocket(std::move(socket));
+                             }});
 }
 
 void QueryServer::RouteFinishedTasks(std::vector<TaskPointer> tasks) {

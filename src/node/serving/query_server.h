@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "net/acceptor.h"
 #include "net/address.h"
 #include "net/security.h"
 #include "node/serving/query_loop.h"
@@ -47,7 +48,7 @@ class QueryServer {
  private:
   explicit QueryServer(QueryStatistics& statistics) : statistics_(statistics) {}
 
-  void AcceptNextConnection();
+  void StartAccepting();
   void RouteFinishedTasks(std::vector<TaskPointer> tasks);
   size_t CountConnections() const;
 
@@ -55,7 +56,9 @@ class QueryServer {
   uint16_t port_ = 0;
   std::vector<std::unique_ptr<QueryLoop>> loops_;
   std::optional<SearchPool> pool_;
-  std::optional<boost::asio::ip::tcp::acceptor> acceptor_;
+  std::unique_ptr<Acceptor> acceptor_;
+  // For the connection that is being accepted.
+  QueryLoop* chosen_loop_ = nullptr;
 };
 
 }  // namespace lockstep::node

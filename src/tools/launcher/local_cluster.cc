@@ -21,7 +21,7 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kStartTimeout = std::chrono::minutes(3);
 // A resumed cluster is announced after this long even if its replicas are still loading.
 constexpr Duration kReloadTimeout = std::chrono::seconds(30);
-// For each role, between SIGTERM and SIGKILL. Every role tolerates SIGKILL.
+// For each role, between SIGINT and SIGKILL. Every role tolerates SIGKILL.
 constexpr Duration kStopTimeout = std::chrono::milliseconds(750);
 constexpr size_t kLogTailBytes = 2000;
 
@@ -161,8 +161,9 @@ class RunningCluster : public LocalCluster {
     const auto has_role = [&](const Child& child) { return child.spec->role == role; };
     for (const Child& child : children_) {
       if (!has_role(child)) continue;
-      child.process->SendSignal(SIGTERM);
-      // A paused process handles SIGTERM only once it runs again.
+      // SIGINT skips a router's --drain-delay: no other router remains for its clients.
+      child.process->SendSignal(SIGINT);
+      // A paused process handles the signal only once it runs again.
       child.process->SendSignal(SIGCONT);
     }
     const TimePoint deadline = Clock::now() + kStopTimeout;
