@@ -71,15 +71,21 @@ std::vector<std::vector<uint32_t>> FindDeadRows(std::span<const ShardLayer> laye
   std::vector<std::vector<uint32_t>> dead_rows(layers.size());
   std::vector<uint64_t> later_ids;
   for (size_t layer = layers.size(); layer-- > 0;) {
-    const index::Segment& segment = *layers[layer].segment;
-    dead_rows[layer] = FindRows(segment, later_ids);
-    if (layer == 0) break;
-    std::vector<uint64_t> ids(segment.GetRowCount());
-    std::ranges::transform(segment.GetRowsById(), ids.begin(),
-                           [&](uint32_t row) { return segment.GetIds()[row]; });
-    later_ids = UniteIds(later_ids, UniteIds(ids, layers[layer].deleted_ids));
+    if (const index::Segment* segment = layers[layer].segment) {
+      dead_rows[layer] = FindRows(*segment, later_ids);
+      if (layer == 0) break;
+      later_ids = UniteIds(later_ids, ListSortedIds(*segment));
+    }
+    later_ids = UniteIds(later_ids, layers[layer].deleted_ids);
   }
   return dead_rows;
+}
+
+std::vector<uint64_t> ListSortedIds(const index::Segment& segment) {
+  std::vector<uint64_t> ids(segment.GetRowCount());
+  std::ranges::transform(segment.GetRowsById(), ids.begin(),
+                         [&](uint32_t row) { return segment.GetIds()[row]; });
+  return ids;
 }
 
 std::vector<uint64_t> UniteIds(std::span<const uint64_t> left, std::span<const uint64_t> right) {

@@ -30,6 +30,7 @@ absl::StatusOr<ParsedDelta> ParseDelta(std::span<const std::byte> blob);
 
 // A base segment or a delta.
 struct ShardLayer {
+  // Null for a layer that only deletes.
   const index::Segment* segment = nullptr;
   // Ascending.
   std::span<const uint64_t> deleted_ids;
@@ -38,6 +39,8 @@ struct ShardLayer {
 // `layers` are consecutive layers of one shard, oldest first. Returns, for each, the ascending rows
 // whose id a later layer has or deletes.
 std::vector<std::vector<uint32_t>> FindDeadRows(std::span<const ShardLayer> layers);
+
+std::vector<uint64_t> ListSortedIds(const index::Segment& segment);
 
 // Both arguments and the result are ascending and unique.
 std::vector<uint64_t> UniteIds(std::span<const uint64_t> left, std::span<const uint64_t> right);

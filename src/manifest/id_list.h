@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,8 +26,13 @@ std::vector<IdPosition> SortIds(std::span<const uint64_t> ids);
 // lists with many common ids have similar samples, whatever their order.
 std::vector<uint32_t> SelectSample(std::span<const uint64_t> ids, size_t count);
 
-// Returns the ids of a segment, ascending.
+// Returns the live ids of a shard, ascending.
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
                                                      const internal::SegmentReference& segment);
+
+// Returns, for each of the unique `ids`, the shard of `manifest` in which it is live.
+absl::StatusOr<std::vector<std::optional<uint16_t>>> FindShards(store::Store& store,
+                                                                const internal::Manifest& manifest,
+                                                                std::span<const uint64_t> ids);
 
 }  // namespace lockstep::manifest

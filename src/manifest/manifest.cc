@@ -1,6 +1,7 @@
 #include "manifest/manifest.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/digest.h"
 #include "net/json.h"
@@ -24,6 +25,17 @@ absl::Status ValidateRange(std::string_view field, uint64_t value, uint64_t maxi
       fmt::format("{} is {}, expected 1 to {}", field, value, maximum));
 }
 
+absl::Status ValidateChanges(const std::string& field, const internal::ShardChanges& changes) {
+  LOCKSTEP_RETURN_IF_ERROR(
+      ValidateRange("the size of " + field, changes.deltas_size(), kMaxDeltaCount));
+  for (const internal::DeltaReference& delta : changes.deltas()) {
+    for (const auto* blob : {&delta.blob(), &delta.ids(), &delta.fingerprint()}) {
+      LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("a blob of " + field, *blob));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ValidateManifest(const internal::Manifest& manifest) {
   LOCKSTEP_RETURN_IF_ERROR(ValidateManifestHeader(manifest));
   std::vector<std::string_view> digests;
@@ -34,6 +46,9 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
     LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".fingerprint", segment.fingerprint()));
     if (segment.has_evidence()) {
       LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".evidence", segment.evidence()));
+    }
+    if (segment.has_changes()) {
+      LOCKSTEP_RETURN_IF_ERROR(ValidateChanges(field + ".changes.deltas", segment.changes()));
     }
     digests.emplace_back(segment.blob().digest());
   }
@@ -47,7 +62,8 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
   } else if (manifest.has_quantizer()) {
     return absl::InvalidArgumentError("an exact index has a quantizer");
   }
-  if (manifest.base_name().empty() && manifest.base_manifest_digest().empty()) {
+  if (!manifest.has_upsert() && manifest.base_name().empty() &&
+      manifest.base_manifest_digest().empty()) {
     return absl::OkStatus();
   }
   if (!IsDigest(manifest.base_manifest_digest())) {
@@ -108,6 +124,9 @@ std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference&
   std::vector<internal::BlobReference> blobs = {segment.blob(), segment.ids(),
                                                 segment.fingerprint()};
   if (segment.has_evidence()) blobs.push_back(segment.evidence());
+  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
+    blobs.insert(blobs.end(), {delta.blob(), delta.ids(), delta.fingerprint()});
+  }
   return blobs;
 }
 
@@ -146,9 +165,14 @@ absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::stri
   return StoredManifest{*std::move(manifest), std::move(blob)};
 }
 
-absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment) {
+absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,
+                                const internal::SegmentReference& verified) {
+  std::set<std::string> skipped_digests = {segment.blob().digest()};
+  for (const auto& delta : segment.changes().deltas())
+    skipped_digests.insert(delta.blob().digest());
+  for (const auto& blob : ListBlobs(verified)) skipped_digests.insert(blob.digest());
   for (const internal::BlobReference& blob : ListBlobs(segment)) {
-    if (blob.digest() == segment.blob().digest()) continue;
+    if (skipped_digests.contains(blob.digest())) continue;
     LOCKSTEP_RETURN_IF_ERROR(
         store::StreamBlob(store, blob, [](std::string_view) { return absl::OkStatus(); }));
   }

@@ -53,8 +53,9 @@ std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifes
 absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::string& name);
 
 // Reads the blobs of `segment` that only later builds need, and that no node therefore verifies.
-// Fails with DATA_LOSS if one is missing or corrupt.
-absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment);
+// Skips those of `verified`. Fails with DATA_LOSS if one is missing or corrupt.
+absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,
+                                const internal::SegmentReference& verified = {});
 
 // Makes the version visible under its name. Succeeds if the same manifest is already published,
 // and fails with ALREADY_EXISTS if another one is.
