@@ -9,7 +9,6 @@
 #include "builder/refresh_check.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
-#include "builder/vector_storage.h"
 #include "common/process.h"
 
 namespace lockstep::builder {
@@ -82,18 +81,10 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       const manifest::StoredManifest& base,
                                                       const std::vector<uint32_t>& shards,
                                                       bool trust_space) {
-  if (options.version.space != base.manifest.space()) {
-    return absl::InvalidArgumentError(fmt::format(
-        "space \"{}\" differs from space \"{}\" of base \"{}\"; a new space needs a full build",
-        options.version.space, base.manifest.space(), base.manifest.name()));
-  }
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
+                            DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
                             LoadBuildInput(options.files, base.manifest.segments_size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
-  builder.manifest.set_name(options.version.name);
-  if (options.version.vector_type) SetVectorType(options.version.vector_type, {}, builder.manifest);
-  builder.manifest.set_base_name(base.manifest.name());
-  builder.manifest.set_base_manifest_digest(base.blob.digest());
   LOCKSTEP_RETURN_IF_ERROR(
       CheckRefresh(store, base.manifest, builder.manifest, input, shards, trust_space));
   LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));

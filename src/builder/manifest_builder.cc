@@ -4,6 +4,7 @@
 
 #include "builder/input/vector_file.h"
 #include "builder/vector_storage.h"
+#include "common/digest.h"
 #include "common/parallel.h"
 #include "index/ivf/calibration.h"
 #include "index/ivf/training.h"
@@ -141,9 +142,28 @@ absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
   return builder;
 }
 
+absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
+                                                      const VersionOptions& options,
+                                                      const manifest::StoredManifest& base) {
+  if (!options.space.empty() && options.space != base.manifest.space()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "space \"{}\" differs from space \"{}\" of base \"{}\"; a new space needs a full build",
+        options.space, base.manifest.space(), base.manifest.name()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
+  builder.manifest.set_name(options.name);
+  if (options.vector_type) SetVectorType(options.vector_type, {}, builder.manifest);
+  builder.manifest.set_base_name(base.manifest.name());
+  builder.manifest.set_base_manifest_digest(base.blob.digest());
+  builder.manifest.clear_upsert();
+  return builder;
+}
+
 absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder) {
-  LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_samples(),
-                            store::PutBlob(store, builder.samples.SerializeAsString()));
+  const std::string samples = builder.samples.SerializeAsString();
+  if (ComputeDigest(samples) != builder.manifest.samples().digest()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_samples(), store::PutBlob(store, samples));
+  }
   if (builder.quantizer != nullptr && !builder.manifest.has_quantizer()) {
     LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_quantizer(),
                               store::PutBlob(store, builder.quantizer->Serialize()));

@@ -54,6 +54,12 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
 absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
                                                     const internal::Manifest& manifest);
 
+// Returns a builder with the content of `base`, for a refresh or an upsert. Of `options`, only the
+// name and, if set, the space and the vector type are used.
+absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
+                                                      const VersionOptions& options,
+                                                      const manifest::StoredManifest& base);
+
 // Writes the samples and the quantizer, and refers to them in the manifest.
 absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder);
 

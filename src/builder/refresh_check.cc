@@ -1,12 +1,10 @@
 #include "builder/refresh_check.h"
 
 #include <algorithm>
-#include <cstring>
 #include <map>
 #include <optional>
 
-#include "common/page_buffer.h"
-#include "common/parallel.h"
+#include "builder/stored_shard.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
 #include "manifest/space_check.h"
@@ -45,28 +43,14 @@ absl::Status CheckShape(const internal::Manifest& base, const BuildInput& input,
 absl::StatusOr<BaseShards> FindBaseShards(store::Store& store, const internal::Manifest& base,
                                           const BuildInput& input,
                                           std::span<const uint32_t> shards) {
-  const std::vector<manifest::IdPosition> sorted = manifest::SortIds(input.ids);
-  std::vector<std::vector<uint32_t>> common_rows(base.segments_size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(common_rows.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto base_ids,
-                              manifest::ReadSegmentIds(store, base.segments(shard)));
-    auto next = sorted.begin();
-    for (const uint64_t id : base_ids) {
-      while (next != sorted.end() && next->id < id) ++next;
-      if (next != sorted.end() && next->id == id) common_rows[shard].push_back(next->position);
-    }
-    if (common_rows[shard].empty() || std::ranges::binary_search(shards, shard)) {
-      return absl::OkStatus();
-    }
-    const uint32_t row = common_rows[shard].front();
+  LOCKSTEP_ASSIGN_OR_RETURN(BaseShards base_shards, manifest::FindShards(store, base, input.ids));
+  for (size_t row = 0; row < base_shards.size(); ++row) {
+    const std::optional<uint16_t> shard = base_shards[row];
+    if (!shard.has_value() || std::ranges::binary_search(shards, *shard)) continue;
     return absl::InvalidArgumentError(
         fmt::format("{}: row {}: duplicate id {} would be in two shards: base \"{}\" has it in "
                     "shard {}, which is not in --refresh-shards",
-                    input.files.ids, row, input.ids[row], base.name(), shard));
-  }));
-  BaseShards base_shards(input.ids.size());
-  for (const uint32_t shard : shards) {
-    for (const uint32_t row : common_rows[shard]) base_shards[row] = shard;
+                    input.files.ids, row, input.ids[row], base.name(), *shard));
   }
   return base_shards;
 }
@@ -93,22 +77,13 @@ std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const 
   return known_sample.size() >= 4 * manifest::kMinPairCount ? known_sample : sample;
 }
 
-absl::Status AddSegmentVectors(store::Store& store, const internal::BlobReference& blob,
-                               std::span<const uint64_t> ids, manifest::VectorsById& vectors) {
-  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(blob.size_bytes()));
-  std::byte* output = buffer.GetBytes().data();
-  LOCKSTEP_RETURN_IF_ERROR(store::StreamBlob(store, blob, [&](std::string_view chunk) {
-    std::memcpy(output, chunk.data(), chunk.size());
-    output += chunk.size();
-    return absl::OkStatus();
-  }));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto segment, index::Segment::Open(buffer.GetBytes()));
-  for (const uint64_t id : ids) {
-    const std::optional<size_t> row = segment->FindRow(id);
-    if (!row.has_value()) {
-      return absl::DataLossError(fmt::format("segment {} lacks id {}", blob.digest(), id));
-    }
-    vectors[id] = segment->GetVector(*row);
+absl::Status AddShardVectors(store::Store& store, const internal::SegmentReference& segment,
+                             const std::vector<uint64_t>& ids, manifest::VectorsById& vectors) {
+  StoredShard stored(store, segment);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto layers, stored.FindLiveRows(ids));
+  for (const StoredShard::LayerRows& layer : layers) {
+    for (const uint32_t row : layer.rows)
+      vectors[layer.segment->GetIds()[row]] = layer.segment->GetVector(row);
   }
   return absl::OkStatus();
 }
@@ -133,8 +108,7 @@ absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
   }
   // Only a refresh that replaces most items of a shard has to read the base's segment.
   for (const auto& [shard, ids] : unknown_ids) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        AddSegmentVectors(store, base.segments(shard).blob(), ids, base_vectors));
+    LOCKSTEP_RETURN_IF_ERROR(AddShardVectors(store, base.segments(shard), ids, base_vectors));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values,
                             ReadVectors(input, manifest::GetSchema(base).metric, rows));

@@ -18,8 +18,10 @@ struct ShardJoiner::JoinedShard {
       const size_t live_count = segment.GetRowCount() - dead_rows[index].size();
       live_row_count += live_count;
       if (live_count == 0 && index > 0) continue;
-      LOCKSTEP_CHECK(dead_rows[index].empty());
-      replica.joined_segments.push_back(&segment);
+      replica.joined_segments.push_back(
+          dead_rows[index].empty()
+              ? &segment
+              : views.emplace_back(segment.WithDeletedRows(dead_rows[index])).get());
     }
     replica.segment = replica.joined_segments.front();
     replica.bytes = layers.front()->bytes;

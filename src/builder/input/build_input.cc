@@ -19,10 +19,12 @@ constexpr uint64_t kMaxRowCount = std::numeric_limits<uint32_t>::max();
 constexpr size_t kChunkValueCount = 1 << 18;
 
 absl::Status CheckRowCount(const BuildInput& input, const std::string& path, size_t row_count) {
-  if (row_count == input.vectors->GetRowCount()) return absl::OkStatus();
+  const bool has_vectors = input.vectors != nullptr;
+  const uint64_t expected_count = has_vectors ? input.vectors->GetRowCount() : input.ids.size();
+  if (row_count == expected_count) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("mismatched row counts: {} has {} rows, but {} has {} rows", path, row_count,
-                  input.files.vectors, input.vectors->GetRowCount()));
+                  has_vectors ? input.files.vectors : input.files.ids, expected_count));
 }
 
 absl::Status LoadIds(BuildInput& input) {
@@ -93,8 +95,10 @@ absl::Status GatherChunk(const BuildInput& input, index::Metric metric,
 
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shard_count) {
   BuildInput input{.files = files};
-  LOCKSTEP_ASSIGN_OR_RETURN(input.vectors, OpenVectorFile(files.vectors));
-  if (input.vectors->GetRowCount() > kMaxRowCount) {
+  if (!files.vectors.empty() || files.ids.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(input.vectors, OpenVectorFile(files.vectors));
+  }
+  if (input.vectors != nullptr && input.vectors->GetRowCount() > kMaxRowCount) {
     return absl::InvalidArgumentError(fmt::format("{} has {} rows; the limit is {}", files.vectors,
                                                   input.vectors->GetRowCount(), kMaxRowCount));
   }

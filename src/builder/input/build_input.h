@@ -18,7 +18,7 @@
 
 namespace lockstep::builder {
 
-// Paths. Only `vectors` is required.
+// Paths. `vectors` or, for an upsert, `ids` is required.
 struct InputFiles {
   std::string vectors;
   std::string ids;
@@ -28,6 +28,7 @@ struct InputFiles {
 
 struct BuildInput {
   InputFiles files;
+  // Null without a vector file.
   std::unique_ptr<RowSource> vectors;
   // By row, and unique.
   std::vector<uint64_t> ids;

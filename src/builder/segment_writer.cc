@@ -1,0 +1,124 @@
+#include "builder/segment_writer.h"
+
+#include <algorithm>
+
+#include "builder/vector_storage.h"
+#include "index/ivf/calibration.h"
+#include "index/kernels/score.h"
+#include "index/segment/segment_builder.h"
+#include "manifest/byte_view.h"
+#include "manifest/delta.h"
+#include "manifest/space_check.h"
+
+namespace lockstep::builder {
+namespace {
+
+constexpr size_t kAnsweredQueryCount = 8;
+
+// Scores every row, so that the answers do not depend on the index that they later test.
+internal::SegmentAnswers ComputeExpectedAnswers(const index::Segment& segment,
+                                                const ManifestBuilder& builder) {
+  const index::MatrixView queries = builder.GetQueries();
+  const index::ScoreFunction compute_score = index::GetScoreFunction(
+      segment.GetSchema().metric, index::GetInstructionSet(), segment.GetVectorType());
+  std::vector<std::vector<index::Hit>> best_hits(
+      std::min(kAnsweredQueryCount, queries.GetRowCount()));
+  for (size_t row = 0; row < segment.GetRowCount(); ++row) {
+    for (size_t query = 0; query < best_hits.size(); ++query) {
+      const index::Hit hit{segment.GetIds()[row],
+                           compute_score(queries.GetRow(query).data(),
+                                         segment.GetVectorBytes(row).data(), queries.dimension)};
+      std::vector<index::Hit>& hits = best_hits[query];
+      if (hits.size() == builder.samples.answer_k()) {
+        if (!index::RanksBefore(hit, hits.back())) continue;
+        hits.pop_back();
+      }
+      hits.insert(std::ranges::upper_bound(hits, hit, index::RanksBefore), hit);
+    }
+  }
+  internal::SegmentAnswers answers;
+  for (const std::vector<index::Hit>& hits : best_hits) {
+    internal::ExpectedAnswer& answer = *answers.add_answers();
+    for (const index::Hit& hit : hits) {
+      answer.add_ids(hit.id);
+      answer.add_scores(hit.score);
+    }
+  }
+  return answers;
+}
+
+}  // namespace
+
+std::span<float> ViewFloats(PageBuffer& buffer) {
+  return {reinterpret_cast<float*>(buffer.GetBytes().data()),
+          buffer.GetBytes().size() / sizeof(float)};
+}
+
+absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uint32_t shard,
+                                             const RowMetadata& rows, PageBuffer vectors) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::VectorType vector_type,
+                            RoundToVectorType(builder.manifest, rows.ids, ViewFloats(vectors)));
+  EncodedSegment encoded;
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      encoded.bytes,
+      index::BuildSegment({.schema = manifest::GetSchema(builder.manifest),
+                           .shard = shard,
+                           .ids = rows.ids,
+                           .vectors = {ViewFloats(vectors), builder.manifest.dimension()},
+                           .vector_type = vector_type,
+                           .tags = &rows.tags,
+                           .quantizer = builder.quantizer.get()}));
+  LOCKSTEP_ASSIGN_OR_RETURN(encoded.segment, index::Segment::Open(encoded.bytes.GetBytes()));
+  return encoded;
+}
+
+absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
+                            ManifestBuilder& builder) {
+  const index::Segment& segment = *encoded.segment;
+  internal::SegmentReference reference;
+  reference.set_row_count(segment.GetRowCount());
+  LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_blob(),
+                            store::PutBlob(store, encoded.bytes.GetStringView()));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      *reference.mutable_ids(),
+      store::PutBlob(store, manifest::ViewBytes(manifest::ListSortedIds(segment))));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      *reference.mutable_fingerprint(),
+      store::PutBlob(store, manifest::ComputeFingerprint(segment).SerializeAsString()));
+  if (builder.quantizer != nullptr) {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::string evidence,
+        index::CollectEvidence(segment, *builder.quantizer, builder.GetQueries(),
+                               builder.manifest.segments_size()));
+    LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_evidence(), store::PutBlob(store, evidence));
+  }
+  *builder.samples.mutable_segment_answers(segment.GetShard()) =
+      ComputeExpectedAnswers(segment, builder);
+  *builder.manifest.mutable_segments(segment.GetShard()) = std::move(reference);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
+                                                  const EncodedSegment& encoded,
+                                                  std::span<const uint64_t> deleted_ids,
+                                                  const ManifestBuilder& builder) {
+  const index::Segment& segment = *encoded.segment;
+  internal::DeltaReference delta;
+  delta.set_row_count(segment.GetRowCount());
+  delta.set_deleted_id_count(deleted_ids.size());
+  internal::DeltaTrailer trailer;
+  trailer.mutable_deleted_ids()->Add(deleted_ids.begin(), deleted_ids.end());
+  *trailer.mutable_answers() = ComputeExpectedAnswers(segment, builder);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      *delta.mutable_blob(),
+      store::PutBlob(store, manifest::SerializeDelta(encoded.bytes.GetStringView(), trailer)));
+  std::vector<uint64_t> ids = manifest::ListSortedIds(segment);
+  ids.insert(ids.end(), deleted_ids.begin(), deleted_ids.end());
+  LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_ids(), store::PutBlob(store, manifest::ViewBytes(ids)));
+  const internal::Fingerprint fingerprint = manifest::ComputeFingerprint(segment);
+  LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_fingerprint(),
+                            store::PutBlob(store, fingerprint.SerializeAsString()));
+  return delta;
+}
+
+}  // namespace lockstep::builder

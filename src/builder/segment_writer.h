@@ -1,0 +1,41 @@
+// Encodes the rows of one shard, and writes the result as a base segment or as a delta.
+
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "builder/manifest_builder.h"
+#include "builder/row_metadata.h"
+#include "common/page_buffer.h"
+#include "common/status.h"
+#include "index/segment/segment.h"
+#include "store/store.h"
+
+namespace lockstep::builder {
+
+struct EncodedSegment {
+  PageBuffer bytes;
+  // A view of `bytes`.
+  std::unique_ptr<const index::Segment> segment;
+};
+
+std::span<float> ViewFloats(PageBuffer& buffer);
+
+// `vectors` holds the row-major float32 vectors of `rows`.
+absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uint32_t shard,
+                                             const RowMetadata& rows, PageBuffer vectors);
+
+// Makes the segment the whole content of its shard. Writes only the elements of `builder` that
+// belong to that shard, so shards can be written concurrently.
+absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
+                            ManifestBuilder& builder);
+
+// `deleted_ids` is ascending, and has no id of the segment.
+absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
+                                                  const EncodedSegment& encoded,
+                                                  std::span<const uint64_t> deleted_ids,
+                                                  const ManifestBuilder& builder);
+
+}  // namespace lockstep::builder

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/page_buffer.h"
+#include "common/status.h"
+#include "manifest/delta.h"
+#include "store/store.h"
+
+namespace lockstep::builder {
+
+// The base segment and the deltas of one shard, each read from the store and verified when it is
+// first needed. Layer 0 is the base segment. Not thread-safe.
+class StoredShard {
+ public:
+  // Both arguments outlive the object.
+  StoredShard(store::Store& store, const internal::SegmentReference& reference)
+      : store_(store), reference_(reference), layers_(1 + reference.changes().deltas_size()) {}
+
+  size_t GetLayerCount() const { return layers_.size(); }
+  // The result is valid as long as this object.
+  absl::StatusOr<manifest::ShardLayer> LoadLayer(size_t layer);
+
+  struct LayerRows {
+    const index::Segment* segment = nullptr;
+    std::vector<uint32_t> rows;
+  };
+  // Finds `ids`, which must be live in the shard. Reads no layer older than the last one needed.
+  absl::StatusOr<std::vector<LayerRows>> FindLiveRows(std::vector<uint64_t> ids);
+
+ private:
+  struct Layer {
+    PageBuffer buffer;
+    std::unique_ptr<const index::Segment> segment;
+    std::vector<uint64_t> deleted_ids;
+  };
+
+  store::Store& store_;
+  const internal::SegmentReference& reference_;
+  std::vector<Layer> layers_;
+};
+
+}  // namespace lockstep::builder

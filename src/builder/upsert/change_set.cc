@@ -1,0 +1,125 @@
+#include "builder/upsert/change_set.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "builder/input/vector_file.h"
+#include "manifest/id_list.h"
+#include "manifest/manifest.h"
+
+namespace lockstep::builder {
+namespace {
+
+// By position: the shard of the base in which an id is live.
+using BaseShards = std::span<const std::optional<uint16_t>>;
+
+absl::StatusOr<BuildInput> LoadInput(const internal::Manifest& base, const InputFiles& files) {
+  if (files.ids.empty()) {
+    return BuildInput{.shard_rows = std::vector<std::vector<uint32_t>>(base.segments_size())};
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(files, base.segments_size()));
+  if (input.vectors != nullptr && input.vectors->GetDimension() != base.dimension()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} has dimension {}, but base \"{}\" has dimension {}", files.vectors,
+                    input.vectors->GetDimension(), base.name(), base.dimension()));
+  }
+  return input;
+}
+
+// Returns them ascending and unique.
+absl::StatusOr<std::vector<uint64_t>> LoadDeletedIds(const std::string& path,
+                                                     const BuildInput& input) {
+  if (path.empty()) return std::vector<uint64_t>();
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ReadIntegerFile(path));
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  for (size_t row = 0; row < input.ids.size(); ++row) {
+    if (!std::ranges::binary_search(ids, input.ids[row])) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("{}: row {}: id {} is also in {}; an upsert either writes or deletes an id",
+                    input.files.ids, row, input.ids[row], path));
+  }
+  return ids;
+}
+
+// Returns the flags of the fields that `base` has and `input` lacks.
+std::vector<std::string> ListOmittedFields(const internal::Manifest& base,
+                                           const BuildInput& input) {
+  std::vector<std::string> flags;
+  if (input.vectors == nullptr) flags.emplace_back("--vectors");
+  if (base.has_tags() && !input.tags.has_value()) flags.emplace_back("--tags");
+  return flags;
+}
+
+absl::Status AssignRows(const internal::Manifest& base, BaseShards base_shards,
+                        ChangeSet& changes) {
+  BuildInput& input = changes.input;
+  const std::vector<std::string> omitted_flags = ListOmittedFields(base, input);
+  std::vector<uint32_t> input_shards(input.ids.size());
+  for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
+    for (const uint32_t row : std::exchange(input.shard_rows[shard], {})) input_shards[row] = shard;
+  }
+  for (uint32_t row = 0; row < input.ids.size(); ++row) {
+    const std::optional<uint16_t> base_shard = base_shards[row];
+    const uint32_t shard =
+        base_shard && input.files.shard_assignment.empty() ? *base_shard : input_shards[row];
+    input.shard_rows[shard].push_back(row);
+    ShardUpdate& update = changes.updates[shard];
+    update.keeps_fields = !omitted_flags.empty();
+    if (base_shard == shard) continue;
+    if (update.keeps_fields) {
+      return absl::InvalidArgumentError(
+          fmt::format("{}: row {}: id {} is not in {}base \"{}\", so it needs {}", input.files.ids,
+                      row, input.ids[row], base_shard ? fmt::format("shard {} of ", shard) : "",
+                      base.name(), fmt::join(omitted_flags, " and ")));
+    }
+    ++update.added_count;
+    if (base_shard) changes.updates[*base_shard].deleted_ids.push_back(input.ids[row]);
+  }
+  const auto replaced_count =
+      std::ranges::count_if(base_shards, &std::optional<uint16_t>::has_value);
+  changes.summary.set_replaced_count(replaced_count);
+  changes.summary.set_added_count(input.ids.size() - replaced_count);
+  return absl::OkStatus();
+}
+
+void AssignDeletions(std::span<const uint64_t> ids, BaseShards base_shards, ChangeSet& changes) {
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const std::optional<uint16_t> shard = base_shards[index];
+    if (!shard.has_value()) continue;
+    changes.updates[*shard].deleted_ids.push_back(ids[index]);
+    changes.summary.set_deleted_count(changes.summary.deleted_count() + 1);
+  }
+  for (ShardUpdate& update : changes.updates) std::ranges::sort(update.deleted_ids);
+}
+
+}  // namespace
+
+absl::StatusOr<ChangeSet> LoadChangeSet(store::Store& store, const internal::Manifest& base,
+                                        const InputFiles& files,
+                                        const std::string& delete_ids_file) {
+  ChangeSet changes{.updates = std::vector<ShardUpdate>(base.segments_size())};
+  LOCKSTEP_ASSIGN_OR_RETURN(changes.input, LoadInput(base, files));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> deleted_ids,
+                            LoadDeletedIds(delete_ids_file, changes.input));
+  std::vector<uint64_t> ids = changes.input.ids;
+  ids.insert(ids.end(), deleted_ids.begin(), deleted_ids.end());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto base_shards, manifest::FindShards(store, base, ids));
+  LOCKSTEP_RETURN_IF_ERROR(
+      AssignRows(base, std::span(base_shards).first(changes.input.ids.size()), changes));
+  AssignDeletions(deleted_ids, std::span(base_shards).last(deleted_ids.size()), changes);
+  if (const uint64_t absent_count = deleted_ids.size() - changes.summary.deleted_count();
+      absent_count > 0) {
+    spdlog::warn("{} of the {} ids of {} are not in base \"{}\"", absent_count, deleted_ids.size(),
+                 delete_ids_file, base.name());
+  }
+  if (changes.summary.deleted_count() == manifest::GetRowCount(base) && changes.input.ids.empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} deletes every item of base \"{}\"", delete_ids_file, base.name()));
+  }
+  return changes;
+}
+
+}  // namespace lockstep::builder

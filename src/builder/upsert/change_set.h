@@ -1,0 +1,29 @@
+// The input of an upsert, checked against its base and divided among the shards.
+
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "builder/input/build_input.h"
+#include "builder/upsert/shard_update.h"
+#include "common/status.h"
+#include "store/store.h"
+
+namespace lockstep::builder {
+
+struct ChangeSet {
+  // Its shard_rows follow the base.
+  BuildInput input;
+  // By shard, without merges.
+  std::vector<ShardUpdate> updates;
+  // Has the counts of added, replaced and deleted rows.
+  internal::UpsertSummary summary;
+};
+
+// Reads the id lists of `base`, but no segment. `delete_ids_file` may be empty.
+absl::StatusOr<ChangeSet> LoadChangeSet(store::Store& store, const internal::Manifest& base,
+                                        const InputFiles& files,
+                                        const std::string& delete_ids_file);
+
+}  // namespace lockstep::builder

@@ -1,0 +1,78 @@
+#include "builder/upsert/merge_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace lockstep::builder {
+namespace {
+
+// A delta up to this fraction of the base segment is cheap enough to rewrite in every upsert.
+constexpr double kSmallDeltaFraction = 0.001;
+// A shard with deltas of this fraction is merged even if the other shards have none.
+constexpr double kMaxShardDeltaFraction = 0.5;
+
+uint64_t SumDeltaSizes(const ShardSizes& shard) {
+  return std::reduce(shard.delta_sizes.begin(), shard.delta_sizes.end(), shard.change_size);
+}
+
+double GetDeltaFraction(const ShardSizes& shard) {
+  return SumDeltaSizes(shard) / std::max<double>(1, shard.base_size);
+}
+
+// Merges nothing while the count allows it. Beyond that, merging continues up to a delta that is
+// larger than the result, so that a row is rewritten only a few times before its shard is merged.
+size_t CountMergedDeltas(const ShardSizes& shard, size_t max_delta_count) {
+  if (shard.change_size == 0) return 0;
+  const auto is_small = [&](uint64_t size) {
+    return size <= kSmallDeltaFraction * shard.base_size;
+  };
+  std::span<const uint64_t> kept = shard.delta_sizes;
+  uint64_t merged_size = shard.change_size;
+  const auto merge_newest = [&] {
+    merged_size += kept.back();
+    kept = kept.first(kept.size() - 1);
+  };
+  if (!kept.empty() && is_small(kept.back())) merge_newest();
+  const auto exceeds_count = [&] {
+    return kept.size() + (is_small(merged_size) ? 0 : 1) > max_delta_count;
+  };
+  if (exceeds_count()) {
+    while (!kept.empty() && (exceeds_count() || kept.back() <= merged_size)) merge_newest();
+  }
+  return shard.delta_sizes.size() - kept.size();
+}
+
+}  // namespace
+
+std::vector<ShardMerge> PlanMerges(std::span<const ShardSizes> shards, const MergePolicy& policy) {
+  std::vector<ShardMerge> merges;
+  double base_size = 1;
+  double delta_size = 0;
+  double change_size = 0;
+  for (const ShardSizes& shard : shards) {
+    merges.push_back({.merged_delta_count = CountMergedDeltas(shard, policy.max_delta_count)});
+    base_size += shard.base_size;
+    delta_size += SumDeltaSizes(shard);
+    change_size += shard.change_size;
+  }
+  // When the shards take turns, each is merged at twice the mean fraction.
+  const double steady_count =
+      shards.size() * change_size / base_size / (2 * policy.max_delta_fraction);
+  size_t remaining_count = policy.max_merged_shard_count.value_or(
+      std::clamp<double>(std::round(steady_count), 1, shards.size()));
+  std::vector<size_t> order(shards.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](size_t index) { return GetDeltaFraction(shards[index]); });
+  for (const size_t index : order) {
+    const bool is_due = delta_size > policy.max_delta_fraction * base_size ||
+                        GetDeltaFraction(shards[index]) > kMaxShardDeltaFraction;
+    if (!is_due || remaining_count-- == 0) break;
+    merges[index] = {.merges_base = true};
+    delta_size -= SumDeltaSizes(shards[index]);
+  }
+  return merges;
+}
+
+}  // namespace lockstep::builder

@@ -1,0 +1,42 @@
+// Decides which deltas and shards an upsert merges. No I/O. journal/upserts.md has the
+// measurements.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+namespace lockstep::builder {
+
+// A size counts rows and deleted ids.
+struct ShardSizes {
+  uint64_t base_size = 0;
+  // Oldest first.
+  std::vector<uint64_t> delta_sizes;
+  // What the upsert changes in the shard.
+  uint64_t change_size = 0;
+};
+
+struct ShardMerge {
+  // The base segment, all deltas and the change become a new base segment.
+  bool merges_base = false;
+  // Otherwise, this many of the newest deltas and the change become one delta.
+  size_t merged_delta_count = 0;
+};
+
+struct MergePolicy {
+  // Base segments are merged while the deltas of all shards exceed this fraction of them. A query
+  // scans that many more rows.
+  double max_delta_fraction = 0.15;
+  // Of one shard, not counting a newest delta of at most a thousandth of the base segment.
+  size_t max_delta_count = 4;
+  // Unset: the number that keeps up with upserts of this size, and at least 1.
+  std::optional<uint32_t> max_merged_shard_count;
+};
+
+// Returns one element per shard.
+std::vector<ShardMerge> PlanMerges(std::span<const ShardSizes> shards, const MergePolicy& policy);
+
+}  // namespace lockstep::builder

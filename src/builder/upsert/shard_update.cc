@@ -1,0 +1,205 @@
+#include "builder/upsert/shard_update.h"
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_map.h"
+#include "builder/segment_writer.h"
+#include "builder/stored_shard.h"
+#include "manifest/delta.h"
+
+namespace lockstep::builder {
+namespace {
+
+using LayerRows = StoredShard::LayerRows;
+
+size_t GetFirstMergedLayer(const internal::SegmentReference& segment, const ShardMerge& merge) {
+  return merge.merges_base ? 0 : 1 + segment.changes().deltas_size() - merge.merged_delta_count;
+}
+
+// The rows of a new segment, appended in parts.
+class RowCollector {
+ public:
+  // `vectors` has the size of all rows that will be added.
+  RowCollector(PageBuffer vectors, size_t dimension)
+      : vectors_(std::move(vectors)), dimension_(dimension) {}
+
+  void AddInputRows(const BuildInput& input, std::span<const uint32_t> rows,
+                    std::span<const float> values) {
+    std::ranges::copy(values, GetFreeValues().begin());
+    AppendRows(SelectRows(input, rows), rows_);
+  }
+
+  void AddStoredRows(const LayerRows& stored) {
+    AddVectors(stored);
+    AppendRows(SelectRows(*stored.segment, stored.rows), rows_);
+  }
+
+  // `input_rows` and `values` are as in AddInputRows, and `positions` are the indexes in them of
+  // the rows of `stored`. `values` is empty if the input has no vectors.
+  void AddPatchedRows(const LayerRows& stored, const BuildInput& input,
+                      std::span<const uint32_t> input_rows, std::span<const float> values,
+                      std::span<const uint32_t> positions) {
+    if (values.empty()) AddVectors(stored);
+    std::vector<uint32_t> matching_rows;
+    auto output = GetFreeValues().begin();
+    for (const uint32_t position : positions) {
+      matching_rows.push_back(input_rows[position]);
+      if (values.empty()) continue;
+      output = std::ranges::copy(values.subspan(position * dimension_, dimension_), output).out;
+    }
+    RowMetadata rows = SelectRows(*stored.segment, stored.rows);
+    ReplaceFields(input, matching_rows, rows);
+    AppendRows(rows, rows_);
+  }
+
+  absl::StatusOr<EncodedSegment> EncodeRows(const ManifestBuilder& builder, uint32_t shard) && {
+    return EncodeSegment(builder, shard, rows_, std::move(vectors_));
+  }
+
+ private:
+  std::span<float> GetFreeValues() {
+    return ViewFloats(vectors_).subspan(rows_.ids.size() * dimension_);
+  }
+
+  void AddVectors(const LayerRows& stored) {
+    const std::span<float> values = GetFreeValues();
+    for (size_t index = 0; index < stored.rows.size(); ++index) {
+      stored.segment->ReadVectors(stored.rows[index],
+                                  values.subspan(index * dimension_, dimension_));
+    }
+  }
+
+  PageBuffer vectors_;
+  size_t dimension_;
+  RowMetadata rows_;
+};
+
+absl::Status AddRowsWithKeptFields(StoredShard& stored, const BuildInput& input,
+                                   std::span<const uint32_t> input_rows,
+                                   std::span<const float> values, RowCollector& collector) {
+  std::vector<uint64_t> ids;
+  absl::flat_hash_map<uint64_t, uint32_t> positions_by_id;
+  for (const uint32_t row : input_rows) {
+    positions_by_id[input.ids[row]] = ids.size();
+    ids.push_back(input.ids[row]);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<LayerRows> found,
+                            stored.FindLiveRows(std::move(ids)));
+  for (const LayerRows& layer : found) {
+    std::vector<uint32_t> positions;
+    positions.reserve(layer.rows.size());
+    for (const uint32_t row : layer.rows)
+      positions.push_back(positions_by_id.at(layer.segment->GetIds()[row]));
+    collector.AddPatchedRows(layer, input, input_rows, values, positions);
+  }
+  return absl::OkStatus();
+}
+
+// What remains of the merged layers after a change.
+struct SurvivingRows {
+  std::vector<LayerRows> layers;
+  uint64_t row_count = 0;
+  // Ascending. It may include ids that were written again.
+  std::vector<uint64_t> deleted_ids;
+};
+
+absl::StatusOr<SurvivingRows> FindSurvivingRows(StoredShard& stored, size_t first_layer,
+                                                std::span<const uint64_t> changed_ids) {
+  std::vector<manifest::ShardLayer> layers;
+  for (size_t layer = first_layer; layer < stored.GetLayerCount(); ++layer) {
+    LOCKSTEP_ASSIGN_OR_RETURN(layers.emplace_back(), stored.LoadLayer(layer));
+  }
+  layers.push_back({.deleted_ids = changed_ids});
+  const auto dead_rows = manifest::FindDeadRows(layers);
+  SurvivingRows surviving;
+  for (size_t index = 0; index + 1 < layers.size(); ++index) {
+    LayerRows& live = surviving.layers.emplace_back(LayerRows{.segment = layers[index].segment});
+    auto dead_row = dead_rows[index].begin();
+    for (uint32_t row = 0; row < live.segment->GetRowCount(); ++row) {
+      if (dead_row != dead_rows[index].end() && *dead_row == row) {
+        ++dead_row;
+      } else {
+        live.rows.push_back(row);
+      }
+    }
+    surviving.row_count += live.rows.size();
+    surviving.deleted_ids = manifest::UniteIds(surviving.deleted_ids, layers[index].deleted_ids);
+  }
+  return surviving;
+}
+
+struct CollectedRows {
+  RowCollector collector;
+  std::vector<uint64_t> deleted_ids;
+};
+
+// Frees the stored layers and `vectors` on return, before the encoding needs its memory.
+absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const BuildInput& input,
+                                          uint32_t shard, const ShardUpdate& update,
+                                          PageBuffer vectors, const internal::Manifest& manifest) {
+  const internal::SegmentReference& reference = manifest.segments(shard);
+  const std::vector<uint32_t>& input_rows = input.shard_rows[shard];
+  std::vector<uint64_t> changed_ids = update.deleted_ids;
+  for (const uint32_t row : input_rows) changed_ids.push_back(input.ids[row]);
+  std::ranges::sort(changed_ids);
+  StoredShard stored(store, reference);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const SurvivingRows surviving,
+      FindSurvivingRows(stored, GetFirstMergedLayer(reference, update.merge), changed_ids));
+  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer,
+                            PageBuffer::Allocate((input_rows.size() + surviving.row_count) *
+                                                 manifest.dimension() * sizeof(float)));
+  RowCollector collector(std::move(buffer), manifest.dimension());
+  if (update.keeps_fields) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        AddRowsWithKeptFields(stored, input, input_rows, ViewFloats(vectors), collector));
+  } else {
+    collector.AddInputRows(input, input_rows, ViewFloats(vectors));
+  }
+  for (const LayerRows& layer : surviving.layers) collector.AddStoredRows(layer);
+  return CollectedRows{std::move(collector),
+                       manifest::UniteIds(surviving.deleted_ids, update.deleted_ids)};
+}
+
+}  // namespace
+
+uint64_t CountReadRows(const internal::SegmentReference& segment, const ShardUpdate& update) {
+  const size_t first_layer = update.keeps_fields ? 0 : GetFirstMergedLayer(segment, update.merge);
+  uint64_t row_count = first_layer == 0 ? segment.row_count() : 0;
+  for (int index = std::max<int>(first_layer, 1) - 1; index < segment.changes().deltas_size();
+       ++index) {
+    row_count += segment.changes().deltas(index).row_count();
+  }
+  return row_count;
+}
+
+absl::Status UpdateShard(store::Store& store, const BuildInput& input, uint32_t shard,
+                         const ShardUpdate& update, PageBuffer vectors, ManifestBuilder& builder) {
+  internal::SegmentReference& reference = *builder.manifest.mutable_segments(shard);
+  const uint64_t live_row_count =
+      manifest::GetLiveRowCount(reference) + update.added_count - update.deleted_ids.size();
+  LOCKSTEP_ASSIGN_OR_RETURN(CollectedRows rows, CollectRows(store, input, shard, update,
+                                                            std::move(vectors), builder.manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(const EncodedSegment encoded,
+                            std::move(rows.collector).EncodeRows(builder, shard));
+  if (update.merge.merges_base) {
+    if (encoded.segment->GetRowCount() == live_row_count)
+      return PutBaseSegment(store, encoded, builder);
+    return absl::DataLossError(
+        fmt::format("the merged segment has {} rows, but the id lists give {}",
+                    encoded.segment->GetRowCount(), live_row_count));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      internal::DeltaReference delta,
+      PutDelta(store, encoded,
+               manifest::SubtractIds(rows.deleted_ids, manifest::ListSortedIds(*encoded.segment)),
+               builder));
+  internal::ShardChanges& changes = *reference.mutable_changes();
+  for (size_t count = 0; count < update.merge.merged_delta_count; ++count)
+    changes.mutable_deltas()->RemoveLast();
+  *changes.add_deltas() = std::move(delta);
+  changes.set_live_row_count(live_row_count);
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::builder

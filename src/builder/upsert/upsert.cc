@@ -1,0 +1,125 @@
+#include "builder/upsert/upsert.h"
+
+#include <set>
+
+#include "builder/shard_builder.h"
+#include "builder/upsert/change_set.h"
+#include "builder/upsert/rotation_check.h"
+#include "common/parallel.h"
+#include "manifest/id_list.h"
+
+namespace lockstep::builder {
+namespace {
+
+constexpr size_t kMaxComparedRowCount = 512;
+
+// Compares the input with the base where the base's fingerprints have the same ids.
+absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
+                        const BuildInput& input) {
+  if (input.vectors == nullptr || input.ids.size() < kMinRotationPairCount) return absl::OkStatus();
+  std::vector<manifest::VectorsById> fingerprints(base.segments_size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(fingerprints.size(), [&](size_t index) -> absl::Status {
+    const uint32_t shard = index;
+    if (input.shard_rows[shard].empty()) return absl::OkStatus();
+    LOCKSTEP_ASSIGN_OR_RETURN(fingerprints[shard],
+                              manifest::ReadFingerprints(store, base, {&shard, 1}));
+    return absl::OkStatus();
+  }));
+  std::vector<uint32_t> rows;
+  std::vector<manifest::VectorPair> pairs;
+  for (size_t shard = 0; shard < fingerprints.size(); ++shard) {
+    for (const uint32_t row : input.shard_rows[shard]) {
+      const auto found = fingerprints[shard].find(input.ids[row]);
+      if (found == fingerprints[shard].end() || rows.size() == kMaxComparedRowCount) continue;
+      rows.push_back(row);
+      pairs.push_back({.reference = std::move(found->second)});
+    }
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto values,
+                            ReadVectors(input, manifest::GetSchema(base).metric, rows));
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    const auto vector = index::MatrixView{values, base.dimension()}.GetRow(index);
+    pairs[index].candidate.assign(vector.begin(), vector.end());
+  }
+  if (!IsFromAnotherModel(pairs)) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} is in another space than base \"{}\" (space \"{}\"): {} sampled items are as similar to "
+      "one another as before, but their vectors are unrelated to their old ones; the vectors of a "
+      "new model need a new space name and a full build, and --trust-space overrides this check",
+      input.files.vectors, base.name(), base.space(), pairs.size()));
+}
+
+void ChooseMerges(const internal::Manifest& base, const MergePolicy& policy, ChangeSet& changes) {
+  std::vector<ShardSizes> sizes;
+  for (const internal::SegmentReference& segment : base.segments()) {
+    const size_t shard = sizes.size();
+    ShardSizes& shard_sizes =
+        sizes.emplace_back(ShardSizes{.base_size = segment.row_count(),
+                                      .change_size = changes.input.shard_rows[shard].size() +
+                                                     changes.updates[shard].deleted_ids.size()});
+    for (const internal::DeltaReference& delta : segment.changes().deltas()) {
+      shard_sizes.delta_sizes.push_back(delta.row_count() + delta.deleted_id_count());
+    }
+  }
+  const std::vector<ShardMerge> merges = PlanMerges(sizes, policy);
+  for (uint32_t shard = 0; shard < merges.size(); ++shard) {
+    changes.updates[shard].merge = merges[shard];
+    if (merges[shard].merges_base) changes.summary.add_merged_shards(shard);
+  }
+}
+
+// Updates the changed shards that become a new base segment, or the others. A base segment needs so
+// much more memory that it would limit the concurrency of the deltas.
+absl::Status UpdateShards(store::Store& store, const ChangeSet& changes, bool merges_base,
+                          uint64_t memory_limit_bytes, ManifestBuilder& builder) {
+  std::vector<ShardTask> tasks;
+  for (uint32_t shard = 0; shard < changes.updates.size(); ++shard) {
+    const ShardUpdate& update = changes.updates[shard];
+    const uint64_t input_row_count = changes.input.shard_rows[shard].size();
+    if (update.merge.merges_base != merges_base ||
+        (!merges_base && input_row_count == 0 && update.deleted_ids.empty())) {
+      continue;
+    }
+    tasks.push_back({shard, CountReadRows(builder.manifest.segments(shard), update)});
+  }
+  return ProcessShards(changes.input, manifest::GetSchema(builder.manifest), tasks,
+                       memory_limit_bytes, [&](uint32_t shard, PageBuffer vectors) {
+                         return UpdateShard(store, changes.input, shard, changes.updates[shard],
+                                            std::move(vectors), builder);
+                       });
+}
+
+uint64_t CountNewBytes(const internal::Manifest& base, const internal::Manifest& upsert) {
+  std::set<std::string> digests;
+  for (const auto& blob : manifest::ListBlobs(base)) digests.insert(blob.digest());
+  uint64_t size_bytes = 0;
+  for (const auto& blob : manifest::ListBlobs(upsert)) {
+    if (digests.insert(blob.digest()).second) size_bytes += blob.size_bytes();
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
+                                                     const BuildOptions& options,
+                                                     const manifest::StoredManifest& base,
+                                                     const UpsertOptions& upsert) {
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
+                            DeriveManifestBuilder(store, options.version, base));
+  LOCKSTEP_ASSIGN_OR_RETURN(ChangeSet changes, LoadChangeSet(store, base.manifest, options.files,
+                                                             upsert.delete_ids_file));
+  if (!upsert.trust_space)
+    LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base.manifest, changes.input));
+  ChooseMerges(base.manifest, upsert.merge_policy, changes);
+  if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
+  for (const bool merges_base : {false, true}) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        UpdateShards(store, changes, merges_base, options.memory_limit_bytes, builder));
+  }
+  changes.summary.set_written_bytes(CountNewBytes(base.manifest, builder.manifest));
+  *builder.manifest.mutable_upsert() = changes.summary;
+  return PublishVersion(store, builder);
+}
+
+}  // namespace lockstep::builder

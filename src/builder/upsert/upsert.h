@@ -1,0 +1,32 @@
+// Builds a version from its base and the changed rows alone.
+
+#pragma once
+
+#include <string>
+
+#include "builder/builder.h"
+#include "builder/upsert/merge_policy.h"
+#include "common/status.h"
+#include "manifest/manifest.h"
+#include "store/store.h"
+
+namespace lockstep::builder {
+
+struct UpsertOptions {
+  // Optional. Ids that the base does not have are ignored.
+  std::string delete_ids_file;
+  // Accepts vectors that appear to come from another model.
+  bool trust_space = false;
+  MergePolicy merge_policy;
+};
+
+// Adds or replaces the rows of `options.files`, which may name no file. A row keeps the vector,
+// tags and attributes that the input omits, so it must then exist in `base`. A row stays in its
+// shard unless the input has a shard assignment. Of `options.version`, only the name and, if set,
+// the space and the vector type are used.
+absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
+                                                     const BuildOptions& options,
+                                                     const manifest::StoredManifest& base,
+                                                     const UpsertOptions& upsert);
+
+}  // namespace lockstep::builder
