@@ -136,6 +136,7 @@ def test_peak_hour_scenario_on_one_machine(tmp_path):
     command += [REPOSITORY / "deploy/scenarios/one-machine.toml"]
     command += [f"--data-directory={tmp_path}/data", f"--output-directory={tmp_path}"]
     command += [f"--lockstep={BINARY}", f"--minio={find_tool('minio')}"]
+    command += [f"--probe={BINARY.parent}/round_trip_probe"]
     command += [f"--chart={tmp_path}/chart.png"]
     subprocess.run(command, env=make_environment(), timeout=900)
 

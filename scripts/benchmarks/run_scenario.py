@@ -15,7 +15,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenario import config, report, servers, versions
+from scenario import config, probe, report, servers, versions
 from scenario.context import Context
 from scenario.timeline import Timeline
 
@@ -32,6 +32,11 @@ SETUP_STEPS: dict[str, Step] = {
     "start-cluster": servers.start_cluster,
     "activate": servers.activate_initial_version,
 }
+# These start at the same time on all hosts.
+TIMED_STEPS: dict[str, Callable[[float, Context], None]] = {
+    "control": probe.run_control,
+    "run": lambda start_time, context: Timeline(context, start_time).run_tasks(),
+}
 TEARDOWN_STEPS: dict[str, Step] = {
     "stop-cluster": servers.stop_cluster,
     "stop-store": servers.stop_store,
@@ -40,17 +45,20 @@ TEARDOWN_STEPS: dict[str, Step] = {
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("step", choices=["local", *SETUP_STEPS, "run", *TEARDOWN_STEPS, "report"])
+    parser.add_argument(
+        "step", choices=["local", *SETUP_STEPS, *TIMED_STEPS, *TEARDOWN_STEPS, "report"]
+    )
     parser.add_argument("scenarios", nargs="+", type=Path, help="TOML files; later ones override")
     parser.add_argument("--set", action="append", default=[], help="such as load.qps=1000")
     parser.add_argument("--hosts", help="all host names, separated by commas")
     parser.add_argument("--host-index", type=int, help="this host's position in --hosts, from 0")
-    parser.add_argument("--start-time", type=float, help="for run: seconds since 1970")
+    parser.add_argument("--start-time", type=float, help="for control and run: seconds since 1970")
     parser.add_argument("--first-port", type=int, default=7000)
     parser.add_argument("--data-directory", type=Path, default="/var/tmp/lockstep-scenario")
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--lockstep", type=Path, default=REPOSITORY / "build/release/lockstep")
     parser.add_argument("--minio", type=Path, default=REPOSITORY / ".tools/bin/minio")
+    parser.add_argument("--probe", type=Path, default=REPOSITORY / "build/release/round_trip_probe")
     parser.add_argument("--chart", type=Path, help="for report and local: a .png or .svg file")
     arguments = parser.parse_args()
     if arguments.step not in ("local", "report") and None in (
@@ -58,8 +66,8 @@ def parse_arguments() -> argparse.Namespace:
         arguments.host_index,
     ):
         parser.error(f"{arguments.step} requires --hosts and --host-index")
-    if arguments.step == "run" and arguments.start_time is None:
-        parser.error("run requires --start-time")
+    if arguments.step in TIMED_STEPS and arguments.start_time is None:
+        parser.error(f"{arguments.step} requires --start-time")
     return arguments
 
 
@@ -79,13 +87,10 @@ def create_context(
         hosts[host_index],
         arguments.lockstep.resolve(),
         arguments.minio,
+        arguments.probe,
         data_directory.resolve(),
         arguments.output_directory,
     )
-
-
-def run_timeline(start_time: float, context: Context) -> None:
-    Timeline(context, start_time).run_tasks()
 
 
 def run_locally(arguments: argparse.Namespace, settings: config.Settings) -> None:
@@ -103,7 +108,9 @@ def run_locally(arguments: argparse.Namespace, settings: config.Settings) -> Non
     try:
         for step in SETUP_STEPS.values():
             run_on_all_hosts(step)
-        run_on_all_hosts(functools.partial(run_timeline, time.time() + LOCAL_START_DELAY_SECONDS))
+        run_on_all_hosts(
+            functools.partial(TIMED_STEPS["run"], time.time() + LOCAL_START_DELAY_SECONDS)
+        )
     finally:
         for step in TEARDOWN_STEPS.values():
             run_on_all_hosts(step)
@@ -132,8 +139,8 @@ def main() -> int:
     context = create_context(
         arguments, settings, names, arguments.host_index, arguments.data_directory
     )
-    if arguments.step == "run":
-        run_timeline(arguments.start_time, context)
+    if arguments.step in TIMED_STEPS:
+        TIMED_STEPS[arguments.step](arguments.start_time, context)
     else:
         (SETUP_STEPS | TEARDOWN_STEPS)[arguments.step](context)
     return 0

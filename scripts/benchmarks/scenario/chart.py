@@ -10,6 +10,7 @@ from scenario.config import INITIAL, NEW_SPACE, REFRESH, Settings
 from scenario.report import Report
 
 LIMIT_STYLE: dict[str, Any] = {"color": "black", "linestyle": "--", "linewidth": 0.8}
+PROBE_WINDOW_SECONDS = 5
 PHASE_COLORS = {"validating": "#cccccc", "staging": "#f4b860", "active": "#7fc8a9"}
 
 
@@ -62,6 +63,11 @@ def draw_chart(settings: Settings, report: Report, path: Path) -> None:
     all_axes = figure.subplots(4, sharex=True, height_ratios=[3, 4, 3, 1])
     qps_axes, latency_axes, memory_axes, phase_axes = all_axes
     draw_load(qps_axes, latency_axes, settings, report["load"])
+    probe_latencies = [window["p99_ms"] for window in report["probe"]]
+    probe_edges = [PROBE_WINDOW_SECONDS * index for index in range(len(probe_latencies) + 1)]
+    latency_axes.stairs(
+        probe_latencies, probe_edges, baseline=None, color="gray", label="bare round trip, p99"
+    )
     draw_status(memory_axes, phase_axes, report["status"])
     events = report["events"]
     for axes in all_axes[:3]:

@@ -7,12 +7,14 @@ from typing import Any
 
 Settings = dict[str, Any]
 
-ROLES = ("store", "etcd", "controller", "router", "node", "build", "load", "operator")
-PROVISIONED_ROLES = ("etcd", "controller", "router", "node")
+PROVISIONED_ROLES = ("etcd", "controller", "router", "node", "server")
+ROLES = ("store", *PROVISIONED_ROLES, "build", "load", "operator")
+ROUTER_ROLES = ("router", "server")
+NODE_ROLES = ("node", "server")
 # Each role of each host has its own ports, so that hosts can share an address.
-MAIN_PORT, HTTP_PORT, INTERNAL_PORT = range(3)
-PORTS_PER_ROLE = 3
-PORTS_PER_HOST = 16
+MAIN_PORT, HTTP_PORT, INTERNAL_PORT, PROBE_PORT = range(4)
+PORTS_PER_ROLE = 4
+PORTS_PER_HOST = 24
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,9 @@ class Host:
     roles: list[str]
     thread_counts: dict[str, int]
     first_port: int
+
+    def find_role(self, *roles: str) -> str | None:
+        return next((role for role in roles if role in self.roles), None)
 
     def get_port(self, role: str, offset: int = MAIN_PORT) -> int:
         return self.first_port + ROLES.index(role) * PORTS_PER_ROLE + offset

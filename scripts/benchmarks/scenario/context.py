@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from scenario.config import Host, Settings
+from scenario.config import MAIN_PORT, Host, Settings
 
 BUCKET = "scenario"
 STORE_URI = f"s3://{BUCKET}/store"
@@ -30,18 +30,22 @@ class Context:
     host: Host
     lockstep_binary: Path
     minio_binary: Path
+    probe_binary: Path
     data_directory: Path
     output_directory: Path
 
-    def list_hosts(self, role: str) -> list[Host]:
-        return [host for host in self.hosts if role in host.roles]
+    def list_hosts(self, *roles: str) -> list[Host]:
+        return [host for host in self.hosts if host.find_role(*roles)]
 
-    def get_rank(self, role: str) -> int | None:
-        """Returns this host's position among the hosts with role."""
-        return self.list_hosts(role).index(self.host) if role in self.host.roles else None
+    def get_rank(self, *roles: str) -> int | None:
+        """Returns this host's position among the hosts with one of roles."""
+        return self.list_hosts(*roles).index(self.host) if self.host.find_role(*roles) else None
 
-    def join_addresses(self, role: str) -> str:
-        return ",".join(host.get_address(role) for host in self.list_hosts(role))
+    def list_addresses(self, *roles: str, offset: int = MAIN_PORT) -> list[str]:
+        return [host.get_address(role, offset) for role in roles for host in self.list_hosts(role)]
+
+    def join_addresses(self, *roles: str) -> str:
+        return ",".join(self.list_addresses(*roles))
 
     def get_store_url(self) -> str:
         """Spreads the hosts over the store's servers."""

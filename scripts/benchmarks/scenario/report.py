@@ -7,7 +7,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from scenario.config import NEW_SPACE, PROVISIONED_ROLES, Settings, count_provisioned_cores
+from scenario import probe
+from scenario.config import NEW_SPACE, PROVISIONED_ROLES, REFRESH, Settings, count_provisioned_cores
 
 Report = dict[str, Any]
 
@@ -44,6 +45,9 @@ def judge_timeline(settings: Settings, report: Report) -> dict[str, bool]:
     max_seconds = settings["criteria"]["max_rollout_seconds"]
     return {
         "rollout_time": active_time - start_time <= max_seconds,
+        "refresh_time": events.get(f"{REFRESH.name} active", infinity)
+        - events.get(f"{REFRESH.name} started", 0)
+        <= settings["criteria"]["max_refresh_seconds"],
         "rollout_under_load": NEW_SPACE.name in report["load"]["answers_by_version"],
         "killed_during_staging": start_time < events.get("node killed", infinity) < active_time,
         "restarted_under_load": events.get("node restarted", infinity)
@@ -75,9 +79,19 @@ def create_report(settings: Settings, lockstep_binary: Path, directory: Path) ->
         "busy_cores": measure_busy_cores(records),
         "events": {name: time for time, name in events},
         "status": [sample for record in records for sample in record["status"]],
+        "probe": probe.merge_windows(directory, "probe"),
+        "control": probe.merge_windows(directory, "control"),
         "load": merge_load_results(settings, lockstep_binary, directory),
     }
     return report | {"criteria": judge_criteria(settings, report)}
+
+
+def format_windows(name: str, windows: list[Report]) -> str:
+    latencies = [window["p99_ms"] for window in windows]
+    return (
+        f"p99 of {len(latencies)} {name} windows: first {latencies[0]:.1f} ms, "
+        f"median {statistics.median(latencies):.1f} ms, worst {max(latencies):.1f} ms"
+    )
 
 
 def format_report(report: Report) -> str:
@@ -90,6 +104,8 @@ def format_report(report: Report) -> str:
         f"p50 {load['p50_ms']:.1f} ms, p99 {load['p99_ms']:.1f} ms, "
         f"p99.9 {load['p999_ms']:.1f} ms, "
         f"worst window p99 {load['worst_window_p99_ms']:.1f} ms, late {load['late_fraction']:.3%}",
+        format_windows("query", load["windows"]),
+        *(format_windows(name, report[name]) for name in ("probe", "control") if report[name]),
         f"{load['completed_count']} answers: {load['mixed_count']} mixed, "
         f"{load['incomplete_count']} incomplete, {load['wrong_count']} wrong; "
         f"{load['error_count']} failed; {load['hedge_count']} client hedges",

@@ -10,7 +10,15 @@ import subprocess
 import urllib.request
 from pathlib import Path
 
-from scenario.config import HTTP_PORT, INITIAL, INTERNAL_PORT, MAIN_PORT, PROVISIONED_ROLES
+from scenario.config import (
+    HTTP_PORT,
+    INITIAL,
+    INTERNAL_PORT,
+    MAIN_PORT,
+    NODE_ROLES,
+    PROVISIONED_ROLES,
+    ROUTER_ROLES,
+)
 from scenario.context import STORE_URI, Context, wait_until
 
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -88,7 +96,9 @@ def make_etcd_command(context: Context) -> list[str]:
         for member in context.list_hosts("etcd")
     )
     return [
-        str(context.lockstep_binary.parent / "libexec/etcd"),
+        str(context.lockstep_binary),
+        "etcd",
+        "--",
         f"--name=etcd-{host.index}",
         f"--data-dir={context.data_directory / 'etcd'}",
         f"--listen-client-urls={listen_url}:{host.get_port('etcd')}",
@@ -111,7 +121,7 @@ def get_memory_limit_bytes(context: Context) -> int:
     segments = json.loads(reply.stdout)["segments"]
     version_bytes = sum(int(segment["blob"]["size_bytes"]) for segment in segments)
     cluster = context.settings["cluster"]
-    steady_bytes = version_bytes * cluster["replicas"] / len(context.list_hosts("node"))
+    steady_bytes = version_bytes * cluster["replicas"] / len(context.list_hosts(*NODE_ROLES))
     return int(steady_bytes * cluster["memory_limit_ratio"])
 
 
@@ -133,7 +143,8 @@ def make_lockstep_command(context: Context, role: str) -> list[str]:
     ]
     if role == "controller":
         return [*command, f"--replicas={cluster['replicas']}"]
-    command.append(f"--threads={host.thread_counts[role]}")
+    if role in host.thread_counts:
+        command.append(f"--threads={host.thread_counts[role]}")
     if role == "router":
         return [*command, f"--peer-port={host.get_port(role, INTERNAL_PORT)}"]
     return [
@@ -145,11 +156,9 @@ def make_lockstep_command(context: Context, role: str) -> list[str]:
     ]
 
 
-def inject_faults(context: Context) -> None:
+def inject_faults(context: Context, role: str) -> None:
     faults = context.settings["faults"]
-    wait_until(
-        lambda: request_http(context, "node", "/v1/faults", faults) is not None, "the node", 60
-    )
+    wait_until(lambda: request_http(context, role, "/v1/faults", faults) is not None, role, 60)
 
 
 def start_server(context: Context, role: str) -> None:
@@ -170,7 +179,8 @@ def activate_initial_version(context: Context) -> None:
     def is_cluster_complete() -> bool:
         status = context.get_status()
         return all(
-            len(status[f"{role}s"]) == len(context.list_hosts(role)) for role in ("node", "router")
+            len(status[name]) == len(context.list_addresses(*roles))
+            for name, roles in (("nodes", NODE_ROLES), ("routers", ROUTER_ROLES))
         )
 
     wait_until(is_cluster_complete, "all nodes and routers", 120)

@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from scenario import servers, versions
-from scenario.config import NEW_SPACE, PROVISIONED_ROLES, REFRESH, Version
+from scenario import probe, servers, versions
+from scenario.config import NEW_SPACE, NODE_ROLES, PROVISIONED_ROLES, REFRESH, ROUTER_ROLES, Version
 from scenario.context import Context
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
@@ -66,7 +66,7 @@ class Timeline:
         command = [
             str(context.lockstep_binary),
             "bench",
-            f"--router-addresses={context.join_addresses('router')}",
+            f"--router-addresses={context.join_addresses(*ROUTER_ROLES)}",
             f"--qps={load['qps'] / len(context.list_hosts('load'))}",
             f"--duration={self.duration_seconds}s",
             f"--k={load['k']}",
@@ -81,6 +81,10 @@ class Timeline:
         # Wrong answers give exit status 1 and a result file, which the report judges.
         with context.get_output_path("load.log").open("w") as log:
             subprocess.run(command, env=context.get_environment(), stdout=log, stderr=log)
+
+    def probe_round_trips(self) -> None:
+        qps = self.context.settings["load"]["probe_qps"]
+        probe.run_probe(self.context, "probe", qps, self.start_time, self.duration_seconds)
 
     def roll_out_version(self, version: Version, offset_seconds: float) -> None:
         self.sleep_until(offset_seconds)
@@ -97,7 +101,7 @@ class Timeline:
         rollout = self.context.get_status()["rollout"]
         return bool(rollout["version"] == NEW_SPACE.name and rollout["phase"] == "staging")
 
-    def fail_node(self) -> None:
+    def fail_node(self, role: str) -> None:
         self.sleep_until(self.schedule["rollout_at_seconds"])
         while not self.is_staging_new_space():
             if self.get_time() > self.duration_seconds:
@@ -105,11 +109,11 @@ class Timeline:
             time.sleep(0.2)
         time.sleep(self.schedule["kill_after_staging_seconds"])
         self.record_event("node killed")
-        servers.kill_server(self.context, "node")
+        servers.kill_server(self.context, role)
         self.sleep_until(self.record["events"]["node killed"] + self.schedule["downtime_seconds"])
         self.record_event("node restarted")
-        servers.start_server(self.context, "node")
-        servers.inject_faults(self.context)
+        servers.start_server(self.context, role)
+        servers.inject_faults(self.context, role)
 
     def sample_status(self) -> None:
         for _ in self.iterate_seconds():
@@ -138,23 +142,23 @@ class Timeline:
             self.record["cpu_seconds"].append(sample)
 
     def save_metrics(self) -> None:
-        for role in {"router", "node"} & set(self.context.host.roles):
+        for role in {*ROUTER_ROLES, *NODE_ROLES} & set(self.context.host.roles):
             metrics = servers.request_http(self.context, role, "/metrics")
             self.context.get_output_path(f"{role}-metrics.txt").write_text(metrics or "")
 
     def run_tasks(self) -> None:
         context = self.context
-        tasks = [self.sample_cpu_time]
-        if "node" in context.host.roles:
-            servers.inject_faults(context)
+        tasks = [self.sample_cpu_time, self.probe_round_trips]
+        if node_role := context.host.find_role(*NODE_ROLES):
+            servers.inject_faults(context, node_role)
+            if self.schedule["enabled"] and context.get_rank(*NODE_ROLES) == 0:
+                tasks.append(lambda: self.fail_node(node_role))
         if "load" in context.host.roles:
             tasks.append(self.send_load)
         if context.get_rank("operator") == 0:
             tasks.append(self.sample_status)
         if self.schedule["enabled"] and context.get_rank("operator") == 0:
             tasks.append(self.roll_out_versions)
-        if self.schedule["enabled"] and context.get_rank("node") == 0:
-            tasks.append(self.fail_node)
         with ThreadPoolExecutor(len(tasks)) as executor:
             futures = [executor.submit(task) for task in tasks]
         context.get_output_path("timeline.json").write_text(json.dumps(self.record))

@@ -1,0 +1,60 @@
+"""The control: bare round trips from the load generators' hosts to the routers' hosts."""
+
+import itertools
+import json
+import subprocess
+import time
+from collections import Counter
+from pathlib import Path
+
+from scenario.config import PROBE_PORT, ROUTER_ROLES
+from scenario.context import Context
+
+CONTROL_SECONDS = 15
+# The clients connect this long before the start, and the servers stay this long after the end.
+MARGIN_SECONDS = 3
+
+
+def run_probe(context: Context, name: str, qps: float, start_time: float, seconds: int) -> None:
+    """Performs this host's part. qps is the sum over all load generators."""
+    binary = str(context.probe_binary)
+    server = None
+    if role := context.host.find_role(*ROUTER_ROLES):
+        server = subprocess.Popen([binary, f"--serve={context.host.get_address(role, PROBE_PORT)}"])
+    try:
+        if "load" in context.host.roles:
+            time.sleep(max(0, start_time - MARGIN_SECONDS - time.time()))
+            command = [binary, f"--qps={qps / len(context.list_hosts('load'))}"]
+            command += [f"--start-time={start_time}", f"--seconds={seconds}"]
+            command += context.list_addresses(*ROUTER_ROLES, offset=PROBE_PORT)
+            context.get_output_path(f"{name}.jsonl").write_bytes(subprocess.check_output(command))
+        time.sleep(max(0, start_time + seconds + MARGIN_SECONDS - time.time()))
+    finally:
+        if server:
+            server.kill()
+            server.wait()
+
+
+def run_control(start_time: float, context: Context) -> None:
+    run_probe(context, "control", context.settings["load"]["qps"], start_time, CONTROL_SECONDS)
+
+
+def find_quantile(counts: Counter[float], fraction: float) -> float:
+    latencies = sorted(counts)
+    totals = itertools.accumulate(counts[latency] for latency in latencies)
+    rank = fraction * counts.total()
+    pairs = zip(latencies, totals, strict=True)
+    return next((latency for latency, total in pairs if total >= rank), 0)
+
+
+def merge_windows(directory: Path, name: str) -> list[dict[str, float]]:
+    """Returns the quantiles of each window over all hosts."""
+    files = [path.read_text().splitlines() for path in directory.rglob(f"host-*-{name}.jsonl")]
+    windows = [
+        sum((Counter(dict(json.loads(line))) for line in lines), Counter[float]())
+        for lines in zip(*files, strict=True)
+    ]
+    return [
+        {"p50_ms": find_quantile(counts, 0.5), "p99_ms": find_quantile(counts, 0.99)}
+        for counts in windows
+    ]
