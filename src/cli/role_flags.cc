@@ -99,8 +99,8 @@ void AddRouterFlags(CLI::App& command, uint16_t& peer_port, router::RouterOption
   command.add_option("--peer-port", peer_port,
                      "The port on which other processes fetch tables and blobs (default: any)");
   AddDurationFlag(command, "--overload-latency", options.engine.overload_latency,
-                  "Under overload, shed the requests whose latency would exceed this")
-      ->default_str("a quarter of the request's timeout");
+                  "Start shedding when a request has waited this long for capacity")
+      ->default_str("half of the request's timeout");
   AddDurationFlag(command, "--drain-delay", options.drain_delay,
                   "After SIGTERM, fail health checks and keep serving for this long, so that load "
                   "balancers can leave");

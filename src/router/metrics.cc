@@ -65,6 +65,33 @@ void ExportLatencies(const std::vector<float>& latency_seconds) {
                             std::reduce(latency_seconds.begin(), latency_seconds.end(), 0.0));
 }
 
+// The counters of StageSums for one set of queries.
+class StageCounters {
+ public:
+  explicit StageCounters(const char* queries)
+      : query_counter_(GetCounter("lockstep_router_stage_queries_total",
+                                  "The queries in lockstep_router_stage_seconds_total.",
+                                  {{"queries", queries}})) {
+    for (size_t index = 0; index < kStages.size(); ++index) {
+      stage_counters_[index] =
+          &GetCounter("lockstep_router_stage_seconds_total",
+                      "Time by stage, of all successful queries and of the slowest 1%.",
+                      {{"queries", queries}, {"stage", kStages[index].first}});
+    }
+  }
+
+  void AddSums(const StageSums& sums) const {
+    query_counter_.Increment(sums.query_count);
+    for (size_t index = 0; index < kStages.size(); ++index) {
+      stage_counters_[index]->Increment(ToSeconds(sums.times.*kStages[index].second));
+    }
+  }
+
+ private:
+  prometheus::Counter& query_counter_;
+  std::array<prometheus::Counter*, kStages.size()> stage_counters_{};
+};
+
 }  // namespace
 
 void ExportStatistics(const Statistics& statistics, Duration hedge_delay) {
@@ -80,6 +107,10 @@ void ExportStatistics(const Statistics& statistics, Duration hedge_delay) {
     if (count > 0) query_counters[code]->Increment(count);
   }
   ExportLatencies(statistics.latency_seconds);
+  static const StageCounters all_counters("all");
+  static const StageCounters tail_counters("slowest");
+  all_counters.AddSums(statistics.all_stages);
+  tail_counters.AddSums(statistics.tail_stages);
   hedge_delay_gauge.Set(ToSeconds(hedge_delay));
 }
 

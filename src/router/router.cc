@@ -32,6 +32,13 @@ absl::Status Router::StartWorkers() {
     workers_.push_back(std::make_unique<Worker>(engine, connections, routes_source_,
                                                 reporter_.MakeObserver(index)));
   }
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    std::vector<Worker*> siblings;
+    for (size_t offset = 1; offset < workers_.size(); ++offset) {
+      siblings.push_back(workers_[(index + offset) % workers_.size()].get());
+    }
+    workers_[index]->SetSiblings(std::move(siblings));
+  }
   return absl::OkStatus();
 }
 

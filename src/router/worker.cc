@@ -11,6 +11,12 @@ namespace {
 
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(50);
 
+// A loop that has not been idle for this long shares its calls, in parts of at least this size.
+constexpr Duration kMaxBusyDuration = std::chrono::milliseconds(2);
+constexpr size_t kMinSharedCallCount = 4;
+// A shorter wait only ran a handler that was ready.
+constexpr Duration kMinIdleDuration = std::chrono::microseconds(50);
+
 absl::Status MakeStoppedError() { return absl::UnavailableError("the router is stopping"); }
 
 }  // namespace
@@ -69,6 +75,7 @@ void Worker::AttachLocalNode(cluster::LocalNode& node, std::string query_address
   boost::asio::post(context_, [this, &node, address = std::move(query_address)] {
     local_node_ = &node;
     connections_.AttachLocalNode(node, address);
+    engine_.SetLocalAddress(address);
   });
 }
 
@@ -79,12 +86,41 @@ TimePoint Worker::GetGroupStartTime() const {
 void Worker::StartGatheredCalls(TimePoint now) {
   // Because of this check, no call that arrives after a table's publication uses an older one.
   RefreshRoutes();
+  if (now - idle_time_ > kMaxBusyDuration) ShareGatheredCalls();
   pacer_.RecordGroup(gathered_calls_.size(), engine_.GetSubQueryLatency(), now);
   // A call that finishes at once may cause another, which joins the next group.
   for (SearchCall& call : std::exchange(gathered_calls_, {})) {
     engine_.StartCall(std::move(call), now);
   }
   has_work_ = true;
+}
+
+void Worker::SetSiblings(std::vector<Worker*> siblings) {
+  boost::asio::post(context_, [this, siblings = std::move(siblings)] { siblings_ = siblings; });
+}
+
+void Worker::ShareGatheredCalls() {
+  std::vector<Worker*> idle_workers;
+  for (Worker* sibling : siblings_) {
+    if ((idle_workers.size() + 2) * kMinSharedCallCount > gathered_calls_.size()) break;
+    if (sibling->is_waiting_.load(std::memory_order_relaxed)) idle_workers.push_back(sibling);
+  }
+  const size_t part_size = gathered_calls_.size() / (idle_workers.size() + 1);
+  for (Worker* worker : idle_workers) {
+    for (size_t count = 0; count < part_size; ++count) {
+      SearchCall call = std::move(gathered_calls_.back());
+      gathered_calls_.pop_back();
+      // The connection's handler must run, and be destroyed, on this thread.
+      call.on_finish = [this, on_finish = std::move(call.on_finish)](
+                           const absl::Status& status, v1::BatchSearchResponse& responses) mutable {
+        boost::asio::post(context_, [on_finish = std::move(on_finish), status,
+                                     responses = std::move(responses)]() mutable {
+          on_finish(status, responses);
+        });
+      };
+      worker->SubmitCall(std::move(call));
+    }
+  }
 }
 
 void Worker::SubmitCall(SearchCall call) {
@@ -151,7 +187,11 @@ void Worker::WaitForEvent() {
       has_work_ = true;
     });
   }
+  const TimePoint start_time = Clock::now();
+  is_waiting_.store(true, std::memory_order_relaxed);
   context_.run_one();
+  is_waiting_.store(false, std::memory_order_relaxed);
+  if (const TimePoint now = Clock::now(); now - start_time > kMinIdleDuration) idle_time_ = now;
 }
 
 }  // namespace lockstep::router

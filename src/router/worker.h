@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
@@ -41,6 +42,9 @@ class Worker {
   // The worker's loop then runs the searches of `node`, which stays valid until StopLoop has
   // returned. Must precede the first routes.
   void AttachLocalNode(cluster::LocalNode& node, std::string query_address);
+  // While this worker is saturated, it passes calls to the idle ones among `siblings`, so that one
+  // connection can use all cores. They stay valid until StopLoop has returned.
+  void SetSiblings(std::vector<Worker*> siblings);
   void NotifyRoutesChange();
 
   // Fails the remaining calls, and those submitted later, with UNAVAILABLE, and joins the thread.
@@ -51,6 +55,7 @@ class Worker {
   void StartSubmittedCalls();
   void RefreshRoutes();
   void StartGatheredCalls(TimePoint now);
+  void ShareGatheredCalls();
   TimePoint GetGroupStartTime() const;
   void RunDueWork(TimePoint now);
   void WaitForEvent();
@@ -65,6 +70,10 @@ class Worker {
   // The calls of the next group.
   std::vector<SearchCall> gathered_calls_;
   cluster::LocalNode* local_node_ = nullptr;
+  std::vector<Worker*> siblings_;
+  // When the loop last waited for an event.
+  TimePoint idle_time_;
+  std::atomic<bool> is_waiting_ = false;
   std::function<void()> routes_handler_;
   uint64_t routes_revision_ = 0;
   uint64_t status_revision_ = 0;

@@ -1,21 +1,25 @@
 #include "router/core/admission_control.h"
 
 #include <algorithm>
-#include <utility>
-
-#include "common/units.h"
 
 namespace lockstep::router {
 namespace {
 
-constexpr Duration kInterval = std::chrono::milliseconds(50);
-constexpr Duration kMaxMeasurementAge = std::chrono::seconds(1);
-constexpr Duration kOverloadHoldTime = std::chrono::milliseconds(500);
-constexpr double kThroughputSmoothingSeconds = 0.25;
-// These queries are always admitted, and keep the measurements current.
-constexpr double kMinInFlightCount = 4;
-// Bounds the memory of one thread.
-constexpr size_t kMaxInFlightCount = 20'000;
+using namespace std::chrono_literals;
+
+// An interval ends when it has both the minimum duration and count, or the maximum duration.
+constexpr Duration kMinInterval = 10ms;
+constexpr int64_t kMinIntervalQueryCount = 16;
+constexpr Duration kMaxInterval = 100ms;
+constexpr Duration kMaxMeasurementAge = 1s;
+constexpr double kThroughputSmoothingSeconds = 0.1;
+// Enough to keep every node busy although their queues differ.
+constexpr Duration kTargetDelay = 15ms;
+constexpr Duration kLimitHoldTime = 200ms;
+constexpr Duration kOverloadHoldTime = 500ms;
+// Added to the limit. It keeps the measurements current, and moves threads that share nodes toward
+// equal shares.
+constexpr double kSpareInFlightCount = 4;
 
 }  // namespace
 
@@ -23,48 +27,59 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint n
   // An idle period says nothing about the throughput that the cluster can reach.
   if (now - interval_.start > kMaxMeasurementAge) {
     interval_ = {.start = now};
-    queue_delay_ = last_queue_delay_ = {};
     measured_seconds_ = 0;
   }
   ++interval_.query_count;
   interval_.queue_delay_sum += query.queue_delay;
   // Nodes that refuse keep the queries in flight below the limit, although few of them succeed.
-  if (query.code == absl::StatusCode::kResourceExhausted) overload_end_ = now + kOverloadHoldTime;
+  if (query.code == absl::StatusCode::kResourceExhausted) {
+    limit_end_ = overload_end_ = now + kOverloadHoldTime;
+  }
   if (query.code == absl::StatusCode::kOk) {
     ++interval_.success_count;
-    interval_.service_time_sum += query.latency - query.queue_delay;
+    interval_.service_time_sum += std::max(query.search_time, query.latency - query.queue_delay);
+    interval_.search_time_sum += query.search_time;
   }
-  if (now - interval_.start < kInterval) return;
+  const Duration elapsed = now - interval_.start;
+  if (elapsed < (interval_.query_count < kMinIntervalQueryCount ? kMaxInterval : kMinInterval)) {
+    return;
+  }
 
-  const double seconds = ToSeconds(now - interval_.start);
+  const double seconds = ToSeconds(elapsed);
   const double rate = static_cast<double>(interval_.success_count) / seconds;
   measured_seconds_ = std::min(measured_seconds_, kThroughputSmoothingSeconds) + seconds;
   successes_per_second_ += (rate - successes_per_second_) * seconds / measured_seconds_;
-  const Duration mean_delay = interval_.queue_delay_sum / interval_.query_count;
-  queue_delay_ = std::min(mean_delay, std::exchange(last_queue_delay_, mean_delay));
   service_time_ = interval_.service_time_sum / std::max<int64_t>(1, interval_.success_count);
+  search_time_ = interval_.search_time_sum / std::max<int64_t>(1, interval_.success_count);
+  if (interval_.queue_delay_sum / interval_.query_count > GetTargetDelay()) {
+    limit_end_ = std::max(limit_end_, now + kLimitHoldTime);
+  }
   interval_ = {.start = now};
 }
 
-absl::Status AdmissionControl::AdmitCall(size_t in_flight_count, Duration timeout, TimePoint now) {
-  const Duration target = std::min(overload_latency_, timeout / 4) / (IsOverloaded(now) ? 2 : 1);
-  const bool has_long_queues =
-      queue_delay_ > target / 2 && now - interval_.start < kMaxMeasurementAge;
-  // A draining queue looks like service time, so that counts only while queues are short. The limit
-  // is then above the current load, and grows with the throughput.
-  const Duration latency =
-      has_long_queues ? target : 2 * (target + std::max(service_time_, Duration::zero()));
-  const bool is_limited = has_long_queues || IsOverloaded(now);
-  const double limit = std::max(kMinInFlightCount, successes_per_second_ * ToSeconds(latency));
-  if (in_flight_count < kMaxInFlightCount &&
-      (!is_limited || static_cast<double>(in_flight_count) < limit)) {
-    return absl::OkStatus();
-  }
-  if (has_long_queues) overload_end_ = now + kOverloadHoldTime;
+// The next batch of long searches must be able to form while the current one runs.
+Duration AdmissionControl::GetTargetDelay() const { return std::max(kTargetDelay, search_time_); }
+
+bool AdmissionControl::HasCapacity(size_t in_flight_count, TimePoint now) {
+  if (now >= limit_end_) return true;
+  const double limit =
+      kSpareInFlightCount + successes_per_second_ * ToSeconds(service_time_ + GetTargetDelay());
+  if (static_cast<double>(in_flight_count) < limit) return true;
+  limit_end_ = std::max(limit_end_, now + kLimitHoldTime);
+  return false;
+}
+
+Duration AdmissionControl::GetMaxDeferral(Duration timeout, TimePoint now) const {
+  const Duration deferral = std::min(overload_latency_, timeout / 2);
+  return IsOverloaded(now) ? std::min(deferral, GetTargetDelay()) : deferral;
+}
+
+absl::Status AdmissionControl::ShedCall(TimePoint now) {
+  overload_end_ = now + kOverloadHoldTime;
   return absl::ResourceExhaustedError(
-      fmt::format("the cluster is overloaded: {} queries are in flight on this router thread, and "
-                  "the mean queue delay is {}",
-                  in_flight_count, FormatDuration(queue_delay_)));
+      fmt::format("the cluster is overloaded: it answers {:.0f} queries per second of this router "
+                  "thread, which receives more",
+                  successes_per_second_));
 }
 
 }  // namespace lockstep::router

@@ -10,19 +10,22 @@ namespace lockstep::router {
 
 struct CompletedQuery {
   absl::StatusCode code = absl::StatusCode::kOk;
+  // From the query's admission.
   Duration latency{};
-  // The part of `latency` that the query waited in the router and in its busiest node.
+  // The part of `latency` that the query waited in the router's event loop and in its busiest node.
   Duration queue_delay{};
+  // StageTimes::search.
+  Duration search_time{};
 };
 
-// Refuses calls that would only lengthen a queue. By Little's law, the throughput and a target for
-// the queue delay give a limit on the queries in flight. That limit reacts to each admission at
-// once, so the nodes stay busy.
+// Keeps the queues behind the router short, in two steps. See journal/admission-control.md.
 //
-// The limit applies from the time that the mean queue delay is half the target, which one slow node
-// or an expensive query does not cause, until no call has been shed, here or by all replicas of a
-// shard, for a while. In that period the target is halved: a node with a longer queue would refuse
-// sub-queries, and so waste the work of the query's other nodes. See journal/admission-control.md.
+// While the mean queue delay is high, the queries in flight are limited to the throughput times the
+// sum of the service time and a target delay (Little's law). The engine defers the other calls and
+// starts the newest first, so a burst or a stall delays its own backlog and fails nothing.
+//
+// Once a deferred call has waited for half its timeout, the excess load is lasting. Calls are then
+// shed after the target delay, until none has been shed for a while.
 //
 // Not thread-safe.
 class AdmissionControl {
@@ -32,10 +35,14 @@ class AdmissionControl {
 
   void RecordCompletion(const CompletedQuery& query, TimePoint now);
 
-  // Fails with RESOURCE_EXHAUSTED.
-  absl::Status AdmitCall(size_t in_flight_count, Duration timeout, TimePoint now);
+  // Returns whether one more query may start.
+  bool HasCapacity(size_t in_flight_count, TimePoint now);
+  // How long a call with this timeout may be deferred.
+  Duration GetMaxDeferral(Duration timeout, TimePoint now) const;
+  // Returns the RESOURCE_EXHAUSTED error for a call that was deferred for too long.
+  absl::Status ShedCall(TimePoint now);
 
-  // Returns whether long queues have caused shedding recently.
+  // Returns whether calls have been shed recently.
   bool IsOverloaded(TimePoint now) const { return now < overload_end_; }
 
  private:
@@ -46,18 +53,20 @@ class AdmissionControl {
     Duration queue_delay_sum{};
     // Of the successful queries.
     Duration service_time_sum{};
+    Duration search_time_sum{};
   };
+
+  Duration GetTargetDelay() const;
 
   const Duration overload_latency_;
   Interval interval_;
-  // The lesser mean of the last two intervals: the backlog of a stall fills only one.
-  Duration queue_delay_{};
   // Means over the last finished interval.
-  Duration last_queue_delay_{};
   Duration service_time_{};
+  Duration search_time_{};
   // A moving average over `measured_seconds_`.
   double successes_per_second_ = 0;
   double measured_seconds_ = 0;
+  TimePoint limit_end_;
   TimePoint overload_end_;
 };
 

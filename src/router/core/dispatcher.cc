@@ -30,27 +30,22 @@ Dispatcher::Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbo
       outbox_(outbox),
       statistics_(statistics),
       chooser_(options, monitor),
-      hedge_policy_(options.hedge_budget, options.hedge_quantile) {}
-
-// When all queues grow, the mean follows sooner than the percentile does. Without that bound, most
-// sub-queries would be hedged, and the hedges would lengthen the queues further.
-Duration Dispatcher::GetHedgeDelay() const {
-  const double mean_ratio = options_.hedge_quantile > 0 ? 1.1 : 2;
-  return std::max(hedge_policy_.GetDelay(), FromSeconds(mean_ratio * monitor_.GetMeanLatency()));
-}
+      local_delay_(options.hedge_quantile),
+      remote_delay_(options.hedge_quantile),
+      hedge_budget_(options.hedge_budget) {}
 
 bool Dispatcher::DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   pending_nodes_.clear();
   query.attempts.CollectPendingNodes(leaf, pending_nodes_);
   const size_t shard_count = SplitAndSend(query, leaf, now);
-  if (leaf == AttemptTree::kRoot) hedge_policy_.RecordFirstAttempt(shard_count);
+  if (leaf == AttemptTree::kRoot) hedge_budget_.RecordFirstAttempt(shard_count);
   return shard_count > 0 || !pending_nodes_.empty();
 }
 
 void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   Attempt& attempt = query.attempts[leaf];
   const Duration age = now - attempt.send_time;
-  const Duration delay = GetHedgeDelay();
+  const Duration delay = SelectHedgeDelay(attempt.node).GetDelay();
   const bool is_tie = options_.hedging == HedgingMode::kTied && !attempt.is_hedge;
   if (age < delay && !is_tie && !IsSilent(attempt.node, now)) {
     attempt.check_time = attempt.send_time + delay;
@@ -70,12 +65,12 @@ void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   if (copy_count >= kMaxCopyCount) return;
   // Leaving a silent node is a failover, and an exhausted budget must not prevent it.
   const bool is_charged = !is_tie && !IsSilent(attempt.node, now);
-  if (is_charged && !hedge_policy_.PermitsHedge(age >= 2 * delay, is_overloaded_)) {
+  if (is_charged && !hedge_budget_.PermitsHedge(age >= 2 * delay, is_overloaded_)) {
     ++statistics_.denied_hedge_count;
     return;
   }
   const size_t shard_count = SplitAndSend(query, leaf, now);
-  if (is_charged) hedge_policy_.RecordHedge(shard_count);
+  if (is_charged) hedge_budget_.RecordHedge(shard_count);
 }
 
 const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex leaf,
@@ -128,7 +123,7 @@ void Dispatcher::SendAttempt(Query& query, AttemptIndex index, TimePoint now) {
   attempt.send_time = now;
   attempt.is_bulk = query.task.is_bulk;
   const bool needs_tie = options_.hedging == HedgingMode::kTied && !attempt.is_hedge;
-  attempt.check_time = needs_tie ? now : now + GetHedgeDelay();
+  attempt.check_time = needs_tie ? now : now + SelectHedgeDelay(attempt.node).GetDelay();
   in_flight_.emplace(attempt.request_id, AttemptReference{&query, index});
   monitor_.RecordSend(attempt.node, attempt.shards.count);
   WriteSubQuery(query, index, options_.truncation_margin, now,
@@ -170,13 +165,15 @@ void Dispatcher::CancelAttempt(Attempt& attempt, TimePoint now) {
   ++statistics_.cancellation_count;
   // The age of a late attempt is a lower bound of its latency. Without it, a node that always
   // loses to its hedges would never appear slow.
-  if (now - attempt.send_time >= GetHedgeDelay()) RecordLatency(attempt, now);
+  if (now - attempt.send_time >= SelectHedgeDelay(attempt.node).GetDelay()) {
+    RecordLatency(attempt, /*network_time=*/{}, now);
+  }
 }
 
-void Dispatcher::RecordLatency(const Attempt& attempt, TimePoint now) {
+void Dispatcher::RecordLatency(const Attempt& attempt, Duration network_time, TimePoint now) {
   if (attempt.is_bulk) return;
   monitor_.RecordLatency(attempt.node, now - attempt.send_time, now);
-  hedge_policy_.RecordLatency(now - attempt.send_time, now);
+  SelectHedgeDelay(attempt.node).RecordLatency(now - attempt.send_time, network_time, now);
 }
 
 }  // namespace lockstep::router

@@ -44,14 +44,18 @@ class Dispatcher {
   // Returns the request ids in flight on `node`, ascending.
   std::vector<uint64_t> ListRequests(NodeIndex node) const;
   void CancelAttempt(Attempt& attempt, TimePoint now);
-  void RecordLatency(const Attempt& attempt, TimePoint now);
+  void RecordLatency(const Attempt& attempt, Duration network_time, TimePoint now);
 
   bool IsSilent(NodeIndex node, TimePoint now) const {
     return monitor_.IsSilent(node, GetHedgeDelay(), now);
   }
-  Duration GetHedgeDelay() const;
+  // For a sub-query that crosses the network.
+  Duration GetHedgeDelay() const { return remote_delay_.GetDelay(); }
 
  private:
+  HedgeDelay& SelectHedgeDelay(NodeIndex node) {
+    return monitor_.GetState(node).is_local ? local_delay_ : remote_delay_;
+  }
   const ReplicaChoice& ChooseReplicas(const Query& query, AttemptIndex leaf, TimePoint now);
   // Returns the number of shards sent.
   size_t SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now);
@@ -62,7 +66,10 @@ class Dispatcher {
   Outbox& outbox_;
   Statistics& statistics_;
   ReplicaChooser chooser_;
-  HedgePolicy hedge_policy_;
+  // A search in this process has no round trip, so it is late much sooner.
+  HedgeDelay local_delay_;
+  HedgeDelay remote_delay_;
+  HedgeBudget hedge_budget_;
   bool is_overloaded_ = false;
   const VersionRoutes* shared_version_ = nullptr;
   ReplicaChoice shared_choice_;

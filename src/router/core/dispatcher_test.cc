@@ -183,7 +183,15 @@ TEST_F(DispatcherTest, ShedsOverloadAndRecovers) {
   StartCluster();
   RunLoad(0.5 * kCapacityQps, 1s);
   const Results results = RunLoad(2 * kCapacityQps, 4s);
-  EXPECT_GT(results.size() - CountFailures(results), 0.9 * kCapacityQps * 4.25);
+  EXPECT_GT(results.size() - CountFailures(results), 0.9 * kCapacityQps * 4);
+  // The answers stay fast, and only the calls of the first half second wait long for their error.
+  const auto count_slow = [&](bool is_answered) {
+    return std::ranges::count_if(results, [&](const CallResult* result) {
+      return result->status.ok() == is_answered && result->latency > 100ms;
+    });
+  };
+  EXPECT_EQ(count_slow(true), 0);
+  EXPECT_LT(count_slow(false), 0.6 * kCapacityQps);
   for (const CallResult* result : results) {
     ASSERT_TRUE(result->status.ok() || absl::IsResourceExhausted(result->status));
   }
@@ -223,6 +231,23 @@ TEST_F(DispatcherTest, DoesNotShedExpensiveQueriesOrABurst) {
 
   for (FakeNode& node : cluster.nodes) node.shard_time = 150 * kShardTime;
   EXPECT_EQ(CountFailures(RunLoad(4, 60s)), 0);
+}
+
+TEST_F(DispatcherTest, StagesAddUpAndNameTheCauseOfASlowQuery) {
+  FakeCluster& cluster = StartCluster({.slow_query_threshold = 5ms}, {1, 1, 1, 1});
+  cluster.nodes[0].straggler_probability = 1;
+  cluster.ScheduleEvent(5ms, [&] { cluster.nodes[0].straggler_probability = 0; });
+  const Duration latency = cluster.WaitForCall(cluster.StartCall({MakeRequest(1)})).latency;
+  EXPECT_OK(cluster.RunSearch(MakeRequest(1)));
+  const Statistics statistics = cluster.engine.TakeStatistics();
+  EXPECT_EQ(statistics.all_stages.query_count, 2);
+  ASSERT_EQ(statistics.slow_queries.size(), 1);
+  const QueryTrace& trace = statistics.slow_queries[0];
+  EXPECT_EQ(trace.stages.GetTotal(), latency);
+  EXPECT_EQ(trace.stages.retry, 10ms);
+  EXPECT_NEAR(ToSeconds(trace.stages.network), ToSeconds(FakeCluster::kRoundTrip), 1e-5);
+  EXPECT_EQ(trace.version, "v1");
+  EXPECT_EQ(trace.slowest_node, cluster.table.nodes(0).name());
 }
 
 }  // namespace

@@ -27,10 +27,6 @@ TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start
                                      : call.arrival_time + std::min(timeout, kMaxTimeout));
 }
 
-Duration GetFirstTimeout(const SearchCall& call) {
-  return GetDeadline(call, 0, call.arrival_time) - call.arrival_time;
-}
-
 absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status) {
   return call.is_batch ? AddContext(status, fmt::format("requests[{}]", request_index)) : status;
 }
@@ -77,18 +73,7 @@ void Engine::StartCall(SearchCall call, TimePoint now) {
     return FinishCall(pinned, status, now);
   }
   for (auto& request : *pinned.call.batch.mutable_requests()) NormalizeRequest(request);
-  RouteCall(pinned, now);
-}
-
-absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
-  const SearchCall& call = pinned.call;
-  if (!call.is_validated) LOCKSTEP_RETURN_IF_ERROR(ValidateCall(call));
-  pinned.is_bulk = IsBulkCall(call.batch);
-  if (pinned.is_bulk) return AdmitBulkCall(now);
-  ordinary_call_time_ = now;
-  return admission_.AdmitCall(
-      runner_.GetRunningCount() - bulk_query_count_ + waiting_calls_.size() - 1,
-      GetFirstTimeout(call), now);
+  RouteOrDeferCall(pinned, now);
 }
 
 void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
@@ -201,6 +186,7 @@ void Engine::RunDueWork(TimePoint now) {
   if (now >= bulk_check_time_) FinishAbandonedBulkCalls(now);
   // An outcome can start further queries, and a query can fail as soon as it starts.
   for (bool has_outcomes = true; has_outcomes;) {
+    StartDeferredCalls(now);
     if (!bulk_calls_.empty()) StartBulkQueries(now);
     runner_.RunDueWork(admission_.IsOverloaded(now), now);
     has_outcomes = false;
@@ -221,9 +207,7 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
     AddBulkLoad(pinned, -1,
                 -EstimateRequestCost(pinned.call.batch.requests(outcome.request_index)));
   } else {
-    // A query waits for one turn of the event loop as a request, and for one as a reply.
-    admission_.RecordCompletion(
-        {outcome.status.code(), outcome.latency, outcome.queue_delay + 2 * work_duration_}, now);
+    RecordOutcome(outcome, now);
   }
   if (outcome.status.ok()) {
     if (pinned.finished_count < pinned.call.batch.requests_size()) return;
@@ -279,6 +263,7 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
 }
 
 void Engine::FailCalls(const absl::Status& status, TimePoint now) {
+  waiting_calls_.splice(waiting_calls_.end(), deferred_calls_);
   while (!running_calls_.empty()) FinishCall(running_calls_.front(), status, now);
   while (!waiting_calls_.empty()) FinishCall(waiting_calls_.front(), status, now);
 }
@@ -315,7 +300,7 @@ void Engine::CatchUpWithNodes(TimePoint now) {
 
 TimePoint Engine::GetWakeTime() {
   return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), outbox_.GetFlushTime(),
-                   wait_end_, catch_up_time_, bulk_check_time_});
+                   wait_end_, catch_up_time_, bulk_check_time_, deferral_check_time_});
 }
 
 EngineStatus Engine::GetStatus() const {

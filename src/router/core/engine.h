@@ -56,6 +56,10 @@ class Engine {
   // `transport` must outlive the engine.
   Engine(const EngineOptions& options, NodeTransport& transport);
 
+  // Names the node of this process, if it has one. Must precede SetRoutes.
+  void SetLocalAddress(std::string query_address) {
+    monitor_.SetLocalAddress(std::move(query_address));
+  }
   // Each value must descend from the one before, through BuildRoutes. The owner closes the
   // connections to nodes whose address has changed, without calling HandleDisconnect.
   void SetRoutes(RoutesPointer routes, TimePoint now);
@@ -66,13 +70,18 @@ class Engine {
   // Sends frames and finishes calls.
   void RunDueWork(TimePoint now);
   // Reports how long RunDueWork took. When the router is the bottleneck, that is its queue delay.
-  void RecordWorkDuration(Duration duration) { work_duration_ = duration; }
+  void RecordWorkDuration(Duration duration) {
+    work_duration_ = duration;
+    runner_.RecordPlanDuration(duration);
+  }
   // TimePoint::max() if nothing is due.
   TimePoint GetWakeTime();
   // Finishes all calls with `status`.
   void FailCalls(const absl::Status& status, TimePoint now);
 
-  size_t GetCallCount() const { return running_calls_.size() + waiting_calls_.size(); }
+  size_t GetCallCount() const {
+    return running_calls_.size() + waiting_calls_.size() + deferred_calls_.size();
+  }
   Duration GetHedgeDelay() const { return runner_.GetHedgeDelay(); }
   Duration GetSubQueryLatency() const { return FromSeconds(monitor_.GetMeanLatency()); }
   Statistics TakeStatistics() { return std::exchange(statistics_, {}); }
@@ -86,7 +95,6 @@ class Engine {
   // The deadline of a request that starts at `now`.
   static TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now);
 
-  absl::Status AdmitCall(PinnedCall& pinned, TimePoint now);
   // Starts a waiting call, fails it, or leaves it waiting.
   void RouteCall(PinnedCall& pinned, TimePoint now);
   // Returns whether a node has answered after `since`, and none has announced a newer table.
@@ -101,6 +109,16 @@ class Engine {
   void RouteWaitingCalls(TimePoint now);
   uint64_t GetNewestTableNumber() const;
   void CatchUpWithNodes(TimePoint now);
+
+  // In engine_admission.cc.
+  absl::Status AdmitCall(PinnedCall& pinned, TimePoint now);
+  bool HasCapacity(TimePoint now);
+  void RouteOrDeferCall(PinnedCall& pinned, TimePoint now);
+  // Makes a deferred call a waiting one.
+  PinnedCall& ResumeCall(PinnedCall& pinned, TimePoint now);
+  // Sheds the calls that have been deferred for too long, and starts the newest that fit.
+  void StartDeferredCalls(TimePoint now);
+  void RecordOutcome(const QueryOutcome& outcome, TimePoint now);
 
   // In engine_bulk_calls.cc.
   absl::Status AdmitBulkCall(TimePoint now) const;
@@ -121,6 +139,10 @@ class Engine {
   RoutesPointer routes_;
   std::list<PinnedCall> running_calls_;
   std::list<PinnedCall> waiting_calls_;
+  // The calls for which admission control had no capacity, oldest first.
+  std::list<PinnedCall> deferred_calls_;
+  TimePoint deferral_check_time_ = TimePoint::max();
+  TailDetector tail_detector_;
   // The earliest wait_end.
   TimePoint wait_end_ = TimePoint::max();
   // A waiting call needs the next frame from any node.

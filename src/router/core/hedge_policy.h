@@ -8,17 +8,42 @@
 
 namespace lockstep::router {
 
-// Decides when a sub-query is late, and whether the budget permits a hedge for it. The budget is
-// counted in shards, because a hedge may split a sub-query. Not thread-safe.
-class HedgePolicy {
+// Decides when a sub-query is late, from the recent latencies of its kind. Not thread-safe.
+class HedgeDelay {
  public:
-  // The arguments are EngineOptions::hedge_budget and hedge_quantile.
-  explicit HedgePolicy(double budget, double quantile = 0) : budget_(budget), quantile_(quantile) {}
+  // `quantile` is EngineOptions::hedge_quantile.
+  explicit HedgeDelay(double quantile) : quantile_(quantile) {}
 
-  // By default, a little above the 95th percentile of the recent latencies.
-  Duration GetDelay() const { return delay_; }
+  Duration GetDelay() const;
 
-  void RecordLatency(Duration latency, TimePoint now);
+  // `network_time` is the part of `latency` that was not spent in the node.
+  void RecordLatency(Duration latency, Duration network_time, TimePoint now);
+
+ private:
+  // Eight buckets per doubling, from 1 microsecond to over an hour.
+  static constexpr size_t kBucketCount = 256;
+
+  Duration FindQuantile(double fraction) const;
+  Duration ComputeTailDelay() const;
+
+  const double quantile_;
+  std::array<float, kBucketCount> bucket_weights_{};
+  float total_weight_ = 0;
+  uint64_t sample_count_ = 0;
+  TimePoint update_time_;
+  Duration tail_delay_ = std::chrono::milliseconds(10);
+  // Moving averages over the last few dozen sub-queries.
+  Duration mean_network_time_{};
+  Duration mean_node_time_ = std::chrono::milliseconds(1);
+};
+
+// Limits the work that hedges add. It is counted in shards, because a hedge may split a sub-query.
+// Not thread-safe.
+class HedgeBudget {
+ public:
+  // `budget` is EngineOptions::hedge_budget.
+  explicit HedgeBudget(double budget) : budget_(budget) {}
+
   void RecordFirstAttempt(size_t shard_count);
 
   // Returns whether a late sub-query may be hedged. Under overload, or when little budget is left,
@@ -27,20 +52,10 @@ class HedgePolicy {
   void RecordHedge(size_t shard_count) { tokens_ -= static_cast<double>(shard_count); }
 
  private:
-  // Eight buckets per doubling, from 1 microsecond to over an hour.
-  static constexpr size_t kBucketCount = 256;
   static constexpr double kMaxTokens = 4096;
 
-  Duration FindQuantile(double fraction) const;
-
   const double budget_;
-  const double quantile_;
   double tokens_ = kMaxTokens / 4;
-  std::array<float, kBucketCount> bucket_weights_{};
-  float total_weight_ = 0;
-  uint64_t sample_count_ = 0;
-  TimePoint update_time_;
-  Duration delay_ = std::chrono::milliseconds(10);
 };
 
 }  // namespace lockstep::router

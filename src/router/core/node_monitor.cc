@@ -35,6 +35,7 @@ std::vector<NodeIndex> NodeMonitor::SetRoutes(RoutesPointer routes, TimePoint no
       moved_nodes.push_back(node);
       state = {.outstanding_work = state.outstanding_work};
     }
+    state.is_local = routes_->nodes[node].query_address == local_address_;
     if (!IsListed(node)) {
       SetReachability(node, Reachability::kDown, now);
     } else if (is_new || has_moved || may_have_returned) {

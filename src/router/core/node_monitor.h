@@ -23,6 +23,8 @@ enum class Reachability : uint8_t {
 
 struct NodeState {
   Reachability reachability = Reachability::kUnknown;
+  // The node is in the router's own process.
+  bool is_local = false;
   bool stopping = false;
   // The sum of EstimateWork over the sub-queries in flight.
   uint32_t outstanding_work = 0;
@@ -42,6 +44,8 @@ class NodeMonitor {
  public:
   const NodeState& GetState(NodeIndex node) const { return nodes_[node]; }
 
+  // Must precede SetRoutes.
+  void SetLocalAddress(std::string query_address) { local_address_ = std::move(query_address); }
   // Resets the nodes whose address changed, and returns them.
   std::vector<NodeIndex> SetRoutes(RoutesPointer routes, TimePoint now);
 
@@ -88,6 +92,7 @@ class NodeMonitor {
   void ScheduleCheck(TimePoint now);
 
   RoutesPointer routes_;
+  std::optional<std::string> local_address_;
   std::vector<NodeState> nodes_;
   std::vector<NodeIndex> pings_;
   float mean_latency_seconds_ = 0.001F;

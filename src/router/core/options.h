@@ -41,18 +41,19 @@ struct EngineOptions {
   HedgingMode hedging = HedgingMode::kAdaptive;
   // The shards searched by hedges, as a fraction of the shards searched by first attempts.
   double hedge_budget = 0.08;
-  // Above 0, the hedge delay is this quantile of the sub-query latency, without the usual margins.
-  // It cuts p99 by a third where round trips, not searches, make up the latency. It is off because
-  // it hedges sub-queries that are not stragglers, which needs a larger budget and idle cores.
-  // See journal/peak-hour.md.
+  // Above 0, the hedge delay is this quantile of the sub-query latency, without the margins that
+  // prevent a hedge storm. It hedges sooner, and is off because that needs a larger budget and idle
+  // cores; use it only for comparison. See journal/hedging.md.
   double hedge_quantile = 0;
   ReplicaPolicy replica_policy = ReplicaPolicy::kLatencyAndLoad;
   FanOut fan_out = FanOut::kFewestNodes;
   // A node is asked for its expected share of k plus this many standard deviations.
   double truncation_margin = 3;
-  // Admission control sheds calls whose latency would exceed the lesser of this value and a quarter
-  // of the request's timeout.
+  // Shedding begins when a call has been deferred for the lesser of this value and half its
+  // timeout.
   Duration overload_latency = Duration::max();
+  // Slower queries are listed in Statistics::slow_queries.
+  Duration slow_query_threshold = Duration::max();
   // The upper bound of the time for which a busy thread gathers calls into one group. See Pacer.
   Duration batch_interval = std::chrono::milliseconds(3);
   // Up to this many queries of one group go to the same nodes, and so share frames.

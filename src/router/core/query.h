@@ -9,6 +9,7 @@
 #include "index/types.h"
 #include "lockstep/v1/search.pb.h"
 #include "router/core/attempt_tree.h"
+#include "router/core/query_trace.h"
 #include "router/core/routes.h"
 
 namespace lockstep::router {
@@ -56,6 +57,11 @@ struct Query {
   // With allow_partial: from this time on, silent nodes count as unreachable.
   TimePoint partial_time = TimePoint::max();
   Duration queue_delay{};
+  // TimePoint::max() until the query is first planned.
+  TimePoint plan_time;
+  StageTimes stages;
+  // The node of the last reply.
+  NodeIndex last_node = kNoNode;
   // The time of the query's one valid timer.
   TimePoint wake_time = TimePoint::max();
 

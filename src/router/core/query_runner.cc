@@ -19,6 +19,18 @@ bool IsIdleLeaf(const Attempt& attempt) {
   return attempt.IsOpenLeaf() && attempt.state == State::kIdle;
 }
 
+void RecordReplyTimes(Query& query, const Attempt& attempt, const internal::SubReply& reply,
+                      TimePoint now) {
+  StageTimes& stages = query.stages;
+  const TimePoint send_time = std::clamp(query.plan_time + stages.plan, attempt.send_time, now);
+  stages.retry = std::max(Duration(), send_time - query.plan_time - stages.plan);
+  stages.node_queue = std::chrono::microseconds(reply.queue_microseconds());
+  stages.search = std::chrono::microseconds(reply.search_microseconds());
+  stages.network = std::max(Duration(), now - send_time - stages.node_queue - stages.search);
+  query.queue_delay = std::max(query.queue_delay, stages.node_queue);
+  query.last_node = attempt.node;
+}
+
 }  // namespace
 
 QueryRunner::QueryRunner(const EngineOptions& options, NodeMonitor& monitor, Outbox& outbox,
@@ -53,11 +65,17 @@ void QueryRunner::StartQuery(const QueryTask& task) {
                            ? task.start_time + (task.deadline - task.start_time) / 2
                            : TimePoint::max();
   query.queue_delay = {};
+  query.plan_time = TimePoint::max();
+  query.stages = {};
+  query.last_node = kNoNode;
   unsent_queries_.push_back(&query);
 }
 
 void QueryRunner::RunDueWork(bool is_overloaded, TimePoint now) {
   dispatcher_.SetOverloaded(is_overloaded);
+  // An owner without a clock never calls RecordPlanDuration.
+  if (!planned_queries_.empty() && planned_queries_.front()->plan_time != now)
+    planned_queries_.clear();
   PlanQueries(now);
   while (GetWakeTime() <= now) {
     Query& query = *timers_.top().query;
@@ -93,7 +111,17 @@ void QueryRunner::PlanQueries(TimePoint now) {
   dispatcher_.EndSharedChoice();
 }
 
+void QueryRunner::RecordPlanDuration(Duration duration) {
+  for (Query* query : planned_queries_) query->stages.plan = duration;
+  planned_queries_.clear();
+}
+
 void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
+  if (query.plan_time == TimePoint::max()) {
+    query.plan_time = now;
+    query.stages.wait = now - query.task.start_time;
+    planned_queries_.push_back(&query);
+  }
   query.hits.clear();
   query.attempts.ResetTree(query.task.version->replicas.size());
   RepairQuery(query, now);
@@ -117,8 +145,12 @@ void QueryRunner::HandleReplies(NodeIndex node, const internal::ReplyFrame& fram
 void QueryRunner::AcceptReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
                               TimePoint now) {
   if (query.attempts[index].is_hedge) ++statistics_.hedge_win_count;
+  RecordReplyTimes(query, query.attempts[index], reply, now);
   if (!query.is_lookup) {
-    dispatcher_.RecordLatency(query.attempts[index], now);
+    // A node of release 0.1.0 reports no times.
+    const bool has_times = reply.search_microseconds() > 0;
+    dispatcher_.RecordLatency(query.attempts[index], has_times ? query.stages.network : Duration(),
+                              now);
     statistics_.blocked_hit_count += StoreHits(query, index, reply);
   } else if (!reply.item_vector().empty()) {
     query.item_vector.assign(reply.item_vector().begin(), reply.item_vector().end());
@@ -284,8 +316,14 @@ void QueryRunner::CancelAttempts(Query& query, TimePoint now) {
 }
 
 void QueryRunner::FinishQuery(Query& query, absl::Status status, TimePoint now) {
-  outcomes_.push_back({query.task.call, query.task.request_index, std::move(status),
-                       now - query.task.start_time, query.queue_delay});
+  // The time since the last reply, or without one, was spent waiting for a node.
+  query.stages.network += now - query.task.start_time - query.stages.GetTotal();
+  for (AttemptIndex index = 0; !status.ok() && index < query.attempts.GetAttemptCount(); ++index) {
+    if (query.attempts[index].state == State::kInFlight)
+      query.last_node = query.attempts[index].node;
+  }
+  outcomes_.push_back({query.task.call, query.task.request_index, std::move(status), query.stages,
+                       query.last_node, query.queue_delay});
   ReleaseQuery(query, now);
 }
 

@@ -15,7 +15,9 @@ struct QueryOutcome {
   int request_index = 0;
   // With OK, the task's response has been written.
   absl::Status status;
-  Duration latency{};
+  StageTimes stages;
+  // See QueryTrace.
+  NodeIndex slowest_node = kNoNode;
   // The longest queue delay that a node reported with a reply.
   Duration queue_delay{};
 };
@@ -40,6 +42,8 @@ class QueryRunner {
 
   // Plans and sends new queries, and handles hedge delays and deadlines.
   void RunDueWork(bool is_overloaded, TimePoint now);
+  // The core has no clock, so the owner reports how long the last planning and sending took.
+  void RecordPlanDuration(Duration duration);
   TimePoint GetWakeTime();
   std::optional<QueryOutcome> TakeOutcome();
 
@@ -81,6 +85,8 @@ class QueryRunner {
   std::deque<Query> queries_;
   std::vector<Query*> free_queries_;
   std::vector<Query*> unsent_queries_;
+  // The queries that were first planned since the last RecordPlanDuration.
+  std::vector<Query*> planned_queries_;
   // An entry is obsolete unless its time is the query's wake_time.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::deque<QueryOutcome> outcomes_;

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "router/core/query_trace.h"
+
 namespace lockstep::router {
 
 // What one Engine did since the statistics were last taken. Plain integers, so that the query path
@@ -15,6 +17,11 @@ struct Statistics {
   std::array<uint64_t, kStatusCodeCount> query_counts{};
   // One per successful query.
   std::vector<float> latency_seconds;
+  // Over the successful queries that are not bulk, and over the slowest 1% of them.
+  StageSums all_stages;
+  StageSums tail_stages;
+  // The first few only.
+  std::vector<QueryTrace> slow_queries;
   uint64_t fallback_count = 0;
   uint64_t partial_count = 0;
   uint64_t restart_count = 0;

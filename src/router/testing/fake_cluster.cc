@@ -159,6 +159,10 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
       SendReply(node, reply);
       continue;
     }
+    constexpr std::chrono::microseconds kUnit(1);
+    reply.mutable_replies(0)->set_queue_microseconds(queue_delay / kUnit);
+    reply.mutable_replies(0)->set_search_microseconds((state.busy_until - now_ - queue_delay) /
+                                                      kUnit);
     if (state.edit_reply) state.edit_reply(query, *reply.mutable_replies(0));
     const bool is_straggler = std::bernoulli_distribution(state.straggler_probability)(random);
     ScheduleEvent(state.busy_until - now_ + (is_straggler ? kStragglerDelay : Duration::zero()),
