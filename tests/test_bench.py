@@ -146,3 +146,24 @@ def test_peak_hour_scenario_on_one_machine(tmp_path):
     assert failures <= {"window_p99", "p999", "recall"}
     assert report["load"]["recall"]["at_recall"]
     assert (tmp_path / "chart.png").exists()
+
+
+def test_bench_checks_filtered_answers(cluster, query_flags, tmp_path):
+    catalogs = write_catalogs(tmp_path, CATALOG)
+    flags = [*query_flags, "--qps=200", "--duration=1s", "--catalogs", catalogs, "--json"]
+    flags += ["--none-of=even", "--filtered-fraction=0.5"]
+
+    def run_with_tags(lines):
+        (tmp_path / "tags.txt").write_text(lines * 1500)
+        document = json.loads(catalogs.read_text())
+        document["versions"][0]["tags"] = "tags.txt"
+        catalogs.write_text(json.dumps(document))
+        return json.loads(cluster.run_command("bench", *flags, expected_status=None).stdout)
+
+    report = run_with_tags("even\n\n")
+    assert report["mixed_count"] == report["incomplete_count"] == 0
+    assert report["filtered_recall"]["mean"] == 1
+    assert 0 < report["filtered_recall"]["sample_count"] < report["recall"]["sample_count"]
+
+    report = run_with_tags("\neven\n")
+    assert report["mixed_count"] == report["filtered_recall"]["sample_count"]

@@ -2,6 +2,7 @@
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "cli/filter_flags.h"
 #include "common/process.h"
 #include "tools/bench/load_generator.h"
 #include "tools/bench/report.h"
@@ -14,6 +15,7 @@ struct BenchFlags {
   std::vector<std::string> spaces;
   std::vector<std::string> query_files;
   bench::PopularityOptions popularity;
+  bench::FilterOptions filter;
   bench::LoadOptions load;
   std::string catalogs_file;
   std::string result_file;
@@ -43,7 +45,7 @@ absl::StatusOr<bench::QuerySet> ReadQueries(const BenchFlags& flags) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         spaces[index], bench::ReadSpaceQueries(flags.spaces[index], flags.query_files[index]));
   }
-  return bench::QuerySet::Create(std::move(spaces), flags.popularity);
+  return bench::QuerySet::Create(std::move(spaces), flags.popularity, flags.filter);
 }
 
 absl::Status RunBench(const BenchFlags& flags) {
@@ -106,10 +108,21 @@ void AddWorkloadFlags(CLI::App& command, BenchFlags& flags) {
   command.add_flag("--disable-min-epoch", flags.disable_min_epoch, "Do not set min_epoch");
 }
 
+void AddQueryFilterFlags(CLI::App& command, bench::FilterOptions& filter) {
+  AddTagFlag(command, "--all-of", filter.all_of, "Only items with all of these tags");
+  AddTagFlag(command, "--any-of", filter.any_of, "Only items with one of these tags");
+  AddTagFlag(command, "--none-of", filter.none_of, "Only items with none of these tags");
+  command
+      .add_option("--filtered-fraction", filter.fraction,
+                  "The fraction of queries that carry the filter (default: 1)")
+      ->check(CLI::Range(0.0, 1.0));
+}
+
 CommandRunner ConfigureBench(CLI::App& command) {
   const auto flags = std::make_shared<BenchFlags>();
   AddClusterFlags(command, flags->cluster);
   AddWorkloadFlags(command, *flags);
+  AddQueryFilterFlags(command, flags->filter);
   AddDurationFlag(command, "--window", flags->load.window, "The length of a latency window");
   AddDurationFlag(command, "--late-threshold", flags->load.late_threshold,
                   "A slower query counts in late_fraction");

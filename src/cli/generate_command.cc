@@ -44,7 +44,7 @@ void AddModelFlags(CLI::App& command, GenerateFlags& flags) {
   command.add_option("--dimension", generator.dimension, "Values per vector")
       ->check(CLI::Range(1U, index::kMaxDimension));
   command.add_option("--distribution", flags.distribution, "Distribution of the vectors")
-      ->check(CLI::IsMember({"two-tower", "gaussian"}));
+      ->check(CLI::IsMember({"two-tower", "trained", "gaussian"}));
   command.add_option("--seed", generator.seed, "Seed of the items and queries");
   command.add_option("--space-seed", generator.space_seed,
                      "Another value gives the same items and queries in another space");
@@ -79,6 +79,9 @@ CommandRunner ConfigureGenerate(CLI::App& command) {
       ->delimiter(',');
   command.add_option("--shards", flags->dataset.shard_count, "Shard count for --only-shards")
       ->check(CLI::Range(1U, manifest::kMaxShardCount));
+  command.add_flag("--tags", flags->dataset.writes_tags,
+                   "Also write tags.txt, with random-50, random-10, random-1 and random-0.1 on "
+                   "that percentage of the items");
   AddModelFlags(command, *flags);
   return [flags] { return RunGenerate(*flags); };
 }

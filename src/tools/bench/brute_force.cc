@@ -35,6 +35,18 @@ bool IsBetter(const ReferenceItem& left, const ReferenceItem& right) {
   return left.score != right.score ? left.score > right.score : left.id < right.id;
 }
 
+bool PassesFilter(const CatalogPart& part, uint64_t row, const v1::TagFilter& filter) {
+  const auto has_tag = [&](const std::string& tag) { return part.has_tag(row, tag); };
+  return std::ranges::all_of(filter.all_of(), has_tag) &&
+         (filter.any_of().empty() || std::ranges::any_of(filter.any_of(), has_tag)) &&
+         std::ranges::none_of(filter.none_of(), has_tag);
+}
+
+// Rounds to nearest, with ties to even.
+void RoundToFloat16(std::span<float> values) {
+  for (float& value : values) value = static_cast<float>(Eigen::half(value));
+}
+
 void SetScore(Metric metric, std::span<const float> query, std::span<const float> row,
               ReferenceItem& item) {
   const double norm_product = MapVector(query).norm() * MapVector(row).norm();
@@ -84,10 +96,11 @@ __attribute__((target_clones("avx512f", "avx2", "default"))) void FindCandidates
 class Scanner {
  public:
   Scanner(const Catalog& catalog, std::span<const ReferenceQuery> queries,
-          const QueriesById& queries_by_id, size_t k)
+          const QueriesById& queries_by_id, const v1::TagFilter& filter, size_t k)
       : catalog_(catalog),
         queries_(queries),
         queries_by_id_(queries_by_id),
+        filter_(filter),
         k_(k),
         dimension_(catalog.parts[0].vectors->GetDimension()),
         rows_(kBlockRowCount * dimension_),
@@ -107,6 +120,7 @@ class Scanner {
   void ScanBlock(const CatalogPart& part, uint64_t first_row) {
     if (status_.ok()) status_ = ReadBlock(part, first_row);
     if (!status_.ok()) return;
+    if (catalog_.is_float16) RoundToFloat16(std::span(rows_).first(items_.size() * dimension_));
     ScoreReturnedIds();
     const double max_row_norm = ScaleRows();
     for (size_t first = 0; first < queries_.size(); first += kTileQueryCount) {
@@ -143,7 +157,8 @@ class Scanner {
         const uint32_t shard = part.shard_assignment
                                    ? (*part.shard_assignment)[row]
                                    : manifest::GetDefaultShard(id, catalog_.shard_count);
-        if (part.included_shards[shard]) {
+        if (part.included_shards[shard] && PassesFilter(part, row, filter_) &&
+            !catalog_.blocked_ids.contains(id)) {
           items_.push_back({.id = id, .shard = shard});
           ++run_length;
           continue;
@@ -212,6 +227,7 @@ class Scanner {
   const Catalog& catalog_;
   std::span<const ReferenceQuery> queries_;
   const QueriesById& queries_by_id_;
+  const v1::TagFilter& filter_;
   size_t k_;
   size_t dimension_;
   std::vector<float> rows_;
@@ -229,13 +245,13 @@ class Scanner {
 
 absl::StatusOr<std::vector<ReferenceAnswer>> SearchCatalog(const Catalog& catalog,
                                                            std::span<const ReferenceQuery> queries,
-                                                           size_t k) {
+                                                           const v1::TagFilter& filter, size_t k) {
   QueriesById queries_by_id;
   for (size_t query = 0; query < queries.size(); ++query) {
     for (const uint64_t id : queries[query].returned_ids) queries_by_id[id].push_back(query);
   }
   tbb::enumerable_thread_specific<Scanner> scanners(
-      [&] { return Scanner(catalog, queries, queries_by_id, k); });
+      [&] { return Scanner(catalog, queries, queries_by_id, filter, k); });
   for (const CatalogPart& part : catalog.parts) {
     tbb::parallel_for<uint64_t>(0, part.vectors->GetRowCount(), kBlockRowCount,
                                 [&](uint64_t row) { scanners.local().ScanBlock(part, row); });

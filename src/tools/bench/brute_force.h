@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "lockstep/v1/search.pb.h"
 #include "tools/bench/catalog.h"
 
 namespace lockstep::bench {
@@ -32,10 +33,10 @@ struct ReferenceAnswer {
   absl::flat_hash_map<uint64_t, ReferenceItem> returned_items;
 };
 
-// Reads the catalog once, on all cores, and returns the true top `k` of each query. The vectors
-// must have the catalog's dimension.
+// Reads the catalog once, on all cores, and returns the true top `k` of each query among the items
+// that pass `filter` and are not blocked. The vectors must have the catalog's dimension.
 absl::StatusOr<std::vector<ReferenceAnswer>> SearchCatalog(const Catalog& catalog,
                                                            std::span<const ReferenceQuery> queries,
-                                                           size_t k);
+                                                           const v1::TagFilter& filter, size_t k);
 
 }  // namespace lockstep::bench

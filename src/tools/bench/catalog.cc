@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "builder/input/tag_file.h"
 #include "builder/input/vector_file.h"
 #include "common/file.h"
 #include "tools/generator/generator.h"
@@ -13,12 +14,7 @@ namespace {
 using nlohmann::json;
 using SharedIntegers = std::shared_ptr<const std::vector<uint64_t>>;
 
-absl::StatusOr<std::unique_ptr<builder::RowSource>> OpenVectors(
-    const json& entry, const std::filesystem::path& directory) {
-  if (!entry.contains("generator")) {
-    return builder::OpenVectorFile(directory / entry.at("vectors").get<std::string>());
-  }
-  const json& generator = entry["generator"];
+absl::StatusOr<generator::GeneratorOptions> ParseGeneratorOptions(const json& generator) {
   generator::GeneratorOptions options;
   LOCKSTEP_ASSIGN_OR_RETURN(options.distribution, generator::ParseDistribution(generator.value(
                                                       "distribution", "two-tower")));
@@ -27,7 +23,40 @@ absl::StatusOr<std::unique_ptr<builder::RowSource>> OpenVectors(
   options.space_seed = generator.value("space_seed", options.space_seed);
   options.change_seed = generator.value("change_seed", options.change_seed);
   options.change_fraction = generator.value("change_fraction", options.change_fraction);
-  return generator::CreateGenerator(options, generator::RowKind::kItem, generator.at("items"));
+  return options;
+}
+
+absl::StatusOr<std::unique_ptr<builder::RowSource>> OpenVectors(
+    const json& entry, const std::filesystem::path& directory) {
+  if (!entry.contains("generator")) {
+    return builder::OpenVectorFile(directory / entry.at("vectors").get<std::string>());
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto options, ParseGeneratorOptions(entry["generator"]));
+  return generator::CreateGenerator(options, generator::RowKind::kItem,
+                                    entry["generator"].at("items"));
+}
+
+absl::StatusOr<TagPredicate> ReadTags(const json& entry, uint64_t row_count,
+                                      const std::filesystem::path& directory) {
+  if (entry.contains("generator") && entry["generator"].value("tags", false)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto options, ParseGeneratorOptions(entry["generator"]));
+    return [options](uint64_t row, std::string_view tag) {
+      return std::ranges::count(generator::ListRowTags(options, row), tag) > 0;
+    };
+  }
+  if (!entry.contains("tags")) return [](uint64_t, std::string_view) { return false; };
+  LOCKSTEP_ASSIGN_OR_RETURN(index::RowTags file_tags,
+                            builder::ReadTagFile(directory / entry["tags"].get<std::string>()));
+  if (file_tags.offsets.size() != row_count + 1) {
+    return absl::InvalidArgumentError(fmt::format("tags has {} rows, but the vectors have {}",
+                                                  file_tags.offsets.size() - 1, row_count));
+  }
+  const auto tags = std::make_shared<const index::RowTags>(std::move(file_tags));
+  return [tags](uint64_t row, std::string_view tag) {
+    return std::any_of(tags->name_indexes.begin() + tags->offsets[row],
+                       tags->name_indexes.begin() + tags->offsets[row + 1],
+                       [&](uint32_t name_index) { return tags->names[name_index] == tag; });
+  };
 }
 
 absl::StatusOr<SharedIntegers> ReadColumn(const json& entry, const char* key, uint64_t row_count,
@@ -56,6 +85,7 @@ absl::StatusOr<CatalogPart> ReadPart(const json& entry, uint32_t shard_count,
     return absl::InvalidArgumentError(
         fmt::format("shard_assignment has a value above {}", shard_count - 1));
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(part.has_tag, ReadTags(entry, row_count, directory));
   part.included_shards.assign(shard_count, !entry.contains("base"));
   return part;
 }
@@ -67,6 +97,12 @@ absl::StatusOr<Catalog> ReadWholeVersion(const json& entry,
   LOCKSTEP_ASSIGN_OR_RETURN(catalog.metric, index::ParseMetric(entry.value("metric", "dot")));
   LOCKSTEP_ASSIGN_OR_RETURN(catalog.index_type,
                             index::ParseIndexType(entry.value("index", "exact")));
+  const std::string vector_type = entry.value("vector_type", "float32");
+  catalog.is_float16 = vector_type == "float16";
+  if (!catalog.is_float16 && vector_type != "float32") {
+    return absl::InvalidArgumentError(
+        fmt::format("vector_type is \"{}\", expected float32 or float16", vector_type));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(catalog.parts.emplace_back(),
                             ReadPart(entry, catalog.shard_count, directory));
   return catalog;
@@ -109,6 +145,13 @@ absl::StatusOr<CatalogsByVersion> ReadCatalogs(const std::filesystem::path& path
       LOCKSTEP_RETURN_IF_ERROR(
           AddContext(catalog.status(), fmt::format("{}: version {}", path.string(), name)));
       catalogs[name] = *std::move(catalog);
+    }
+    if (document.contains("blocked_ids")) {
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          const std::vector<uint64_t> ids,
+          builder::ReadIntegerFile(path.parent_path() /
+                                   document["blocked_ids"].get<std::string>()));
+      for (auto& [name, catalog] : catalogs) catalog.blocked_ids.insert(ids.begin(), ids.end());
     }
   } catch (const json::exception& error) {
     return absl::InvalidArgumentError(fmt::format("{}: {}", path.string(), error.what()));

@@ -3,16 +3,21 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "builder/input/row_source.h"
 #include "index/types.h"
 
 namespace lockstep::bench {
+
+// Returns whether a row has a tag. Thread-safe.
+using TagPredicate = std::function<bool(uint64_t row, std::string_view tag)>;
 
 // The input of one `lockstep build`.
 struct CatalogPart {
@@ -21,6 +26,7 @@ struct CatalogPart {
   std::shared_ptr<const std::vector<uint64_t>> ids;
   // Null for the default hash of the id.
   std::shared_ptr<const std::vector<uint64_t>> shard_assignment;
+  TagPredicate has_tag;
   // Per shard: whether the version takes that shard's rows from this part.
   std::vector<bool> included_shards;
 };
@@ -30,6 +36,9 @@ struct Catalog {
   index::Metric metric = index::Metric::kDot;
   index::IndexType index_type = index::IndexType::kExact;
   uint32_t shard_count = 0;
+  // The version stores the source vectors rounded to float16, and scores those values.
+  bool is_float16 = false;
+  absl::flat_hash_set<uint64_t> blocked_ids;
   // One part, and one more for each refresh.
   std::vector<CatalogPart> parts;
 };

@@ -43,7 +43,8 @@ std::optional<Finding> CheckScores(const v1::SearchResponse& response,
     const uint64_t id = response.ids(rank);
     const auto item = reference.returned_items.find(id);
     if (item == reference.returned_items.end()) {
-      return MakeFinding(Violation::kMixed, response, "id {} is not in the version", id);
+      return MakeFinding(Violation::kMixed, response,
+                         "id {} is not in the version, fails the filter or is blocked", id);
     }
     if (std::abs(response.scores(rank) - item->second.score) > item->second.tolerance) {
       return MakeFinding(Violation::kMixed, response, "id {} of shard {} has score {}, expected {}",
@@ -112,8 +113,8 @@ std::optional<Finding> CheckCoverage(const v1::SearchResponse& response, const C
 }
 
 absl::Status CheckVersionSamples(std::span<const SampledAnswer* const> samples,
-                                 const SpaceQueries& queries, const Catalog& catalog, size_t k,
-                                 CheckResult& result) {
+                                 const SpaceQueries& queries, const v1::TagFilter& filter,
+                                 const Catalog& catalog, size_t k, CheckResult& result) {
   if (queries.dimension != catalog.parts[0].vectors->GetDimension()) {
     return absl::InvalidArgumentError(
         fmt::format("the queries of space {} have dimension {}, but its catalog has {}",
@@ -124,11 +125,13 @@ absl::Status CheckVersionSamples(std::span<const SampledAnswer* const> samples,
     const auto& ids = sample->response.ids();
     reference_queries.push_back({queries.GetVector(sample->query), {ids.begin(), ids.end()}});
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto references, SearchCatalog(catalog, reference_queries, k));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto references,
+                            SearchCatalog(catalog, reference_queries, filter, k));
   for (size_t index = 0; index < samples.size(); ++index) {
     const v1::SearchResponse& response = samples[index]->response;
     const RecallResult recall = MeasureRecall(references[index], catalog.shard_count);
     result.recall_by_version[response.version()].MergeFrom(recall);
+    if (samples[index]->query.is_filtered) result.filtered_recall.MergeFrom(recall);
     std::optional<Finding> finding = CheckScores(response, references[index]);
     if (!finding) {
       finding = CheckCoverage(response, catalog, references[index].top_items.size(), recall);
@@ -162,12 +165,13 @@ std::optional<Finding> CheckAnswerForm(const v1::SearchResponse& response, const
   return CheckOrder(response);
 }
 
-void ConsistencyChecker::AddAnswer(const v1::SearchResponse& response, CheckResult& result) {
+void ConsistencyChecker::AddAnswer(const v1::SearchResponse& response, bool is_filtered,
+                                   CheckResult& result) {
   const std::string& epoch_version =
       versions_by_epoch_.try_emplace(response.version_epoch(), response.version()).first->second;
   VersionRecord& record = versions_[response.version()];
   if (record.space.empty()) record.space = response.space();
-  ++record.answer_counts_by_length[response.ids_size()];
+  ++record.answer_counts_by_length[is_filtered ? 1 : 0][response.ids_size()];
   if (epoch_version != response.version() || record.space != response.space()) {
     result.AddViolation(
         Violation::kWrong,
@@ -180,13 +184,15 @@ void ConsistencyChecker::AddAnswer(const v1::SearchResponse& response, CheckResu
 
 void ConsistencyChecker::CheckLengths(CheckResult& result) const {
   for (const auto& [version, record] : versions_) {
-    const int max_length = record.answer_counts_by_length.rbegin()->first;
-    for (const auto& [length, answer_count] : record.answer_counts_by_length) {
-      if (length == max_length) continue;
-      result.AddViolation(
-          Violation::kIncomplete,
-          fmt::format("version {}: {} items, expected {}", version, length, max_length),
-          answer_count);
+    for (const auto& answer_counts : record.answer_counts_by_length) {
+      for (const auto& [length, answer_count] : answer_counts) {
+        const int max_length = answer_counts.rbegin()->first;
+        if (length == max_length) continue;
+        result.AddViolation(
+            Violation::kIncomplete,
+            fmt::format("version {}: {} items, expected {}", version, length, max_length),
+            answer_count);
+      }
     }
   }
 }
@@ -195,21 +201,25 @@ absl::StatusOr<CheckResult> CheckSamples(std::span<const SampledAnswer> samples,
                                          const QuerySet& queries, const CatalogsByVersion& catalogs,
                                          size_t k) {
   CheckResult result;
-  std::map<std::string, std::vector<const SampledAnswer*>> samples_by_version;
+  // By version, and by whether the query is filtered.
+  std::map<std::pair<std::string, bool>, std::vector<const SampledAnswer*>> groups;
   for (const SampledAnswer& sample : samples) {
     const auto catalog = catalogs.find(sample.response.version());
     if (catalog != catalogs.end() && catalog->second.space == sample.response.space()) {
-      samples_by_version[catalog->first].push_back(&sample);
+      groups[{catalog->first, sample.query.is_filtered}].push_back(&sample);
     } else {
       result.AddViolation(Violation::kWrong,
                           fmt::format("the catalogs have no version {} in space {}",
                                       sample.response.version(), sample.response.space()));
     }
   }
-  for (const auto& [version, version_samples] : samples_by_version) {
+  for (const auto& [key, group] : groups) {
+    const auto& [version, is_filtered] = key;
     const Catalog& catalog = catalogs.at(version);
-    LOCKSTEP_RETURN_IF_ERROR(CheckVersionSamples(version_samples, *queries.FindSpace(catalog.space),
-                                                 catalog, k, result));
+    const v1::TagFilter& filter =
+        is_filtered ? queries.GetFilter() : v1::TagFilter::default_instance();
+    LOCKSTEP_RETURN_IF_ERROR(
+        CheckVersionSamples(group, *queries.FindSpace(catalog.space), filter, catalog, k, result));
   }
   return result;
 }

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 
@@ -28,16 +29,17 @@ std::optional<Finding> CheckAnswerForm(const v1::SearchResponse& response, const
                                        size_t k, uint64_t min_epoch);
 
 // The checks that relate answers to each other: an epoch activates one version, a version has one
-// space, and all answers of a version have the same length. Not thread-safe.
+// space, and all answers of a version with the same filter have the same length. Not thread-safe.
 class ConsistencyChecker {
  public:
-  void AddAnswer(const v1::SearchResponse& response, CheckResult& result);
+  void AddAnswer(const v1::SearchResponse& response, bool is_filtered, CheckResult& result);
   void CheckLengths(CheckResult& result) const;
 
  private:
   struct VersionRecord {
     std::string space;
-    std::map<int, uint64_t> answer_counts_by_length;
+    // For unfiltered and for filtered queries.
+    std::array<std::map<int, uint64_t>, 2> answer_counts_by_length;
   };
 
   std::map<uint64_t, std::string> versions_by_epoch_;

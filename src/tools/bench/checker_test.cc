@@ -1,12 +1,15 @@
 #include "tools/bench/checker.h"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
+#include "builder/input/npy.h"
 #include "common/file.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
 #include "index/kernels/score.h"
+#include "manifest/byte_view.h"
 #include "manifest/id_hash.h"
 #include "tools/bench/answer_sampler.h"
 #include "tools/generator/generator.h"
@@ -122,6 +125,70 @@ INSTANTIATE_TEST_SUITE_P(AllSchemas, SampleCheckTest,
                          testing::Combine(testing::Values("dot", "cosine", "l2"),
                                           testing::Values("exact", "ivf")));
 
+class StoredContentTest : public testing::Test {
+ protected:
+  // Checks the best answer among the items of rows_ for which `is_included` holds.
+  CheckResult CheckAnswer(std::string_view fields, std::string_view version_fields,
+                          const FilterOptions& filter,
+                          const std::function<bool(uint64_t)>& is_included) const {
+    const QuerySet queries = *QuerySet::Create(MakeQuerySet().ListSpaces(), {}, filter);
+    const QueryKey key{.is_filtered = queries.GetFilter().ByteSizeLong() > 0};
+    const std::vector<float> query = queries.ListSpaces()[0].GetVector(key);
+    std::vector<index::Hit> hits;
+    for (uint64_t id = 0; id < kItemCount; ++id) {
+      const auto row = std::span(rows_).subspan(id * kDimension, kDimension);
+      if (is_included(id))
+        hits.push_back({id, index::ComputeScore(index::Metric::kDot, query, row)});
+    }
+    std::ranges::sort(hits, index::RanksBefore);
+    hits.resize(std::min(hits.size(), kK));
+    const std::filesystem::path path = directory_.GetPath() / "catalogs.json";
+    EXPECT_OK(WriteFileAtomically(
+        path, fmt::format(R"({{{} "versions": [{{{} "version": "v2", "space": "a",
+            "generator": {{"items": 5003, "dimension": 20, "tags": true}}}}]}})",
+                          fields, version_fields)));
+    const SampledAnswer sample{key, MakeResponse(hits)};
+    return *CheckSamples({&sample, 1}, queries, *ReadCatalogs(path), kK);
+  }
+
+  TemporaryDirectory directory_;
+  std::vector<float> rows_ = GenerateRows(generator::RowKind::kItem);
+};
+
+TEST_F(StoredContentTest, FilteredAnswersAreComparedWithFilteredBruteForce) {
+  const FilterOptions filter{
+      .all_of = {"random-50"}, .any_of = {"unused", "random-10"}, .none_of = {"random-1"}};
+  const auto count_tags = [](uint64_t id) { return generator::ListRowTags({}, id).size(); };
+  const CheckResult result =
+      CheckAnswer("", "", filter, [&](uint64_t id) { return count_tags(id) == 2; });
+  EXPECT_OK(result.GetStatus());
+  EXPECT_EQ(result.filtered_recall.query_recalls, std::vector{1.0});
+  EXPECT_EQ(
+      CheckAnswer("", "", filter, [&](uint64_t id) { return count_tags(id) >= 2; }).mixed_count, 1);
+  const auto is_even_and_passes = [&](uint64_t id) { return count_tags(id) == 2 && id % 2 == 0; };
+  EXPECT_EQ(CheckAnswer("", "", filter, is_even_and_passes).incomplete_count, 1);
+}
+
+TEST_F(StoredContentTest, BlockedItemsMustBeAbsent) {
+  std::vector<uint64_t> ids(1000);
+  std::iota(ids.begin(), ids.end(), 0);
+  ASSERT_OK(WriteFileAtomically(directory_.GetPath() / "blocked.npy",
+                                builder::FormatNpyHeader("<u8", std::array{ids.size()}) +
+                                    std::string(manifest::ViewBytes(ids))));
+  constexpr std::string_view kFields = R"("blocked_ids": "blocked.npy",)";
+  EXPECT_OK(CheckAnswer(kFields, "", {}, [](uint64_t id) { return id >= 1000; }).GetStatus());
+  EXPECT_EQ(CheckAnswer(kFields, "", {}, [](uint64_t) { return true; }).mixed_count, 1);
+}
+
+TEST_F(StoredContentTest, Float16VersionsHaveTheScoresOfRoundedValues) {
+  constexpr std::string_view kFields = R"("vector_type": "float16",)";
+  const auto include_all = [](uint64_t) { return true; };
+  EXPECT_EQ(CheckAnswer("", kFields, {}, include_all).mixed_count, 1);
+  for (float& value : rows_) value = static_cast<float>(static_cast<_Float16>(value));
+  EXPECT_OK(CheckAnswer("", kFields, {}, include_all).GetStatus());
+  EXPECT_EQ(CheckAnswer("", "", {}, include_all).mixed_count, 1);
+}
+
 TEST(AnswerFormTest, RejectsMalformedAnswers) {
   const QuerySet queries = MakeQuerySet();
   const auto find_message = [&](const v1::SearchResponse& response, uint64_t min_epoch = 2) {
@@ -144,11 +211,12 @@ TEST(AnswerFormTest, RejectsMalformedAnswers) {
 TEST(ConsistencyCheckerTest, RejectsShortAnswersAndReusedEpochs) {
   ConsistencyChecker checker;
   CheckResult result;
-  checker.AddAnswer(MakeResponse({{1, 2}, {2, 1}}), result);
+  checker.AddAnswer(MakeResponse({{1, 2}, {2, 1}}), /*is_filtered=*/false, result);
   v1::SearchResponse response = MakeResponse({{1, 2}});
-  checker.AddAnswer(response, result);
+  checker.AddAnswer(response, /*is_filtered=*/false, result);
   response.set_version("v3");
-  checker.AddAnswer(response, result);
+  checker.AddAnswer(response, /*is_filtered=*/false, result);
+  checker.AddAnswer(MakeResponse({}), /*is_filtered=*/true, result);
   checker.CheckLengths(result);
   EXPECT_EQ(result.incomplete_count, 1);
   EXPECT_EQ(result.wrong_count, 1);

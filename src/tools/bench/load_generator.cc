@@ -72,6 +72,7 @@ class Sender {
     v1::SearchRequest request;
     request.set_k(options_.k);
     request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(options_.timeout).count());
+    if (query.is_filtered) *request.mutable_filter() = queries_.GetFilter();
     for (const SpaceQueries& space : queries_.ListSpaces()) {
       const std::vector<float> values = space.GetVector(query);
       v1::QueryVector& vector = *request.add_vectors();

@@ -49,7 +49,7 @@ void OutcomeCollector::AddOutcome(const QueryOutcome& outcome) {
   ++interval.answers_by_version[outcome.response->version()];
   interval.max_epoch = std::max(interval.max_epoch, outcome.response->epoch());
   if (finding) return result_.checks.AddViolation(finding->violation, finding->message);
-  consistency_checker_.AddAnswer(*outcome.response, result_.checks);
+  consistency_checker_.AddAnswer(*outcome.response, outcome.query.is_filtered, result_.checks);
   sampler_.OfferAnswer(outcome.query, *outcome.response, outcome.end_time);
 }
 

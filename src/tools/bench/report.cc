@@ -99,6 +99,7 @@ Json SummarizeRun(const RunResult& result) {
     total_recall.MergeFrom(recall);
   }
   summary["recall"] = SummarizeRecall(total_recall);
+  summary["filtered_recall"] = SummarizeRecall(result.checks.filtered_recall);
   summary["recall_by_version"] = std::move(recall_by_version);
   summary["windows"] = std::move(windows);
   return summary;
@@ -133,11 +134,14 @@ std::string FormatTextReport(const RunResult& result) {
       get_number("send_lag_p99_ms"), get_number("completed_count"),
       FormatCounts(summary["answers_by_version"]), get_number("error_count"),
       result.checks.mixed_count, result.checks.incomplete_count, result.checks.wrong_count);
-  if (const Json& recall = summary["recall"]; !recall.is_null()) {
+  for (const auto& [label, field] :
+       {std::pair("recall", "recall"), {"  filtered", "filtered_recall"}}) {
+    const Json& recall = summary[field];
+    if (recall.is_null()) continue;
     text += fmt::format(
-        "recall      mean {:.3f}, first percentile {:.3f}, worst shard {:.3f} ({} answers "
+        "{:12}mean {:.3f}, first percentile {:.3f}, worst shard {:.3f} ({} answers "
         "recomputed)\n",
-        recall["mean"].get<double>(), recall["first_percentile"].get<double>(),
+        label, recall["mean"].get<double>(), recall["first_percentile"].get<double>(),
         recall["worst_shard"].get<double>(), recall["sample_count"].get<uint64_t>());
   }
   for (const std::string& message : result.checks.messages) text += message + "\n";

@@ -43,6 +43,7 @@ void RequestLog::WriteOutcome(const QueryOutcome& outcome) {
       {"hedge_count", outcome.call.hedge_count},
       {"retry_count", outcome.call.retry_count},
       {"k", k_},
+      {"filtered", outcome.query.is_filtered},
       {"min_epoch", outcome.min_epoch},
       {"code", absl::StatusCodeToString(outcome.status.code())},
       {"message", std::string(outcome.status.message())},

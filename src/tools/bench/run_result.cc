@@ -63,6 +63,7 @@ void CheckResult::AddMessage(const std::string& message) {
 }
 
 void CheckResult::MergeFrom(const CheckResult& other) {
+  filtered_recall.MergeFrom(other.filtered_recall);
   mixed_count += other.mixed_count;
   incomplete_count += other.incomplete_count;
   wrong_count += other.wrong_count;

@@ -60,6 +60,8 @@ struct CheckResult {
   // The first few violations and errors.
   std::vector<std::string> messages;
   std::map<std::string, RecallResult> recall_by_version;
+  // The filtered queries among them.
+  RecallResult filtered_recall;
 
   void AddViolation(Violation violation, const std::string& message, uint64_t answer_count = 1);
   void AddMessage(const std::string& message);
@@ -67,8 +69,9 @@ struct CheckResult {
   // Fails with DATA_LOSS if there is a violation.
   absl::Status GetStatus() const;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckResult, mixed_count, incomplete_count, wrong_count,
-                                   messages, recall_by_version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CheckResult, mixed_count, incomplete_count,
+                                                wrong_count, messages, recall_by_version,
+                                                filtered_recall)
 
 struct RunResult {
   // Seconds since the Unix epoch.

@@ -9,6 +9,7 @@
 
 #include "common/status.h"
 #include "common/time.h"
+#include "lockstep/v1/search.pb.h"
 
 namespace lockstep::bench {
 
@@ -41,6 +42,8 @@ struct QueryKey {
   uint64_t row = 0;
   uint64_t other_row = 0;
   float weight = 0;
+  // Whether the request carries the filter of the QuerySet.
+  bool is_filtered = false;
 };
 
 // Row i of every space is the same query.
@@ -62,14 +65,24 @@ struct PopularityOptions {
   double perturbed_fraction = 0.5;
 };
 
+struct FilterOptions {
+  std::vector<std::string> all_of;
+  std::vector<std::string> any_of;
+  std::vector<std::string> none_of;
+  // Of the queries that carry the filter, if it has a tag.
+  double fraction = 1;
+};
+
 // Immutable and thread-safe.
 class QuerySet {
  public:
   static absl::StatusOr<QuerySet> Create(std::vector<SpaceQueries> spaces,
-                                         const PopularityOptions& options);
+                                         const PopularityOptions& options,
+                                         const FilterOptions& filter = {});
 
   QueryKey DrawQuery(std::mt19937_64& random) const;
   const std::vector<SpaceQueries>& ListSpaces() const { return spaces_; }
+  const v1::TagFilter& GetFilter() const { return filter_; }
   // Returns null if there are no queries in `space`.
   const SpaceQueries* FindSpace(const std::string& space) const;
 
@@ -78,6 +91,8 @@ class QuerySet {
 
   std::vector<SpaceQueries> spaces_;
   PopularityOptions options_;
+  v1::TagFilter filter_;
+  double filtered_fraction_ = 0;
   std::vector<double> cumulative_weights_;
 };
 

@@ -1,5 +1,6 @@
 #include "tools/generator/dataset_writer.h"
 
+#include <fmt/ranges.h>
 #include <oneapi/tbb/parallel_invoke.h>
 
 #include <algorithm>
@@ -77,6 +78,15 @@ absl::Status WriteIds(std::span<const uint64_t> ids, const std::filesystem::path
   return file.CommitReplacing();
 }
 
+absl::Status WriteTags(const GeneratorOptions& options, std::span<const uint64_t> rows,
+                       const std::filesystem::path& path) {
+  std::string text;
+  for (const uint64_t row : rows) {
+    fmt::format_to(std::back_inserter(text), "{}\n", fmt::join(ListRowTags(options, row), ","));
+  }
+  return WriteFileAtomically(path, text);
+}
+
 std::vector<uint64_t> SelectIds(const DatasetOptions& options) {
   std::vector<bool> selected(options.shard_count, options.only_shards.empty());
   for (const uint32_t shard : options.only_shards) selected[shard] = true;
@@ -98,6 +108,9 @@ absl::StatusOr<uint64_t> WriteDataset(const DatasetOptions& options,
   LOCKSTEP_RETURN_IF_ERROR(
       WriteVectors(options.generator, RowKind::kItem, ids, output_directory / "vectors.npy"));
   LOCKSTEP_RETURN_IF_ERROR(WriteIds(ids, output_directory / "ids.npy"));
+  if (options.writes_tags) {
+    LOCKSTEP_RETURN_IF_ERROR(WriteTags(options.generator, ids, output_directory / "tags.txt"));
+  }
   LOCKSTEP_RETURN_IF_ERROR(WriteQueries(options.generator, RowKind::kQuery, options.query_count,
                                         output_directory / "queries.npy"));
   LOCKSTEP_RETURN_IF_ERROR(WriteQueries(options.generator, RowKind::kCalibrationQuery,

@@ -2,82 +2,19 @@
 
 #include <Eigen/Core>
 #include <algorithm>
+#include <array>
 #include <boost/random/discrete_distribution.hpp>
-#include <boost/random/normal_distribution.hpp>
 #include <cmath>
-#include <limits>
 
 #include "index/types.h"
-#include "manifest/id_hash.h"
+#include "tools/generator/seeded_rows.h"
+#include "tools/generator/trained_generator.h"
 
 namespace lockstep::generator {
 namespace {
 
 constexpr uint32_t kCentreCount = 20'000;
 constexpr uint32_t kMaxLatentDimension = 48;
-
-// Independent random streams of one seed, after those of RowKind.
-enum class Stream : uint8_t { kModel = 16, kBasis, kChange };
-
-// SplitMix64. Unlike the standard engines, it is cheap enough to seed for every row. Boost's
-// distributions are used because their output is the same with every standard library.
-class RandomEngine {
- public:
-  using result_type = uint64_t;
-
-  template <typename StreamName>
-  RandomEngine(uint64_t seed, StreamName stream, uint64_t row = 0)
-      : state_(manifest::HashId(
-            manifest::HashId(manifest::HashId(seed) + static_cast<uint64_t>(stream)) + row)) {}
-
-  // NOLINTBEGIN(readability-identifier-naming): required of a random bit generator.
-  static constexpr uint64_t min() { return 0; }
-  static constexpr uint64_t max() { return std::numeric_limits<uint64_t>::max(); }
-  // NOLINTEND(readability-identifier-naming)
-  uint64_t operator()() { return manifest::HashId(state_ += manifest::kSplitMixIncrement); }
-
-  float DrawNormal() { return boost::random::normal_distribution<float>()(*this); }
-  double DrawUniform() { return static_cast<double>((*this)() >> 11) * 0x1p-53; }
-  Eigen::MatrixXf DrawNormalMatrix(Eigen::Index row_count, Eigen::Index column_count) {
-    Eigen::MatrixXf matrix(row_count, column_count);
-    for (float& value : matrix.reshaped()) value = DrawNormal();
-    return matrix;
-  }
-
- private:
-  uint64_t state_;
-};
-
-class Generator : public builder::RowSource {
- public:
-  Generator(const GeneratorOptions& options, RowKind kind, uint64_t row_count)
-      : options_(options), kind_(kind), row_count_(row_count) {}
-
-  uint64_t GetRowCount() const final { return row_count_; }
-  uint32_t GetDimension() const final { return options_.dimension; }
-
-  absl::Status ReadRows(uint64_t first_row, std::span<float> output) const final {
-    for (uint64_t row = first_row; !output.empty(); ++row) {
-      RandomEngine engine(GetRowSeed(row), kind_, row);
-      DrawRow(engine, output.first(options_.dimension));
-      output = output.subspan(options_.dimension);
-    }
-    return absl::OkStatus();
-  }
-
- private:
-  virtual void DrawRow(RandomEngine& engine, std::span<float> output) const = 0;
-
-  uint64_t GetRowSeed(uint64_t row) const {
-    if (kind_ != RowKind::kItem || options_.change_seed == 0) return options_.seed;
-    RandomEngine engine(options_.change_seed, Stream::kChange, row);
-    return engine.DrawUniform() < options_.change_fraction ? engine() : options_.seed;
-  }
-
-  GeneratorOptions options_;
-  RowKind kind_;
-  uint64_t row_count_;
-};
 
 // The space is a signed permutation of the dimensions: orthonormal, and linear in time.
 class GaussianGenerator final : public Generator {
@@ -103,19 +40,6 @@ class GaussianGenerator final : public Generator {
 
   std::vector<Axis> axes_;
 };
-
-// Gram-Schmidt on Gaussian columns gives a uniformly distributed basis.
-Eigen::MatrixXf DrawOrthonormalBasis(RandomEngine engine, uint32_t row_count,
-                                     uint32_t column_count) {
-  Eigen::MatrixXd basis = engine.DrawNormalMatrix(row_count, column_count).cast<double>();
-  for (uint32_t column = 0; column < column_count; ++column) {
-    for (uint32_t earlier = 0; earlier < column; ++earlier) {
-      basis.col(column) -= basis.col(earlier).dot(basis.col(column)) * basis.col(earlier);
-    }
-    basis.col(column).normalize();
-  }
-  return basis.cast<float>();
-}
 
 // Clustered items and queries in a low-rank subspace, like the output of a two-tower model.
 class TwoTowerGenerator final : public Generator {
@@ -163,9 +87,19 @@ class TwoTowerGenerator final : public Generator {
 
 absl::StatusOr<Distribution> ParseDistribution(std::string_view name) {
   if (name == "two-tower") return Distribution::kTwoTower;
+  if (name == "trained") return Distribution::kTrained;
   if (name == "gaussian") return Distribution::kGaussian;
   return absl::InvalidArgumentError(
-      fmt::format("distribution \"{}\" is unknown; expected two-tower or gaussian", name));
+      fmt::format("distribution \"{}\" is unknown; expected two-tower, trained or gaussian", name));
+}
+
+std::span<const std::string_view> ListRowTags(const GeneratorOptions& options, uint64_t row) {
+  static constexpr std::array<std::string_view, 4> kNames = {"random-50", "random-10", "random-1",
+                                                             "random-0.1"};
+  constexpr std::array kFractions = {0.5, 0.1, 0.01, 0.001};
+  const double draw = RandomEngine(options.seed, Stream::kTags, row).DrawUniform();
+  return std::span(kNames).first(
+      std::ranges::count_if(kFractions, [draw](double fraction) { return draw < fraction; }));
 }
 
 absl::StatusOr<std::unique_ptr<builder::RowSource>> CreateGenerator(const GeneratorOptions& options,
@@ -177,6 +111,9 @@ absl::StatusOr<std::unique_ptr<builder::RowSource>> CreateGenerator(const Genera
   }
   if (options.distribution == Distribution::kGaussian) {
     return std::make_unique<GaussianGenerator>(options, kind, row_count);
+  }
+  if (options.distribution == Distribution::kTrained) {
+    return CreateTrainedGenerator(options, kind, row_count);
   }
   return std::make_unique<TwoTowerGenerator>(options, kind, row_count);
 }

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "builder/input/row_source.h"
@@ -12,7 +13,7 @@
 
 namespace lockstep::generator {
 
-enum class Distribution : uint8_t { kTwoTower, kGaussian };
+enum class Distribution : uint8_t { kTwoTower, kGaussian, kTrained };
 
 absl::StatusOr<Distribution> ParseDistribution(std::string_view name);
 
@@ -29,6 +30,10 @@ struct GeneratorOptions {
 
 // The two kinds of queries are independent draws from one distribution.
 enum class RowKind : uint8_t { kItem, kQuery, kCalibrationQuery };
+
+// Returns the tags of an item, which depend on `options.seed` only. The tags random-50, random-10,
+// random-1 and random-0.1 select that percentage of the items, each a subset of the one before.
+std::span<const std::string_view> ListRowTags(const GeneratorOptions& options, uint64_t row);
 
 // Takes about 30 ms; a row then takes a few microseconds.
 absl::StatusOr<std::unique_ptr<builder::RowSource>> CreateGenerator(const GeneratorOptions& options,
