@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Extracts SIFT descriptors from images, as a benchmark data set for the l2 metric.
 
-Writes vectors.npy and queries.npy (float32, 128 columns). The queries are held out: no query is
-also a vector. Requires Debian's python3-opencv. The reference data set uses these images:
+Writes vectors.npy, queries.npy, calibration_queries.npy (float32, 128 columns) and metric.txt. No
+query is also a vector. Requires Debian's python3-opencv. The reference data set uses these images:
 
     apt-get download plasma-workspace-wallpapers mate-backgrounds ukui-wallpapers \\
         lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
@@ -20,6 +20,7 @@ import numpy as np
 import numpy.typing as npt
 
 DIMENSION = 128
+CALIBRATION_QUERY_COUNT = 3_000
 CONTRAST_THRESHOLD = 0.008
 # SIFT needs about 250 bytes of memory per pixel.
 MAX_SIDE_PIXELS = 4096
@@ -63,7 +64,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--images", type=Path, required=True, help="searched recursively")
     parser.add_argument("--output", type=Path, required=True, help="the output directory")
-    parser.add_argument("--query-count", type=int, default=20_000)
+    parser.add_argument("--query-count", type=int, default=100_000)
+    parser.add_argument("--items", type=int, default=1_500_000, help="the maximum")
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     return parser.parse_args()
@@ -78,12 +80,18 @@ def main() -> None:
         descriptors = remove_duplicates(
             np.concatenate(list(executor.map(extract_descriptors, paths)))
         )
-    if len(descriptors) <= arguments.query_count:
+    row_counts = {
+        "calibration_queries": CALIBRATION_QUERY_COUNT,
+        "queries": arguments.query_count,
+        "vectors": arguments.items,
+    }
+    if len(descriptors) <= CALIBRATION_QUERY_COUNT + arguments.query_count:
         sys.exit(f"{len(descriptors)} descriptors are too few for {arguments.query_count} queries")
     order = np.random.default_rng(arguments.seed).permutation(len(descriptors))
     arguments.output.mkdir(parents=True, exist_ok=True)
-    query_rows, vector_rows = np.split(order, [arguments.query_count])
-    for name, rows in (("queries", query_rows), ("vectors", vector_rows)):
+    (arguments.output / "metric.txt").write_text("l2\n")
+    for name, row_count in row_counts.items():
+        rows, order = order[:row_count], order[row_count:]
         np.save(arguments.output / f"{name}.npy", descriptors[rows].astype(np.float32))
         print(f"{name}.npy: {len(rows)} rows from {len(paths)} images")
 

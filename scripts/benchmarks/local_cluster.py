@@ -18,9 +18,9 @@ BINARY = Path(os.environ.get("LOCKSTEP_BINARY", REPOSITORY / "build/release/lock
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def run_lockstep(*arguments: object, check: bool = True) -> str:
+def run_lockstep(*arguments: object, check: bool = True, binary: Path = BINARY) -> str:
     """Returns the command's standard output."""
-    command = [str(BINARY), *map(str, arguments)]
+    command = [str(binary), *map(str, arguments)]
     return subprocess.run(command, check=check, stdout=subprocess.PIPE, text=True).stdout
 
 
@@ -32,6 +32,7 @@ def get_cpu_seconds(pid: int) -> float:
 @dataclass
 class LocalCluster:
     cluster_file: Path
+    binary: Path = BINARY
 
     def list_processes(self, role: str | None = None) -> list[dict[str, Any]]:
         """Returns entries of cluster.json."""
@@ -39,11 +40,17 @@ class LocalCluster:
         return [process for process in processes if role in (None, process["role"])]
 
     def run_command(self, *arguments: object, check: bool = True) -> str:
-        return run_lockstep(*arguments, "--cluster", self.cluster_file, check=check)
+        return run_lockstep(
+            *arguments, "--cluster", self.cluster_file, check=check, binary=self.binary
+        )
 
     def run_bench(self, *arguments: object) -> dict[str, Any]:
-        """Returns the report of `lockstep bench`, also if queries failed."""
-        return dict(json.loads(self.run_command("bench", "--json", *arguments, check=False)))
+        """Returns the report of `lockstep bench`, also if queries failed.
+
+        Every release is measured with the load generator of BINARY.
+        """
+        flags = ("--json", "--cluster", self.cluster_file)
+        return dict(json.loads(run_lockstep("bench", *flags, *arguments, check=False)))
 
     def get_status(self) -> dict[str, Any]:
         return dict(json.loads(self.run_command("status", "--json")))
@@ -69,9 +76,11 @@ def request_http(process: dict[str, Any], path: str, body: object = None) -> str
 
 
 @contextmanager
-def start_cluster(directory: Path, store: Path, *up_flags: object) -> Iterator[LocalCluster]:
-    cluster = LocalCluster(directory / "cluster.json")
-    command = [BINARY, "up", "--directory", directory, "--store", store, *up_flags]
+def start_cluster(
+    directory: Path, store: Path, *up_flags: object, binary: Path = BINARY
+) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(directory / "cluster.json", binary)
+    command = [binary, "up", "--directory", directory, "--store", store, *up_flags]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL) as launcher:
         try:
             while not cluster.cluster_file.exists():

@@ -41,7 +41,7 @@ def load_server(directory: Path, data_directory: Path, maximum_norm: float, serv
     if client.dbsize() == len(list_shards(server)):
         return
     for shard in list_shards(server):
-        vectors = Dataset(data_directory).vectors[shard::SHARD_COUNT]
+        vectors = Dataset(data_directory, directory).vectors[shard::SHARD_COUNT]
         padding = np.sqrt(np.maximum(maximum_norm**2 - (vectors**2).sum(axis=1), 0))
         pipeline = client.pipeline(transaction=False)
         for row, vector in enumerate(append_coordinate(vectors, padding)):
@@ -83,6 +83,8 @@ def start_server(directory: Path, server: int) -> Iterator[int]:
 
 def prepare_redis(dataset: Dataset, directory: Path, stack: ExitStack) -> Callable[[], Measurement]:
     """Counts the servers' CPU time only: scattering and merging in the client are free."""
+    if dataset.metric != "dot":
+        raise ValueError(f"the metric is {dataset.metric}, but the Redis side needs dot")
     servers = range(SERVER_COUNT)
     pids = [stack.enter_context(start_server(directory, server)) for server in servers]
     pool = stack.enter_context(ProcessPoolExecutor(SERVER_COUNT))
