@@ -180,7 +180,7 @@ def test_commands_of_a_version_life_cycle(store, start_cluster):
     assert "v3" in cluster.run_command("rollout", "v2", expected_status=75).stderr
     cluster.run_command("abort")
     cluster.run_command("rollout", "v2", "--hold")
-    assert "v2: active, epoch 2" in cluster.run_command("activate").stdout
+    assert "v2: active, epoch 2" in cluster.run_command("activate", "v2").stdout
     assert "v1: active, epoch 3" in cluster.run_command("rollback").stdout
     assert cluster.get_status()["previous"]["version"] == "v2"
     cluster.run_command("retire")

@@ -19,7 +19,9 @@ def activate_catalog(cluster, request):
     def activate(catalog):
         name = request.node.name
         version = cluster.store.build_version(name, replace(catalog, space=name))
-        cluster.run_command("rollout", name, "--retain=0s", "--wait-for=complete")
+        cluster.run_command(
+            "rollout", name, "--retain=0s", "--wait-for=complete", "--accept-content-change"
+        )
         return version
 
     return activate

@@ -228,7 +228,7 @@ def test_no_router_starts_a_query_on_an_older_epoch_after_rollback_returns(store
         for epoch in range(3, 23):
             if epoch % 5 == 0:
                 cluster.run_command("retire")
-            cluster.run_command("rollback")
+            cluster.run_command("rollback", "--from", "v2" if epoch % 2 else "v1")
             report_times[epoch] = time.monotonic()
             load.wait_for_queries(4)
     assert load.check_answers() == {"v1", "v2"}

@@ -77,7 +77,9 @@ def test_versions_that_differ_in_every_respect_pass(store, start_cluster):
     }
     for name, catalog in catalogs.items():
         version = store.build_version(name, catalog)
-        cluster.run_command("rollout", name, "--wait-for=complete", "--retain=0s")
+        cluster.run_command(
+            "rollout", name, "--wait-for=complete", "--retain=0s", "--accept-content-change"
+        )
         query = make_queries(1, catalog.vectors.shape[1])[0]
         check_answer(cluster.search(query, space=name), version, query, 10)
     assert count_gate_outcomes(cluster, "admitted_cold") == 0

@@ -201,7 +201,7 @@ void MeasureActivations(Flags flags) {
     const TimePoint start_time = Clock::now();
     RunCommand(leader, [&](controller::Draft& draft) {
       start_times.push_back(Clock::now() - start_time);
-      return controller::StartRollback(draft);
+      return controller::StartRollbackFrom(draft, draft.table.active().name());
     });
     command_times.push_back(Clock::now() - start_time);
     first_switch_times.push_back(

@@ -103,6 +103,10 @@ class AdminSession(Connection):
         header = yield from self._make_header_at_current_epoch()
         return (yield from self._call_leader(method, header, CommandResponse)).rollout_id
 
+    def _send_version_command(self, method: str, version: str) -> Operation[int]:
+        request = admin_pb2.VersionRequest(header=_make_header(), version=version)
+        return (yield from self._call_leader(method, request, CommandResponse)).rollout_id
+
     def _send_node_command(self, method: str, node: str) -> Operation[None]:
         request = admin_pb2.NodeRequest(header=_make_header(), node=node)
         yield from self._call_leader(method, request, CommandResponse)
@@ -144,10 +148,10 @@ def get_status(session: AdminSession, *, omit_replicas: bool = False) -> Operati
 
 
 def plan_rollout(
-    session: AdminSession, version: str, *, force: bool = False
+    session: AdminSession, version: str, *, force: bool = False, accept_content_change: bool = False
 ) -> Operation[RolloutPlan]:
-    """Returns the waves and each node's peak memory, or raises the refusal. Changes nothing."""
-    options = admin_pb2.RolloutOptions(force=force)
+    """Returns the waves, peak memory and content checks, or raises the refusal. Changes nothing."""
+    options = admin_pb2.RolloutOptions(force=force, accept_content_change=accept_content_change)
     request = admin_pb2.StartRolloutRequest(version=version, options=options)
     return (yield from session._call_leader("PlanRollout", request, RolloutPlan))
 
@@ -159,6 +163,7 @@ def roll_out(
     wait_for: Phase = "active",
     hold: bool = False,
     force: bool = False,
+    accept_content_change: bool = False,
     retain_s: float | None = None,
     max_retain_s: float | None = None,
     on_progress: ProgressCallback | None = None,
@@ -169,6 +174,7 @@ def roll_out(
     options = admin_pb2.RolloutOptions(
         hold=hold,
         force=force,
+        accept_content_change=accept_content_change,
         retain_ms=None if retain_s is None else math.ceil(1000 * retain_s),
         max_retain_ms=None if max_retain_s is None else math.ceil(1000 * max_retain_s),
     )
@@ -206,9 +212,12 @@ def wait_for_rollout(
             yield Invoke(functools.partial(on_progress, rollout))
 
 
-def activate_rollout(session: AdminSession) -> Operation[Rollout]:
-    """Releases the hold of the current rollout, and waits for active."""
-    rollout_id = yield from session._send_rollout_command("Activate")
+def activate_rollout(session: AdminSession, version: str | None = None) -> Operation[Rollout]:
+    """Acts like `lockstep activate`. With version, it refuses unless that is the held one."""
+    if version is None:
+        rollout_id = yield from session._send_rollout_command("Activate")
+    else:
+        rollout_id = yield from session._send_version_command("ActivateVersion", version)
     return (yield from wait_for_rollout(session, rollout_id))
 
 
@@ -217,9 +226,12 @@ def abort_rollout(session: AdminSession) -> Operation[None]:
     yield from session._send_rollout_command("Abort")
 
 
-def roll_back(session: AdminSession) -> Operation[Rollout]:
-    """Reactivates the version that was active before the current one, and waits for active."""
-    rollout_id = yield from session._send_rollout_command("Rollback")
+def roll_back(session: AdminSession, *, from_version: str | None = None) -> Operation[Rollout]:
+    """Acts like `lockstep rollback`. With from_version, it refuses unless that one is active."""
+    if from_version is None:
+        rollout_id = yield from session._send_rollout_command("Rollback")
+    else:
+        rollout_id = yield from session._send_version_command("RollbackFromVersion", from_version)
     return (yield from wait_for_rollout(session, rollout_id))
 
 

@@ -3,9 +3,11 @@
 #include <unistd.h>
 
 #include <memory>
+#include <optional>
 
 #include "cli/admin_runner.h"
 #include "cli/status_format.h"
+#include "manifest/content_gate.h"
 
 namespace lockstep::cli {
 namespace {
@@ -69,6 +71,7 @@ struct RolloutFlags {
   std::string wait_for = "active";
   bool hold = false;
   bool force = false;
+  bool accept_content_change = false;
   bool dry_run = false;
   bool json = false;
   Duration retain = std::chrono::minutes(2);
@@ -81,6 +84,7 @@ v1::RolloutOptions MakeRolloutOptions(const RolloutFlags& flags) {
   v1::RolloutOptions options;
   options.set_hold(flags.hold);
   options.set_force(flags.force);
+  options.set_accept_content_change(flags.accept_content_change);
   options.set_retain_ms(std::chrono::ceil<milliseconds>(flags.retain).count());
   if (!flags.max_retain_flag->empty()) {
     options.set_max_retain_ms(std::chrono::ceil<milliseconds>(flags.max_retain).count());
@@ -96,13 +100,17 @@ v1::RolloutPhase GetAwaitedPhase(const RolloutFlags& flags) {
 }
 
 absl::Status RunRollout(AdminClient& admin, const RolloutFlags& flags) {
-  const v1::RolloutOptions options = MakeRolloutOptions(flags);
+  v1::RolloutOptions options = MakeRolloutOptions(flags);
   if (!flags.dry_run) {
     return FollowRollout(admin, admin.StartRollout(flags.version, options), GetAwaitedPhase(flags));
   }
+  // The whole comparison is printed also for a version that the content gate refuses.
+  options.set_accept_content_change(true);
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::RolloutPlan plan, admin.PlanRollout(flags.version, options));
   fmt::print("{}", flags.json ? ConvertToJson(plan).dump() + "\n" : FormatRolloutPlan(plan));
-  return absl::OkStatus();
+  if (flags.accept_content_change) return absl::OkStatus();
+  const std::vector checks(plan.content_checks().begin(), plan.content_checks().end());
+  return AddContext(manifest::CheckContentLimits(checks), "version " + flags.version);
 }
 
 CommandRunner ConfigureRollout(CLI::App& command) {
@@ -114,8 +122,9 @@ CommandRunner ConfigureRollout(CLI::App& command) {
       ->check(CLI::IsMember({"staged", "active", "complete"}))
       ->capture_default_str();
   command.add_flag("--hold", flags->hold, "Stop and return at staged; `activate` continues");
-  command.add_flag("--dry-run", flags->dry_run,
-                   "Print the waves and each node's peak memory, and change nothing");
+  command.add_flag(
+      "--dry-run", flags->dry_run,
+      "Print the waves, each node's peak memory and the content comparison, and change nothing");
   command.add_flag("--json", flags->json, "Print the plan of --dry-run as JSON");
   AddDurationFlag(command, "--retain", flags->retain,
                   "Keep the previous version resident this long, and then until it is idle");
@@ -124,13 +133,19 @@ CommandRunner ConfigureRollout(CLI::App& command) {
                                            "it is in use")
                                ->default_str("none");
   command.add_flag("--force", flags->force, "Override the stale-base and capacity refusals");
+  command.add_flag("--accept-content-change", flags->accept_content_change,
+                   "Allow a version that lost or changed much of the active catalog");
   return MakeAdminRunner(command,
                          [flags](AdminClient& admin) { return RunRollout(admin, *flags); });
 }
 
 CommandRunner ConfigureActivate(CLI::App& command) {
-  return MakeAdminRunner(command, [](AdminClient& admin) {
-    return FollowRollout(admin, admin.ActivateRollout(), v1::ROLLOUT_PHASE_ACTIVE);
+  auto version = std::make_shared<std::optional<std::string>>();
+  command.add_option_function<std::string>(
+      "VERSION", [version](const std::string& name) { *version = name; },
+      "Refuse unless this is the held version");
+  return MakeAdminRunner(command, [version](AdminClient& admin) {
+    return FollowRollout(admin, admin.ActivateRollout(*version), v1::ROLLOUT_PHASE_ACTIVE);
   });
 }
 
@@ -143,8 +158,14 @@ CommandRunner ConfigureAbort(CLI::App& command) {
 }
 
 CommandRunner ConfigureRollback(CLI::App& command) {
-  return MakeAdminRunner(command, [](AdminClient& admin) {
-    return FollowRollout(admin, admin.StartRollback(), v1::ROLLOUT_PHASE_ACTIVE);
+  auto version = std::make_shared<std::optional<std::string>>();
+  command
+      .add_option_function<std::string>(
+          "--from", [version](const std::string& name) { *version = name; },
+          "The version to withdraw; refuse unless it is the active one")
+      ->type_name("VERSION");
+  return MakeAdminRunner(command, [version](AdminClient& admin) {
+    return FollowRollout(admin, admin.StartRollback(*version), v1::ROLLOUT_PHASE_ACTIVE);
   });
 }
 

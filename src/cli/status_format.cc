@@ -193,9 +193,16 @@ std::string FormatRolloutPlan(const v1::RolloutPlan& plan) {
                      FormatSize(node.peak_index_bytes()), FormatSize(node.final_index_bytes()),
                      FormatSize(node.index_memory_limit_bytes())});
   }
-  return fmt::format("{} changes {} of {} shards in {} waves\n\n{}\n{}", plan.version(),
+  Table checks = {{"CONTENT CHECK", "VALUE", "LIMIT", "RESULT", "DETAILS"}};
+  for (const v1::ContentCheck& check : plan.content_checks()) {
+    checks.push_back({check.name(), fmt::format("{:.3g}%", 100 * check.value()),
+                      fmt::format("{:.3g}%", 100 * check.limit()),
+                      check.exceeded() ? "exceeded" : "ok", check.description()});
+  }
+  return fmt::format("{} changes {} of {} shards in {} waves\n\n{}\n{}{}", plan.version(),
                      plan.changed_segment_count(), plan.shard_count(), plan.waves_size(),
-                     FormatTable(waves), FormatTable(nodes));
+                     FormatTable(waves), FormatTable(nodes),
+                     plan.content_checks().empty() ? "" : "\n" + FormatTable(checks));
 }
 
 }  // namespace lockstep::cli

@@ -154,13 +154,25 @@ absl::StatusOr<uint64_t> AdminClient::SendRolloutCommand(
   return response.rollout_id();
 }
 
-absl::StatusOr<uint64_t> AdminClient::ActivateRollout() {
+absl::StatusOr<uint64_t> AdminClient::SendVersionCommand(
+    Method<v1::VersionRequest, v1::CommandResponse> method, const std::string& version) {
+  v1::VersionRequest request;
+  *request.mutable_header() = MakeHeader();
+  request.set_version(version);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, request));
+  return response.rollout_id();
+}
+
+absl::StatusOr<uint64_t> AdminClient::ActivateRollout(const std::optional<std::string>& version) {
+  if (version) return SendVersionCommand(&Stub::ActivateVersion, *version);
   return SendRolloutCommand(&Stub::Activate);
 }
 
 absl::StatusOr<uint64_t> AdminClient::AbortRollout() { return SendRolloutCommand(&Stub::Abort); }
 
-absl::StatusOr<uint64_t> AdminClient::StartRollback() {
+absl::StatusOr<uint64_t> AdminClient::StartRollback(
+    const std::optional<std::string>& from_version) {
+  if (from_version) return SendVersionCommand(&Stub::RollbackFromVersion, *from_version);
   return SendRolloutCommand(&Stub::Rollback);
 }
 

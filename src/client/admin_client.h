@@ -39,9 +39,11 @@ class AdminClient {
   // These return the id of the rollout that they started or changed, or 0 for none.
   absl::StatusOr<uint64_t> StartRollout(const std::string& version,
                                         const v1::RolloutOptions& options = {});
-  absl::StatusOr<uint64_t> ActivateRollout();
+  // With `version`, it refuses unless that is the held one.
+  absl::StatusOr<uint64_t> ActivateRollout(const std::optional<std::string>& version = {});
   absl::StatusOr<uint64_t> AbortRollout();
-  absl::StatusOr<uint64_t> StartRollback();
+  // With `from_version`, it refuses unless that is the active one.
+  absl::StatusOr<uint64_t> StartRollback(const std::optional<std::string>& from_version = {});
   absl::StatusOr<uint64_t> RetirePreviousVersion();
 
   // Returns the rollout once it has reached `phase`, or as it is at `deadline`. Fails with
@@ -80,6 +82,8 @@ class AdminClient {
   absl::StatusOr<v1::CommandHeader> MakeHeaderAtCurrentEpoch();
   absl::StatusOr<uint64_t> SendRolloutCommand(
       Method<v1::CommandHeader, v1::CommandResponse> method);
+  absl::StatusOr<uint64_t> SendVersionCommand(
+      Method<v1::VersionRequest, v1::CommandResponse> method, const std::string& version);
   absl::Status SendNodeCommand(Method<v1::NodeRequest, v1::CommandResponse> method,
                                const std::string& node);
 

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <set>
 
+#include "common/median.h"
+#include "manifest/content_summary.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
 
@@ -14,12 +16,6 @@ namespace {
 constexpr double kMaxDisplacementRatio = 1.0 / 3;
 // Keeps a tolerance when the sampled items are all alike.
 constexpr double kMinSpreadPerNorm = 0.1;
-
-double ComputeMedian(std::vector<double> values) {
-  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
 
 Eigen::VectorXd ConvertVector(const std::vector<float>& values, bool normalize) {
   Eigen::VectorXd vector =
@@ -32,18 +28,9 @@ Eigen::VectorXd ConvertVector(const std::vector<float>& values, bool normalize) 
 // items. A cosine similarity would not do: it is near 1 for any two vectors of a model whose
 // embeddings share a large mean.
 double ComputeDisplacementRatio(std::span<const VectorPair> pairs, bool normalize) {
-  std::vector<double> displacements;
-  std::vector<double> spreads;
-  Eigen::VectorXd previous = ConvertVector(pairs.back().reference, normalize);
-  for (const VectorPair& pair : pairs) {
-    Eigen::VectorXd reference = ConvertVector(pair.reference, normalize);
-    displacements.push_back((reference - ConvertVector(pair.candidate, normalize)).norm());
-    spreads.push_back(
-        std::max((reference - previous).norm(), kMinSpreadPerNorm * reference.norm()));
-    previous = std::move(reference);
-  }
-  const double displacement = ComputeMedian(std::move(displacements));
-  return displacement == 0 ? 0 : displacement / ComputeMedian(std::move(spreads));
+  const Displacements displacements = MeasureDisplacements(pairs, normalize);
+  const double distance = ComputeMedian(displacements.distances);
+  return distance == 0 ? 0 : distance / displacements.spread;
 }
 
 absl::Status MakeMislabelledError(const internal::Manifest& reference,
@@ -54,27 +41,14 @@ absl::Status MakeMislabelledError(const internal::Manifest& reference,
       candidate.name(), candidate.space(), reference.name(), cause));
 }
 
-absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
-                                                      const internal::Manifest& manifest,
-                                                      uint32_t shard) {
-  const internal::BlobReference& blob = manifest.segments(shard).fingerprint();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
-  internal::Fingerprint fingerprint;
-  if (!fingerprint.ParseFromString(bytes) ||
-      fingerprint.values_size() != int64_t{fingerprint.ids_size()} * manifest.dimension()) {
-    return absl::DataLossError(fmt::format("blob {} is not a fingerprint of dimension {}",
-                                           blob.digest(), manifest.dimension()));
-  }
-  return fingerprint;
-}
-
 std::vector<float> CopyVector(const internal::Fingerprint& fingerprint, int row,
                               int64_t dimension) {
   const auto begin = fingerprint.values().begin() + row * dimension;
   return {begin, begin + dimension};
 }
 
-// A segment that two versions share is no evidence, and its ids are in no other segment.
+// A segment that two versions share shows nothing about their spaces, and its ids are in no other
+// segment.
 std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
                                          const internal::Manifest& other) {
   std::set<std::string_view> other_digests;
@@ -90,10 +64,40 @@ std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
 
 internal::Fingerprint ComputeFingerprint(const index::Segment& segment) {
   internal::Fingerprint fingerprint;
-  for (const uint32_t row : SelectSample(segment.GetIds(), kFingerprintRowCount)) {
+  const std::vector<uint32_t> rows = SelectSample(segment.GetIds(), kFingerprintRowCount);
+  *fingerprint.mutable_summary() = SummarizeSegment(segment, rows);
+  for (const uint32_t row : rows) {
     const std::vector<float> vector = segment.GetVector(row);
     fingerprint.add_ids(segment.GetIds()[row]);
     fingerprint.mutable_values()->Add(vector.begin(), vector.end());
+  }
+  return fingerprint;
+}
+
+Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize) {
+  std::vector<double> distances;
+  std::vector<double> spreads;
+  Eigen::VectorXd previous = ConvertVector(pairs.back().reference, normalize);
+  for (const VectorPair& pair : pairs) {
+    Eigen::VectorXd reference = ConvertVector(pair.reference, normalize);
+    distances.push_back((reference - ConvertVector(pair.candidate, normalize)).norm());
+    spreads.push_back(
+        std::max((reference - previous).norm(), kMinSpreadPerNorm * reference.norm()));
+    previous = std::move(reference);
+  }
+  return {std::move(distances), ComputeMedian(std::move(spreads))};
+}
+
+absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
+                                                      const internal::Manifest& manifest,
+                                                      uint32_t shard) {
+  const internal::BlobReference& blob = manifest.segments(shard).fingerprint();
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
+  internal::Fingerprint fingerprint;
+  if (!fingerprint.ParseFromString(bytes) ||
+      fingerprint.values_size() != int64_t{fingerprint.ids_size()} * manifest.dimension()) {
+    return absl::DataLossError(fmt::format("blob {} is not a fingerprint of dimension {}",
+                                           blob.digest(), manifest.dimension()));
   }
   return fingerprint;
 }

@@ -26,7 +26,22 @@ struct VectorPair {
   std::vector<float> candidate;
 };
 
+struct Displacements {
+  // By pair: the distance between its two vectors.
+  std::vector<double> distances;
+  // The median distance between the reference vectors of different items.
+  double spread = 0;
+};
+
+// `pairs` is not empty. With `normalize`, only the directions of the vectors count.
+Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize);
+
 internal::Fingerprint ComputeFingerprint(const index::Segment& segment);
+
+// Fails with DATA_LOSS if the fingerprint is missing or corrupt.
+absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
+                                                      const internal::Manifest& manifest,
+                                                      uint32_t shard);
 
 // Returns the union of the fingerprints of `shards`.
 absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,

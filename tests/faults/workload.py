@@ -69,14 +69,14 @@ class Operator:
     def _apply_rollback(self):
         self._run_steps(self._roll_out(self._get_other_space_version()))
         yield "activating"
-        self._activate(self._rollback_target, "rollback")
+        self._activate(self._rollback_target, "rollback", "--from", self._active_version)
         yield from self._retire()
 
     def _apply_rollback_from_disk(self):
         if self._rollback_target is None:
             self._run_steps(self._apply_new_space())
         yield "staging"
-        self._activate(self._rollback_target, "rollback")
+        self._activate(self._rollback_target, "rollback", "--from", self._active_version)
         self._run_steps(self._retire())
 
     def _apply_abort(self):
@@ -101,7 +101,7 @@ class Operator:
         yield "staged"
         self._toggle_blocked_ids()
         yield "activating"
-        self._activate(version, "activate")
+        self._activate(version, "activate", version)
 
     def _retire(self):
         yield "retained"

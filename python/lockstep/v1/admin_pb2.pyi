@@ -94,6 +94,22 @@ class CommandHeader(google.protobuf.message.Message):
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_expected_epoch",b"_expected_epoch"]) -> typing.Optional[typing_extensions.Literal["expected_epoch"]]: ...
 global___CommandHeader = CommandHeader
 
+class VersionRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    HEADER_FIELD_NUMBER: builtins.int
+    VERSION_FIELD_NUMBER: builtins.int
+    @property
+    def header(self) -> global___CommandHeader: ...
+    version: typing.Text
+    def __init__(self,
+        *,
+        header: typing.Optional[global___CommandHeader] = ...,
+        version: typing.Text = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["header",b"header","version",b"version"]) -> None: ...
+global___VersionRequest = VersionRequest
+
 class CommandResponse(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     ROLLOUT_ID_FIELD_NUMBER: builtins.int
@@ -113,6 +129,7 @@ class RolloutOptions(google.protobuf.message.Message):
     FORCE_FIELD_NUMBER: builtins.int
     RETAIN_MS_FIELD_NUMBER: builtins.int
     MAX_RETAIN_MS_FIELD_NUMBER: builtins.int
+    ACCEPT_CONTENT_CHANGE_FIELD_NUMBER: builtins.int
     hold: builtins.bool
     """Stop at STAGED until Activate."""
 
@@ -125,15 +142,19 @@ class RolloutOptions(google.protobuf.message.Message):
     max_retain_ms: builtins.int
     """The previous version is retired after this long even if it is in use. The default is never."""
 
+    accept_content_change: builtins.bool
+    """Overrides the content gate, which rejects a version if a ContentCheck exceeds its limit."""
+
     def __init__(self,
         *,
         hold: builtins.bool = ...,
         force: builtins.bool = ...,
         retain_ms: typing.Optional[builtins.int] = ...,
         max_retain_ms: typing.Optional[builtins.int] = ...,
+        accept_content_change: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","force",b"force","hold",b"hold","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","force",b"force","hold",b"hold","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
     @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms"]) -> typing.Optional[typing_extensions.Literal["max_retain_ms"]]: ...
     @typing.overload
@@ -209,6 +230,36 @@ class PlannedNode(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["final_index_bytes",b"final_index_bytes","index_bytes",b"index_bytes","index_memory_limit_bytes",b"index_memory_limit_bytes","name",b"name","peak_index_bytes",b"peak_index_bytes"]) -> None: ...
 global___PlannedNode = PlannedNode
 
+class ContentCheck(google.protobuf.message.Message):
+    """One comparison of a version's content with that of the active version."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    NAME_FIELD_NUMBER: builtins.int
+    VALUE_FIELD_NUMBER: builtins.int
+    LIMIT_FIELD_NUMBER: builtins.int
+    EXCEEDED_FIELD_NUMBER: builtins.int
+    DESCRIPTION_FIELD_NUMBER: builtins.int
+    name: typing.Text
+    """A fixed identifier, such as "lost_ids"."""
+
+    value: builtins.float
+    """Both are fractions, from 0 to 1."""
+
+    limit: builtins.float
+    exceeded: builtins.bool
+    description: typing.Text
+    """The figures behind `value`."""
+
+    def __init__(self,
+        *,
+        name: typing.Text = ...,
+        value: builtins.float = ...,
+        limit: builtins.float = ...,
+        exceeded: builtins.bool = ...,
+        description: typing.Text = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["description",b"description","exceeded",b"exceeded","limit",b"limit","name",b"name","value",b"value"]) -> None: ...
+global___ContentCheck = ContentCheck
+
 class RolloutPlan(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     VERSION_FIELD_NUMBER: builtins.int
@@ -216,6 +267,7 @@ class RolloutPlan(google.protobuf.message.Message):
     CHANGED_SEGMENT_COUNT_FIELD_NUMBER: builtins.int
     WAVES_FIELD_NUMBER: builtins.int
     NODES_FIELD_NUMBER: builtins.int
+    CONTENT_CHECKS_FIELD_NUMBER: builtins.int
     version: typing.Text
     shard_count: builtins.int
     changed_segment_count: builtins.int
@@ -225,6 +277,10 @@ class RolloutPlan(google.protobuf.message.Message):
     def waves(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___PlannedWave]: ...
     @property
     def nodes(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___PlannedNode]: ...
+    @property
+    def content_checks(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ContentCheck]:
+        """Empty if no other version is active."""
+        pass
     def __init__(self,
         *,
         version: typing.Text = ...,
@@ -232,8 +288,9 @@ class RolloutPlan(google.protobuf.message.Message):
         changed_segment_count: builtins.int = ...,
         waves: typing.Optional[typing.Iterable[global___PlannedWave]] = ...,
         nodes: typing.Optional[typing.Iterable[global___PlannedNode]] = ...,
+        content_checks: typing.Optional[typing.Iterable[global___ContentCheck]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["changed_segment_count",b"changed_segment_count","nodes",b"nodes","shard_count",b"shard_count","version",b"version","waves",b"waves"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["changed_segment_count",b"changed_segment_count","content_checks",b"content_checks","nodes",b"nodes","shard_count",b"shard_count","version",b"version","waves",b"waves"]) -> None: ...
 global___RolloutPlan = RolloutPlan
 
 class Rollout(google.protobuf.message.Message):
@@ -354,6 +411,9 @@ class UpdateBlocklistRequest(google.protobuf.message.Message):
     HEADER_FIELD_NUMBER: builtins.int
     ADDED_IDS_FIELD_NUMBER: builtins.int
     REMOVED_IDS_FIELD_NUMBER: builtins.int
+    REPLACE_FIELD_NUMBER: builtins.int
+    ADDED_STRING_IDS_FIELD_NUMBER: builtins.int
+    REMOVED_STRING_IDS_FIELD_NUMBER: builtins.int
     @property
     def header(self) -> global___CommandHeader: ...
     @property
@@ -362,25 +422,42 @@ class UpdateBlocklistRequest(google.protobuf.message.Message):
     def removed_ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]:
         """Applied after `added_ids`."""
         pass
+    replace: builtins.bool
+    """Start from an empty list. This also works if the current list is lost."""
+
+    @property
+    def added_string_ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    @property
+    def removed_string_ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     def __init__(self,
         *,
         header: typing.Optional[global___CommandHeader] = ...,
         added_ids: typing.Optional[typing.Iterable[builtins.int]] = ...,
         removed_ids: typing.Optional[typing.Iterable[builtins.int]] = ...,
+        replace: builtins.bool = ...,
+        added_string_ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        removed_string_ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["added_ids",b"added_ids","header",b"header","removed_ids",b"removed_ids"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["added_ids",b"added_ids","added_string_ids",b"added_string_ids","header",b"header","removed_ids",b"removed_ids","removed_string_ids",b"removed_string_ids","replace",b"replace"]) -> None: ...
 global___UpdateBlocklistRequest = UpdateBlocklistRequest
 
 class UpdateBlocklistResponse(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     BLOCKED_ID_COUNT_FIELD_NUMBER: builtins.int
+    HAS_UNCONFIRMED_ROUTERS_FIELD_NUMBER: builtins.int
     blocked_id_count: builtins.int
+    has_unconfirmed_routers: builtins.bool
+    """No router holds a lease, or one lost its lease before it confirmed the change. A router without
+    a lease may still answer queries.
+    """
+
     def __init__(self,
         *,
         blocked_id_count: builtins.int = ...,
+        has_unconfirmed_routers: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["blocked_id_count",b"blocked_id_count"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["blocked_id_count",b"blocked_id_count","has_unconfirmed_routers",b"has_unconfirmed_routers"]) -> None: ...
 global___UpdateBlocklistResponse = UpdateBlocklistResponse
 
 class ListBlocklistRequest(google.protobuf.message.Message):
@@ -392,15 +469,19 @@ global___ListBlocklistRequest = ListBlocklistRequest
 class ListBlocklistResponse(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     IDS_FIELD_NUMBER: builtins.int
+    STRING_IDS_FIELD_NUMBER: builtins.int
     @property
     def ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]:
         """Ascending."""
         pass
+    @property
+    def string_ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     def __init__(self,
         *,
         ids: typing.Optional[typing.Iterable[builtins.int]] = ...,
+        string_ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["ids",b"ids"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["ids",b"ids","string_ids",b"string_ids"]) -> None: ...
 global___ListBlocklistResponse = ListBlocklistResponse
 
 class ListReferencesRequest(google.protobuf.message.Message):

@@ -7,6 +7,7 @@
 #include "absl/random/random.h"
 #include "controller/admin/validation.h"
 #include "controller/core/status.h"
+#include "manifest/names.h"
 #include "net/grpc.h"
 
 namespace lockstep::controller {
@@ -25,6 +26,13 @@ const v1::Rollout* FindRollout(const LeaderState& state, uint64_t id) {
   const auto& rollouts = state.snapshot.table->controller().rollouts();
   const auto position = std::ranges::find(rollouts, id, &v1::Rollout::id);
   return position == rollouts.end() ? nullptr : &*position;
+}
+
+v1::CommandHeader MakeInternalHeader(std::string_view purpose) {
+  v1::CommandHeader header;
+  header.set_request_id(
+      fmt::format("{}-{:016x}", purpose, absl::Uniform<uint64_t>(absl::BitGen())));
+  return header;
 }
 
 }  // namespace
@@ -63,9 +71,18 @@ grpc::Status AdminService::StartRollout(grpc::ServerContext* context,
                                         const v1::StartRolloutRequest* request,
                                         v1::CommandResponse* response) {
   return HandleCall(*context, [&]() -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, AdmitRollout(*context, *request));
-    response->set_rollout_id(rollout_id);
-    return absl::OkStatus();
+    const absl::StatusOr<uint64_t> rollout_id = AdmitRollout(*context, *request);
+    if (rollout_id.ok()) {
+      response->set_rollout_id(*rollout_id);
+    } else if (!absl::IsUnavailable(rollout_id.status())) {
+      // The refusal is the outcome even if it cannot be recorded.
+      const std::string version = manifest::ValidateName("version", request->version()).ok()
+                                      ? request->version()
+                                      : "(invalid name)";
+      const auto command = [&](Draft& draft) { return RecordRefusedRollout(draft, version); };
+      leader_.RunCommand(MakeInternalHeader("refusal"), command).IgnoreError();
+    }
+    return rollout_id.status();
   });
 }
 
@@ -111,6 +128,13 @@ grpc::Status AdminService::Activate(grpc::ServerContext* context, const v1::Comm
   return HandleCommand(*context, *request, ReleaseHold, *response);
 }
 
+grpc::Status AdminService::ActivateVersion(grpc::ServerContext* context,
+                                           const v1::VersionRequest* request,
+                                           v1::CommandResponse* response) {
+  const auto command = [&](Draft& draft) { return ReleaseHoldOf(draft, request->version()); };
+  return HandleCommand(*context, request->header(), command, *response);
+}
+
 grpc::Status AdminService::Abort(grpc::ServerContext* context, const v1::CommandHeader* request,
                                  v1::CommandResponse* response) {
   return HandleCommand(*context, *request, AbortRollout, *response);
@@ -119,6 +143,13 @@ grpc::Status AdminService::Abort(grpc::ServerContext* context, const v1::Command
 grpc::Status AdminService::Rollback(grpc::ServerContext* context, const v1::CommandHeader* request,
                                     v1::CommandResponse* response) {
   return HandleCommand(*context, *request, StartRollback, *response);
+}
+
+grpc::Status AdminService::RollbackFromVersion(grpc::ServerContext* context,
+                                               const v1::VersionRequest* request,
+                                               v1::CommandResponse* response) {
+  const auto command = [&](Draft& draft) { return StartRollbackFrom(draft, request->version()); };
+  return HandleCommand(*context, request->header(), command, *response);
 }
 
 grpc::Status AdminService::Retire(grpc::ServerContext* context, const v1::CommandHeader* request,
@@ -174,11 +205,8 @@ grpc::Status AdminService::ListReferences(grpc::ServerContext* context,
     const std::multiset<std::string> validating_versions = validating_versions_;
     lock.unlock();
     // The write proves leadership, and makes any earlier write whose outcome is unknown fail.
-    v1::CommandHeader header;
-    header.set_request_id(
-        fmt::format("references-{:016x}", absl::Uniform<uint64_t>(absl::BitGen())));
     LOCKSTEP_RETURN_IF_ERROR(leader_
-                                 .RunCommand(header,
+                                 .RunCommand(MakeInternalHeader("references"),
                                              [&](const Draft& draft) {
                                                *response = ListStoreReferences(draft.table);
                                                return 0;

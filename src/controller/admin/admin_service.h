@@ -34,10 +34,14 @@ class AdminService final : public v1::AdminService::Service {
                               v1::WaitForRolloutResponse* response) override;
   grpc::Status Activate(grpc::ServerContext* context, const v1::CommandHeader* request,
                         v1::CommandResponse* response) override;
+  grpc::Status ActivateVersion(grpc::ServerContext* context, const v1::VersionRequest* request,
+                               v1::CommandResponse* response) override;
   grpc::Status Abort(grpc::ServerContext* context, const v1::CommandHeader* request,
                      v1::CommandResponse* response) override;
   grpc::Status Rollback(grpc::ServerContext* context, const v1::CommandHeader* request,
                         v1::CommandResponse* response) override;
+  grpc::Status RollbackFromVersion(grpc::ServerContext* context, const v1::VersionRequest* request,
+                                   v1::CommandResponse* response) override;
   grpc::Status Retire(grpc::ServerContext* context, const v1::CommandHeader* request,
                       v1::CommandResponse* response) override;
   grpc::Status DrainNode(grpc::ServerContext* context, const v1::NodeRequest* request,

@@ -3,6 +3,7 @@
 #include "common/parallel.h"
 #include "controller/core/versions.h"
 #include "controller/leader/archive.h"
+#include "manifest/content_gate.h"
 #include "manifest/manifest.h"
 #include "manifest/space_check.h"
 
@@ -11,14 +12,19 @@ namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 8;
 
+absl::StatusOr<internal::Manifest> ReadManifestOf(store::Store& store,
+                                                  const internal::VersionEntry& version) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, version.manifest()));
+  return manifest::ParseManifest(bytes);
+}
+
 // Clients reuse their vectors for any version with the same label, so the candidate must agree with
 // the latest one that had its label.
 absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& table,
                            const internal::Manifest& candidate) {
   for (const auto* earlier : {&table.active(), &table.controller().rollback_target().version()}) {
     if (earlier->space() != candidate.space()) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, earlier->manifest()));
-    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference, manifest::ParseManifest(bytes));
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference, ReadManifestOf(store, *earlier));
     return manifest::CheckSameSpace(store, reference, candidate);
   }
   return absl::OkStatus();
@@ -35,6 +41,23 @@ absl::Status VerifyChangedSegments(store::Store& store, const internal::RoutingT
   return RunInParallel(candidate.segments_size(), verify_shard, kMaxConcurrentReadCount);
 }
 
+absl::Status RunContentGate(store::Store& store, const internal::RoutingTable& table,
+                            const internal::Manifest& manifest, Candidate& candidate) {
+  if (!table.has_active() || IsSameVersion(table.active(), candidate.version)) {
+    return absl::OkStatus();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest active, ReadManifestOf(store, table.active()));
+  LOCKSTEP_ASSIGN_OR_RETURN(candidate.content_checks,
+                            manifest::CompareContent(store, active, manifest));
+  return manifest::CheckContentLimits(candidate.content_checks);
+}
+
+// Returns `status` unless it is a verdict on the content, which a retry would not change.
+absl::Status GetTransientError(const absl::Status& status) {
+  if (absl::IsFailedPrecondition(status) || absl::IsDataLoss(status)) return absl::OkStatus();
+  return MapStoreError(status);
+}
+
 }  // namespace
 
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
@@ -44,14 +67,17 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
   const internal::Manifest& manifest = stored->manifest;
   absl::Status content_check = VerifyChangedSegments(store, table, manifest);
   if (content_check.ok()) content_check = CompareSpaces(store, table, manifest);
-  if (!absl::IsFailedPrecondition(content_check) && !absl::IsDataLoss(content_check)) {
-    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(content_check));
+  LOCKSTEP_RETURN_IF_ERROR(GetTransientError(content_check));
+  Candidate candidate{.version = MakeVersionEntry(manifest, stored->blob),
+                      .base_name = manifest.base_name(),
+                      .base_manifest_digest = manifest.base_manifest_digest(),
+                      .content_check = content_check,
+                      .checked_epoch = table.epoch()};
+  if (content_check.ok()) {
+    candidate.content_gate = RunContentGate(store, table, manifest, candidate);
+    LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.content_gate));
   }
-  return Candidate{.version = MakeVersionEntry(manifest, stored->blob),
-                   .base_name = manifest.base_name(),
-                   .base_manifest_digest = manifest.base_manifest_digest(),
-                   .content_check = content_check,
-                   .checked_epoch = table.epoch()};
+  return candidate;
 }
 
 }  // namespace lockstep::controller

@@ -1,6 +1,7 @@
 #include "controller/core/commands.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/units.h"
 #include "controller/core/assignments.h"
@@ -27,6 +28,7 @@ v1::Rollout& AddRollout(Draft& draft, const std::string& version, const v1::Roll
   if (rollouts.size() >= kRolloutHistorySize) {
     rollouts.erase(std::ranges::find_if(rollouts, HasEnded));
   }
+  draft.GetMutableState().clear_refused_version();
   v1::Rollout& rollout = *rollouts.Add();
   rollout.set_id(id);
   rollout.set_version(version);
@@ -51,9 +53,10 @@ absl::Status CheckOptions(const v1::RolloutOptions& options) {
       "retain_ms and max_retain_ms must not exceed {}, but one is {}", kMaxRetainMs, longest_ms));
 }
 
-absl::Status CheckContent(const Draft& draft, const Candidate& candidate, bool force) {
+absl::Status CheckContent(const Draft& draft, const Candidate& candidate,
+                          const v1::RolloutOptions& options) {
   const internal::VersionEntry& active = draft.table.active();
-  if (!force && !candidate.base_manifest_digest.empty() &&
+  if (!options.force() && !candidate.base_manifest_digest.empty() &&
       candidate.base_manifest_digest != active.manifest().digest()) {
     return absl::FailedPreconditionError(fmt::format(
         "version {} is a refresh of base {}, which is not the active version ({}); rebuild it on "
@@ -61,7 +64,8 @@ absl::Status CheckContent(const Draft& draft, const Candidate& candidate, bool f
         candidate.version.name(), candidate.base_name,
         draft.table.has_active() ? active.name() : "none"));
   }
-  return candidate.content_check;
+  LOCKSTEP_RETURN_IF_ERROR(candidate.content_check);
+  return options.accept_content_change() ? absl::OkStatus() : candidate.content_gate;
 }
 
 // A table that etcd refuses would block repairs too. The estimate is for two versions of this size
@@ -118,6 +122,23 @@ uint64_t RepeatRollout(Draft& draft, const v1::RolloutOptions& options) {
   return rollout.id();
 }
 
+// Returns the rollouts that started after the one that activated the current epoch, latest first.
+auto ListRolloutsSinceActivation(const Draft& draft) {
+  return draft.GetState().rollouts() | std::views::reverse |
+         std::views::take_while([](const v1::Rollout& rollout) { return rollout.epoch() == 0; });
+}
+
+// Returns the version of the last rollout command if that failed, or nothing. A command with the
+// hold option has succeeded by the time that its rollout is aborted.
+std::string FindFailedVersion(const Draft& draft) {
+  const internal::ControllerState& state = draft.GetState();
+  if (!state.refused_version().empty() || state.rollouts().empty()) return state.refused_version();
+  const v1::Rollout& last = *state.rollouts().rbegin();
+  const bool has_failed = last.phase() == v1::ROLLOUT_PHASE_REJECTED ||
+                          (last.phase() == v1::ROLLOUT_PHASE_ABORTED && !last.options().hold());
+  return has_failed && !last.rollback() ? last.version() : "";
+}
+
 absl::StatusOr<google::protobuf::RepeatedPtrField<internal::NodeEntry>::iterator> GetNode(
     Draft& draft, const std::string& name) {
   auto& nodes = *draft.table.mutable_nodes();
@@ -141,7 +162,7 @@ absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
   if (candidate.checked_epoch != draft.table.epoch()) {
     return absl::AbortedError("busy: another version became active during validation");
   }
-  if (const absl::Status status = CheckContent(draft, candidate, options.force()); !status.ok()) {
+  if (const absl::Status status = CheckContent(draft, candidate, options); !status.ok()) {
     v1::Rollout& rollout =
         AddRollout(draft, candidate.version.name(), options, v1::ROLLOUT_PHASE_REJECTED);
     rollout.set_reason(std::string(status.message()));
@@ -164,9 +185,12 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(Draft& draft, const Candidate& candi
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
   LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
   if (!IsSameVersion(candidate.version, draft.table.active())) {
-    LOCKSTEP_RETURN_IF_ERROR(CheckContent(draft, candidate, options.force()));
+    LOCKSTEP_RETURN_IF_ERROR(CheckContent(draft, candidate, options));
   }
-  return StageVersion(draft, candidate.version);
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan, StageVersion(draft, candidate.version));
+  plan.mutable_content_checks()->Add(candidate.content_checks.begin(),
+                                     candidate.content_checks.end());
+  return plan;
 }
 
 bool IsWaitingForIdle(Draft& draft, const Candidate& candidate) {
@@ -175,11 +199,35 @@ bool IsWaitingForIdle(Draft& draft, const Candidate& candidate) {
          !IsSameVersion(candidate.version, draft.table.previous()) && !IsPreviousVersionIdle(draft);
 }
 
+absl::StatusOr<uint64_t> RecordRefusedRollout(Draft& draft, const std::string& version) {
+  draft.GetMutableState().set_refused_version(version);
+  return 0;
+}
+
 absl::StatusOr<uint64_t> ReleaseHold(Draft& draft) {
+  const v1::Rollout* open = FindOpenRollout(draft);
+  if (open == nullptr) return ReleaseHoldOf(draft, "");
+  for (const v1::Rollout& rollout : ListRolloutsSinceActivation(draft)) {
+    if (open->options().hold() && rollout.phase() == v1::ROLLOUT_PHASE_ABORTED &&
+        rollout.options().hold() && rollout.version() != open->version()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "version {0} is held in place of version {1}, which was aborted; to activate it, name "
+          "it: activate {0}",
+          open->version(), rollout.version()));
+    }
+  }
+  return ReleaseHoldOf(draft, open->version());
+}
+
+absl::StatusOr<uint64_t> ReleaseHoldOf(Draft& draft, const std::string& version) {
   v1::Rollout* rollout = FindOpenRollout(draft);
-  if (rollout == nullptr || !rollout->options().hold()) {
-    if (rollout != nullptr && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE) return rollout->id();
+  if (rollout == nullptr ||
+      (rollout->phase() == v1::ROLLOUT_PHASE_ACTIVE && !rollout->options().hold())) {
     return absl::FailedPreconditionError("no rollout is waiting to be activated");
+  }
+  if (rollout->version() != version) {
+    return absl::FailedPreconditionError(
+        fmt::format("the held version is {}, not {:?}", rollout->version(), version));
   }
   rollout->mutable_options()->set_hold(false);
   return rollout->id();
@@ -197,6 +245,34 @@ absl::StatusOr<uint64_t> AbortRollout(Draft& draft) {
 }
 
 absl::StatusOr<uint64_t> StartRollback(Draft& draft) {
+  const std::string active = draft.table.active().name();
+  const auto& history = draft.GetState().history();
+  const bool is_rolled_back = !history.empty() && history.rbegin()->rollback();
+  std::string cause;
+  if (const std::string failed = FindFailedVersion(draft); !failed.empty()) {
+    cause = fmt::format("the rollout of version {} failed and activated nothing", failed);
+  } else if (is_rolled_back) {
+    for (const v1::Rollout& rollout : draft.GetState().rollouts()) {
+      if (rollout.rollback() && rollout.epoch() == draft.table.epoch()) return rollout.id();
+    }
+    cause = "the last activation was a rollback";
+  }
+  if (cause.empty() || !draft.GetState().has_rollback_target()) {
+    return StartRollbackFrom(draft, active);
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("{0}; to withdraw the active version {1} anyway, name it: rollback --from {1}",
+                  cause, active));
+}
+
+absl::StatusOr<uint64_t> StartRollbackFrom(Draft& draft, const std::string& withdrawn_version) {
+  if (withdrawn_version != draft.table.active().name()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the active version is {}, not {:?}",
+        draft.table.has_active() ? draft.table.active().name() : "none", withdrawn_version));
+  }
+  const v1::Rollout* open = FindOpenRollout(draft);
+  if (open != nullptr && open->rollback() && open->epoch() == 0) return open->id();
   LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
   if (!draft.GetState().has_rollback_target()) {
     return absl::FailedPreconditionError("no other version has been active before");

@@ -93,6 +93,7 @@ void ActivateVersion(Draft& draft, v1::Rollout& rollout) {
   *table.mutable_active() = std::move(version);
 
   rollout.set_epoch(table.epoch());
+  state.clear_refused_version();
   state.set_activation_table_number(table.number());
   if (table.has_previous()) *state.mutable_retention() = ComputeRetention(draft, rollout);
   v1::Activation& activation = *state.add_history();

@@ -5,8 +5,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -78,6 +80,13 @@ class SegmentFileWriter {
 
 // Recomputes every checksum that the section table of `bytes` locates inside `bytes`.
 void UpdateChecksums(std::span<std::byte> bytes);
+
+// Returns the bytes of a file from `offset` on, fewer than `size_bytes` at its end.
+using RangeReader =
+    std::function<absl::StatusOr<std::string>(uint64_t offset, uint64_t size_bytes)>;
+
+// Reads and verifies one section of a file that is not in memory.
+absl::StatusOr<std::string> ReadSection(const RangeReader& read_range, SectionKind kind);
 
 // Returns the error for a damaged segment.
 template <typename... Arguments>

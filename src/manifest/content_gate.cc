@@ -1,0 +1,334 @@
+#include "manifest/content_gate.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "manifest/content_profile.h"
+#include "manifest/content_summary.h"
+#include "manifest/id_hash.h"
+#include "manifest/manifest.h"
+
+namespace lockstep::manifest {
+namespace {
+
+constexpr double kMaxLostItemShare = 0.25;
+constexpr double kMaxLostShareOfChangedShards = 0.5;
+constexpr double kMaxEmptiedShardShare = 0.4;
+constexpr double kMaxMovedShare = 0.25;
+// An item has moved if its displacement exceeds this share of the distance between different items.
+constexpr double kMovedDistanceRatio = 0.5;
+constexpr double kMaxDegenerateShareIncrease = 0.1;
+constexpr double kMaxLargeNormShareIncrease = 0.001;
+// Factors of 4 and 128 over the 99.9th percentile of the norms.
+constexpr int32_t kLargeNormBucketOffset = 2 * kNormBucketsPerOctave;
+constexpr int32_t kExtremeNormBucketOffset = 7 * kNormBucketsPerOctave;
+// In a normal distribution: the distance of the 99.9th percentile from the median, over that of the
+// 90th.
+constexpr double kTailExtrapolationFactor = 2.41;
+constexpr double kMaxLostTagShare = 1.0 / 3;
+constexpr double kMinCheckedTagShare = 0.02;
+constexpr double kMaxLostShareOfOneTag = 0.9;
+constexpr double kMaxTagDisagreement = 0.75;
+// Fewer sampled items decide nothing, unless they are the whole catalog.
+constexpr size_t kMinSampleCount = 20;
+
+double Divide(double part, double whole) { return whole > 0 ? part / whole : 0; }
+
+double ComputeLostShare(double before, double after) {
+  return std::max(0.0, Divide(before - after, before));
+}
+
+// Returns the only shard that `candidate` has emptied, which is how a category is withdrawn.
+std::optional<uint32_t> FindEmptiedShard(const internal::Manifest& active,
+                                         const internal::Manifest& candidate) {
+  if (active.segments_size() != candidate.segments_size()) return std::nullopt;
+  std::optional<uint32_t> emptied;
+  for (int shard = 0; shard < active.segments_size(); ++shard) {
+    const uint64_t row_count = GetLiveRowCount(active.segments(shard));
+    if (row_count == 0 || GetLiveRowCount(candidate.segments(shard)) > 0) continue;
+    if (emptied || Divide(row_count, GetRowCount(active)) > kMaxEmptiedShardShare) {
+      return std::nullopt;
+    }
+    emptied = shard;
+  }
+  return emptied;
+}
+
+// Returns the norm bucket at `quantile` of the vectors that are not zero, or 0 if there are none.
+int32_t FindNormQuantile(const ContentProfile& profile, double quantile) {
+  const auto first = profile.norm_counts.upper_bound(kZeroNormBucket);
+  double remaining_count = 0;
+  for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
+    remaining_count += quantile * bucket->second;
+  }
+  for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
+    if ((remaining_count -= bucket->second) <= 0) return bucket->first;
+  }
+  return 0;
+}
+
+double CountNormsAbove(const ContentProfile& profile, int32_t bucket_index) {
+  double count = 0;
+  for (const auto& [index, item_count] : profile.norm_counts) {
+    if (index > bucket_index) count += item_count;
+  }
+  return count;
+}
+
+// Returns the share of the items that are zero or repeat the most frequent other vector.
+double ComputeDegenerateShare(const ContentProfile& profile) {
+  absl::flat_hash_map<std::vector<float>, size_t> counts;
+  size_t largest_count = 1;
+  for (const auto& [id, vector] : profile.sampled_vectors) {
+    if (GetNormBucket(vector) == kZeroNormBucket) continue;
+    largest_count = std::max(largest_count, ++counts[vector]);
+  }
+  const auto zeros = profile.norm_counts.find(kZeroNormBucket);
+  return Divide(largest_count - 1, profile.sampled_vectors.size()) +
+         (zeros == profile.norm_counts.end() ? 0 : Divide(zeros->second, profile.item_count));
+}
+
+class ContentComparison {
+ public:
+  ContentComparison(ContentProfile active, ContentProfile candidate)
+      : active_(std::move(active)), candidate_(std::move(candidate)) {}
+
+  std::vector<v1::ContentCheck> TakeChecks() { return std::move(checks_); }
+
+  void AddCheck(std::string name, double value, double limit, std::string description) {
+    v1::ContentCheck& check = checks_.emplace_back();
+    check.set_name(std::move(name));
+    check.set_value(value);
+    check.set_limit(limit);
+    check.set_exceeded(value > limit);
+    check.set_description(std::move(description));
+  }
+
+  void CompareItemCounts() {
+    AddCheck("lost_items", ComputeLostShare(active_.item_count, candidate_.item_count),
+             kMaxLostItemShare,
+             fmt::format("it has {} items, and active version {} has {}", candidate_.item_count,
+                         active_.name, active_.item_count));
+    if (active_.changed_item_count == active_.item_count) return;
+    AddCheck("lost_items_of_changed_shards",
+             ComputeLostShare(active_.changed_item_count, candidate_.changed_item_count),
+             kMaxLostShareOfChangedShards,
+             fmt::format("the changed shards have {} items instead of {}",
+                         candidate_.changed_item_count, active_.changed_item_count));
+  }
+
+  // Below both hash limits, an id that the candidate's sample lacks is not in the candidate.
+  void CompareIds() {
+    const uint64_t hash_limit =
+        std::min(active_.complete_hash_limit, candidate_.complete_hash_limit);
+    size_t sampled_count = 0;
+    size_t lost_count = 0;
+    for (const auto& [id, vector] : active_.sampled_vectors) {
+      if (GetSamplingHash(id) > hash_limit) continue;
+      ++sampled_count;
+      if (!candidate_.sampled_vectors.contains(id)) ++lost_count;
+    }
+    if (!IsSufficientSample(sampled_count)) return;
+    AddCheck("lost_ids", Divide(lost_count, sampled_count), kMaxLostItemShare,
+             fmt::format("it lacks {} of {} sampled ids", lost_count, sampled_count));
+  }
+
+  // Requires one space.
+  void CompareVectors(bool normalize) {
+    std::vector<VectorPair> pairs;
+    for (const uint64_t id : candidate_.changed_sampled_ids) {
+      const auto entry = active_.sampled_vectors.find(id);
+      if (entry == active_.sampled_vectors.end()) continue;
+      pairs.push_back({entry->second, candidate_.sampled_vectors.at(id)});
+    }
+    if (pairs.empty() || !IsSufficientSample(pairs.size())) return;
+    const Displacements displacements = MeasureDisplacements(pairs, normalize);
+    const auto moved_count = std::ranges::count_if(displacements.distances, [&](double distance) {
+      return distance > kMovedDistanceRatio * displacements.spread;
+    });
+    AddCheck("changed_vectors", Divide(moved_count, pairs.size()), kMaxMovedShare,
+             fmt::format("{} of {} sampled ids of the changed shards have an unrelated vector",
+                         moved_count, pairs.size()));
+  }
+
+  void CompareDegenerateVectors() {
+    const double active_share = ComputeDegenerateShare(active_);
+    AddCheck("degenerate_vectors", ComputeDegenerateShare(candidate_),
+             std::min(1.0, active_share + kMaxDegenerateShareIncrease),
+             fmt::format("vectors that are zero or all equal; the active version has {:.1f}%",
+                         100 * active_share));
+  }
+
+  // Under the dot product, a few vectors with large norms fill every answer.
+  void CompareNorms(bool has_same_space) {
+    const int32_t active_tail = FindNormQuantile(active_, 0.999);
+    int32_t tail = active_tail;
+    if (!has_same_space) {
+      // Another model has its own scale, and may spread its norms further.
+      const int32_t median = FindNormQuantile(candidate_, 0.5);
+      const double spread = FindNormQuantile(candidate_, 0.9) + 1 - median;
+      tail = median + std::max(active_tail - FindNormQuantile(active_, 0.5),
+                               static_cast<int32_t>(std::ceil(kTailExtrapolationFactor * spread)));
+    }
+    const auto add_check = [&](const char* name, int32_t offset, double tolerance) {
+      const double active_count = CountNormsAbove(active_, active_tail + offset);
+      const double count = CountNormsAbove(candidate_, tail + offset);
+      AddCheck(name, Divide(count, candidate_.item_count),
+               Divide(2 * active_count, active_.item_count) + tolerance,
+               fmt::format("{:.0f} vectors have a norm above {:.3g}", count,
+                           std::exp2((tail + offset + 1.0) / kNormBucketsPerOctave)));
+    };
+    add_check("large_norms", kLargeNormBucketOffset, kMaxLargeNormShareIncrease);
+    add_check("extreme_norms", kExtremeNormBucketOffset, 0);
+  }
+
+  void CompareTagCounts() {
+    if (active_.tags.empty()) return;
+    const auto count_per_item = [](const ContentProfile& profile) {
+      double count = 0;
+      for (const auto& [name, tag] : profile.tags) count += tag.item_count;
+      return Divide(count, profile.item_count);
+    };
+    AddCheck("lost_tags", ComputeLostShare(count_per_item(active_), count_per_item(candidate_)),
+             kMaxLostTagShare,
+             fmt::format("an item has {:.3g} tags on average instead of {:.3g}",
+                         count_per_item(candidate_), count_per_item(active_)));
+    std::vector<ShareChange> changes;
+    for (const auto& [name, tag] : active_.tags) {
+      const double share = GetTagShare(active_, name);
+      if (name.empty() || share < kMinCheckedTagShare || tag.item_count < kMinSampleCount) continue;
+      changes.push_back({name, share, GetTagShare(candidate_, name)});
+    }
+    AddLargestLoss("tag", changes, kMaxLostShareOfOneTag);
+  }
+
+  // The value is 1 minus Cohen's kappa: 0 if the sampled ids keep their frequent tags, and 1 if
+  // they keep only as many as a random permutation of the tag file would.
+  void CompareTagsOfIds() {
+    if (!active_.has_all_summaries || !candidate_.has_all_summaries) return;
+    const auto count_common = [&](const auto& ids, const auto& other_ids) {
+      return static_cast<double>(std::ranges::count_if(ids, [&](const uint64_t id) {
+        return other_ids.contains(id) && active_.sampled_vectors.contains(id) &&
+               candidate_.sampled_vectors.contains(id);
+      }));
+    };
+    const auto common_count = std::ranges::count_if(
+        active_.sampled_vectors,
+        [&](const auto& entry) { return candidate_.sampled_vectors.contains(entry.first); });
+    double lost_count = 0;
+    double lost_count_by_chance = 0;
+    for (const auto& [name, tag] : active_.tags) {
+      if (std::min(GetTagShare(active_, name), GetTagShare(candidate_, name)) <
+          kMinCheckedTagShare) {
+        continue;
+      }
+      const auto& candidate_ids = candidate_.tags.at(name).sampled_ids;
+      const double before = count_common(tag.sampled_ids, tag.sampled_ids);
+      const double after = count_common(candidate_ids, candidate_ids);
+      lost_count += std::min(before, after) - count_common(tag.sampled_ids, candidate_ids);
+      lost_count_by_chance += std::min(before, after) - Divide(before * after, common_count);
+    }
+    if (lost_count_by_chance < kMinSampleCount) return;
+    AddCheck(
+        "reassigned_tags", std::min(1.0, lost_count / lost_count_by_chance), kMaxTagDisagreement,
+        fmt::format("{:.0f} tags of sampled ids moved to other ids; shuffling would move {:.0f}",
+                    lost_count, lost_count_by_chance));
+  }
+
+  void CompareAttributes() {
+    std::vector<ShareChange> changes;
+    for (const auto& [name, item_count] : active_.attribute_item_counts) {
+      const auto entry = candidate_.attribute_item_counts.find(name);
+      const double count = entry == candidate_.attribute_item_counts.end() ? 0 : entry->second;
+      changes.push_back(
+          {name, Divide(item_count, active_.item_count), Divide(count, candidate_.item_count)});
+    }
+    AddLargestLoss("attribute", changes, kMaxLostTagShare);
+  }
+
+ private:
+  // The share of the items that have a tag or an attribute.
+  struct ShareChange {
+    std::string name;
+    double before = 0;
+    double after = 0;
+
+    double GetLoss() const { return ComputeLostShare(before, after); }
+  };
+
+  static double GetTagShare(const ContentProfile& profile, const std::string& name) {
+    const auto entry = profile.tags.find(name);
+    return entry == profile.tags.end() ? 0 : Divide(entry->second.item_count, profile.item_count);
+  }
+
+  bool IsSufficientSample(size_t sampled_count) const {
+    return sampled_count >= std::min<uint64_t>(kMinSampleCount, active_.item_count);
+  }
+
+  void AddLargestLoss(std::string_view kind, std::span<const ShareChange> changes, double limit) {
+    if (changes.empty()) return;
+    const ShareChange& change = *std::ranges::max_element(changes, {}, &ShareChange::GetLoss);
+    AddCheck(fmt::format("lost_{}", kind), change.GetLoss(), limit,
+             fmt::format("{:.1f}% of the items have {} {:?} instead of {:.1f}%", 100 * change.after,
+                         kind, change.name, 100 * change.before));
+  }
+
+  const ContentProfile active_;
+  const ContentProfile candidate_;
+  std::vector<v1::ContentCheck> checks_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store,
+                                                             const internal::Manifest& active,
+                                                             const internal::Manifest& candidate) {
+  const std::optional<uint32_t> emptied_shard = FindEmptiedShard(active, candidate);
+  LOCKSTEP_ASSIGN_OR_RETURN(ContentProfile active_profile,
+                            ReadContentProfile(store, active, candidate, emptied_shard));
+  LOCKSTEP_ASSIGN_OR_RETURN(ContentProfile candidate_profile,
+                            ReadContentProfile(store, candidate, active));
+  ContentComparison comparison(std::move(active_profile), std::move(candidate_profile));
+  if (emptied_shard) {
+    const uint64_t row_count = GetLiveRowCount(active.segments(static_cast<int>(*emptied_shard)));
+    comparison.AddCheck("emptied_shard", Divide(row_count, GetRowCount(active)),
+                        kMaxEmptiedShardShare,
+                        fmt::format("shard {} is empty; the other checks omit its {} items",
+                                    *emptied_shard, row_count));
+  }
+  const index::Metric metric = GetSchema(candidate).metric;
+  const bool has_same_space =
+      active.space() == candidate.space() && active.dimension() == candidate.dimension();
+  comparison.CompareItemCounts();
+  comparison.CompareIds();
+  if (has_same_space) {
+    comparison.AddCheck("changed_metric", active.metric() == candidate.metric() ? 0 : 1, 0,
+                        fmt::format("its metric is {}, and that of the active version is {}",
+                                    candidate.metric(), active.metric()));
+    comparison.CompareVectors(/*normalize=*/metric == index::Metric::kCosine);
+  }
+  comparison.CompareDegenerateVectors();
+  if (metric != index::Metric::kCosine) comparison.CompareNorms(has_same_space);
+  comparison.CompareTagCounts();
+  if (has_same_space) comparison.CompareTagsOfIds();
+  comparison.CompareAttributes();
+  return comparison.TakeChecks();
+}
+
+absl::Status CheckContentLimits(std::span<const v1::ContentCheck> checks) {
+  std::vector<std::string> failures;
+  for (const v1::ContentCheck& check : checks) {
+    if (!check.exceeded()) continue;
+    failures.push_back(fmt::format("{} is {:.3g}%, over the limit of {:.3g}% ({})", check.name(),
+                                   100 * check.value(), 100 * check.limit(), check.description()));
+  }
+  if (failures.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("its content differs too much from the active version: {}; check the input of "
+                  "the build, or use --accept-content-change",
+                  fmt::join(failures, "; ")));
+}
+
+}  // namespace lockstep::manifest

@@ -1,0 +1,24 @@
+// Detects a version that lost or garbled much of the active catalog. docs/rollouts.md lists the
+// checks, and journal/content-gate.md explains their limits.
+
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/status.h"
+#include "lockstep/v1/admin.pb.h"
+#include "store/store.h"
+
+namespace lockstep::manifest {
+
+// Returns the checks that apply to these versions. Fails with DATA_LOSS if a fingerprint is missing
+// or corrupt. Other errors are transient.
+absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store,
+                                                             const internal::Manifest& active,
+                                                             const internal::Manifest& candidate);
+
+// Fails with FAILED_PRECONDITION and the figures if one of `checks` exceeds its limit.
+absl::Status CheckContentLimits(std::span<const v1::ContentCheck> checks);
+
+}  // namespace lockstep::manifest

@@ -1,0 +1,49 @@
+// What the content gate knows about a version. It comes from the manifest and the fingerprints, so
+// its size depends on the shard count and not on the item count.
+
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "common/status.h"
+#include "manifest/space_check.h"
+
+namespace lockstep::manifest {
+
+struct ContentProfile {
+  struct Tag {
+    double item_count = 0;
+    absl::flat_hash_set<uint64_t> sampled_ids;
+  };
+
+  std::string name;
+  uint64_t item_count = 0;
+  // The items of the shards that the other version does not share, and the sampled ones of those.
+  uint64_t changed_item_count = 0;
+  std::vector<uint64_t> changed_sampled_ids;
+  // It holds every item whose sampling hash is at most `complete_hash_limit`, and possibly others.
+  VectorsById sampled_vectors;
+  uint64_t complete_hash_limit = std::numeric_limits<uint64_t>::max();
+  // Item counts by the result of GetNormBucket.
+  std::map<int32_t, double> norm_counts;
+  // The entry without a name is the sum of the infrequent tags.
+  std::map<std::string, Tag> tags;
+  std::map<std::string, double> attribute_item_counts;
+  // Otherwise `norm_counts` is estimated from the sample, and Tag::sampled_ids is incomplete.
+  bool has_all_summaries = true;
+};
+
+// Returns the profile of `manifest` without `omitted_shard`, for a comparison with `other`. Fails
+// with DATA_LOSS if a blob is missing or corrupt. Other errors are transient.
+absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
+                                                  const internal::Manifest& manifest,
+                                                  const internal::Manifest& other,
+                                                  std::optional<uint32_t> omitted_shard = {});
+
+}  // namespace lockstep::manifest

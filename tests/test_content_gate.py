@@ -1,0 +1,126 @@
+"""A version that lost or garbled much of the active catalog needs --accept-content-change."""
+
+import json
+from dataclasses import replace
+
+import lockstep
+import numpy as np
+import pytest
+from harness import make_catalog
+
+ITEM_COUNT = 6000
+ROWS = np.arange(ITEM_COUNT)
+RANDOM = np.random.default_rng(7)
+TAGS = [["adult"] * (row % 10 == 0) + [f"category-{row % 7}", f"seller-{row}"] for row in ROWS]
+GOOD = make_catalog(ITEM_COUNT, ids=ROWS.astype(np.uint64) + 10**6, tags=TAGS)
+RETRAINED = replace(GOOD, vectors=make_catalog(ITEM_COUNT, seed=1).vectors, space="model-b")
+
+
+def scale_rows(catalog, rows, factor):
+    vectors = catalog.vectors.copy()
+    vectors[rows] *= np.float32(factor)
+    return replace(catalog, vectors=vectors)
+
+
+def shuffle_tail(values, start_row):
+    order = np.concatenate([ROWS[:start_row], RANDOM.permutation(ROWS[start_row:])])
+    return [values[row] for row in order]
+
+
+def make_churned_catalog():
+    """Deletes 10% of the items, adds 5%, embeds 10% anew and changes the tags of 10%."""
+    vectors, ids = GOOD.vectors.copy(), GOOD.ids.copy()
+    vectors[:900] = make_catalog(900, seed=2).vectors
+    ids[:300] += np.uint64(10**6)
+    catalog = replace(GOOD, vectors=vectors, ids=ids, tags=shuffle_tail(TAGS, 5400))
+    return catalog.select_rows(np.flatnonzero((ROWS < 1000) | (ROWS >= 1600)))
+
+
+# By the name of a check that must refuse them.
+BAD_CATALOGS = {
+    "lost_items": [GOOD.select_rows(ROWS[:1]), RETRAINED.select_rows(ROWS[:4000])],
+    "lost_ids": [
+        replace(GOOD, ids=ROWS.astype(np.uint64)),
+        replace(RETRAINED, ids=ROWS.astype(np.uint64), space=GOOD.space),
+    ],
+    "changed_vectors": [replace(GOOD, vectors=np.array(shuffle_tail(GOOD.vectors, 3800)))],
+    "changed_metric": [replace(GOOD, metric="cosine")],
+    "degenerate_vectors": [
+        scale_rows(GOOD, ROWS[:900], 0),
+        scale_rows(RETRAINED, ROWS, 0),
+        replace(RETRAINED, vectors=np.ones_like(GOOD.vectors)),
+    ],
+    "large_norms": [scale_rows(GOOD, ROWS[:60], 10), scale_rows(RETRAINED, ROWS[:120], 30)],
+    "extreme_norms": [scale_rows(GOOD, ROWS[:2], 1e6)],
+    "lost_tags": [replace(GOOD, tags=None), replace(RETRAINED, tags=[[]] * ITEM_COUNT)],
+    "lost_tag": [replace(GOOD, tags=[tags[-2:] for tags in TAGS])],
+    "reassigned_tags": [replace(GOOD, tags=shuffle_tail(TAGS, 0))],
+}
+
+
+@pytest.fixture
+def cluster(store, start_cluster):
+    store.build_version("good", GOOD)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "good")
+    return cluster
+
+
+def test_refuses_each_kind_of_damage(store, cluster):
+    for check, catalogs in BAD_CATALOGS.items():
+        for index, catalog in enumerate(catalogs):
+            name = store.build_version(f"{check}-{index}", catalog).name
+            error = cluster.run_command("rollout", name, "--force", expected_status=1).stderr
+            assert f"{check} is " in error
+            assert "--accept-content-change" in error
+    assert cluster.get_status()["epoch"] == 1
+
+
+def test_refuses_a_refresh_without_its_unchanged_rows(store, cluster):
+    base = store.versions["good"]
+    store.build_refresh("changed-rows", base, GOOD.select_rows(ROWS[:120]), [0])
+    store.build_refresh("empty-file", base, GOOD.select_rows(ROWS[:0]), [0, 1])
+    for name in ["changed-rows", "empty-file"]:
+        error = cluster.run_command("rollout", name, expected_status=1).stderr
+        assert "lost_items_of_changed_shards is " in error
+
+
+def test_accepts_ordinary_nights(store, cluster):
+    norms = RANDOM.lognormal(sigma=1, size=(ITEM_COUNT, 1)).astype(np.float32)
+    store.build_refresh("emptied", store.versions["good"], GOOD.select_rows(ROWS[:0]), [2])
+    store.build_version("churned", make_churned_catalog())
+    store.build_version("resharded", replace(GOOD, shard_count=17, shards=None))
+    store.build_version("retrained", replace(RETRAINED, vectors=1000 * norms * RETRAINED.vectors))
+    store.build_version("other-metric", replace(RETRAINED, metric="l2"))
+    store.build_version("grown", make_catalog(10 * ITEM_COUNT, space="model-b", **grow_columns()))
+    for name in store.versions:
+        cluster.run_command("rollout", name, "--dry-run")
+    cluster.run_command("rollout", "churned")
+
+
+def grow_columns():
+    return {"ids": np.arange(10 * ITEM_COUNT, dtype=np.uint64) + 10**6, "tags": TAGS * 10}
+
+
+def test_dry_run_prints_the_comparison_and_the_flag_overrides(store, cluster):
+    store.build_version("half", GOOD.select_rows(ROWS[:3000]))
+    output = cluster.run_command("rollout", "half", "--dry-run", expected_status=1).stdout
+    assert "it has 3000 items, and active version good has 6000" in output
+    arguments = ["rollout", "half", "--accept-content-change"]
+    plan = json.loads(cluster.run_command(*arguments, "--dry-run", "--json").stdout)
+    exceeded = {check["name"] for check in plan["content_checks"] if check["exceeded"]}
+    assert exceeded == {"lost_items", "lost_ids"}
+    assert "half: active" in cluster.run_command(*arguments).stdout
+    assert "good: active" in cluster.run_command("rollback").stdout
+
+
+def test_python_client(store, cluster):
+    store.build_version("half", GOOD.select_rows(ROWS[:3000]))
+    with lockstep.AdminClient([item.grpc_address for item in cluster.controllers]) as admin:
+        for refused_call in [admin.plan_rollout, admin.roll_out]:
+            with pytest.raises(lockstep.FailedPreconditionError, match="lost_items is 50%"):
+                refused_call("half")
+        assert admin.plan_rollout("half", accept_content_change=True).content_checks[0].value == 0.5
+        admin.roll_out("half", accept_content_change=True, hold=True)
+        assert admin.activate_rollout("half").epoch == 2
+        assert admin.roll_back(from_version="half").version == "good"
