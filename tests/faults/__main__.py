@@ -34,6 +34,7 @@ def parse_arguments(scenarios):
     parser = argparse.ArgumentParser(description="Runs every fault in every rollout phase.")
     parser.add_argument("--scenario", action="append", choices=scenarios, help="default: all")
     parser.add_argument("--fault", action="append", help="replaces the scenarios' faults")
+    parser.add_argument("--servers", action="store_true", help="in place of nodes and routers")
     parser.add_argument("--seed", type=int, nargs="+", default=[1])
     parser.add_argument("--short", action="store_true", help="one phase per fault, as in pytest")
     parser.add_argument("--jobs", type=int, default=1, help="clusters that run at once")
@@ -53,6 +54,8 @@ def main():
     selected = [scenarios[name] for name in arguments.scenario or scenarios]
     if arguments.fault:
         selected = [replace(scenario, faults=arguments.fault) for scenario in selected]
+    if arguments.servers:
+        selected = [replace(scenario, uses_servers=True) for scenario in selected]
     with ProcessPoolExecutor(arguments.jobs) as executor:
         futures = {
             executor.submit(run_and_report, scenario, seed, directory, not arguments.short): (

@@ -99,7 +99,8 @@ class BlocklistHistory:
             has_warned = BLOCKLIST_WARNING in change["stderr"] and not has_routers + has_nodes
             if has_routers or has_nodes or has_warned:
                 removal_time = max(removal_time, fault["end_time"])
-            if has_warned or (has_routers and has_nodes and get_action(fault) != "kill"):
+            loses_peers = get_action(fault) not in ("kill", "cut_from_etcd")
+            if has_warned or (has_routers and has_nodes and loses_peers):
                 addition_time = max(addition_time, fault["end_time"])
         return addition_time + BLOCKLIST_DELAY_S, removal_time + BLOCKLIST_DELAY_S
 

@@ -13,7 +13,7 @@ from harness.process import SANITIZER_VARIABLES
 
 from faults.network import Network
 
-GRPC_PORT, HTTP_PORT, INTERNAL_PORT = 7001, 7002, 7003
+GRPC_PORT, HTTP_PORT, INTERNAL_PORT, QUERY_PORT = 7001, 7002, 7003, 7004
 ZONE_COUNT = 3
 ROUTER_COUNT = 2
 CONTROLLER_COUNT = 2
@@ -29,6 +29,7 @@ class Server:
     def __init__(self, role, index, zone_index, host, directory):
         self.name = f"{role}-{index}"
         self.role = role
+        self.roles = {"router", "node"} if role == "server" else {role}
         self.zone = None if zone_index is None else f"zone-{zone_index % ZONE_COUNT}"
         self.host = host
         self.data_directory = directory / "data" / self.name
@@ -78,10 +79,11 @@ class Server:
 class Deployment(contextlib.AbstractContextManager):
     """Zone 0 has a router, zone 1 a router and a controller, and zone 2 a controller.
 
-    Each also has an etcd member and a third of the nodes.
+    Each also has an etcd member and a third of the nodes. With uses_servers, `lockstep server`
+    processes are both the nodes and the routers.
     """
 
-    def __init__(self, directory, node_count, uses_s3):
+    def __init__(self, directory, node_count, uses_s3, uses_servers=False):
         self._directory = directory
         (directory / "logs").mkdir(parents=True)
         self.network = Network()
@@ -89,8 +91,11 @@ class Deployment(contextlib.AbstractContextManager):
         self.servers = []
         self.etcd_members = self._add_servers("etcd", range(ZONE_COUNT))
         self.controllers = self._add_servers("controller", range(1, 1 + CONTROLLER_COUNT))
-        self.routers = self._add_servers("router", range(ROUTER_COUNT))
-        self.nodes = self._add_servers("node", range(node_count))
+        if uses_servers:
+            self.routers = self.nodes = self._add_servers("server", range(node_count))
+        else:
+            self.routers = self._add_servers("router", range(ROUTER_COUNT))
+            self.nodes = self._add_servers("node", range(node_count))
         self.stores = self._add_servers("store", [None] * uses_s3)
 
     def __exit__(self, *exception):
@@ -107,7 +112,7 @@ class Deployment(contextlib.AbstractContextManager):
             environment |= self._start_minio(store, store_directory)
         if adjustable_clocks:
             environment["LD_PRELOAD"] = self._compile_clock_library()
-        for server in [*self.controllers, *self.routers, *self.nodes]:
+        for server in dict.fromkeys([*self.controllers, *self.routers, *self.nodes]):
             flags = {
                 "name": server.name,
                 "data_directory": server.data_directory,
@@ -118,11 +123,13 @@ class Deployment(contextlib.AbstractContextManager):
                 "http_port": HTTP_PORT,
                 "insecure": True,
             }
-            flags |= {
+            role_flags = {
                 "router": {"peer_port": INTERNAL_PORT, "drain_delay": "500ms"},
-                "node": {"query_port": INTERNAL_PORT, "zone": server.zone},
-            }.get(server.role, {})
-            server.argv = [BINARY, server.role, *format_flags(flags | flags_by_role[server.role])]
+                "node": {"query_port": QUERY_PORT, "zone": server.zone},
+            }
+            for role in sorted(server.roles):
+                flags |= role_flags.get(role, {}) | flags_by_role[role]
+            server.argv = [BINARY, server.role, *format_flags(flags)]
             server.environment = environment | {"CLOCK_OFFSET_FILE": server.clock_offset_path}
             server.start()
         wait_until(lambda: self.check_readiness(self.servers), "the servers", timeout_s=120)

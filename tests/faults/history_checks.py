@@ -12,7 +12,7 @@ from faults.workload import SHORTFALL_MESSAGE
 # A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
 MAX_OVERHEAD_BYTES = 160 << 20
 # After these a router still has to answer every query by itself.
-ROUTER_PRESERVING_ACTIONS = {"step_clock", "cut_from_etcd"}
+ROUTER_PRESERVING_ACTIONS = {"step_clock", "cut_from_etcd", "straggle", "delay", "slow", "cold"}
 REPLICA_PRESERVING_ACTIONS = {"step_clock", "straggle", "delay", "slow", "cut_from_routers"}
 LEASE_PRESERVING_ACTIONS = REPLICA_PRESERVING_ACTIONS | {"cold"}
 

@@ -96,7 +96,7 @@ def partition_network(
     hosts = [server.host for server in servers]
     peers = deployment.network.hosts
     if peer_roles is not None:
-        peers = [server.host for server in deployment.servers if server.role in peer_roles]
+        peers = [server.host for server in deployment.servers if server.roles & set(peer_roles)]
     peers = [peer for peer in peers if peer not in hosts]
     deployment.network.drop_packets(
         *[(peers, hosts)] * inbound, *[(hosts, peers)] * outbound, loss_percent=loss_percent

@@ -82,7 +82,8 @@ def get_action(fault):
 
 
 def list_targets(fault, role):
-    return [name for name in fault["targets"] if name.startswith(f"{role}-")]
+    prefixes = (f"{role}-", "server-") if role in ("router", "node") else f"{role}-"
+    return [name for name in fault["targets"] if name.startswith(prefixes)]
 
 
 def read_lines(path):

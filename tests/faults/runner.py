@@ -36,7 +36,9 @@ def run_scenario(scenario, seed, directory, every_phase=False):
     segment_size_bytes = dataset.write_files(directory)
     replicas_per_node = math.ceil(ZONE_COUNT * options.shard_count / scenario.node_count)
     try:
-        with Deployment(directory, scenario.node_count, scenario.store == "s3") as deployment:
+        with Deployment(
+            directory, scenario.node_count, scenario.store == "s3", scenario.uses_servers
+        ) as deployment:
             deployment.start(
                 directory / "store",
                 list_server_flags(scenario, replicas_per_node * segment_size_bytes),
@@ -137,7 +139,7 @@ class ScenarioRun:
                 times["injection_time"] = time.time()
                 time.sleep(episode.duration_s)
                 times["healing_time"] = time.time()
-            if any(server.role in ("router", "node") for server in servers):
+            if any(server.roles & {"router", "node"} for server in servers):
                 time.sleep(RECONNECTION_TIMEOUT_S)
             self._wait_for_status(self._has_recovered, "the recovery")
         finally:

@@ -38,6 +38,8 @@ class Scenario:
     # last long enough for a fault to hit it.
     staging_rate_factor: int = 4
     node_count: int = 6
+    # Runs node_count servers in place of the nodes and the routers.
+    uses_servers: bool = False
     router_thread_count: int = 2
     store: str = "directory"
     repair_grace_period: str = "2s"

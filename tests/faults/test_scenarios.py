@@ -24,4 +24,5 @@ def test_promises_hold(name, tmp_path):
     print(summarize_record(record))
     assert not violations, format_violations(record, violations)
     assert len(record.faults) == len(SCENARIOS[name].faults)
-    assert {answer.client for answer in record.list_answers()} >= {"both", "router-0", "router-1"}
+    role = "server" if SCENARIOS[name].uses_servers else "router"
+    assert {answer.client for answer in record.list_answers()} >= {"both", f"{role}-0", f"{role}-1"}

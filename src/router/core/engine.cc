@@ -15,6 +15,7 @@ constexpr Duration kMaxTimeout = std::chrono::minutes(5);
 constexpr Duration kMaxCatchUpDuration = std::chrono::seconds(1);
 // etcd normally delivers a table within this time, so a node is asked only after it.
 constexpr Duration kCatchUpInterval = std::chrono::milliseconds(25);
+constexpr Duration kPeerContactInterval = std::chrono::milliseconds(100);
 constexpr int kMaxRestartCount = 4;
 
 // An explicit timeout counts from the call's arrival. The default counts from `start_time`, so that
@@ -169,6 +170,12 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
   monitor_.RecordFrame(node, frame, now);
   runner_.SetNewestTableNumber(GetNewestTableNumber());
   runner_.HandleReplies(node, frame, now);
+  if (monitor_.GetState(node).is_local && routes_->table->nodes_size() > 1) {
+    // The local node shares this router's table, so only a peer can confirm it or announce a newer
+    // one. A server that holds every shard would otherwise never hear from a peer.
+    if (now - last_frame_time_ > kPeerContactInterval) monitor_.PingSomeNodes(now);
+    return;
+  }
   last_frame_time_ = now;
   if (awaits_confirmation_) wait_end_ = now;
 }

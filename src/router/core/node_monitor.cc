@@ -121,7 +121,9 @@ void NodeMonitor::PingSomeNodes(TimePoint now) {
   constexpr size_t kPingCount = 3;
   for (size_t step = 0; step < nodes_.size() && pings_.size() < kPingCount; ++step) {
     last_pinged_node_ = (last_pinged_node_ + 1) % nodes_.size();
-    if (nodes_[last_pinged_node_].reachability != Reachability::kDown) {
+    const NodeState& state = nodes_[last_pinged_node_];
+    if (state.is_local && routes_->table->nodes_size() > 1) continue;
+    if (state.reachability != Reachability::kDown) {
       PingNode(last_pinged_node_, now);
     }
   }

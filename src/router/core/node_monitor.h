@@ -66,7 +66,8 @@ class NodeMonitor {
 
   // Schedules a ping unless one is outstanding.
   void PingNode(NodeIndex node, TimePoint now);
-  // Pings a few of the nodes that are not down, others in each call.
+  // Pings a few of the nodes that are not down, others in each call, and the local one only if it
+  // has no peer.
   void PingSomeNodes(TimePoint now);
   // Returns whether a ping has had no answer for `threshold`. One late reply does not make a node
   // silent; a pause or a partition does.
