@@ -1,1 +1,3 @@
-lockstep_add_module(server DEPENDENCIES lockstep_node lockstep_router)
+lockstep_add_module(server
+  DEPENDENCIES lockstep_node lockstep_router
+  TEST_DEPENDENCIES lockstep_client lockstep_launcher lockstep_node_testing)

@@ -87,11 +87,12 @@ void QueryLoop::StopThread() {
 
 RouterSession& QueryLoop::AddSession(uint64_t session_id) {
   sessions_[session_id] =
-      std::make_shared<RouterSession>(context_, [this](internal::ReplyFrame& frame) {
+      std::make_shared<RouterSession>(context_, [this, session_id](internal::ReplyFrame& frame) {
         frame.set_table_number(table_number_);
         frame.set_queue_delay_microseconds(dependencies_.pool.GetQueueDelay() /
                                            std::chrono::microseconds(1));
-        frame.set_stopping(stopping_);
+        // The local router stops first, so it need not go elsewhere.
+        frame.set_stopping(stopping_ && session_id != kLocalSessionId);
       });
   return *sessions_[session_id];
 }
