@@ -2,7 +2,7 @@
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
-#include "cli/filter_flags.h"
+#include "cli/tag_filter_flags.h"
 #include "common/process.h"
 #include "tools/bench/load_generator.h"
 #include "tools/bench/report.h"
@@ -109,9 +109,7 @@ void AddWorkloadFlags(CLI::App& command, BenchFlags& flags) {
 }
 
 void AddQueryFilterFlags(CLI::App& command, bench::FilterOptions& filter) {
-  AddTagFlag(command, "--all-of", filter.all_of, "Only items with all of these tags");
-  AddTagFlag(command, "--any-of", filter.any_of, "Only items with one of these tags");
-  AddTagFlag(command, "--none-of", filter.none_of, "Only items with none of these tags");
+  AddTagFilterFlags(command, filter);
   command
       .add_option("--filtered-fraction", filter.fraction,
                   "The fraction of queries that carry the filter (default: 1)")

@@ -39,7 +39,7 @@ struct RowStatistics {
   float log_norm_deviation;
   float noise_variance;
 };
-constexpr RowStatistics kItemStatistics = {2.19F, 0.37F, 3.68F, 0.055F, 0.42F};
+constexpr RowStatistics kItemStatistics = {2.19F, 0.37F, 3.68F, 0.055F, 0.47F};
 constexpr RowStatistics kQueryStatistics = {-1.71F, 0.16F, 3.24F, 0.1F, 0.2F};
 constexpr uint32_t kMaxInterestCount = 4;
 

@@ -1,0 +1,123 @@
+#include <nlohmann/json.hpp>
+
+#include "builder/input/vector_file.h"
+#include "cli/command.h"
+#include "cli/tag_filter_flags.h"
+#include "common/process.h"
+#include "common/units.h"
+#include "tools/capacity/cluster_size.h"
+#include "tools/capacity/search_cost.h"
+
+namespace lockstep::cli {
+namespace {
+
+constexpr uint64_t kMaxQueryCount = 100'000;
+
+struct CapacityFlags {
+  std::string store_uri;
+  std::string version;
+  std::string query_file;
+  capacity::CostOptions cost;
+  capacity::Demand demand;
+  bool json = false;
+};
+
+double ToMicroseconds(Duration duration) { return 1e6 * ToSeconds(duration); }
+
+absl::StatusOr<capacity::VersionCost> MeasureCost(const CapacityFlags& flags) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto source, builder::OpenVectorFile(flags.query_file));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, source->ReadFirstRows(kMaxQueryCount));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
+                            store::OpenStore(flags.store_uri, store::kBatchRetryPeriod));
+  capacity::CostOptions options = flags.cost;
+  options.thread_count = std::min(flags.demand.cores_per_host, GetAvailableCoreCount());
+  return capacity::MeasureVersionCost(*store, flags.version, {values, source->GetDimension()},
+                                      options);
+}
+
+void PrintCost(const capacity::VersionCost& cost) {
+  fmt::print("version     {} items in {} shards, {}\n", cost.item_count, cost.shard_count,
+             FormatSize(cost.size_bytes));
+  for (const capacity::BatchCost& batch : cost.batches) {
+    fmt::print("batch of {:<2} {:.0f} us per query: {:.0f} to plan, {:.0f} to search\n",
+               batch.batch_size, ToMicroseconds(batch.GetQueryTime()),
+               ToMicroseconds(batch.plan_time), ToMicroseconds(batch.search_time));
+  }
+}
+
+void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size, bool json) {
+  const uint32_t core_count = size.host_count * demand.cores_per_host;
+  if (json) {
+    const nlohmann::ordered_json report = {
+        {"search_microseconds", ToMicroseconds(demand.search_time)},
+        {"version_size_bytes", demand.version_size_bytes},
+        {"host_count", size.host_count},
+        {"core_count", core_count},
+        {"hosts_per_query", size.hosts_per_query},
+        {"busy_core_count", size.busy_core_count},
+        {"utilization", size.utilization},
+        {"index_memory_limit_bytes", size.index_memory_limit_bytes},
+        {"host_memory_bytes", size.memory_bytes}};
+    return fmt::print("{}\n", report.dump());
+  }
+  fmt::print(
+      "peak        {:.1f} busy cores at {:.0f} QPS, with an assumed {} x {:.0f} us of overhead\n"
+      "hosts       {} of {} cores, {} in all; {:.0f}% busy with one down\n"
+      "memory      {} per host, with --index-memory-limit {}\n",
+      size.busy_core_count, demand.peak_qps, size.hosts_per_query,
+      ToMicroseconds(demand.overhead_per_host), size.host_count, demand.cores_per_host, core_count,
+      100 * size.utilization, FormatSize(size.memory_bytes),
+      FormatSize(size.index_memory_limit_bytes));
+}
+
+absl::Status RunCapacity(const CapacityFlags& flags) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const capacity::VersionCost cost, MeasureCost(flags));
+  if (!flags.json) PrintCost(cost);
+  capacity::Demand demand = flags.demand;
+  demand.search_time = cost.batches.back().GetQueryTime();
+  demand.version_size_bytes = cost.size_bytes;
+  demand.shard_count = cost.shard_count;
+  LOCKSTEP_ASSIGN_OR_RETURN(const capacity::ClusterSize size, capacity::ChooseClusterSize(demand));
+  PrintSize(demand, size, flags.json);
+  return absl::OkStatus();
+}
+
+void AddDemandFlags(CLI::App& command, capacity::Demand& demand) {
+  command.add_option("--qps", demand.peak_qps, "The peak number of queries per second")
+      ->required()
+      ->check(CLI::Range(0.001, 1e8));
+  command.add_option("--replicas", demand.replica_count, "Replicas of each shard")
+      ->check(CLI::Range(2, 64));
+  command.add_option("--host-cores", demand.cores_per_host, "The cores of one host")
+      ->check(CLI::Range(1, 1024));
+  AddSizeFlag(command, "--host-memory", demand.max_host_memory_bytes, "The memory of one host");
+  command
+      .add_option("--utilization", demand.max_utilization,
+                  "The highest busy fraction of the cores, with one host down")
+      ->check(CLI::Range(0.01, 1.0));
+  AddDurationFlag(command, "--overhead", demand.overhead_per_host,
+                  "CPU time outside the search, per query and host that it reaches");
+}
+
+CommandRunner ConfigureCapacity(CLI::App& command) {
+  const auto flags = std::make_shared<CapacityFlags>();
+  command.add_option("--store", flags->store_uri, "A directory or s3://bucket/prefix")->required();
+  command.add_option("--version", flags->version, "The version to measure")->required();
+  command.add_option("--queries", flags->query_file, "Sample queries: .npy, .fvecs or .fbin")
+      ->required();
+  command.option_defaults()->always_capture_default();
+  AddDemandFlags(command, flags->demand);
+  command.add_option("--k", flags->cost.k, "Items per answer")->check(CLI::Range(1U, index::kMaxK));
+  AddTagFilterFlags(command, flags->cost.filter);
+  AddDurationFlag(command, "--duration", flags->cost.duration_per_batch_size,
+                  "How long to measure each batch size");
+  command.add_flag("--json", flags->json, "Print the result as JSON");
+  return [flags] { return RunCapacity(*flags); };
+}
+
+const Command kCapacityCommand("capacity",
+                               "Measure a version's cost per query, and size a cluster for a peak",
+                               ConfigureCapacity);
+
+}  // namespace
+}  // namespace lockstep::cli
