@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "cluster/blob_receiver.h"
-#include "cluster/peer_service.h"
+#include "common/backoff.h"
 #include "common/digest.h"
 #include "common/metrics.h"
 #include "store/store.h"
@@ -15,82 +17,145 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void CountLoad(const std::string& source, const absl::Status& status) {
-  GetCounter("lockstep_blob_loads_total", "Attempts to load a blob, by source and result.",
-             {{"source", source}, {"result", absl::StatusCodeToString(status.code())}})
-      .Increment();
-}
+using namespace std::chrono_literals;
 
-absl::Status ReadCachedFile(const File& file, BlobReceiver& receiver) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes, file.GetSize());
-  std::string chunk;
-  for (uint64_t offset = 0; offset < size_bytes; offset += chunk.size()) {
-    chunk.resize(std::min<uint64_t>(store::kMaxChunkBytes, size_bytes - offset));
-    LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(offset, std::as_writable_bytes(std::span(chunk))));
-    file.DropCachedPages(offset + chunk.size());
-    LOCKSTEP_RETURN_IF_ERROR(receiver.ReceiveChunk(chunk));
+// One connection to S3 carries less than 100 MB/s.
+constexpr size_t kStoreStreamCount = 4;
+
+absl::Status ReceiveFromSource(const std::string& source,
+                               const BlobReceiver::RangeReader& read_range, size_t stream_count,
+                               BlobReceiver& receiver) {
+  prometheus::Counter& received_bytes = GetCounter(
+      "lockstep_blob_received_bytes_total", "Blob bytes read, by source.", {{"source", source}});
+  const absl::Status status = receiver.ReceiveBlob(
+      [&](store::ByteRange range, const store::ChunkConsumer& consume) {
+        return read_range(range, [&](std::string_view chunk) {
+          received_bytes.Increment(static_cast<double>(chunk.size()));
+          return consume(chunk);
+        });
+      },
+      stream_count);
+  if (receiver.GetCancellation().ok()) {
+    GetCounter("lockstep_blob_loads_total", "Attempts to load a blob, by source and result.",
+               {{"source", source}, {"result", absl::StatusCodeToString(status.code())}})
+        .Increment();
   }
-  // The modification time orders the files for TrimCache.
-  futimens(file.GetDescriptor(), nullptr);
-  return receiver.VerifyDigest();
+  return status;
 }
 
 }  // namespace
 
+absl::Status ReadCachedFile(const File& file, uint64_t offset, uint64_t chunk_bytes,
+                            const std::function<absl::Status(std::string_view)>& consume) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes, file.GetSize());
+  for (std::string chunk; offset < size_bytes; offset += chunk.size()) {
+    chunk.resize(std::min(chunk_bytes, size_bytes - offset));
+    LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(offset, std::as_writable_bytes(std::span(chunk))));
+    file.DropCachedPages(offset + chunk.size());
+    LOCKSTEP_RETURN_IF_ERROR(consume(chunk));
+  }
+  return absl::OkStatus();
+}
+
 BlobCache::BlobCache(fs::path directory, store::Store& store, Security security)
-    : directory_(std::move(directory)), store_(store), security_(std::move(security)) {
+    : directory_(std::move(directory)), store_(store), peer_reader_(std::move(security)) {
   RemoveTemporaryFiles(directory_);
 }
 
 absl::StatusOr<LoadedBlob> BlobCache::LoadBlob(const BlobRequest& request) {
   const std::string& digest = request.blob.digest();
   if (!IsDigest(digest)) return absl::DataLossError(fmt::format("invalid digest {:?}", digest));
-  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, request.allocate_buffer(request.blob.size_bytes()));
+  LoadedBlob blob;
+  LOCKSTEP_ASSIGN_OR_RETURN(blob.buffer, request.allocate_buffer(request.blob.size_bytes()));
+  if (request.offers_memory) blob.offer = OfferMemory(digest, blob.buffer.GetBytes());
+  LOCKSTEP_RETURN_IF_ERROR(FillBuffer(request, blob));
+  return blob;
+}
 
+std::unique_ptr<BlobOffer> BlobCache::OfferMemory(const std::string& digest,
+                                                  std::span<const std::byte> bytes) {
+  const auto resident = std::make_shared<ResidentBlob>(bytes);
+  const absl::MutexLock lock(&mutex_);
+  std::erase_if(resident_blobs_, [](const auto& entry) { return entry.second.expired(); });
+  resident_blobs_[digest] = resident;
+  return std::make_unique<BlobOffer>(resident);
+}
+
+// Two loads that have no bytes yet must not wait for each other.
+std::shared_ptr<const ResidentBlob> BlobCache::FindResidentBlob(const std::string& digest) const {
+  const absl::MutexLock lock(&mutex_);
+  const auto found = resident_blobs_.find(digest);
+  auto resident = found == resident_blobs_.end() ? nullptr : found->second.lock();
+  return resident != nullptr && resident->HasReadableBytes() ? resident : nullptr;
+}
+
+absl::Status BlobCache::FillBuffer(const BlobRequest& request, LoadedBlob& blob) {
+  const std::string& digest = request.blob.digest();
+  ResidentBlob* const resident = blob.offer ? &blob.offer->GetBlob() : nullptr;
+  const auto check_cancellation = [&](const BlobReceiver& receiver) {
+    const absl::Status cancellation = receiver.GetCancellation();
+    if (!cancellation.ok() && request.release_buffer) {
+      blob.offer.reset();
+      request.release_buffer(std::move(blob.buffer));
+    }
+    return cancellation;
+  };
   if (const absl::StatusOr<File> file = OpenCachedBlob(digest); file.ok()) {
-    BlobReceiver receiver(request, buffer.GetBytes(), /*cache_path=*/std::nullopt);
-    const absl::Status status = ReadCachedFile(*file, receiver);
-    LOCKSTEP_RETURN_IF_ERROR(receiver.GetCancellation());
-    CountLoad("disk", status);
-    if (status.ok()) return LoadedBlob{std::move(buffer), /*fetched=*/false};
+    BlobReceiver receiver(request, blob.buffer.GetBytes(), /*cache_path=*/std::nullopt, resident);
+    const auto read_file = [&](store::ByteRange range, const store::ChunkConsumer& consume) {
+      return ReadCachedFile(*file, range.offset, store::kMaxChunkBytes, consume);
+    };
+    const absl::Status status = ReceiveFromSource("disk", read_file, 1, receiver);
+    LOCKSTEP_RETURN_IF_ERROR(check_cancellation(receiver));
+    // The modification time orders the files for TrimCache.
+    futimens(file->GetDescriptor(), nullptr);
+    if (status.ok()) return status;
     spdlog::warn("discarding the cached file {}: {}", file->GetPath().string(), status);
     unlink(file->GetPath().c_str());
   }
 
-  BlobReceiver receiver(request, buffer.GetBytes(), directory_ / digest);
-  LOCKSTEP_RETURN_IF_ERROR(FetchBlob(request, receiver));
-  receiver.CommitCacheFile();
-  return LoadedBlob{std::move(buffer), /*fetched=*/true};
+  blob.fetched = true;
+  BlobReceiver receiver(request, blob.buffer.GetBytes(), directory_ / digest, resident);
+  absl::Status status;
+  if (!FetchFromPeers(request, receiver) && receiver.GetCancellation().ok()) {
+    status = FetchFromStore(digest, receiver);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(check_cancellation(receiver));
+  if (status.ok()) receiver.CommitCacheFile();
+  return status;
 }
 
 // Each source resumes where the one before it failed.
-absl::Status BlobCache::FetchBlob(const BlobRequest& request, BlobReceiver& receiver) {
-  const std::string& digest = request.blob.digest();
-  const auto consume = [&](std::string_view chunk) { return receiver.ReceiveChunk(chunk); };
-  const auto finish_attempt = [&](const char* source, absl::Status status) {
-    if (status.ok()) status = receiver.VerifyDigest();
-    if (absl::IsDataLoss(status)) receiver.DiscardBytes();
-    if (receiver.GetCancellation().ok()) CountLoad(source, status);
-    return status;
-  };
-  for (const std::string& address : request.peer_addresses) {
-    const absl::Status status = finish_attempt(
-        "peer", ReadPeerBlob(address, security_, digest, receiver.GetOffset(), consume));
-    LOCKSTEP_RETURN_IF_ERROR(receiver.GetCancellation());
-    if (status.ok()) return absl::OkStatus();
+bool BlobCache::FetchFromPeers(const BlobRequest& request, BlobReceiver& receiver) {
+  const TimePoint deadline = Clock::now() + request.store_delay;
+  Backoff backoff(5ms, 100ms);
+  for (std::vector<std::string> addresses = request.peer_addresses; !addresses.empty();) {
+    for (const std::string& address : std::exchange(addresses, {})) {
+      const auto read_peer = [&](store::ByteRange range, const store::ChunkConsumer& consume) {
+        return peer_reader_.ReadBlob(address, request.blob.digest(), range.offset, consume);
+      };
+      const absl::Status status = ReceiveFromSource("peer", read_peer, 1, receiver);
+      if (status.ok() || !receiver.GetCancellation().ok()) return status.ok();
+      if (absl::IsNotFound(status) && Clock::now() < deadline) addresses.push_back(address);
+    }
+    if (!addresses.empty()) std::this_thread::sleep_for(backoff.TakeDelay());
   }
+  return false;
+}
 
-  const auto read_store = [&] {
-    return finish_attempt("store", store_.ReadObject(store::GetBlobKey(digest),
-                                                     {.offset = receiver.GetOffset()}, consume));
+absl::Status BlobCache::FetchFromStore(const std::string& digest, BlobReceiver& receiver) {
+  const auto read_store = [&](store::ByteRange range, const store::ChunkConsumer& consume) {
+    return store_.ReadObject(store::GetBlobKey(digest), range, consume);
   };
   const bool has_peer_bytes = receiver.GetOffset() > 0;
-  absl::Status status = read_store();
+  absl::Status status = ReceiveFromSource("store", read_store, kStoreStreamCount, receiver);
   // The store's copy is at fault only if all the bytes came from it.
-  if (absl::IsDataLoss(status) && has_peer_bytes) status = read_store();
-  LOCKSTEP_RETURN_IF_ERROR(receiver.GetCancellation());
-  if (absl::IsNotFound(status))
+  if (absl::IsDataLoss(status) && has_peer_bytes) {
+    status = ReceiveFromSource("store", read_store, kStoreStreamCount, receiver);
+  }
+  if (absl::IsNotFound(status)) {
     status = absl::DataLossError(fmt::format("blob {} is missing", digest));
+  }
   return AddContext(status, "store " + store_.GetUri());
 }
 

@@ -2,11 +2,15 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
+#include "cluster/peer_blob_reader.h"
+#include "cluster/resident_blob.h"
 #include "common/file.h"
 #include "common/page_buffer.h"
 #include "lockstep/internal/manifest.pb.h"
@@ -24,19 +28,33 @@ struct BlobRequest {
   internal::BlobReference blob;
   // PeerService addresses to try, in order, before the store.
   std::vector<std::string> peer_addresses;
-  // Called after each chunk of up to 1 MiB is read from any source. It may sleep to limit the rate;
-  // an error cancels the load. Optional.
+  // Called after each chunk of up to 1 MiB is read from any source, and with 0 after other work.
+  // The calls come from several threads at once. It may sleep to limit the rate; an error cancels
+  // the load. Optional.
   std::function<absl::Status(size_t chunk_bytes)> on_chunk;
   // Supplies the memory, all of which the load overwrites.
   std::function<absl::StatusOr<PageBuffer>(size_t size_bytes)> allocate_buffer =
       PageBuffer::Allocate;
+  // Takes the memory of a load that was cancelled. Optional.
+  std::function<void(PageBuffer)> release_buffer;
+  // How long to keep asking the peers that lack the blob, because one of them is about to fetch it.
+  Duration store_delay{};
+  // Lets peers read the memory, from the first byte that arrives until LoadedBlob::offer is reset.
+  bool offers_memory = false;
 };
 
 struct LoadedBlob {
   PageBuffer buffer;
   // The bytes came from a peer or the store, not from the disk cache.
   bool fetched = false;
+  // Set if the request offers the memory. It must be reset before `buffer` is freed or changed.
+  std::unique_ptr<BlobOffer> offer;
 };
+
+// Passes the bytes of a cached file from `offset` on to `consume`, and drops them from the page
+// cache.
+absl::Status ReadCachedFile(const File& file, uint64_t offset, uint64_t chunk_bytes,
+                            const std::function<absl::Status(std::string_view)>& consume);
 
 // Loads content-addressed blobs from the disk cache, a peer or the store. Whatever the source, the
 // returned memory itself has been checked against the digest. A full or failing disk only makes
@@ -54,16 +72,25 @@ class BlobCache {
   // Opens the cached file, which has not been verified, or fails with NOT_FOUND.
   absl::StatusOr<File> OpenCachedBlob(const std::string& digest) const;
 
+  // Returns null unless a load offers its memory and has received some bytes.
+  std::shared_ptr<const ResidentBlob> FindResidentBlob(const std::string& digest) const;
+
   // Deletes the least recently loaded files that are not in `kept_digests`, until the others take
   // at most `spare_bytes`.
   void TrimCache(const std::set<std::string>& kept_digests, uint64_t spare_bytes);
 
  private:
-  absl::Status FetchBlob(const BlobRequest& request, BlobReceiver& receiver);
+  std::unique_ptr<BlobOffer> OfferMemory(const std::string& digest,
+                                         std::span<const std::byte> bytes);
+  absl::Status FillBuffer(const BlobRequest& request, LoadedBlob& blob);
+  bool FetchFromPeers(const BlobRequest& request, BlobReceiver& receiver);
+  absl::Status FetchFromStore(const std::string& digest, BlobReceiver& receiver);
 
-  std::filesystem::path directory_;
+  const std::filesystem::path directory_;
   store::Store& store_;
-  Security security_;
+  PeerBlobReader peer_reader_;
+  mutable absl::Mutex mutex_;
+  std::map<std::string, std::weak_ptr<const ResidentBlob>> resident_blobs_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::cluster

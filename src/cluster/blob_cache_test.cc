@@ -1,5 +1,9 @@
 #include "cluster/blob_cache.h"
 
+#include <future>
+
+#include "absl/synchronization/notification.h"
+#include "cluster/blob_receiver.h"
 #include "cluster/blocklist_follower.h"
 #include "cluster/peer_service.h"
 #include "common/testing/assertions.h"
@@ -42,7 +46,7 @@ class BlobCacheTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  std::string content_ = std::string(2'500'000, 0);
+  std::string content_ = std::string((2 * BlobReceiver::kRangeBytes) + 2'500'000, 0);
   internal::BlobReference blob_;
   std::unique_ptr<store::Store> store_ = *store::OpenStore(GetPath("store"));
   BlobCache cache_{GetPath("cache"), *store_, {}};
@@ -89,6 +93,61 @@ TEST_F(BlobCacheTest, CorruptOrMissingStoreCopyIsDataLoss) {
   EXPECT_FALSE(cache_.OpenCachedBlob(blob_.digest()).ok());
 }
 
+TEST_F(BlobCacheTest, StoreCopyOfAnotherLengthIsDataLoss) {
+  const fs::path path = GetPath("store") / store::GetBlobKey(blob_.digest());
+  ASSERT_OK(WriteFileAtomically(path, content_ + "x"));
+  EXPECT_THAT(cache_.LoadBlob({blob_}), HasError(absl::StatusCode::kDataLoss, "longer"));
+  ASSERT_OK(WriteFileAtomically(path, content_.substr(0, BlobReceiver::kRangeBytes + 7)));
+  EXPECT_THAT(cache_.LoadBlob({blob_}), HasError(absl::StatusCode::kDataLoss, "it has 16777223"));
+}
+
+TEST_F(BlobCacheTest, ReadsFromAPeerThatIsStillFetching) {
+  absl::Notification has_first_chunk;
+  // The peer's load cannot finish before the other one has received a chunk from it.
+  const BlobRequest peer_request{.blob = blob_,
+                                 .on_chunk =
+                                     [&](size_t chunk_bytes) {
+                                       if (chunk_bytes == 0) {
+                                         has_first_chunk.WaitForNotification();
+                                       }
+                                       return absl::OkStatus();
+                                     },
+                                 .offers_memory = true};
+  const auto unmounted_store = *store::OpenStore(GetPath("unmounted"));
+  BlobCache cache(GetPath("cache"), *unmounted_store, {});
+  std::once_flag once;
+  auto load = std::async([&] {
+    return cache.LoadBlob({.blob = blob_,
+                           .peer_addresses = {GetPeerAddress()},
+                           .on_chunk =
+                               [&](size_t) {
+                                 std::call_once(once, [&] { has_first_chunk.Notify(); });
+                                 return absl::OkStatus();
+                               },
+                           .store_delay = std::chrono::minutes(1)});
+  });
+  const absl::StatusOr<LoadedBlob> peer_blob = peer_cache_.LoadBlob(peer_request);
+  ASSERT_OK(peer_blob);
+  const absl::StatusOr<LoadedBlob> loaded = load.get();
+  ASSERT_OK(loaded);
+  EXPECT_TRUE(loaded->buffer.GetStringView() == content_);
+}
+
+TEST_F(BlobCacheTest, ResumesFromTheStoreWhenAPeerWithdrawsItsMemory) {
+  LoadedBlob peer_blob = *peer_cache_.LoadBlob({.blob = blob_, .offers_memory = true});
+  fs::remove_all(GetPath("peer"));
+  std::atomic<size_t> received_bytes = 0;
+  std::once_flag once;
+  const auto count_chunk = [&](size_t chunk_bytes) {
+    received_bytes += chunk_bytes;
+    std::call_once(once, [&] { peer_blob.offer.reset(); });
+    return absl::OkStatus();
+  };
+  ExpectLoad({blob_, {GetPeerAddress()}, count_chunk}, true);
+  EXPECT_EQ(received_bytes, content_.size());
+  EXPECT_EQ(peer_cache_.FindResidentBlob(blob_.digest()), nullptr);
+}
+
 TEST_F(BlobCacheTest, CancellationKeepsTheCachedFile) {
   ExpectLoad({blob_}, true);
   const BlobRequest request{blob_, {}, [](size_t) { return absl::CancelledError("unassigned"); }};
@@ -98,8 +157,9 @@ TEST_F(BlobCacheTest, CancellationKeepsTheCachedFile) {
 
 TEST_F(BlobCacheTest, PeerServesOnlyDigests) {
   const auto consume = [](std::string_view) { return absl::OkStatus(); };
-  EXPECT_THAT(ReadPeerBlob(GetPeerAddress(), {}, "../store/blobs/" + blob_.digest(), 0, consume),
-              HasError(absl::StatusCode::kNotFound, "invalid digest"));
+  EXPECT_THAT(
+      PeerBlobReader({}).ReadBlob(GetPeerAddress(), "../store/blobs/" + blob_.digest(), 0, consume),
+      HasError(absl::StatusCode::kNotFound, "invalid digest"));
 }
 
 TEST_F(BlobCacheTest, TrimsTheOldestSpareFiles) {

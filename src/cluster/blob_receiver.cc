@@ -2,37 +2,133 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "common/metrics.h"
 
 namespace lockstep::cluster {
+namespace {
+
+// A stream reports its progress in steps of this size, because libcurl delivers 16 KiB at a time.
+constexpr uint64_t kStepBytes = 256 << 10;
+constexpr uint64_t kDropIntervalBytes = 2 << 20;
+
+}  // namespace
 
 BlobReceiver::BlobReceiver(const BlobRequest& request, std::span<std::byte> output,
-                           std::optional<std::filesystem::path> cache_path)
-    : request_(request), output_(output), cache_path_(std::move(cache_path)) {
+                           std::optional<std::filesystem::path> cache_path, ResidentBlob* resident)
+    : request_(request), output_(output), cache_path_(std::move(cache_path)), resident_(resident) {
   DiscardBytes();
 }
 
-absl::Status BlobReceiver::ReceiveChunk(std::string_view chunk) {
-  if (chunk.size() > output_.size() - offset_) {
-    return absl::DataLossError(fmt::format("blob {} is corrupt: it is longer than {} bytes",
-                                           request_.blob.digest(), output_.size()));
+absl::Status BlobReceiver::ReceiveBlob(const RangeReader& read_range, size_t stream_count) {
+  const size_t range_count = DivideIntoRanges(stream_count > 1 ? kRangeBytes : output_.size());
+  // The threads inherit the priority of this one.
+  std::vector<std::jthread> streams;
+  if (output_.size() <= kRangeBytes) {
+    RunStream(read_range, {});
+  } else {
+    while (streams.size() < std::min(stream_count, range_count)) {
+      streams.emplace_back([&](const std::stop_token& token) { RunStream(read_range, token); });
+    }
   }
-  char* const destination = reinterpret_cast<char*>(output_.data()) + offset_;
-  std::ranges::copy(chunk, destination);
-  digester_.AddBytes({destination, chunk.size()});
-  offset_ += chunk.size();
-  if (cache_file_) AbandonCacheFileOnError(cache_file_->AppendBytes(chunk));
-  constexpr uint64_t kDropIntervalBytes = 2 << 20;
-  if (cache_file_ && offset_ % kDropIntervalBytes < chunk.size()) cache_file_->DropCachedPages();
-  if (request_.on_chunk) cancellation_ = request_.on_chunk(chunk.size());
+  absl::Status status;
+  for (size_t index = 0; index < range_count && status.ok(); ++index) status = ConsumeRange(index);
+  for (std::jthread& stream : streams) stream.request_stop();
+  streams.clear();
+  LOCKSTEP_RETURN_IF_ERROR(GetCancellation());
+  if (status.ok()) status = VerifyDigest();
+  if (absl::IsDataLoss(status)) DiscardBytes();
+  return status;
+}
+
+absl::Status BlobReceiver::GetCancellation() const {
+  const absl::MutexLock lock(&mutex_);
+  return cancellation_;
+}
+
+// An empty remainder is one range too, so that a source without the blob fails.
+size_t BlobReceiver::DivideIntoRanges(uint64_t range_bytes) {
+  const absl::MutexLock lock(&mutex_);
+  ranges_.clear();
+  started_range_count_ = 0;
+  uint64_t offset = offset_;
+  do {
+    ranges_.push_back({offset, std::min<uint64_t>(offset + range_bytes, output_.size())});
+    offset = ranges_.back().end;
+  } while (offset < output_.size());
+  return ranges_.size();
+}
+
+void BlobReceiver::RunStream(const RangeReader& read_range, const std::stop_token& stop_token) {
+  const absl::MutexLock lock(&mutex_);
+  while (started_range_count_ < ranges_.size() && !stop_token.stop_requested()) {
+    const size_t index = started_range_count_++;
+    const Range range = ranges_[index];
+    mutex_.Unlock();
+    const absl::Status status = CopyRange(read_range, index, range, stop_token);
+    mutex_.Lock();
+    ranges_[index].status = status;
+    if (!status.ok()) return;
+  }
+}
+
+absl::Status BlobReceiver::CopyRange(const RangeReader& read_range, size_t range_index, Range range,
+                                     const std::stop_token& stop_token) {
+  uint64_t reported_offset = range.offset;
+  const auto copy_chunk = [&](std::string_view chunk) {
+    if (stop_token.stop_requested()) return absl::CancelledError("an earlier range failed");
+    if (chunk.size() > range.end - range.offset) {
+      return absl::DataLossError(fmt::format("blob {} is corrupt: it is longer than {} bytes",
+                                             request_.blob.digest(), output_.size()));
+    }
+    std::ranges::copy(std::as_bytes(std::span(chunk)), output_.begin() + range.offset);
+    range.offset += chunk.size();
+    if (range.offset < std::min(reported_offset + kStepBytes, range.end)) return absl::OkStatus();
+    {
+      const absl::MutexLock lock(&mutex_);
+      ranges_[range_index].offset = range.offset;
+    }
+    return ReportChunk(range.offset - std::exchange(reported_offset, range.offset));
+  };
+  // The last range has no end, so that it reveals a source with too many bytes.
+  store::ByteRange requested{.offset = range.offset};
+  if (range.end < output_.size()) requested.size_bytes = range.end - range.offset;
+  LOCKSTEP_RETURN_IF_ERROR(read_range(requested, copy_chunk));
+  if (range.offset == range.end) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("blob {} is corrupt: it has {} bytes, expected {}",
+                                         request_.blob.digest(), range.offset, output_.size()));
+}
+
+absl::Status BlobReceiver::ConsumeRange(size_t range_index) {
+  const auto has_progressed = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return ranges_[range_index].offset > offset_ || ranges_[range_index].status.has_value();
+  };
+  while (true) {
+    mutex_.LockWhen(absl::Condition(&has_progressed));
+    const Range range = ranges_[range_index];
+    mutex_.Unlock();
+    if (range.offset == offset_) return range.status.value_or(absl::OkStatus());
+
+    const std::string_view chunk(reinterpret_cast<const char*>(output_.data()) + offset_,
+                                 std::min<uint64_t>(store::kMaxChunkBytes, range.offset - offset_));
+    offset_ += chunk.size();
+    if (resident_ != nullptr) resident_->SetReadableSize(offset_);
+    digester_.AddBytes(chunk);
+    if (cache_file_) AbandonCacheFileOnError(cache_file_->AppendBytes(chunk));
+    if (cache_file_ && offset_ % kDropIntervalBytes < chunk.size()) cache_file_->DropCachedPages();
+    LOCKSTEP_RETURN_IF_ERROR(ReportChunk(0));
+  }
+}
+
+absl::Status BlobReceiver::ReportChunk(size_t chunk_bytes) {
+  const absl::Status status = request_.on_chunk ? request_.on_chunk(chunk_bytes) : absl::OkStatus();
+  const absl::MutexLock lock(&mutex_);
+  cancellation_.Update(status);
   return cancellation_;
 }
 
 absl::Status BlobReceiver::VerifyDigest() {
-  if (offset_ != output_.size()) {
-    return absl::DataLossError(fmt::format("blob {} is corrupt: it has {} bytes, expected {}",
-                                           request_.blob.digest(), offset_, output_.size()));
-  }
   const std::string digest = digester_.FinishDigest();
   if (digest == request_.blob.digest()) return absl::OkStatus();
   return absl::DataLossError(
@@ -41,6 +137,7 @@ absl::Status BlobReceiver::VerifyDigest() {
 
 void BlobReceiver::DiscardBytes() {
   offset_ = 0;
+  if (resident_ != nullptr) resident_->SetReadableSize(0);
   digester_ = Digester();
   if (!cache_path_) return;
   absl::StatusOr<AtomicFile> file = AtomicFile::Create(*cache_path_);

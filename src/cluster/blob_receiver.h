@@ -3,44 +3,73 @@
 #include <filesystem>
 #include <optional>
 #include <span>
+#include <stop_token>
+#include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "cluster/blob_cache.h"
 #include "common/digest.h"
 #include "common/file.h"
+#include "store/store.h"
 
 namespace lockstep::cluster {
 
-// Copies the consecutive chunks of one blob into memory, and into a cache file as long as the disk
-// accepts them. Not thread-safe.
+// Reads one blob into memory, from one source after another. Stream threads copy its ranges, while
+// the calling thread follows them in order: it computes the digest, writes a cache file as long as
+// the disk accepts it, and lets peers read. Not thread-safe.
 class BlobReceiver {
  public:
-  // `request` and `output` must outlive the receiver.
-  BlobReceiver(const BlobRequest& request, std::span<std::byte> output,
-               std::optional<std::filesystem::path> cache_path);
+  static constexpr uint64_t kRangeBytes = 16 << 20;
 
-  // Fails with DATA_LOSS past the blob's size, or with the error of the request's `on_chunk`.
-  absl::Status ReceiveChunk(std::string_view chunk);
-  // Fails with DATA_LOSS unless the received bytes are the whole requested blob.
-  absl::Status VerifyDigest();
-  // Returns to offset 0.
-  void DiscardBytes();
-  // Requires a successful VerifyDigest.
+  // Has the contract of Store::ReadObject.
+  using RangeReader = std::function<absl::Status(store::ByteRange, const store::ChunkConsumer&)>;
+
+  // The arguments outlive the receiver. `resident` is null, or views `output`.
+  BlobReceiver(const BlobRequest& request, std::span<std::byte> output,
+               std::optional<std::filesystem::path> cache_path, ResidentBlob* resident);
+
+  // Reads from GetOffset() to the end, with up to `stream_count` concurrent calls of `read_range`.
+  // A single stream gets a range without an end. Succeeds if the memory then matches the digest.
+  // After DATA_LOSS the offset is 0, and after any other error the next source can resume.
+  absl::Status ReceiveBlob(const RangeReader& read_range, size_t stream_count);
+  // Requires a successful ReceiveBlob.
   void CommitCacheFile();
 
   uint64_t GetOffset() const { return offset_; }
-  // The error that `on_chunk` returned, if any.
-  const absl::Status& GetCancellation() const { return cancellation_; }
+  // The error that the request's `on_chunk` returned, if any.
+  absl::Status GetCancellation() const;
 
  private:
+  struct Range {
+    // The bytes of the range before this offset are in memory.
+    uint64_t offset = 0;
+    uint64_t end = 0;
+    // Set when its stream has finished with it.
+    std::optional<absl::Status> status;
+  };
+
+  size_t DivideIntoRanges(uint64_t range_bytes);
+  void RunStream(const RangeReader& read_range, const std::stop_token& stop_token);
+  absl::Status CopyRange(const RangeReader& read_range, size_t range_index, Range range,
+                         const std::stop_token& stop_token);
+  absl::Status ConsumeRange(size_t range_index);
+  absl::Status ReportChunk(size_t chunk_bytes);
+  absl::Status VerifyDigest();
+  void DiscardBytes();
   void AbandonCacheFileOnError(const absl::Status& status);
 
   const BlobRequest& request_;
   const std::span<std::byte> output_;
   const std::optional<std::filesystem::path> cache_path_;
+  ResidentBlob* const resident_;
   uint64_t offset_ = 0;
   Digester digester_;
   std::optional<AtomicFile> cache_file_;
-  absl::Status cancellation_;
+
+  mutable absl::Mutex mutex_;
+  std::vector<Range> ranges_ ABSL_GUARDED_BY(mutex_);
+  size_t started_range_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::Status cancellation_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::cluster

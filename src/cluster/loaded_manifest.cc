@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/random/random.h"
+#include "common/memory_headroom.h"
 #include "index/ivf/quantizer.h"
 #include "manifest/manifest.h"
 
@@ -20,6 +21,8 @@ absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
   loaded->schema = manifest::GetSchema(loaded->manifest);
   if (!loaded->manifest.has_quantizer()) return loaded;
 
+  // The blob, its parsed form, and the tables derived from that.
+  LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(4 * loaded->manifest.quantizer().size_bytes()));
   LOCKSTEP_ASSIGN_OR_RETURN(const LoadedBlob quantizer_bytes,
                             cache.LoadBlob({loaded->manifest.quantizer(), peer_addresses}));
   auto quantizer = index::Quantizer::Parse(quantizer_bytes.buffer.GetStringView());
@@ -29,19 +32,11 @@ absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
 }
 
 std::vector<std::string> ChoosePeers(const internal::RoutingTable& table,
-                                     const std::string& own_name,
-                                     const std::string& segment_digest) {
+                                     const std::string& own_name) {
   constexpr size_t kMaxPeerCount = 3;
-  const auto serves_segment = [&](const internal::Assignment& assignment) {
-    return assignment.routable() && assignment.segment_digest() == segment_digest;
-  };
   std::vector<std::string> addresses;
   for (const internal::NodeEntry& node : table.nodes()) {
-    if (node.suspect() || node.name() == own_name) continue;
-    if (segment_digest.empty() ||
-        std::any_of(node.assignments().begin(), node.assignments().end(), serves_segment)) {
-      addresses.push_back(node.grpc_address());
-    }
+    if (!node.suspect() && node.name() != own_name) addresses.push_back(node.grpc_address());
   }
   std::ranges::shuffle(addresses, absl::BitGen());
   addresses.resize(std::min(addresses.size(), kMaxPeerCount));

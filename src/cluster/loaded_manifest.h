@@ -30,9 +30,8 @@ absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
     const std::vector<std::string>& peer_addresses);
 
 // Returns, in random order, the PeerService addresses of up to three live nodes other than
-// `own_name`. If `segment_digest` is not empty, only nodes with a routable replica of it qualify.
+// `own_name`.
 std::vector<std::string> ChoosePeers(const internal::RoutingTable& table,
-                                     const std::string& own_name,
-                                     const std::string& segment_digest = "");
+                                     const std::string& own_name);
 
 }  // namespace lockstep::cluster

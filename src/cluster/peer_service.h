@@ -1,4 +1,4 @@
-// Both ends of PeerService.
+// The server of PeerService, and the client of its GetTable.
 
 #pragma once
 
@@ -34,10 +34,5 @@ class PeerService final : public internal::PeerService::Service {
 // Blocks for at most 1 s.
 absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address,
                                                       const Security& security);
-
-// Passes the blob's bytes from `offset` on to `consume`, whose error ends the call.
-absl::Status ReadPeerBlob(const std::string& peer_address, const Security& security,
-                          const std::string& digest, uint64_t offset,
-                          const std::function<absl::Status(std::string_view)>& consume);
 
 }  // namespace lockstep::cluster

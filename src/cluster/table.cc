@@ -22,6 +22,14 @@ std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingT
   return versions;
 }
 
+Duration GetSpreadPeriod(const internal::RoutingTable& table) {
+  constexpr int kSmallNodeCount = 16;
+  constexpr Duration kPeriodPerNode = std::chrono::milliseconds(10);
+  constexpr Duration kMaxPeriod = std::chrono::seconds(5);
+  return std::clamp(kPeriodPerNode * (table.nodes_size() - kSmallNodeCount), Duration(),
+                    kMaxPeriod);
+}
+
 int FindNodeIndex(const internal::RoutingTable& table, const std::string& name) {
   const auto node = std::find_if(table.nodes().begin(), table.nodes().end(),
                                  [&](const auto& entry) { return entry.name() == name; });

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/time.h"
 #include "lockstep/internal/table.pb.h"
 
 namespace lockstep::cluster {
@@ -20,6 +21,10 @@ bool SupersedesTable(const internal::RoutingTable& candidate,
 // Returns those of active, previous, previous_upsert, next_upsert and next that are set, in that
 // order.
 std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table);
+
+// Returns the period over which the processes of a cluster spread the work that one event causes in
+// all of them and that nothing waits for. It is zero for a small cluster.
+Duration GetSpreadPeriod(const internal::RoutingTable& table);
 
 // Returns null if the table has no node with `name`.
 const internal::NodeEntry* FindNode(const internal::RoutingTable& table, const std::string& name);

@@ -74,10 +74,9 @@ class NodeRole final : public Node {
     manager_.SetTable(table);
   }
 
-  // An empty peer is idle and so fetches at its highest rate, from this node under load. The peer's
-  // purpose is unknown, so it gets the rate of a repair.
+  // An empty peer is idle and so fetches at its highest rate, from this node under load.
   void PaceUpload(size_t chunk_bytes) override {
-    std::this_thread::sleep_for(pacer_.ChargeBytes(chunk_bytes, /*repair=*/true, Clock::now()));
+    std::this_thread::sleep_for(pacer_.ChargeUpload(chunk_bytes, Clock::now()));
   }
 
   std::vector<HttpRoute> ListHttpRoutes() override {

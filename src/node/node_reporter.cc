@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
+#include "absl/random/random.h"
 #include "cluster/keys.h"
 #include "common/metrics.h"
 #include "common/process.h"
 
 namespace lockstep::node {
 namespace {
-
-// Each report is an etcd write, so the resident set size causes one only if it changes this much.
-constexpr double kResidentBytesTolerance = 0.1;
 
 void UpdateGauges(const internal::NodeReport& report) {
   GetGauge("lockstep_node_index_bytes", "Bytes reserved for replicas.").Set(report.index_bytes());
@@ -34,18 +32,14 @@ void UpdateGauges(const internal::NodeReport& report) {
 }  // namespace
 
 NodeReporter::NodeReporter(internal::NodeReport identity, cluster::Member& member)
-    : identity_(std::move(identity)), member_(member) {}
+    : identity_(std::move(identity)),
+      member_(member),
+      throttle_(absl::Uniform(absl::BitGen(), 0.0, 1.0)) {}
 
 void NodeReporter::PublishReport(internal::NodeReport report) {
   report.MergeFrom(identity_);
-  std::string content = report.SerializeAsString();
-  const uint64_t resident_bytes = GetResidentSetBytes();
-  const double resident_ratio = static_cast<double>(resident_bytes) / published_resident_bytes_;
-  if (content == published_content_ && std::abs(resident_ratio - 1) < kResidentBytesTolerance)
-    return;
-  published_content_ = std::move(content);
-  published_resident_bytes_ = resident_bytes;
-  report.set_resident_set_bytes(resident_bytes);
+  report.set_resident_set_bytes(GetResidentSetBytes());
+  if (!throttle_.AdmitReport(report, *member_.GetTable(), Clock::now())) return;
   member_.PublishReport(cluster::kNodeKeyPrefix, report.SerializeAsString());
   UpdateGauges(report);
 }

@@ -1,14 +1,13 @@
 #pragma once
 
-#include <string>
-
 #include "cluster/member.h"
 #include "lockstep/internal/reports.pb.h"
+#include "node/core/report_throttle.h"
 
 namespace lockstep::node {
 
-// Completes the node's reports, mirrors them in the metrics, and publishes those that differ from
-// the last. Not thread-safe.
+// Completes the node's reports, mirrors them in the metrics, and publishes those that the
+// ReportThrottle admits. Not thread-safe.
 class NodeReporter {
  public:
   // `identity` has the fields that never change. `member` outlives the reporter.
@@ -19,9 +18,7 @@ class NodeReporter {
  private:
   const internal::NodeReport identity_;
   cluster::Member& member_;
-  // The last report, without its resident set size.
-  std::string published_content_;
-  uint64_t published_resident_bytes_ = 0;
+  ReportThrottle throttle_;
 };
 
 }  // namespace lockstep::node

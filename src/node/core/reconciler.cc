@@ -6,6 +6,7 @@
 
 #include "cluster/table.h"
 #include "manifest/format_version.h"
+#include "node/core/segment_sources.h"
 
 namespace lockstep::node {
 namespace {
@@ -13,7 +14,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kFirstRetryDelay = 100ms;
-constexpr uint32_t kMaxRetryDoublingCount = 4;
+constexpr Duration kMaxRetryDelay = 1600ms;
+// Each change of the limit is a table write, so a lowered one rises only by this factor or more.
+constexpr double kMinLimitGrowth = 1.05;
 // A shard with this many serving replicas survives the loss of one.
 constexpr size_t kRedundantReplicaCount = 2;
 
@@ -80,8 +83,11 @@ std::string DescribeLoad(const LoadAction& action) {
                      action.shard, action.version_name);
 }
 
-Reconciler::Reconciler(std::string node_name, uint64_t index_memory_limit_bytes)
-    : node_name_(std::move(node_name)), limit_bytes_(index_memory_limit_bytes) {}
+Reconciler::Reconciler(std::string node_name, uint64_t index_memory_limit_bytes,
+                       size_t fetch_concurrency)
+    : node_name_(std::move(node_name)),
+      configured_limit_bytes_(index_memory_limit_bytes),
+      fetch_concurrency_(fetch_concurrency) {}
 
 ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& table, TimePoint now) {
   cluster_id_ = table.cluster_id();
@@ -91,7 +97,20 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   assigned_deltas_ = ListAssignedDeltas(table, *entry);
   ReconcileActions actions;
   actions.unloaded_digests = UnloadUnassigned(*entry);
-  actions.loads = StartLoads(ListCandidates(table, *entry), now);
+  std::vector<LoadAction> candidates = ListCandidates(table, *entry);
+  // Within a version, the segments that this node reads from the store for its peers come first.
+  for (auto first = candidates.begin(); first != candidates.end();) {
+    const auto last = std::find_if(first, candidates.end(), [&](const LoadAction& load) {
+      return load.manifest.digest() != first->manifest.digest();
+    });
+    std::stable_partition(first, last, [&](const LoadAction& load) {
+      const std::string& digest = load.segment.digest();
+      return GetState(digest) > internal::REPLICA_STATE_FETCHING ||
+             ChooseSegmentSources(table, node_name_, digest, load.shard).store_delay == Duration();
+    });
+    first = last;
+  }
+  actions.loads = StartLoads(std::move(candidates), now);
   if (table.has_next()) staged_manifest_digest_ = table.next().manifest().digest();
   for (LoadAction& load : actions.loads) load.repair = load.repair && !IsRestoration(table, load);
   return actions;
@@ -132,7 +151,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
   }
   // Segments that could not be fetched go last, so that they do not starve those in the disk cache.
   std::ranges::stable_partition(candidates, [this](const LoadAction& candidate) {
-    return replicas_[candidate.segment.digest()].transient_error_count == 0;
+    return !replicas_[candidate.segment.digest()].backoff;
   });
   std::vector<LoadAction> loads;
   for (LoadAction& candidate : candidates) {
@@ -140,15 +159,15 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     replica.is_delta = candidate.delta_index.has_value();
     size_t& fetch_count = fetch_counts[replica.is_delta];
     if (replica.reserved_bytes || replica.retry_time > now) continue;
-    if (fetch_count >= kMaxConcurrentFetchCount) continue;
+    if (fetch_count >= fetch_concurrency_) continue;
     const uint64_t size_bytes = candidate.segment.size_bytes();
     replica.state = internal::REPLICA_STATE_FETCHING;
-    if (size_bytes > limit_bytes_ - index_bytes_) {
+    if (index_bytes_ + size_bytes > limit_bytes_) {
       replica.error = fmt::format("waiting for {} bytes under the index memory limit of {} bytes",
                                   size_bytes, limit_bytes_);
       continue;
     }
-    if (replica.transient_error_count == 0) replica.error.clear();
+    if (!replica.backoff) replica.error.clear();
     replica.reserved_bytes = size_bytes;
     index_bytes_ += size_bytes;
     peak_index_bytes_ = std::max(peak_index_bytes_, index_bytes_);
@@ -180,10 +199,28 @@ void Reconciler::ReleaseReplica(const std::string& digest, const absl::Status& c
     replica.retry_time = now + kFailedRetryDelay;
   } else {
     replica.state = internal::REPLICA_STATE_FETCHING;
-    const uint32_t doubling_count =
-        std::min(replica.transient_error_count++, kMaxRetryDoublingCount);
-    replica.retry_time = now + kFirstRetryDelay * (1 << doubling_count);
+    if (!replica.backoff) replica.backoff.emplace(kFirstRetryDelay, kMaxRetryDelay);
+    replica.retry_time = now + replica.backoff->TakeDelay();
   }
+  if (absl::IsResourceExhausted(cause)) {
+    has_failed_allocation_ = true;
+    headroom_time_ = now;
+  }
+}
+
+void Reconciler::SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now) {
+  // A fetch has not written its memory yet, so its bytes are still part of the headroom.
+  uint64_t capacity_bytes = headroom_bytes;
+  for (const auto& [digest, replica] : replicas_) {
+    if (replica.state == internal::REPLICA_STATE_FETCHING) continue;
+    capacity_bytes += replica.reserved_bytes.value_or(0);
+  }
+  if (std::exchange(has_failed_allocation_, false) || capacity_bytes >= configured_limit_bytes_ ||
+      capacity_bytes > kMinLimitGrowth * limit_bytes_) {
+    limit_bytes_ = std::min(capacity_bytes, configured_limit_bytes_);
+  }
+  headroom_time_ =
+      limit_bytes_ < configured_limit_bytes_ ? now + kHeadroomInterval : TimePoint::max();
 }
 
 internal::ReplicaState Reconciler::GetState(const std::string& digest) const {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/backoff.h"
 #include "common/status.h"
 #include "common/time.h"
 #include "lockstep/internal/reports.pb.h"
@@ -46,10 +47,12 @@ struct ReconcileActions {
 // No I/O, no clock. Not thread-safe.
 class Reconciler {
  public:
-  static constexpr size_t kMaxConcurrentFetchCount = 2;
+  static constexpr size_t kDefaultFetchConcurrency = 4;
   static constexpr Duration kFailedRetryDelay = std::chrono::seconds(30);
+  static constexpr Duration kHeadroomInterval = std::chrono::seconds(2);
 
-  Reconciler(std::string node_name, uint64_t index_memory_limit_bytes);
+  Reconciler(std::string node_name, uint64_t index_memory_limit_bytes,
+             size_t fetch_concurrency = kDefaultFetchConcurrency);
 
   // Unloads nothing if `table` has no entry for this node: its assignment is then unknown.
   ReconcileActions ReconcileReplicas(const internal::RoutingTable& table, TimePoint now);
@@ -61,6 +64,12 @@ class Reconciler {
   // it FAILED until its assignment is removed or kFailedRetryDelay passes. Any other error is
   // transient, and the load is repeated with exponential backoff.
   void ReleaseReplica(const std::string& digest, const absl::Status& cause, TimePoint now);
+
+  // After a load ends with RESOURCE_EXHAUSTED, the limit that applies and is reported falls to what
+  // the process can hold, so that the controller plans with it. It rises again with the headroom,
+  // which the caller measures whenever NeedsMemoryHeadroom returns true.
+  bool NeedsMemoryHeadroom(TimePoint now) const { return now >= headroom_time_; }
+  void SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now);
 
   // UNSPECIFIED for an unknown replica.
   internal::ReplicaState GetState(const std::string& digest) const;
@@ -81,7 +90,8 @@ class Reconciler {
     // Set from the load action until ReleaseReplica.
     std::optional<uint64_t> reserved_bytes;
     std::string error;
-    uint32_t transient_error_count = 0;
+    // Set after a transient error.
+    std::optional<Backoff> backoff;
     TimePoint retry_time;
     bool is_delta = false;
   };
@@ -92,7 +102,11 @@ class Reconciler {
   bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
   std::string node_name_;
-  uint64_t limit_bytes_;
+  uint64_t configured_limit_bytes_;
+  size_t fetch_concurrency_;
+  uint64_t limit_bytes_ = configured_limit_bytes_;
+  TimePoint headroom_time_ = TimePoint::max();
+  bool has_failed_allocation_ = false;
   uint64_t index_bytes_ = 0;
   uint64_t peak_index_bytes_ = 0;
   std::string cluster_id_;

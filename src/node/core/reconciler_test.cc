@@ -40,7 +40,7 @@ class ReconcilerTest : public testing::Test {
   }
 
   internal::RoutingTable table_;
-  Reconciler reconciler_{kTestNodeName, 300};
+  Reconciler reconciler_{kTestNodeName, 300, /*fetch_concurrency=*/2};
   TimePoint now_ = TimePoint() + 1h;
   std::vector<std::string> unloaded_digests_;
 };
@@ -107,6 +107,33 @@ TEST_F(ReconcilerTest, TransientErrorsBackOffAndDoNotStarveOtherSegments) {
   EXPECT_THAT(StartLoads(), ElementsAre("a2", "a0"));
   reconciler_.ReleaseReplica("a0", absl::UnavailableError("store down"), now_);
   EXPECT_EQ(reconciler_.GetNextRetryTime(now_), now_ + 200ms);
+}
+
+TEST_F(ReconcilerTest, SegmentsThatNoPeerReadsFromTheStoreComeFirst) {
+  AssignSegments(table_, {"b0", "b1", "b2"});
+  AssignSegments(table_, {"b0", "b1", "b2"}, "peer");
+  EXPECT_THAT(StartLoads(), ElementsAre("b0", "b2"));
+}
+
+TEST_F(ReconcilerTest, FailedAllocationLowersTheLimitUntilMemoryIsFree) {
+  LoadAll({"a0"});
+  AssignSegments(table_, {"a0", "b0"});
+  StartLoads();
+  EXPECT_FALSE(reconciler_.NeedsMemoryHeadroom(now_));
+  reconciler_.ReleaseReplica("b0", absl::ResourceExhaustedError("out of memory"), now_);
+  ASSERT_TRUE(reconciler_.NeedsMemoryHeadroom(now_));
+  reconciler_.SetMemoryHeadroom(40, now_);
+  EXPECT_EQ(GetReport().index_memory_limit_bytes(), 140);
+
+  now_ += Reconciler::kHeadroomInterval;
+  ASSERT_TRUE(reconciler_.NeedsMemoryHeadroom(now_));
+  reconciler_.SetMemoryHeadroom(0, now_);
+  EXPECT_EQ(GetReport().index_memory_limit_bytes(), 140);
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  reconciler_.SetMemoryHeadroom(1000, now_);
+  EXPECT_EQ(GetReport().index_memory_limit_bytes(), 300);
+  EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+  EXPECT_FALSE(reconciler_.NeedsMemoryHeadroom(now_ + 1h));
 }
 
 TEST_F(ReconcilerTest, ContentErrorFailsUntilReassignmentOrRetry) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "common/memory_headroom.h"
 #include "common/process.h"
 
 namespace lockstep::node {
@@ -13,6 +14,12 @@ PagePool::PagePool(uint64_t release_bytes_per_second)
           std::bind_front(&PagePool::RunReleaseThread, this, release_bytes_per_second)) {}
 
 absl::StatusOr<PageBuffer> PagePool::AllocateBuffer(size_t size_bytes) {
+  if (!CheckMemoryHeadroom(size_bytes).ok()) {
+    // Spare pages count against a resource limit.
+    while (!TakePage().GetBytes().empty()) {
+    }
+    LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(size_bytes));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(size_bytes));
   for (size_t offset = 0; offset < size_bytes; offset += kHugePageBytes) {
     PageBuffer page = TakePage();

@@ -22,7 +22,8 @@ class PagePool {
  public:
   explicit PagePool(uint64_t release_bytes_per_second);
 
-  // The content is unspecified, and may change until it is overwritten.
+  // The content is unspecified, and may change until it is overwritten. Fails like
+  // CheckMemoryHeadroom.
   absl::StatusOr<PageBuffer> AllocateBuffer(size_t size_bytes);
   // The kernel may reclaim the memory at once if it needs it.
   void RecycleBuffer(PageBuffer buffer);

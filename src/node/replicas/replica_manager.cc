@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
+#include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
 
@@ -133,6 +134,9 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
   ended_threads.swap(ended_threads_);
 
   const TimePoint now = Clock::now();
+  if (reconciler_.NeedsMemoryHeadroom(now)) {
+    reconciler_.SetMemoryHeadroom(MeasureMemoryHeadroom(), now);
+  }
   ReconcileActions actions = reconciler_.ReconcileReplicas(*table_, now);
   for (const std::string& digest : actions.unloaded_digests) {
     warm_replicas_.erase(digest);
@@ -141,8 +145,13 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
     }
   }
   for (const LoadAction& action : actions.loads) {
-    staging_threads_[action.segment.digest()] =
-        std::jthread(std::bind_front(&ReplicaManager::RunStagingThread, this, action));
+    const std::string& digest = action.segment.digest();
+    try {
+      staging_threads_[digest] =
+          std::jthread(std::bind_front(&ReplicaManager::RunStagingThread, this, action));
+    } catch (const std::system_error& error) {
+      reconciler_.ReleaseReplica(digest, absl::ResourceExhaustedError(error.what()), now);
+    }
   }
   const auto versions = versions_.RetainVersions(*table_, now);
   const auto catalog = std::make_shared<const Catalog>(
@@ -215,6 +224,7 @@ std::shared_ptr<const Replica> ReplicaManager::ShareReplica(const std::string& d
       replica, [this, digest, owned = std::move(owned)](const Replica*) mutable {
         boost::asio::post(unmapper_, [this, digest, owned = std::move(owned)]() mutable {
           owned->segment.reset();
+          owned->offer.reset();
           page_pool_.RecycleBuffer(std::move(owned->buffer));
           ApplyChange([&] { reconciler_.ReleaseReplica(digest, absl::OkStatus(), Clock::now()); });
         });

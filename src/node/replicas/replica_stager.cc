@@ -2,10 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <system_error>
+
+#include "absl/random/random.h"
+#include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "common/units.h"
 #include "manifest/delta.h"
+#include "node/core/segment_sources.h"
 #include "node/replicas/replica_probe.h"
 
 namespace lockstep::node {
@@ -13,6 +19,9 @@ namespace {
 
 // Bounds the CPU time that a replica uses while it stays cold on an idle node.
 constexpr Duration kColdRoundPause = std::chrono::milliseconds(20);
+// Memory is used as it is written, so other loads and processes can take the headroom during a
+// fetch.
+constexpr uint64_t kHeadroomCheckIntervalBytes = 8 << 20;
 
 void CountGateOutcome(const std::string& outcome) {
   GetCounter("lockstep_node_warm_gate_total", "Replicas that left the warm gate, by outcome.",
@@ -49,12 +58,17 @@ class ReplicaStager {
         blob->size_bytes() != action_.segment.size_bytes()) {
       return absl::DataLossError("the routing table and the manifest name different segments");
     }
+    SegmentSources sources =
+        ChooseSegmentSources(*environment_.get_table(), environment_.node_name,
+                             GetAssignedDigest(version), action_.shard, absl::BitGen()());
     return environment_.blob_cache.LoadBlob(
         {.blob = *blob,
-         .peer_addresses = cluster::ChoosePeers(*environment_.get_table(), environment_.node_name,
-                                                GetAssignedDigest(version)),
+         .peer_addresses = std::move(sources.peer_addresses),
          .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); },
-         .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool)});
+         .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool),
+         .release_buffer = std::bind_front(&PagePool::RecycleBuffer, &environment_.page_pool),
+         .store_delay = sources.store_delay,
+         .offers_memory = true});
   }
 
   // Runs the canary and the warm gate, and measures the replica's cost.
@@ -87,10 +101,15 @@ class ReplicaStager {
                                         : absl::CancelledError("the load was cancelled");
   }
 
+  // Called by every thread of the fetch, each of which ends with the load.
   absl::Status PaceChunk(size_t chunk_bytes) {
+    if ((fetched_bytes_ += chunk_bytes) % kHeadroomCheckIntervalBytes < chunk_bytes) {
+      LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(chunk_bytes));
+    }
+    thread_local Duration charged_cpu_time{};
     const TimePoint now = Clock::now();
     const Duration cpu_time = GetThreadCpuTime();
-    const Duration uncharged_cpu_time = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
+    const Duration uncharged_cpu_time = cpu_time - std::exchange(charged_cpu_time, cpu_time);
     StagingPacer& pacer = environment_.pacer;
     return PauseThread(std::max(pacer.ChargeBytes(chunk_bytes, action_.repair, now),
                                 pacer.ChargeLoadCpuTime(uncharged_cpu_time, action_.repair, now)));
@@ -142,15 +161,13 @@ class ReplicaStager {
   const LoadAction& action_;
   const std::stop_token stop_token_;
   bool has_idle_priority_ = false;
-  Duration charged_cpu_time_ = GetThreadCpuTime();
+  std::atomic<uint64_t> fetched_bytes_ = 0;
 };
 
-}  // namespace
-
-absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
-                                                           const LoadAction& action,
-                                                           const StagingEvents& events,
-                                                           const std::stop_token& stop_token) {
+absl::StatusOr<std::unique_ptr<OwnedReplica>> RunStagingSteps(const ReplicaEnvironment& environment,
+                                                              const LoadAction& action,
+                                                              const StagingEvents& events,
+                                                              const std::stop_token& stop_token) {
   ReplicaStager stager(environment, action, stop_token);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto version, environment.versions.LoadVersion(
                                                     action.manifest, *environment.get_table()));
@@ -160,6 +177,7 @@ absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironm
   events.on_loading(blob.fetched);
   auto owned = std::make_unique<OwnedReplica>();
   owned->buffer = std::move(blob.buffer);
+  owned->offer = std::move(blob.offer);
   manifest::ParsedDelta content{.segment_bytes = owned->buffer.GetBytes()};
   if (action.delta_index) {
     LOCKSTEP_ASSIGN_OR_RETURN(content, manifest::ParseDelta(owned->buffer.GetBytes()));
@@ -179,6 +197,21 @@ absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironm
   LOCKSTEP_RETURN_IF_ERROR(
       stager.AdmitReplica(*version, owned->replica, content.trailer.answers(), events));
   return owned;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
+                                                           const LoadAction& action,
+                                                           const StagingEvents& events,
+                                                           const std::stop_token& stop_token) {
+  try {
+    return RunStagingSteps(environment, action, events, stop_token);
+  } catch (const std::bad_alloc&) {
+    return absl::ResourceExhaustedError("out of memory: an allocation failed");
+  } catch (const std::system_error& error) {
+    return absl::ResourceExhaustedError(fmt::format("cannot start a thread: {}", error.what()));
+  }
 }
 
 }  // namespace lockstep::node

@@ -47,12 +47,13 @@ struct StagingEvents {
 // A replica with the memory that it views.
 struct OwnedReplica {
   PageBuffer buffer;
+  std::unique_ptr<cluster::BlobOffer> offer;
   std::unique_ptr<const index::Segment> segment;
   Replica replica;
 };
 
 // Blocks until the replica may serve, or until `stop_token` cancels the load. DATA_LOSS means that
-// the content is at fault.
+// the content is at fault, and RESOURCE_EXHAUSTED that the process is out of memory.
 absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
                                                            const LoadAction& action,
                                                            const StagingEvents& events,

@@ -27,10 +27,11 @@ constexpr Duration kStarvationHoldTime = std::chrono::minutes(1);
 constexpr Duration kStartInterval = std::chrono::milliseconds(100);
 constexpr Duration kMaxStartDelay = std::chrono::seconds(15);
 
-// Returns the time until the work that occupies the budget for `duration` is paid for.
-Duration ExtendPaidTime(TimePoint& paid_until, Duration duration, TimePoint now) {
-  paid_until = std::max(paid_until, now - kBurstDuration) + duration;
-  return std::max(Duration(), paid_until - now);
+// Takes the tokens that a bucket gains in `duration`, and returns how long it then stays in
+// deficit.
+Duration TakeTokens(TimePoint& refill_time, Duration duration, TimePoint now) {
+  refill_time = std::max(refill_time, now - kBurstDuration) + duration;
+  return std::max(Duration(), refill_time - now);
 }
 
 }  // namespace
@@ -42,12 +43,12 @@ StagingPacer::StagingPacer(double bytes_per_second, double cpu_share, uint32_t t
       rate_(kIdleRateFactor * bytes_per_second) {}
 
 void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   const QueryTotals previous = std::exchange(totals_, totals);
   const double interval_seconds = ToSeconds(now - std::exchange(observation_time_, now));
   const bool staging =
       std::exchange(charged_since_observation_, false) ||
-      std::max({loads_paid_until_, warm_up_paid_until_, load_cpu_time_paid_until_}) > now;
+      std::max({load_refill_time_, warm_up_refill_time_, load_cpu_refill_time_}) > now;
   const double latency_sum = ToSeconds(totals.latency_sum - previous.latency_sum);
   has_queries_ = totals.answered_count > previous.answered_count;
   bool latency_raised = false;
@@ -66,49 +67,53 @@ void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
 }
 
 Duration StagingPacer::ChargeBytes(double byte_count, bool repair, TimePoint now) {
-  return ChargeBudget(loads_paid_until_, byte_count, repair, now);
+  return ChargeBucket(&StagingPacer::load_refill_time_, byte_count, repair, now);
+}
+
+Duration StagingPacer::ChargeUpload(double byte_count, TimePoint now) {
+  return ChargeBucket(&StagingPacer::upload_refill_time_, byte_count, /*repair=*/true, now);
 }
 
 Duration StagingPacer::ChargeWarmUp(Duration cpu_time, bool repair, TimePoint now) {
-  return ChargeBudget(warm_up_paid_until_, ToSeconds(cpu_time) * kLoadBytesPerCpuSecond, repair,
-                      now);
+  return ChargeBucket(&StagingPacer::warm_up_refill_time_,
+                      ToSeconds(cpu_time) * kLoadBytesPerCpuSecond, repair, now);
 }
 
 Duration StagingPacer::ChargeLoadCpuTime(Duration cpu_time, bool repair, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (repair || idle_) return {};
-  return ExtendPaidTime(load_cpu_time_paid_until_,
-                        FromSeconds(ToSeconds(cpu_time) / (cpu_share_ * thread_count_)), now);
+  return TakeTokens(load_cpu_refill_time_,
+                    FromSeconds(ToSeconds(cpu_time) / (cpu_share_ * thread_count_)), now);
 }
 
-Duration StagingPacer::ChargeBudget(TimePoint& paid_until, double byte_count, bool repair,
-                                    TimePoint now) {
-  const std::lock_guard lock(mutex_);
+Duration StagingPacer::ChargeBucket(TimePoint StagingPacer::* refill_time, double byte_count,
+                                    bool repair, TimePoint now) {
+  const absl::MutexLock lock(&mutex_);
   const double rate = repair ? std::max(rate_, configured_rate_) : rate_;
   charged_since_observation_ = true;
-  return ExtendPaidTime(paid_until, FromSeconds(byte_count / rate), now);
+  return TakeTokens(this->*refill_time, FromSeconds(byte_count / rate), now);
 }
 
 Duration StagingPacer::GetStartDelay(size_t node_index, size_t node_count) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (!has_queries_) return {};
   return std::min<Duration>(kStartInterval, kMaxStartDelay / node_count) * node_index;
 }
 
 bool StagingPacer::ShouldUseIdlePriority(bool repair, TimePoint now) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return !repair && has_queries_ && now >= starvation_end_;
 }
 
 bool StagingPacer::DetectStarvation(Duration cpu_time, Duration run_queue_time, TimePoint now) {
   if (run_queue_time <= kStarvationTime + kStarvationRatio * cpu_time) return false;
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   starvation_end_ = now + kStarvationHoldTime;
   return true;
 }
 
 double StagingPacer::GetBytesPerSecond() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return rate_;
 }
 

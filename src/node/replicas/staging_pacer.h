@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 
+#include "absl/synchronization/mutex.h"
 #include "common/time.h"
 #include "node/serving/query_statistics.h"
 
@@ -29,9 +29,11 @@ class StagingPacer {
   void ObserveQueries(const QueryTotals& totals, TimePoint now);
 
   // All account for work that was just done, and return how long its thread must now sleep.
-  // Warm-up has a budget of its own, so that replicas that stay cold do not starve the fetches: the
-  // CPU time that a load at the current rate would take.
+  // Warm-up has a token bucket of its own, so that replicas that stay cold do not starve the
+  // fetches: the CPU time that a load at the current rate would take. So have uploads to peers,
+  // which get the rate of a repair.
   Duration ChargeBytes(double byte_count, bool repair, TimePoint now);
+  Duration ChargeUpload(double byte_count, TimePoint now);
   Duration ChargeWarmUp(Duration cpu_time, bool repair, TimePoint now);
   Duration ChargeLoadCpuTime(Duration cpu_time, bool repair, TimePoint now);
 
@@ -48,26 +50,28 @@ class StagingPacer {
   double GetBytesPerSecond() const;
 
  private:
-  Duration ChargeBudget(TimePoint& paid_until, double byte_count, bool repair, TimePoint now);
+  Duration ChargeBucket(TimePoint StagingPacer::* refill_time, double byte_count, bool repair,
+                        TimePoint now);
 
   const double configured_rate_;
   const double cpu_share_;
   const uint32_t thread_count_;
 
-  mutable std::mutex mutex_;
-  double rate_;
-  bool idle_ = true;
-  bool has_queries_ = false;
-  // The times at which all work so far would have finished at the permitted rate.
-  TimePoint loads_paid_until_;
-  TimePoint warm_up_paid_until_;
-  TimePoint load_cpu_time_paid_until_;
-  TimePoint starvation_end_;
-  bool charged_since_observation_ = false;
-  QueryTotals totals_;
-  TimePoint observation_time_;
+  mutable absl::Mutex mutex_;
+  double rate_ ABSL_GUARDED_BY(mutex_);
+  bool idle_ ABSL_GUARDED_BY(mutex_) = true;
+  bool has_queries_ ABSL_GUARDED_BY(mutex_) = false;
+  // When each token bucket is out of deficit.
+  TimePoint upload_refill_time_ ABSL_GUARDED_BY(mutex_);
+  TimePoint load_refill_time_ ABSL_GUARDED_BY(mutex_);
+  TimePoint warm_up_refill_time_ ABSL_GUARDED_BY(mutex_);
+  TimePoint load_cpu_refill_time_ ABSL_GUARDED_BY(mutex_);
+  TimePoint starvation_end_ ABSL_GUARDED_BY(mutex_);
+  bool charged_since_observation_ ABSL_GUARDED_BY(mutex_) = false;
+  QueryTotals totals_ ABSL_GUARDED_BY(mutex_);
+  TimePoint observation_time_ ABSL_GUARDED_BY(mutex_);
   // 0 until sub-queries have been observed.
-  double baseline_seconds_ = 0;
+  double baseline_seconds_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace lockstep::node

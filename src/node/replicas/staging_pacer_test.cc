@@ -39,8 +39,9 @@ TEST_F(StagingPacerTest, ThreadsShareOneRate) {
   EXPECT_EQ(pacer_.ChargeBytes(kRate, false, now_), 1980ms);
 }
 
-TEST_F(StagingPacerTest, WarmUpDoesNotDelayLoads) {
+TEST_F(StagingPacerTest, WarmUpAndUploadsDoNotDelayLoads) {
   RunTicks(4, 1ms, false);
+  EXPECT_EQ(pacer_.ChargeUpload(kRate, now_), 980ms);
   EXPECT_EQ(pacer_.ChargeWarmUp(1s, false, now_), 1000s - 20ms);
   EXPECT_EQ(pacer_.ChargeBytes(kRate, false, now_), 980ms);
 }

@@ -1,0 +1,68 @@
+#include "node/core/report_throttle.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/table.h"
+
+namespace lockstep::node {
+namespace {
+
+// A smaller relative change of the resident set size is not worth an etcd write.
+constexpr double kResidentBytesTolerance = 0.1;
+
+// Returns the lowest table number in a report that the controller accepts for all of its replicas.
+uint64_t GetRequiredTableNumber(const internal::RoutingTable& table, const std::string& node_name) {
+  uint64_t number = table.controller().adoption_table_number();
+  if (const internal::NodeEntry* entry = cluster::FindNode(table, node_name)) {
+    for (const internal::Assignment& assignment : entry->assignments()) {
+      number = std::max(number, assignment.table_number());
+    }
+  }
+  return number;
+}
+
+}  // namespace
+
+bool ReportThrottle::AdmitReport(const internal::NodeReport& report,
+                                 const internal::RoutingTable& table, TimePoint now) {
+  internal::NodeReport rounded = report;
+  const double resident_ratio =
+      static_cast<double>(report.resident_set_bytes()) / (published_.resident_set_bytes() + 1);
+  if (std::abs(resident_ratio - 1) < kResidentBytesTolerance) {
+    rounded.set_resident_set_bytes(published_.resident_set_bytes());
+  }
+  if (rounded.SerializeAsString() == published_.SerializeAsString()) {
+    change_time_.reset();
+    return false;
+  }
+  if (!change_time_) change_time_ = now;
+  if (now - *change_time_ < phase_ * cluster::GetSpreadPeriod(table) && !IsUrgent(report, table)) {
+    return false;
+  }
+  published_ = report;
+  change_time_.reset();
+  return true;
+}
+
+bool ReportThrottle::IsUrgent(internal::NodeReport report,
+                              const internal::RoutingTable& table) const {
+  if (published_.table_number() < GetRequiredTableNumber(table, report.name())) return true;
+  report.set_table_number(published_.table_number());
+  report.set_resident_set_bytes(published_.resident_set_bytes());
+  // An idle time that is too low only delays a retirement, but one that is too high permits it.
+  for (internal::ManifestReport& manifest : *report.mutable_manifests()) {
+    const auto published = std::ranges::find(published_.manifests(), manifest.manifest_digest(),
+                                             &internal::ManifestReport::manifest_digest);
+    if (published == published_.manifests().end()) return true;
+    manifest.set_idle_seconds(std::min(manifest.idle_seconds(), published->idle_seconds()));
+  }
+  // An activation reorders the manifests.
+  internal::NodeReport published = published_;
+  for (auto* manifests : {report.mutable_manifests(), published.mutable_manifests()}) {
+    std::ranges::sort(*manifests, {}, &internal::ManifestReport::manifest_digest);
+  }
+  return report.SerializeAsString() != published.SerializeAsString();
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,52 @@
+#include "node/core/segment_sources.h"
+
+#include <algorithm>
+
+namespace lockstep::node {
+namespace {
+
+// Of each kind.
+constexpr size_t kMaxPeerCount = 3;
+// Longer than the usual difference between the times at which two nodes start one load.
+constexpr Duration kDelayPerTurn = std::chrono::milliseconds(500);
+
+void RotateNodes(std::vector<const internal::NodeEntry*>& nodes, uint64_t distance) {
+  if (!nodes.empty()) std::ranges::rotate(nodes, nodes.begin() + (distance % nodes.size()));
+}
+
+}  // namespace
+
+SegmentSources ChooseSegmentSources(const internal::RoutingTable& table,
+                                    const std::string& node_name, const std::string& segment_digest,
+                                    uint32_t shard, uint64_t seed) {
+  std::vector<const internal::NodeEntry*> serving;
+  std::vector<const internal::NodeEntry*> loading;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    const auto assignment = std::ranges::find(node.assignments(), segment_digest,
+                                              &internal::Assignment::segment_digest);
+    if (assignment == node.assignments().end() || assignment->draining()) continue;
+    if (node.name() == node_name) {
+      loading.push_back(&node);
+    } else if (!node.suspect()) {
+      (assignment->routable() ? serving : loading).push_back(&node);
+    }
+  }
+  RotateNodes(serving, seed);
+  RotateNodes(loading, shard);
+
+  SegmentSources sources;
+  if (const auto own = std::ranges::find(loading, node_name, &internal::NodeEntry::name);
+      own != loading.end()) {
+    const size_t turn = std::min<size_t>(own - loading.begin(), kMaxPeerCount);
+    if (serving.empty()) sources.store_delay = turn * kDelayPerTurn;
+    loading.erase(own);
+  }
+  for (const auto* nodes : {&serving, &loading}) {
+    for (size_t index = 0; index < std::min(nodes->size(), kMaxPeerCount); ++index) {
+      sources.peer_addresses.push_back((*nodes)[index]->grpc_address());
+    }
+  }
+  return sources;
+}
+
+}  // namespace lockstep::node
