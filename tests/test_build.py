@@ -180,7 +180,7 @@ def test_truncated_file_names_the_row(store, tmp_path):
         {"base": "v0", "refresh_shards": "0"},
         {"refresh_shards": "0"},
         {"shards": 0},
-        {"shards": 1501},
+        {"shards": 4097},
         {"metric": "hamming"},
         {"space": None},
         {"step": "shards"},

@@ -42,11 +42,14 @@ def test_rollout_waits_while_nodes_cannot_allocate(store, start_cluster):
             limit_data_bytes(node, 200 << 20)
         cluster.start_command("rollout", "v2")
         status = cluster.wait_for_status(
-            lambda status: "of index memory" in (status["rollout"] or {}).get("waiting_for", ""), "a shortfall"
+            lambda status: "of index memory" in (status["rollout"] or {}).get("waiting_for", ""),
+            "a shortfall",
         )
         assert status["active"]["min_serving_replica_count"] >= 2
         load.wait_for_queries()
         for node in cluster.nodes:
             resource.prlimit(node.pid, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
-        cluster.wait_for_status(lambda status: status["active"]["version"] == "v2", "the activation")
+        cluster.wait_for_status(
+            lambda status: status["active"]["version"] == "v2", "the activation"
+        )
     assert "v1" in load.check_answers()

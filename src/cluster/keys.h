@@ -5,10 +5,12 @@
 namespace lockstep::cluster {
 
 inline constexpr const char* kKeyPrefix = "/lockstep/";
-// The serialized RoutingTable.
+// The RoutingTable, as in table_codec.h.
 inline constexpr const char* kTableKey = "/lockstep/table";
 // The elected controller, under its lease.
 inline constexpr const char* kLeaderKey = "/lockstep/leader";
+// The compressed copy of the table. One watch of the prefix kLeaderKey follows both keys.
+inline constexpr const char* kTableCopyKey = "/lockstep/leader-table";
 // Followed by a process name: its serialized NodeReport or RouterReport, under its lease.
 inline constexpr const char* kNodeKeyPrefix = "/lockstep/nodes/";
 inline constexpr const char* kRouterKeyPrefix = "/lockstep/routers/";

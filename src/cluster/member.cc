@@ -3,14 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <mutex>
 
+#include "absl/random/random.h"
+#include "absl/synchronization/mutex.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/keys.h"
 #include "cluster/latest_value_worker.h"
 #include "cluster/peer_service.h"
 #include "cluster/report_publisher.h"
+#include "cluster/table_codec.h"
 #include "cluster/table_file.h"
+#include "cluster/table_watcher.h"
 #include "common/metrics.h"
 #include "common/process.h"
 
@@ -33,7 +36,9 @@ class EtcdMember final : public Member {
       : options_(std::move(options)),
         etcd_(options_.server.etcd_endpoints, options_.server.security, GetEtcdPriority(options_)),
         saver_([this](const TablePointer& table, const std::stop_token& stop_token) {
-          SaveIfNewer(table);
+          const double phase = absl::Uniform(absl::BitGen(), 0.0, 1.0);
+          SleepFor(FromSeconds(phase * ToSeconds(GetSpreadPeriod(*table))), stop_token);
+          SaveIfNewer(GetTable());
           SleepFor(kSaveInterval, stop_token);
         }),
         peer_fetcher_([this](const std::string& address, const std::stop_token& stop_token) {
@@ -42,11 +47,20 @@ class EtcdMember final : public Member {
         }),
         publisher_(etcd_, std::bind_front(&EtcdMember::PrepareRegistration, this)) {
     AdoptInitialTable();
-    watcher_ = std::jthread([this](const std::stop_token& stop_token) { WatchTable(stop_token); });
+    watcher_ = std::jthread([this](const std::stop_token& stop_token) {
+      WatchTable(etcd_,
+                 {.on_value = [this](const std::string& value) { AdoptValue(value); },
+                  .on_listing =
+                      [this] {
+                        has_read_etcd_ = true;
+                        publisher_.RepublishReports();
+                      }},
+                 stop_token);
+    });
   }
 
   TablePointer GetTable() const override {
-    const std::scoped_lock lock(table_mutex_);
+    const absl::MutexLock lock(&table_mutex_);
     return table_;
   }
 
@@ -78,17 +92,6 @@ class EtcdMember final : public Member {
     AdoptTable(std::move(table));
   }
 
-  void WatchTable(const std::stop_token& stop_token) {
-    SetThreadName("table-watch");
-    etcd_.WatchPrefix(
-        kTableKey, stop_token,
-        [this](const EtcdListing& listing) {
-          AdoptListing(listing);
-          publisher_.RepublishReports();
-        },
-        [this](const EtcdEntry& entry) { AdoptTable(ParseEntry(entry)); });
-  }
-
   // A router's key appears only while etcd's table is still the one that the router has loaded, so
   // an activation either precedes the registration and is loaded, or sees the router.
   absl::StatusOr<std::vector<EtcdCondition>> PrepareRegistration(const std::string& key) {
@@ -108,11 +111,14 @@ class EtcdMember final : public Member {
     }
   }
 
-  // Returns an empty table, which supersedes none, for a deleted, foreign or malformed entry.
+  // Returns an empty table, which supersedes none, for a foreign or malformed entry.
   static internal::RoutingTable ParseEntry(const EtcdEntry& entry) {
-    internal::RoutingTable table;
-    if (entry.key != kTableKey || !table.ParseFromString(entry.value)) table.Clear();
-    return table;
+    if (entry.key != kTableKey) return {};
+    return DecodeTable(entry.value).value_or(internal::RoutingTable());
+  }
+
+  void AdoptValue(const std::string& value) {
+    if (auto table = DecodeTable(value)) AdoptTable(*std::move(table));
   }
 
   void AdoptListing(const EtcdListing& listing) {
@@ -121,28 +127,27 @@ class EtcdMember final : public Member {
   }
 
   bool AdoptTable(internal::RoutingTable candidate) {
-    const std::scoped_lock adoption_lock(adoption_mutex_);
+    const absl::MutexLock adoption_lock(&adoption_mutex_);
     const TablePointer current = GetTable();
     if (!SupersedesTable(candidate, *current)) return false;
     const auto table = std::make_shared<const internal::RoutingTable>(std::move(candidate));
     // An epoch or a blocklist reaches the disk before it is used, so that a restart cannot undo it.
-    if (table->epoch() != current->epoch() ||
-        table->blocklist().digest() != current->blocklist().digest()) {
-      SaveIfNewer(table);
-    } else {
-      saver_.SubmitValue(table);
-    }
+    const bool saves_first = table->epoch() != current->epoch() ||
+                             table->blocklist().digest() != current->blocklist().digest();
+    if (saves_first) SaveIfNewer(table);
     {
-      const std::scoped_lock lock(table_mutex_);
+      const absl::MutexLock lock(&table_mutex_);
       table_ = table;
     }
+    if (!saves_first) saver_.SubmitValue(table);
+    etcd_.SetSpreadPeriod(GetSpreadPeriod(*table));
     options_.on_table(table);
     return true;
   }
 
   // A failed save is not fatal: the table can be read again from etcd or a peer.
   void SaveIfNewer(const TablePointer& table) {
-    const std::scoped_lock lock(save_mutex_);
+    const absl::MutexLock lock(&save_mutex_);
     if (!SupersedesTable(*table, *saved_table_)) return;
     saved_table_ = table;
     if (const absl::Status status = SaveTable(options_.server.data_directory, *table);
@@ -157,11 +162,13 @@ class EtcdMember final : public Member {
   std::atomic<bool> has_read_etcd_ = false;
 
   // Orders the calls of `on_table`.
-  std::mutex adoption_mutex_;
-  mutable std::mutex table_mutex_;
-  TablePointer table_ = std::make_shared<const internal::RoutingTable>();
-  std::mutex save_mutex_;
-  TablePointer saved_table_ = table_;
+  absl::Mutex adoption_mutex_;
+  mutable absl::Mutex table_mutex_;
+  TablePointer table_ ABSL_GUARDED_BY(table_mutex_) =
+      std::make_shared<const internal::RoutingTable>();
+  absl::Mutex save_mutex_;
+  TablePointer saved_table_ ABSL_GUARDED_BY(save_mutex_) =
+      std::make_shared<const internal::RoutingTable>();
 
   // Each thread uses only the members declared before it.
   LatestValueWorker<TablePointer> saver_;

@@ -7,6 +7,7 @@
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/keys.h"
 #include "cluster/peer_service.h"
+#include "cluster/table_codec.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
 #include "net/grpc.h"
@@ -185,6 +186,34 @@ TEST_F(MemberTest, KeepsItsEpochWhenEtcdReturnsEmpty) {
   EXPECT_EQ(delivered_epoch_, 5U);
   WriteTable(6);
   EXPECT_TRUE(WaitForEpoch(6));
+}
+
+TEST_F(MemberTest, FollowsTheCopyOnlyWhileTheLeaderWritesIt) {
+  const auto write_copy = [&](uint64_t epoch, bool with_leader_key) {
+    std::vector<EtcdEntry> entries = {{kTableCopyKey, EncodeTable(MakeTable(epoch)).copy}};
+    if (with_leader_key) entries.push_back({kLeaderKey, "new"});
+    ASSERT_OK(etcd_.PutAllIf({}, entries));
+  };
+  write_copy(1, true);
+  const std::unique_ptr<Member> member = StartRouter();
+  ASSERT_TRUE(WaitForEpoch(1));
+  // The higher epoch of the table key would supersede the copy's.
+  WriteTable(4);
+  write_copy(2, false);
+  ASSERT_TRUE(WaitForEpoch(2));
+  write_copy(3, false);
+  ASSERT_TRUE(WaitForEpoch(3));
+
+  ASSERT_OK(etcd_.PutIf({}, {kLeaderKey, "of release 0.1.0"}));
+  EXPECT_TRUE(WaitForEpoch(4));
+  WriteTable(5);
+  EXPECT_TRUE(WaitForEpoch(5));
+  write_copy(6, true);
+  EXPECT_TRUE(WaitForEpoch(6));
+
+  ASSERT_OK(etcd_.PutIf({}, {kTableCopyKey, ""}));
+  WriteTable(7);
+  EXPECT_TRUE(WaitForEpoch(7));
 }
 
 TEST_F(MemberTest, CatchesUpFromAPeerWhileEtcdIsPaused) {

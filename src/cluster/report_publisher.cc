@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 // Outlasts a renewal that times out on one etcd member and succeeds on the next.
 constexpr std::chrono::seconds kLeaseTimeToLive = 4s;
 constexpr Duration kRenewalInterval = 1s;
-constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
@@ -40,12 +39,17 @@ void ReportPublisher::RepublishReports() {
 void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
   SetThreadName("report");
   TimePoint renewal_time = Clock::now();
-  while (!stop_token.stop_requested()) {
-    std::unique_lock lock(mutex_);
-    changed_.wait_until(lock, stop_token, renewal_time,
-                        [this] { return !unwritten_reports_.empty(); });
-    const std::map<std::string, std::string> reports = std::exchange(unwritten_reports_, {});
-    lock.unlock();
+  // Writes wait after a failure, but renewals do not: they are cheaper than a new registration.
+  TimePoint write_time;
+  Backoff backoff = EtcdClient::MakeBackoff();
+  while (SleepFor(std::min(write_time, renewal_time) - Clock::now(), stop_token)) {
+    std::map<std::string, std::string> reports;
+    if (Clock::now() >= write_time) {
+      std::unique_lock lock(mutex_);
+      changed_.wait_until(lock, stop_token, renewal_time,
+                          [this] { return !unwritten_reports_.empty(); });
+      reports.swap(unwritten_reports_);
+    }
     if (stop_token.stop_requested()) break;
 
     absl::Status status;
@@ -56,7 +60,8 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
     for (const auto& [key, report] : reports) {
       if (status.ok()) status = WriteReport(key, report);
     }
-    if (status.ok()) continue;
+    if (status.ok() && !reports.empty()) backoff.Reset();
+    if (status.ok() || (reports.empty() && !absl::IsNotFound(status))) continue;
 
     if (absl::IsNotFound(status)) {
       spdlog::warn("the etcd lease has expired or was revoked");
@@ -65,7 +70,9 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
     }
     key_revisions_.clear();
     RepublishReports();
-    if (!absl::IsFailedPrecondition(status)) SleepFor(kRetryDelay, stop_token);
+    if (!absl::IsFailedPrecondition(status)) {
+      write_time = Clock::now() + etcd_.ChooseRetryDelay(backoff);
+    }
   }
   // An unrevoked lease expires by itself.
   if (lease_id_ != 0) etcd_.RevokeLease(lease_id_).IgnoreError();

@@ -13,6 +13,9 @@ namespace {
 
 namespace protobuf = google::protobuf;
 
+// More shards need a compressed routing table.
+constexpr int kMaxFirstFormatShardCount = 1500;
+
 // Returns the schema of the first format: its messages, each with the fields that it had then.
 protobuf::FileDescriptorProto DescribeFirstFormat() {
   protobuf::FileDescriptorProto file;
@@ -35,7 +38,9 @@ protobuf::FileDescriptorProto DescribeFirstFormat() {
 }  // namespace
 
 std::optional<std::string> SerializeInFirstFormat(const internal::Manifest& manifest) {
-  if (manifest.format_version() > kFirstFormatVersion) return std::nullopt;
+  if (manifest.format_version() > kFirstFormatVersion ||
+      manifest.segments_size() > kMaxFirstFormatShardCount)
+    return std::nullopt;
   protobuf::DescriptorPool pool;
   protobuf::DynamicMessageFactory factory;
   const protobuf::Descriptor* descriptor = pool.BuildFile(DescribeFirstFormat())->message_type(0);

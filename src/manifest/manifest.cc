@@ -9,9 +9,6 @@
 namespace lockstep::manifest {
 namespace {
 
-// The limit of the format, which stored versions may have reached.
-constexpr uint32_t kMaxStoredShardCount = 4096;
-
 constexpr uint64_t kMaxBlobBytes = uint64_t{1} << 40;
 
 absl::Status ValidateBlob(std::string_view field, const internal::BlobReference& blob) {
@@ -101,7 +98,7 @@ absl::Status ValidateManifestHeader(const internal::Manifest& manifest) {
   LOCKSTEP_RETURN_IF_ERROR(index::ParseMetric(manifest.metric()).status());
   LOCKSTEP_RETURN_IF_ERROR(index::ParseIndexType(manifest.index_type()).status());
   LOCKSTEP_RETURN_IF_ERROR(ValidateRange("dimension", manifest.dimension(), index::kMaxDimension));
-  return ValidateRange("the shard count", manifest.segments_size(), kMaxStoredShardCount);
+  return ValidateRange("the shard count", manifest.segments_size(), kMaxShardCount);
 }
 
 index::Schema GetSchema(const internal::Manifest& manifest) {

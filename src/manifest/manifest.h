@@ -15,9 +15,7 @@
 
 namespace lockstep::manifest {
 
-// The most shards of a new version. With 3 replicas on up to 1,500 nodes, its routing table fits in
-// one etcd request.
-inline constexpr uint32_t kMaxShardCount = 1500;
+inline constexpr uint32_t kMaxShardCount = 4096;
 // Of one shard.
 inline constexpr int kMaxDeltaCount = 8;
 inline constexpr uint64_t kMaxManifestBytes = 16 << 20;

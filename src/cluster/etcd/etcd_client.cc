@@ -20,7 +20,9 @@ using namespace std::chrono_literals;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kProgressInterval = 500ms;
 constexpr Duration kWatchSilenceTimeout = 2s;
-constexpr Duration kRelistDelay = 100ms;
+constexpr Duration kMinRetryDelay = 100ms;
+// A watch that lasts this long resets the backoff.
+constexpr Duration kStableWatchDuration = 10s;
 constexpr Duration kFailbackInterval = 10s;
 constexpr Duration kRefusalLogInterval = 10s;
 
@@ -160,6 +162,11 @@ absl::StatusOr<EtcdListing> EtcdClient::ListPrefix(const std::string& prefix) {
 
 absl::StatusOr<int64_t> EtcdClient::PutIf(const std::vector<EtcdCondition>& conditions,
                                           const EtcdEntry& entry) {
+  return PutAllIf(conditions, {&entry, 1});
+}
+
+absl::StatusOr<int64_t> EtcdClient::PutAllIf(const std::vector<EtcdCondition>& conditions,
+                                             std::span<const EtcdEntry> entries) {
   etcd::TxnRequest request;
   for (const EtcdCondition& condition : conditions) {
     etcd::Compare& compare = *request.add_compare();
@@ -167,17 +174,19 @@ absl::StatusOr<int64_t> EtcdClient::PutIf(const std::vector<EtcdCondition>& cond
     compare.set_key(condition.key);
     compare.set_mod_revision(condition.revision);
   }
-  etcd::PutRequest& put = *request.add_success()->mutable_request_put();
-  put.set_key(entry.key);
-  put.set_value(entry.value);
-  put.set_lease(entry.lease_id);
+  for (const EtcdEntry& entry : entries) {
+    etcd::PutRequest& put = *request.add_success()->mutable_request_put();
+    put.set_key(entry.key);
+    put.set_value(entry.value);
+    put.set_lease(entry.lease_id);
+  }
   etcd::TxnResponse response;
   LOCKSTEP_RETURN_IF_ERROR(CallAnyMember([&](Endpoint& endpoint, grpc::ClientContext& context) {
     return endpoint.keys.Txn(&context, request, &response);
   }));
   if (!response.succeeded()) {
     return absl::FailedPreconditionError(
-        fmt::format("etcd: a condition of the write of {} does not hold", entry.key));
+        fmt::format("etcd: a condition of the write of {} does not hold", entries.front().key));
   }
   return response.header().revision();
 }
@@ -246,10 +255,18 @@ bool EtcdClient::IsPreferredMemberAvailable() {
   return endpoints_[preferred_index_]->keys.Range(&context, request, &response).ok();
 }
 
+Backoff EtcdClient::MakeBackoff() { return {2s, 16s}; }
+
+Duration EtcdClient::ChooseRetryDelay(Backoff& backoff) const {
+  const Duration bound = std::min(backoff.TakeDelay(), 2 * spread_period_.load());
+  return kMinRetryDelay + FromSeconds(ToSeconds(bound) * absl::Uniform(absl::BitGen(), 0.0, 1.0));
+}
+
 void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& stop_token,
                              const std::function<void(EtcdListing)>& on_listing,
                              const std::function<void(EtcdEntry)>& on_change) {
   bool was_reachable = true;
+  Backoff backoff = MakeBackoff();
   do {
     absl::StatusOr<EtcdListing> listing = ListPrefix(prefix);
     if (was_reachable && !listing.ok()) spdlog::warn("watch of {}: {}", prefix, listing.status());
@@ -272,9 +289,11 @@ void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& s
     const std::jthread failback = priority_ == EtcdPriority::kNone || index == preferred_index_
                                       ? std::jthread()
                                       : std::jthread(fail_back);
+    const TimePoint start_time = Clock::now();
     FollowChanges(endpoints_[index]->watches, prefix, start_revision, end_of_watch.get_token(),
                   on_change);
-  } while (SleepFor(kRelistDelay, stop_token));
+    if (Clock::now() - start_time >= kStableWatchDuration) backoff.Reset();
+  } while (SleepFor(ChooseRetryDelay(backoff), stop_token));
 }
 
 }  // namespace lockstep::cluster

@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "common/backoff.h"
 #include "common/status.h"
 #include "common/time.h"
 #include "net/security.h"
@@ -42,9 +44,8 @@ struct EtcdMemberStatus {
   std::string error;
 };
 
-// etcd sends each table to its watchers in no particular order, which takes about 100 ms for 1,000
-// nodes. So one member, the first by address, can serve only the processes that an activation waits
-// for (journal/control-plane.md).
+// etcd sends each table to its watchers in no particular order. So one member, the first by
+// address, can serve only the processes that an activation waits for (journal/control-plane.md).
 enum class EtcdPriority : uint8_t {
   // Starts with a random member, and stays with whichever answers.
   kNone,
@@ -68,6 +69,9 @@ class EtcdClient {
   // Fails with FAILED_PRECONDITION if one does not, and with NOT_FOUND if the lease has expired.
   absl::StatusOr<int64_t> PutIf(const std::vector<EtcdCondition>& conditions,
                                 const EtcdEntry& entry);
+  // The same for several entries in one transaction. Watchers receive them in this order.
+  absl::StatusOr<int64_t> PutAllIf(const std::vector<EtcdCondition>& conditions,
+                                   std::span<const EtcdEntry> entries);
 
   // etcd raises a `time_to_live` below 2 s to that minimum.
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live);
@@ -87,6 +91,13 @@ class EtcdClient {
                    const std::function<void(EtcdListing)>& on_listing,
                    const std::function<void(EtcdEntry)>& on_change);
 
+  // The clients of a large cluster fail together when etcd is overloaded, and prompt retries would
+  // keep it so. ChooseRetryDelay thus adds a random delay, whose bound doubles with each failure on
+  // `backoff` up to twice the spread period.
+  void SetSpreadPeriod(Duration period) { spread_period_ = period; }
+  static Backoff MakeBackoff();
+  Duration ChooseRetryDelay(Backoff& backoff) const;
+
  private:
   struct Endpoint;
 
@@ -101,6 +112,7 @@ class EtcdClient {
   const size_t preferred_index_;
   // The member that answered last.
   std::atomic<size_t> current_index_;
+  std::atomic<Duration> spread_period_{};
 };
 
 }  // namespace lockstep::cluster

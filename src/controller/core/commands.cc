@@ -9,6 +9,7 @@
 #include "controller/core/rollout.h"
 #include "controller/core/versions.h"
 #include "controller/planner/dry_run.h"
+#include "manifest/format_version.h"
 
 namespace lockstep::controller {
 namespace {
@@ -17,7 +18,8 @@ constexpr int kRolloutHistorySize = 32;
 // etcd's default request limit of 1.5 MiB, less the histories.
 constexpr uint64_t kMaxTableBytes = 1'500'000;
 // An assignment, or a segment of a version.
-constexpr uint64_t kTableBytesPerEntry = 90;
+constexpr uint64_t kPlainBytesPerEntry = 90;
+constexpr uint64_t kCompressedBytesPerEntry = 36;
 // 100 years, so that adding it to a time cannot overflow.
 constexpr uint64_t kMaxRetainMs = 100ULL * 366 * 24 * 3'600'000;
 
@@ -74,8 +76,13 @@ absl::Status CheckTableSize(const Draft& draft, const internal::VersionEntry& ve
   const uint64_t shard_count =
       std::max(version.segments_size(), draft.table.active().segments_size());
   const uint64_t replicas = draft.options.placement.replicas;
-  const uint64_t node_bytes = draft.table.nodes_size() * 2 * kTableBytesPerEntry;
-  const uint64_t shard_bytes = (3 + (2 * replicas)) * kTableBytesPerEntry;
+  // A process that reads a later format also reads a compressed table.
+  const bool may_compress =
+      std::max(version.format_version(), draft.table.active().format_version()) >
+      manifest::kFirstFormatVersion;
+  const uint64_t entry_bytes = may_compress ? kCompressedBytesPerEntry : kPlainBytesPerEntry;
+  const uint64_t node_bytes = draft.table.nodes_size() * 2 * entry_bytes;
+  const uint64_t shard_bytes = (3 + (2 * replicas)) * entry_bytes;
   const uint64_t max_shard_count =
       (kMaxTableBytes - std::min(node_bytes, kMaxTableBytes)) / shard_bytes;
   if (shard_count <= max_shard_count) return absl::OkStatus();

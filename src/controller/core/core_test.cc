@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "cluster/table_codec.h"
 #include "common/digest.h"
 #include "common/testing/assertions.h"
 #include "controller/core/versions.h"
@@ -372,20 +373,25 @@ TEST_F(CoreTest, TableSizeIsBoundedOverManyCutovers) {
   EXPECT_LT(GetTable().ByteSizeLong(), size_bytes * 1.05);
 }
 
-TEST(TableSizeTest, VersionsWithTheBuildersMaximumOfShardsFitOnTheDocumentedNodeCount) {
-  constexpr size_t kEtcdRequestLimitBytes = 1536 << 10;
-  TestCluster cluster(1500);
-  for (const std::string name : {"v1", "v2", "v3"}) {
-    Candidate candidate =
-        MakeCandidate(name, "a", std::vector<uint64_t>(manifest::kMaxShardCount, 1 << 30));
-    for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
-      segment.set_digest(ComputeDigest(segment.digest()));
+TEST(TableSizeTest, TheMostShardsOfEachFormatFitOnTheDocumentedNodeCount) {
+  for (const auto& [format_version, shard_count] :
+       {std::pair(1U, 1500U), {2U, manifest::kMaxShardCount}}) {
+    TestCluster cluster(1500);
+    for (const std::string name : {"v1", "v2", "v3"}) {
+      Candidate candidate = MakeCandidate(name, "a", MakeEvenSizes(shard_count));
+      candidate.version.set_format_version(format_version);
+      for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
+        segment.set_digest(ComputeDigest(segment.digest()));
+      }
+      ASSERT_OK(cluster.BeginRollout(candidate));
+      cluster.RunUntilStable();
+      ASSERT_EQ(cluster.GetTable().active().name(), name);
     }
-    ASSERT_OK(cluster.BeginRollout(candidate));
-    cluster.RunUntilStable();
-    ASSERT_EQ(cluster.GetTable().active().name(), name);
+    if (format_version == 1) EXPECT_LT(cluster.largest_table_bytes, cluster::kMaxEncodedTableBytes);
+    // Both versions have all their replicas; the margin is for a third version's entry.
+    EXPECT_LT(cluster::EncodeTable(cluster.GetTable()).value.size(),
+              cluster::kMaxEncodedTableBytes - (shard_count * 90));
   }
-  EXPECT_LT(cluster.largest_table_bytes, kEtcdRequestLimitBytes);
 }
 
 TEST(FirstActivationTest, WaitsForTheRoutersToApplyTheBlocklist) {

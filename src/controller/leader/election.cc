@@ -1,6 +1,7 @@
 #include "controller/leader/election.h"
 
 #include "cluster/keys.h"
+#include "cluster/table_codec.h"
 #include "common/process.h"
 
 namespace lockstep::controller {
@@ -58,9 +59,13 @@ absl::Status Election::ClaimLeadership(const cluster::EtcdEntry& leader) {
     return etcd_.RevokeLease(leader.lease_id);
   }
   if (leader.revision != 0) return absl::OkStatus();
+  // Members trust a copy that is as new as the leader key, so it comes first (cluster::WatchTable).
+  const EtcdView view = mirror_.GetView();
+  const std::vector<cluster::EtcdEntry> entries = {
+      {.key = cluster::kTableCopyKey, .value = cluster::EncodeTable(*view.table).copy},
+      {.key = cluster::kLeaderKey, .value = name_, .lease_id = lease_id_}};
   return etcd_
-      .PutIf({{cluster::kLeaderKey, 0}},
-             {.key = cluster::kLeaderKey, .value = name_, .lease_id = lease_id_})
+      .PutAllIf({{cluster::kLeaderKey, 0}, {cluster::kTableKey, view.table_revision}}, entries)
       .status();
 }
 

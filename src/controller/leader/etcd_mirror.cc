@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/keys.h"
+#include "cluster/table_codec.h"
 #include "common/process.h"
 
 namespace lockstep::controller {
@@ -32,8 +33,10 @@ void ApplyEntry(const cluster::EtcdEntry& entry, EtcdView& view) {
   const std::string_view node_prefix = cluster::kNodeKeyPrefix;
   const std::string_view router_prefix = cluster::kRouterKeyPrefix;
   if (entry.key == cluster::kTableKey) {
-    view.table = ParseEntry<internal::RoutingTable>(entry);
-    if (view.table == nullptr) view.table = EtcdView().table;
+    std::optional<internal::RoutingTable> table = cluster::DecodeTable(entry.value);
+    if (!table) spdlog::error("ignoring the malformed routing table in etcd");
+    view.table = std::make_shared<const internal::RoutingTable>(
+        std::move(table).value_or(internal::RoutingTable()));
     view.table_revision = entry.deleted ? 0 : entry.revision;
   } else if (entry.key == cluster::kLeaderKey) {
     view.leader = entry.deleted ? cluster::EtcdEntry() : entry;

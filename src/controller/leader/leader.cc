@@ -4,6 +4,7 @@
 
 #include "absl/random/random.h"
 #include "cluster/keys.h"
+#include "cluster/table_codec.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "controller/leader/peer_tables.h"
@@ -207,9 +208,14 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
 }
 
 absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTable& table) {
-  const absl::StatusOr<int64_t> revision = etcd_.PutIf(
+  cluster::EncodedTable encoded = cluster::EncodeTable(table);
+  // A mirror takes the revision from the first entry, so that must be the table.
+  const std::vector<cluster::EtcdEntry> entries = {
+      {cluster::kTableKey, std::move(encoded.value)},
+      {cluster::kTableCopyKey, std::move(encoded.copy)}};
+  const absl::StatusOr<int64_t> revision = etcd_.PutAllIf(
       {{cluster::kLeaderKey, view.leader.revision}, {cluster::kTableKey, view.table_revision}},
-      {.key = cluster::kTableKey, .value = table.SerializeAsString()});
+      entries);
   if (!revision.ok()) {
     return absl::UnavailableError(fmt::format("cannot write the table: {}", revision.status()));
   }

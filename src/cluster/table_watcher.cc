@@ -1,0 +1,59 @@
+#include "cluster/table_watcher.h"
+
+#include <thread>
+
+#include "cluster/keys.h"
+#include "common/process.h"
+
+namespace lockstep::cluster {
+namespace {
+
+void WatchTableKey(EtcdClient& etcd, const TableCallbacks& callbacks,
+                   const std::stop_token& stop_token) {
+  SetThreadName("table-watch");
+  const auto on_change = [&](const EtcdEntry& entry) {
+    if (entry.key == kTableKey) callbacks.on_value(entry.value);
+  };
+  const auto on_listing = [&](const EtcdListing& listing) {
+    std::ranges::for_each(listing.entries, on_change);
+    callbacks.on_listing();
+  };
+  etcd.WatchPrefix(kTableKey, stop_token, on_listing, on_change);
+}
+
+}  // namespace
+
+void WatchTable(EtcdClient& etcd, const TableCallbacks& callbacks,
+                const std::stop_token& stop_token) {
+  SetThreadName("table-watch");
+  // Of the last leader that was seen, whose tables the copy may lack even after it has gone.
+  int64_t leader_revision = 0;
+  // 0 while the copy is absent or empty.
+  int64_t copy_revision = 0;
+  std::jthread table_key_watcher;
+  const auto apply_entry = [&](const EtcdEntry& entry) {
+    if (entry.key == kLeaderKey && !entry.deleted) leader_revision = entry.revision;
+    if (entry.key != kTableCopyKey) return;
+    copy_revision = entry.value.empty() ? 0 : entry.revision;
+    callbacks.on_value(entry.value);
+  };
+  const auto choose_source = [&] {
+    if (copy_revision != 0 && copy_revision >= leader_revision) {
+      table_key_watcher = {};
+    } else if (!table_key_watcher.joinable()) {
+      table_key_watcher = std::jthread(std::bind_front(WatchTableKey, std::ref(etcd), callbacks));
+    }
+  };
+  const auto on_listing = [&](const EtcdListing& listing) {
+    copy_revision = 0;
+    std::ranges::for_each(listing.entries, apply_entry);
+    choose_source();
+    if (!table_key_watcher.joinable()) callbacks.on_listing();
+  };
+  etcd.WatchPrefix(kLeaderKey, stop_token, on_listing, [&](const EtcdEntry& entry) {
+    apply_entry(entry);
+    choose_source();
+  });
+}
+
+}  // namespace lockstep::cluster
