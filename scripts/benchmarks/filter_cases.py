@@ -92,10 +92,12 @@ class FilterCases:
     def measure_blocklist(self) -> Measurement:
         row_count = len(self.service.dataset.vectors)
         id_count = min(MAX_BLOCKED_ID_COUNT, int(BLOCKED_FRACTION * row_count))
-        path = self.service.directory / "blocked_ids.npy"
-        np.save(path, np.random.default_rng(2).choice(row_count, id_count, replace=False))
+        ids = np.random.default_rng(2).choice(row_count, id_count, replace=False)
+        path = self.service.directory / "blocked_ids.txt"
+        np.savetxt(path, ids, fmt="%d")
+        np.save(path.with_suffix(".npy"), ids)
         self.service.cluster.run_command("blocklist", "add", "--file", path)
-        self.service.write_catalogs(blocked_ids=str(path))
+        self.service.write_catalogs(blocked_ids=str(path.with_suffix(".npy")))
         measurement = self.measure_case("blocklist")
         self.service.cluster.run_command("blocklist", "remove", "--file", path)
         self.service.write_catalogs()

@@ -10,7 +10,7 @@ from typing import Any
 import faiss
 import numpy as np
 from peer_dataset import SHARD_COUNT, SHARD_K, Array, Dataset, K, Measurement, select_top
-from threadpoolctl import threadpool_limits
+from threadpoolctl import threadpool_info, threadpool_limits
 
 # A data set's own faiss_layouts.txt, with one layout per line, replaces these.
 DEFAULT_LAYOUTS = [
@@ -36,7 +36,8 @@ class Settings:
 
 
 def describe_version() -> str:
-    return f"Faiss {faiss.__version__}, {faiss.get_compile_options().strip()}"
+    kernels = [pool["architecture"] for pool in threadpool_info() if "architecture" in pool]
+    return f"Faiss {faiss.__version__}, {faiss.get_compile_options().strip()}, BLAS for {kernels}"
 
 
 def build_indexes(dataset: Dataset, layout: str, shard_count: int) -> list[Any]:
