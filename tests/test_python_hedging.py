@@ -1,20 +1,28 @@
 """The Python client's router policy, on a simulated clock."""
 
+import json
+from pathlib import Path
+
 import pytest
 from lockstep import LockstepError
-from lockstep._hedging import MAX_HEDGE_TOKENS, PENALTY_S, RouterPool
+from lockstep._hedging import MAX_TOKEN_COUNT, PENALTY_S, RouterPool
 from lockstep._operation import Reply
 from lockstep.errors import make_error
 
 TIMEOUT_S = 1.0
+RETRY_CASES = json.loads(Path(__file__).with_name("retry_cases.json").read_text())
 
 
 class Simulation:
-    """behaviors maps each router to its latency in seconds, or to the code of a prompt error."""
+    """behaviors maps each router to its latency in seconds, or to the code of a prompt error.
 
-    def __init__(self, hedging=True):
+    next_behaviors take precedence, one for each attempt on any router.
+    """
+
+    def __init__(self, hedging=True, router_names="ab"):
         self.now = 0.0
-        self.behaviors = {"a": 0.005, "b": 0.005}
+        self.behaviors = dict.fromkeys(router_names, 0.005)
+        self.next_behaviors = []
         self.called_routers = []
         self.pool = RouterPool(list(self.behaviors), hedging, lambda: self.now)
 
@@ -39,7 +47,9 @@ class Simulation:
 
     def start_attempt(self, call):
         self.called_routers.append(call.address)
-        behavior = self.behaviors[call.address]
+        behavior = (
+            self.next_behaviors.pop(0) if self.next_behaviors else self.behaviors[call.address]
+        )
         if isinstance(behavior, str):
             return self.now, Reply(call, make_error(behavior, call.address))
         if behavior > call.timeout_s:
@@ -68,15 +78,23 @@ def test_fails_over_at_once_and_avoids_the_router_for_a_while(code):
     assert "a" in simulation.called_routers
 
 
-@pytest.mark.parametrize(
-    ("code", "attempt_count"), [("INVALID_ARGUMENT", 1), ("UNAVAILABLE", 2), ("NOT_FOUND", 2)]
-)
-def test_raises_when_no_other_router_can_help(code, attempt_count):
-    simulation = Simulation()
-    simulation.behaviors = {"a": code, "b": code}
-    with pytest.raises(LockstepError, match=code):
+@pytest.mark.parametrize("case", RETRY_CASES, ids=lambda case: case["name"])
+def test_follows_the_table_that_the_cpp_client_follows(case):
+    simulation = Simulation(router_names="abc")
+    simulation.behaviors = dict.fromkeys("abc", "RESOURCE_EXHAUSTED")
+    for _ in range(case.get("shed_call_count", 0)):
+        with pytest.raises(LockstepError, match="RESOURCE_EXHAUSTED"):
+            simulation.run_call()
+    simulation.called_routers.clear()
+    simulation.next_behaviors = [0.005 if code == "OK" else code for code in case["results"]]
+    code = "OK"
+    try:
         simulation.run_call()
-    assert len(simulation.called_routers) == attempt_count
+    except LockstepError as error:
+        code = error.code
+    assert code == case["code"]
+    assert len(simulation.called_routers) == len(set(simulation.called_routers))
+    assert len(simulation.called_routers) == len(case["results"])
 
 
 @pytest.mark.parametrize("code", ["FAILED_PRECONDITION", "NOT_FOUND"])
@@ -115,11 +133,11 @@ def test_survives_a_silent_router_without_hedging():
 def test_budget_limits_hedges_when_every_router_slows_down():
     simulation = Simulation()
     simulation.run_calls(40)
-    for call_number in range(200):
-        simulation.behaviors = dict.fromkeys("ab", 0.01 + 0.001 * call_number)
+    for call_number in range(1000):
+        simulation.behaviors = dict.fromkeys("ab", 0.01 + 0.0002 * call_number)
         simulation.run_call()
-    hedge_count = len(simulation.called_routers) - 240
-    assert 0 < hedge_count <= MAX_HEDGE_TOKENS + 24
+    hedge_count = len(simulation.called_routers) - 1040
+    assert 0 < hedge_count <= MAX_TOKEN_COUNT + 52
 
 
 def test_ends_at_the_deadline_when_every_router_is_silent():

@@ -1,4 +1,4 @@
-"""The search client replaces a connection that has stopped carrying data."""
+"""Each search client replaces a connection that has stopped carrying data."""
 
 import contextlib
 import json
@@ -8,7 +8,9 @@ import socketserver
 import threading
 import time
 
+import lockstep
 import numpy as np
+import pytest
 from harness import make_catalog, make_queries, run_lockstep
 
 STALL_DELAY_S = 1
@@ -44,11 +46,33 @@ class StallingProxy(socketserver.ThreadingTCPServer):
         super().server_close()
 
 
-def test_client_of_one_router_recovers_from_a_stalled_connection(store, start_cluster, tmp_path):
-    catalog = make_catalog()
-    store.build_version("v1", catalog)
-    cluster = start_cluster(routers=1)
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(routers=1)
+    cluster.store.build_version("v1", make_catalog())
     cluster.run_command("rollout", "v1")
+    return cluster
+
+
+def test_python_client_recovers_from_a_stalled_connection(cluster):
+    query, space = make_queries(1)[0], make_catalog().space
+    failure_times = []
+    with StallingProxy(cluster.routers[0].grpc_address) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        with lockstep.Client(f"127.0.0.1:{proxy.server_address[1]}") as client:
+            client.search(query, 10, space=space, timeout_s=30)
+            while (send_time := time.time()) < proxy.stall_time + RECOVERY_TIMEOUT_S + 1:
+                try:
+                    client.search(query, 10, space=space)
+                except lockstep.LockstepError:
+                    failure_times.append(send_time)
+                time.sleep(0.02)
+    assert failure_times
+    assert max(failure_times) < proxy.stall_time + RECOVERY_TIMEOUT_S
+
+
+def test_cpp_client_recovers_from_a_stalled_connection(cluster, tmp_path):
+    catalog = make_catalog()
     query_path, log_path = tmp_path / "queries.npy", tmp_path / "requests.jsonl"
     np.save(query_path, make_queries(10))
     flags = [f"--space={catalog.space}", f"--queries={query_path}", f"--request-log={log_path}"]

@@ -19,10 +19,11 @@ _CHANNEL_OPTIONS = (
     # A restarted server is used again within a second.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
-    # Pings end a long call to a server that has become silent.
-    ("grpc.keepalive_time_ms", 5000),
-    ("grpc.keepalive_timeout_ms", 5000),
-    ("grpc.http2.ping_timeout_ms", 5000),
+    # A connection that is silent for 3 s during calls is replaced: after packet loss, TCP's backoff
+    # can stall it for far longer than the loss lasted.
+    ("grpc.keepalive_time_ms", 1000),
+    ("grpc.keepalive_timeout_ms", 2000),
+    ("grpc.http2.ping_timeout_ms", 2000),
     ("grpc.http2.max_pings_without_data", 0),
 )
 

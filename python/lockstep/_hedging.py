@@ -1,4 +1,4 @@
-"""The choice of routers, failover and hedging. No I/O."""
+"""The choice of routers, failover and hedging, as docs/clients.md specifies them. No I/O."""
 
 import collections
 import random
@@ -9,18 +9,22 @@ from collections.abc import Callable, Sequence
 from lockstep._operation import Call, Operation, Reply, Wait
 from lockstep.errors import LockstepError
 
-# Errors that another router may not have. A router that stops during a call cancels it.
-FAILOVER_CODES = frozenset({"UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED"})
+# Errors that another router may not have. gRPC reports a connection that breaks during a call with
+# any of the first four.
+FAILOVER_CODES = frozenset(
+    {"UNAVAILABLE", "CANCELLED", "INTERNAL", "UNKNOWN", "RESOURCE_EXHAUSTED"}
+)
+SHED_CODE = "RESOURCE_EXHAUSTED"
 # Errors of a router that may have missed an activation. They are final once no router succeeds.
 STALE_TABLE_CODES = frozenset({"FAILED_PRECONDITION", "NOT_FOUND"})
 
 LATENCY_WINDOW_SIZE = 200
 MIN_LATENCY_COUNT = 20
-HEDGE_QUANTILE = 0.95
+HEDGE_QUANTILE = 0.98
 MIN_HEDGE_DELAY_S = 0.002
-# Each call earns this fraction of a hedge, up to MAX_HEDGE_TOKENS.
-HEDGE_BUDGET = 0.1
-MAX_HEDGE_TOKENS = 10.0
+# A hedge and a retry of a shed call take one token. Each call earns TOKENS_PER_CALL.
+TOKENS_PER_CALL = 0.05
+MAX_TOKEN_COUNT = 100.0
 # After this fraction of the timeout, a silent router counts as failed, whatever the budget.
 SILENCE_FRACTION = 1 / 3
 # How long a router that failed or lost a hedge is tried last.
@@ -34,6 +38,11 @@ RequestClass = tuple[str, int]
 
 def _classify_request(method: str, request: bytes) -> RequestClass:
     return method, len(request).bit_length()
+
+
+def _get_error_rank(error: LockstepError) -> tuple[bool, bool]:
+    """Of the errors of a call's attempts, the first of the highest rank is raised."""
+    return error.code == SHED_CODE, error.code in STALE_TABLE_CODES
 
 
 class LatencyWindow:
@@ -67,7 +76,7 @@ class RouterPool:
         self._rotation = collections.deque(random.sample(addresses, len(addresses)))
         self._penalty_ends = dict.fromkeys(addresses, float("-inf"))
         self._latencies: dict[RequestClass, LatencyWindow] = collections.defaultdict(LatencyWindow)
-        self._hedge_tokens = MAX_HEDGE_TOKENS
+        self._token_count = MAX_TOKEN_COUNT
 
     def call_routers(self, method: str, request: bytes, timeout_s: float) -> Operation[bytes]:
         """Returns the first response. Each router gets at most one attempt."""
@@ -78,7 +87,7 @@ class RouterPool:
         )
         silence_s = SILENCE_FRACTION * timeout_s
         start_times: dict[Call, float] = {}
-        refusal: LockstepError | None = None
+        errors: list[LockstepError] = []
         starts_attempt = True
         while True:
             call = None
@@ -87,45 +96,54 @@ class RouterPool:
                 start_times[call] = now
                 silence_time = now + silence_s
                 next_attempt_time = min(now + hedge_delay_s, silence_time)
-            wait_s = max(0.0, next_attempt_time - now) if untried_addresses else None
+            may_add_attempt = untried_addresses and now < deadline
+            wait_s = max(0.0, next_attempt_time - now) if may_add_attempt else None
             reply: Reply | None = yield Wait(wait_s, call)
             now = self._get_time()
 
             if reply is None:
-                starts_attempt = next_attempt_time == silence_time or self._take_hedge_token()
+                was_shed = any(error.code == SHED_CODE for error in errors)
+                is_silent = next_attempt_time == silence_time
+                starts_attempt = is_silent or (not was_shed and self._take_token())
                 next_attempt_time = silence_time
             elif reply.call not in start_times:
                 # The redundant attempt of an earlier hedge in the same operation.
                 starts_attempt = False
             elif isinstance(reply.outcome, LockstepError):
                 del start_times[reply.call]
-                if reply.outcome.code in STALE_TABLE_CODES:
-                    refusal = reply.outcome
-                elif reply.outcome.code in FAILOVER_CODES:
-                    self._penalize_router(reply.call.address, now)
-                else:
-                    raise refusal or reply.outcome
-                starts_attempt = bool(untried_addresses)
+                errors.append(reply.outcome)
+                starts_attempt = self._decide_retry(
+                    reply.call, reply.outcome, bool(untried_addresses)
+                )
                 if not starts_attempt and not start_times:
-                    raise refusal or reply.outcome
+                    raise max(errors, key=_get_error_rank)
             else:
                 self._record_success(reply.call, start_times, now)
                 return reply.outcome
 
+    def _decide_retry(self, call: Call, error: LockstepError, has_untried_router: bool) -> bool:
+        """Returns whether the next router gets an attempt. Raises an error that is final."""
+        if error.code == "DEADLINE_EXCEEDED":
+            return False
+        if error.code in FAILOVER_CODES:
+            self._penalize_router(call.address, self._get_time())
+        elif error.code not in STALE_TABLE_CODES:
+            raise error
+        return has_untried_router and (error.code != SHED_CODE or self._take_token())
+
     def _plan_attempts(self, request_class: RequestClass, now: float) -> tuple[list[str], float]:
         with self._lock:
             self._rotation.rotate()
-            self._hedge_tokens = min(MAX_HEDGE_TOKENS, self._hedge_tokens + HEDGE_BUDGET)
+            self._token_count = min(MAX_TOKEN_COUNT, self._token_count + TOKENS_PER_CALL)
             order = sorted(self._rotation, key=lambda address: self._penalty_ends[address] > now)
-            return order, self._latencies[request_class].hedge_delay_s if self._hedging else float(
-                "inf"
-            )
+            hedge_delay_s = self._latencies[request_class].hedge_delay_s
+        return order, hedge_delay_s if self._hedging else float("inf")
 
-    def _take_hedge_token(self) -> bool:
+    def _take_token(self) -> bool:
         with self._lock:
-            if self._hedge_tokens < 1:
+            if self._token_count < 1:
                 return False
-            self._hedge_tokens -= 1
+            self._token_count -= 1
             return True
 
     def _penalize_router(self, address: str, now: float) -> None:

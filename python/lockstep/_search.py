@@ -37,7 +37,7 @@ class SearchSession(Connection):
 
         router_addresses holds host:port of each router's gRPC port. token is the search token.
         With tls_ca, the path of a PEM file, connections use TLS. timeout_s is the default timeout
-        of a call. With hedging, a call that is slower than 95% of recent ones goes to a second
+        of a call. With hedging, a call that is slower than 98% of recent ones goes to a second
         router too.
         """
         super().__init__(router_addresses, token, tls_ca)

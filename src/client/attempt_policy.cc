@@ -22,6 +22,20 @@ bool IsTransient(absl::StatusCode code) {
          code == absl::StatusCode::kFailedPrecondition || code == absl::StatusCode::kNotFound;
 }
 
+int GetErrorRank(absl::StatusCode code) {
+  switch (code) {
+    case absl::StatusCode::kOk:
+      return 0;
+    case absl::StatusCode::kFailedPrecondition:
+    case absl::StatusCode::kNotFound:
+      return 2;
+    case absl::StatusCode::kResourceExhausted:
+      return 3;
+    default:
+      return 1;
+  }
+}
+
 AttemptPolicy::AttemptPolicy(size_t router_count, const HedgingOptions& options)
     : options_(options),
       routers_(router_count),

@@ -1,4 +1,5 @@
 // Decides which router gets each attempt of a call, and when a call is hedged or retried.
+// docs/clients.md is the specification, which the Python client shares.
 
 #pragma once
 
@@ -24,6 +25,10 @@ struct HedgingOptions {
 
 // Returns whether another router may succeed where one failed with `code`.
 bool IsTransient(absl::StatusCode code);
+
+// Of the errors of a call's attempts, the first of the highest rank is reported. Being shed ranks
+// above a refusal, which may come from a stale router, and that above a router's failure.
+int GetErrorRank(absl::StatusCode code);
 
 // Does no I/O and reads no clock. Not thread-safe.
 class AttemptPolicy {

@@ -31,7 +31,7 @@ struct Call {
   absl::InlinedVector<uint64_t, 4> running_attempt_ids;
   // Routers whose attempt failed for lack of a connection.
   absl::InlinedVector<size_t, 4> disconnected_routers;
-  // If no attempt succeeds, the first error that a router sent is reported, else the first other.
+  // If no attempt succeeds, an error that a router sent is reported, else another.
   absl::Status router_error;
   absl::Status transport_error;
   bool finished = false;
@@ -177,7 +177,8 @@ class AsioCallDispatcher final : public CallDispatcher {
       return FinishCall(*call, result.payload, now);
     }
     const bool is_connected = channels_[router].IsConnected();
-    (is_connected ? call->router_error : call->transport_error).Update(status);
+    absl::Status& error = is_connected ? call->router_error : call->transport_error;
+    if (GetErrorRank(status.code()) > GetErrorRank(error.code())) error = status;
     if (!is_connected && kind != AttemptKind::kWaitForConnection) {
       call->disconnected_routers.push_back(router);
     }
