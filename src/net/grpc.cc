@@ -8,6 +8,11 @@
 namespace lockstep {
 namespace {
 
+constexpr int kMaxRequestBytes = 4 << 20;
+constexpr int kMaxStreamCount = 128;
+// Each running call has a thread. Further calls fail with RESOURCE_EXHAUSTED.
+constexpr int kMaxThreadCount = 256;
+constexpr size_t kMaxBufferBytes = 256 << 20;
 constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 10'000;
 
@@ -42,7 +47,13 @@ absl::StatusOr<GrpcServer> StartGrpcServer(
   int port = 0;
   builder.AddListeningPort(FormatAddress(address), MakeServerCredentials(security, audience),
                            &port);
-  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  builder.SetMaxReceiveMessageSize(audience == Audience::kCluster ? kMaxRequestBytes : 64 << 20);
+  // The library applies the size limit only after it has decompressed the whole message.
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  builder.SetResourceQuota(
+      grpc::ResourceQuota().SetMaxThreads(kMaxThreadCount).Resize(kMaxBufferBytes));
+  builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, kMaxStreamCount);
   // gRPC's default lets a second process bind the port and take part of the connections.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);

@@ -14,14 +14,14 @@
 
 namespace lockstep {
 
-inline constexpr int kMaxMessageBytes = 64 << 20;
-
 struct GrpcServer {
   std::unique_ptr<grpc::Server> server;
   uint16_t port = 0;
 };
 
 // Starts a server with health checking and reflection. `configure` registers its services.
+// The library parses a request before a service can check its token, so this is for the cluster's
+// own processes. Their requests have at most 4 MiB and are not compressed.
 absl::StatusOr<GrpcServer> StartGrpcServer(
     const Address& address, const Security& security, Audience audience,
     const std::function<void(grpc::ServerBuilder&)>& configure);

@@ -6,14 +6,30 @@ import math
 from collections import Counter, defaultdict
 
 from faults.answer_checks import BlocklistHistory
+from faults.isolation_checks import check_isolation
 from faults.record import Violation, get_action, list_targets
 from faults.workload import SHORTFALL_MESSAGE
 
 # A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
 MAX_OVERHEAD_BYTES = 160 << 20
 # After these a router still has to answer every query by itself.
-ROUTER_PRESERVING_ACTIONS = {"step_clock", "cut_from_etcd", "straggle", "delay", "slow", "cold"}
-REPLICA_PRESERVING_ACTIONS = {"step_clock", "straggle", "delay", "slow", "cut_from_routers"}
+ROUTER_PRESERVING_ACTIONS = {
+    "disrupt",
+    "step_clock",
+    "cut_from_etcd",
+    "straggle",
+    "delay",
+    "slow",
+    "cold",
+}
+REPLICA_PRESERVING_ACTIONS = {
+    "disrupt",
+    "step_clock",
+    "straggle",
+    "delay",
+    "slow",
+    "cut_from_routers",
+}
 LEASE_PRESERVING_ACTIONS = REPLICA_PRESERVING_ACTIONS | {"cold"}
 
 
@@ -280,4 +296,5 @@ HISTORY_CHECKS = [
     check_availability,
     check_durability,
     check_containment,
+    check_isolation,
 ]

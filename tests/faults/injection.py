@@ -6,12 +6,16 @@ An action is a generator that injects the fault, yields, and heals it.
 import contextlib
 import shutil
 import signal
+import subprocess
+import sys
 import time
 from functools import partial
+from pathlib import Path
 
 from harness import wait_until
 
 from faults.deployment import DISK_SIZE
+from faults.workload import CommandError
 
 CLOCK_STEP_S = 2 * 86400
 CRASH_COUNT = 20
@@ -114,6 +118,22 @@ def step_clocks(deployment, servers, random):
         server.set_clock_offset(0)
 
 
+def run_disruptive_clients(deployment, servers, random):
+    """Sends expensive, malformed and stalled requests to each server from the clients' host."""
+    argv = [*deployment.client_host.command_prefix, "env", "-C", Path(__file__).parents[1]]
+    argv += [sys.executable, "-m", "harness.disruptive_clients"]
+    clients = [
+        subprocess.Popen([*argv, server.grpc_address, server.http_address], stdin=subprocess.PIPE)
+        for server in servers
+    ]
+    yield
+    for client in clients:
+        client.stdin.close()
+    for client in clients:
+        if client.wait() != 0:
+            raise CommandError(f"{client.args} exited with status {client.returncode}")
+
+
 def get_disk(server):
     return server.host.resolve_path(server.data_directory)
 
@@ -184,6 +204,7 @@ ACTIONS = {
         "cut_from_routers": partial(partition_network, peer_roles=["router"]),
         "cut_from_nodes": partial(partition_network, peer_roles=["node"]),
         "step_clock": step_clocks,
+        "disrupt": run_disruptive_clients,
         "empty_disk": partial(kill_servers, change_disk=erase_disk),
         "corrupt_disk": partial(kill_servers, change_disk=corrupt_disk),
         "old_disk": partial(kill_servers, change_disk=restore_old_disk),

@@ -110,8 +110,10 @@ UNBLOCK = make_command(4, "blocklist", "remove", str(BEST_ID))
 REFUSAL = make_command(5, "rollout", exit_status=1, stderr="does not fit in index memory")
 UNAVAILABLE = make_request(5, code="UNAVAILABLE")
 PAUSED_ROUTER = make_fault("pause router", ["router-0"], 9, 19)
+DISRUPTION = make_fault("disrupt routers", ["router-0"])
 
 CORRECT_RECORDS = {
+    "disruptive clients": dict(faults=[DISRUPTION], requests=[make_answer(5)]),
     "cutover": dict(
         requests=[ANSWER, make_answer(10.5), make_answer(10.6, "b1"), make_answer(12, "b1")],
         statuses=[make_status(2), make_status(12, "b1")],
@@ -196,6 +198,11 @@ DEFECTIVE_RECORDS = {
         requests=[UNAVAILABLE], faults=[make_fault("kill router", ["router-0"])]
     ),
     "P8 retired while in use": dict(requests=[make_request(15, "a", code="FAILED_PRECONDITION")]),
+    "P11 slow": dict(faults=[DISRUPTION], requests=[replace(ANSWER, send_time=5, end_time=6)]),
+    "P11 shed": dict(
+        faults=[DISRUPTION],
+        requests=[make_answer(5), make_request(5, "b", code="RESOURCE_EXHAUSTED")],
+    ),
     "P9 lost activation": dict(statuses=[make_status(12)]),
     "P9 lost blocklist": dict(commands=[BLOCK, make_command(7, "blocklist", "list")]),
     "P9 stuck rollout": dict(errors=["timeout"]),

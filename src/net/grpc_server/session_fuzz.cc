@@ -6,6 +6,7 @@
 #include "net/grpc_server/reflection.h"
 #include "net/grpc_server/session.h"
 #include "net/testing/fake_session_host.h"
+#include "net/testing/http2_frames.h"
 
 namespace lockstep::rpc {
 namespace {
@@ -22,35 +23,6 @@ std::shared_ptr<const MethodTable> MakeMethods() {
   return std::make_shared<const MethodTable>(std::move(methods));
 }
 
-std::string MakeFrame(char type, char flags, char stream_id, const std::string& payload) {
-  const std::string header = {0,
-                              static_cast<char>(payload.size() >> 8),
-                              static_cast<char>(payload.size()),
-                              type,
-                              flags,
-                              0,
-                              0,
-                              0,
-                              stream_id};
-  return header + payload;
-}
-
-std::string MakeHeaderBlock(const std::string& path, const std::string& timeout) {
-  const std::vector<std::pair<std::string, std::string>> headers = {
-      {":method", "POST"},
-      {":scheme", "http"},
-      {":authority", "router"},
-      {":path", path},
-      {"grpc-encoding", "gzip"},
-      {"grpc-timeout", timeout},
-      {"content-type", "application/grpc"}};
-  std::string block;
-  for (const auto& [name, value] : headers) {
-    block += fmt::format("{}{:c}{}{:c}{}", '\0', name.size(), name, value.size(), value);
-  }
-  return block;
-}
-
 void RunSession(FuzzedDataProvider& input) {
   static const std::shared_ptr<const MethodTable> methods = MakeMethods();
   FakeSessionHost host;
@@ -59,14 +31,16 @@ void RunSession(FuzzedDataProvider& input) {
     std::string output;
     return session->ReceiveBytes(bytes, {}).ok() && session->TakeOutput(output, 1 << 20).ok();
   };
-  LOCKSTEP_CHECK(exchange_bytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + MakeFrame(4, 0, 0, "")));
-  char stream_id = 1;
+  LOCKSTEP_CHECK(exchange_bytes(MakeHttp2Preface()));
+  int stream_id = 1;
   for (const auto& [path, method] : *methods) {
     std::string call =
-        MakeFrame(1, 4, stream_id, MakeHeaderBlock(path, input.ConsumeRandomLengthString(12)));
+        MakeCallHeaders(stream_id, {{":path", path},
+                                    {"grpc-encoding", "gzip"},
+                                    {"grpc-timeout", input.ConsumeRandomLengthString(12)}});
     for (const bool is_last : {false, input.ConsumeBool()}) {
-      call += MakeFrame(0, static_cast<char>(is_last), stream_id,
-                        input.ConsumeRandomLengthString(1000));
+      call += MakeHttp2Frame(0, static_cast<int>(is_last), stream_id,
+                             input.ConsumeRandomLengthString(1000));
     }
     if (!exchange_bytes(call)) return;
     stream_id += 2;

@@ -26,7 +26,8 @@ class HttpServerTest : public testing::Test {
     server_ = *HttpServer::Start({.routes = {{"POST", "/echo", "", echo_body},
                                              {"POST", "/private", "secret", echo_body},
                                              {"GET", "/deferred", "", defer_response}},
-                                  .check_readiness = [] { return absl::UnknownError("loading"); }});
+                                  .check_readiness = [] { return absl::UnknownError("loading"); },
+                                  .max_connection_count = 4});
   }
 
   Connection SendRequest(const std::string& request) const {
@@ -74,6 +75,50 @@ TEST_F(HttpServerTest, RefusesBadRequestsWhileASlowClientWaits) {
   EXPECT_THAT(ExchangeMessages("GET /\xff HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(ExchangeMessages("POST /echo HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n"),
               StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, AnswersHeadWithoutABody) {
+  EXPECT_THAT(ExchangeMessages("HEAD /healthz HTTP/1.0\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("Content-Length: 3\r\n"),
+                    HasSubstr("Date: "), EndsWith("\r\n\r\n")));
+}
+
+TEST_F(HttpServerTest, NamesTheAllowedMethodAndEncoding) {
+  EXPECT_THAT(ExchangeMessages("GET /echo HTTP/1.0\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.1 405"), HasSubstr("Allow: POST\r\n")));
+  EXPECT_THAT(ExchangeMessages("POST /echo HTTP/1.0\r\nContent-Encoding: gzip\r\n\r\n"),
+              StartsWith("HTTP/1.1 415"));
+}
+
+TEST_F(HttpServerTest, LimitsAChunkedBody) {
+  const std::string head =
+      "POST /echo HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+  EXPECT_THAT(ExchangeMessages(head + "1\r\na\r\n2\r\nbc\r\n0\r\n\r\n"), EndsWith("\r\n\r\nabc"));
+  EXPECT_THAT(ExchangeMessages(head + "20000\r\n" + std::string(0x20000, 'a')),
+              StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, NewConnectionReplacesAnIdleOneAtTheLimit) {
+  Connection waiting = SendRequest("GET /deferred HTTP/1.0\r\n\r\n");
+  const HttpResponder respond = deferred_responder_.get_future().get();
+  std::vector<Connection> idle_connections;
+  idle_connections.reserve(10);
+  for (int index = 0; index < 10; ++index) idle_connections.push_back(SendRequest(""));
+  EXPECT_THAT(ExchangeMessages("GET /healthz HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(ReadToEnd(std::move(idle_connections.front())), "");
+  respond({.body = "late"});
+  EXPECT_THAT(ReadToEnd(std::move(waiting)), EndsWith("late"));
+}
+
+TEST_F(HttpServerTest, HalfClosedClientCancelsAndStillGetsTheResponse) {
+  Connection connection = SendRequest("GET /deferred HTTP/1.1\r\ntraceparent: abc\r\n\r\n");
+  const HttpResponder respond = deferred_responder_.get_future().get();
+  EXPECT_EQ(respond.traceparent, "abc");
+  EXPECT_FALSE(*respond.is_cancelled);
+  connection.socket().shutdown(boost::asio::socket_base::shutdown_send);
+  EXPECT_TRUE(WaitUntil([&] { return respond.is_cancelled->load(); }));
+  respond({.body = "late"});
+  EXPECT_THAT(ReadToEnd(std::move(connection)), EndsWith("late"));
 }
 
 TEST_F(HttpServerTest, RespondsFromAnotherThread) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "router/core/request_checks.h"
+
 namespace lockstep::router {
 namespace {
 
@@ -37,6 +39,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     call.is_validated = true;
     size_bytes_ = request_bytes;
     for (v1::SearchRequest& request : *call.batch.mutable_requests()) {
+      NormalizeRequest(request);
       // The engine would otherwise sort them on its event loop.
       std::ranges::sort(*request.mutable_exclude_ids());
       size_bytes_ += kResponseBytes + request.k() * (kHitBytes + job_.encoded_hit_bytes);

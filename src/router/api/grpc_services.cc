@@ -2,7 +2,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "grpc/health/v1/health.pb.h"
 #include "net/grpc_server/encoding.h"
 #include "net/grpc_server/reflection.h"
 #include "router/core/call_cost.h"
@@ -10,50 +9,34 @@
 namespace lockstep::router {
 namespace {
 
-using grpc::health::v1::HealthCheckRequest;
-using grpc::health::v1::HealthCheckResponse;
-
 constexpr size_t kMaxSearchRequestBytes = 64 << 20;
 
 const google::protobuf::ServiceDescriptor* GetSearchService() {
   return v1::SearchRequest::descriptor()->file()->service(0);
 }
 
-HealthCheckResponse DescribeHealth(bool is_known, bool is_serving) {
-  HealthCheckResponse response;
-  response.set_status(is_serving ? HealthCheckResponse::SERVING : HealthCheckResponse::NOT_SERVING);
-  if (!is_known) response.set_status(HealthCheckResponse::SERVICE_UNKNOWN);
-  return response;
-}
-
-absl::Status MakeDrainingError() { return absl::UnavailableError("the router is stopping"); }
-
 }  // namespace
 
 GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
                            const BulkCallRunner& bulk_runner, const std::string& token)
-    : worker_(worker), routes_source_(routes_source), bulk_runner_(bulk_runner) {
+    : worker_(worker),
+      routes_source_(routes_source),
+      bulk_runner_(bulk_runner),
+      health_(GetSearchService()->full_name(), [this] { return IsServing(); }) {
   using enum rpc::MethodKind;
   const auto bind_method = [this](auto method, auto... arguments) {
     return std::bind_front(method, this, arguments...);
   };
-  const auto watch_epoch = [this](const rpc::Request& request) {
-    return AddWatcher({request.call});
-  };
   const std::string search = "/lockstep.v1.SearchService/";
-  const std::string health = "/grpc.health.v1.Health/";
   rpc::MethodTable methods = {
       {search + "Search",
        {token, kQuery, bind_method(&GrpcServices::StartSearch, false), kMaxSearchRequestBytes}},
       {search + "BatchSearch",
        {token, kQuery, bind_method(&GrpcServices::StartSearch, true), kMaxSearchRequestBytes}},
       {search + "GetEpoch", {token, kUnary, bind_method(&GrpcServices::AnswerGetEpoch)}},
-      {search + "WatchEpoch", {token, kServerStreaming, watch_epoch}},
-      {health + "Check", {.handler = bind_method(&GrpcServices::AnswerHealth, false)}},
-      {health + "Watch",
-       {.kind = kServerStreaming, .handler = bind_method(&GrpcServices::AnswerHealth, true)}}};
-  rpc::AddReflectionMethods(
-      {GetSearchService(), HealthCheckRequest::descriptor()->file()->service(0)}, methods);
+      {search + "WatchEpoch", {token, kServerStreaming, bind_method(&GrpcServices::WatchEpoch)}}};
+  health_.AddMethods(methods);
+  rpc::AddReflectionMethods({GetSearchService(), rpc::HealthService::GetDescriptor()}, methods);
   methods_ = std::make_shared<const rpc::MethodTable>(std::move(methods));
 }
 
@@ -109,44 +92,16 @@ absl::Status GrpcServices::AnswerGetEpoch(const rpc::Request& request) const {
   return absl::OkStatus();
 }
 
-absl::Status GrpcServices::AnswerHealth(bool is_watch, const rpc::Request& request) {
-  HealthCheckRequest question;
-  LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, question));
-  const bool is_known =
-      question.service().empty() || question.service() == GetSearchService()->full_name();
-  if (is_watch)
-    return AddWatcher({request.call, is_known ? Topic::kHealth : Topic::kUnknownService});
-  if (!is_known) return absl::NotFoundError("the router has no such service");
-  request.call.SendResponse(DescribeHealth(is_known, IsServing()));
-  return absl::OkStatus();
-}
-
-absl::Status GrpcServices::AddWatcher(Watcher watcher) {
-  if (is_draining_) return MakeDrainingError();
-  // Removing the closed calls only when the vector is full keeps the time per call constant.
-  if (watchers_.size() == watchers_.capacity()) {
-    std::erase_if(watchers_, [](const Watcher& other) { return !other.call.IsOpen(); });
-  }
-  NotifyWatcher(watchers_.emplace_back(std::move(watcher)));
-  return absl::OkStatus();
-}
-
-void GrpcServices::NotifyWatcher(Watcher& watcher) const {
-  const auto send_if_changed = [&](const google::protobuf::MessageLite& message) {
-    std::string bytes = message.SerializeAsString();
-    if (watcher.sent != bytes) watcher.call.SendMessage(message);
-    watcher.sent = std::move(bytes);
-  };
-  if (watcher.topic != Topic::kEpoch) {
-    return send_if_changed(DescribeHealth(watcher.topic == Topic::kHealth, IsServing()));
-  }
-  if (const absl::StatusOr<v1::EpochInfo> info = routes_source_.GetEpochInfo(); info.ok()) {
-    send_if_changed(*info);
-  }
+absl::Status GrpcServices::WatchEpoch(const rpc::Request& request) {
+  NotifyWatchers();
+  return epoch_watchers_.AddWatcher(request.call);
 }
 
 void GrpcServices::NotifyWatchers() {
-  for (Watcher& watcher : watchers_) NotifyWatcher(watcher);
+  health_.NotifyWatchers();
+  if (const absl::StatusOr<v1::EpochInfo> info = routes_source_.GetEpochInfo(); info.ok()) {
+    epoch_watchers_.SetValue(*info);
+  }
 }
 
 void GrpcServices::ReportNotServing() {
@@ -155,10 +110,9 @@ void GrpcServices::ReportNotServing() {
 }
 
 void GrpcServices::StartDraining() {
-  is_draining_ = true;
   ReportNotServing();
-  for (const Watcher& watcher : watchers_) watcher.call.FinishCall(MakeDrainingError());
-  watchers_.clear();
+  health_.EndWatches();
+  epoch_watchers_.EndWatches();
 }
 
 }  // namespace lockstep::router

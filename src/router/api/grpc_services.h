@@ -2,9 +2,8 @@
 
 #include <memory>
 #include <string>
-#include <vector>
 
-#include "net/grpc_server/method.h"
+#include "net/grpc_server/health_service.h"
 #include "router/api/bulk_call_runner.h"
 #include "router/routes_source.h"
 #include "router/worker.h"
@@ -29,30 +28,19 @@ class GrpcServices {
   void StartDraining();
 
  private:
-  enum class Topic : uint8_t { kEpoch, kHealth, kUnknownService };
-
-  struct Watcher {
-    rpc::Call call;
-    Topic topic = Topic::kEpoch;
-    // The serialized message that was sent last.
-    std::optional<std::string> sent;
-  };
-
   absl::Status StartSearch(bool is_batch, const rpc::Request& request);
   void StartBulkSearch(SearchCall call, const rpc::Request& request) const;
   absl::Status AnswerGetEpoch(const rpc::Request& request) const;
-  absl::Status AnswerHealth(bool is_watch, const rpc::Request& request);
-  absl::Status AddWatcher(Watcher watcher);
-  void NotifyWatcher(Watcher& watcher) const;
+  absl::Status WatchEpoch(const rpc::Request& request);
   bool IsServing() const { return !is_stopping_ && routes_source_.GetRevision() > 0; }
 
   Worker& worker_;
   const RoutesSource& routes_source_;
   const BulkCallRunner& bulk_runner_;
   std::shared_ptr<const rpc::MethodTable> methods_;
-  std::vector<Watcher> watchers_;
+  rpc::HealthService health_;
+  rpc::WatcherList epoch_watchers_;
   bool is_stopping_ = false;
-  bool is_draining_ = false;
 };
 
 }  // namespace lockstep::router

@@ -73,7 +73,9 @@ void Engine::StartCall(SearchCall call, TimePoint now) {
   if (const absl::Status status = AdmitCall(pinned, now); !status.ok()) {
     return FinishCall(pinned, status, now);
   }
-  for (auto& request : *pinned.call.batch.mutable_requests()) NormalizeRequest(request);
+  if (!pinned.call.is_validated) {
+    for (auto& request : *pinned.call.batch.mutable_requests()) NormalizeRequest(request);
+  }
   RouteOrDeferCall(pinned, now);
 }
 

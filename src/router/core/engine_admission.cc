@@ -23,7 +23,9 @@ absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
 }
 
 bool Engine::HasCapacity(TimePoint now) {
-  return admission_.HasCapacity(runner_.GetRunningCount() - bulk_query_count_, now);
+  // A bulk query whose outcome is not yet handled is in `bulk_query_count_` and no longer runs.
+  const int64_t running_count = static_cast<int64_t>(runner_.GetRunningCount()) - bulk_query_count_;
+  return admission_.HasCapacity(std::max<int64_t>(0, running_count), now);
 }
 
 void Engine::RouteOrDeferCall(PinnedCall& pinned, TimePoint now) {

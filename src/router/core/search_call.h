@@ -19,7 +19,7 @@ struct SearchCall {
   TimePoint arrival_time;
   // The gRPC deadline.
   TimePoint deadline = TimePoint::max();
-  // ValidateCall has succeeded, on another thread.
+  // Another thread has passed the call to ValidateCall, and its requests to NormalizeRequest.
   bool is_validated = false;
   // Set by any thread when the client has left. Only bulk calls check it; it may be null.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;

@@ -1,0 +1,160 @@
+#include "net/grpc_server/session.h"
+
+#include <nghttp2/nghttp2.h>
+
+#include "common/testing/assertions.h"
+#include "lockstep/v1/search.pb.h"
+#include "net/testing/fake_session_host.h"
+#include "net/testing/http2_frames.h"
+
+namespace lockstep::rpc {
+namespace {
+
+using namespace std::chrono_literals;
+using Headers = std::map<std::string, std::string>;
+using testing::Contains;
+using testing::IsSupersetOf;
+using testing::Pair;
+
+constexpr size_t kBudgetBytes = 3 << 20;
+const std::string kEmptyMessage(kMessagePrefixBytes, '\0');
+
+class SessionTest : public testing::Test {
+ protected:
+  SessionTest() {
+    const auto keep_call = [this](const Request& request) {
+      calls_.push_back(request.call);
+      return absl::OkStatus();
+    };
+    const MethodTable methods = {{"/query", {"", MethodKind::kQuery, keep_call, 64 << 20}},
+                                 {"/private", {"secret", MethodKind::kUnary, keep_call}},
+                                 {"/watch", {"", MethodKind::kServerStreaming, keep_call}}};
+    session_ = std::make_shared<Session>(std::make_shared<MethodTable>(methods), host_, budget_);
+    EXPECT_OK(session_->ReceiveBytes(MakeHttp2Preface(), {}));
+    nghttp2_hd_inflate_new(&inflater_);
+  }
+  ~SessionTest() override { nghttp2_hd_inflate_del(inflater_); }
+
+  // Returns the response's headers and trailers, if the session has sent any.
+  Headers StartCall(Headers headers, const std::string& body = kEmptyMessage, bool ends = true) {
+    stream_id_ += 2;
+    EXPECT_OK(session_->ReceiveBytes(
+        MakeCallHeaders(stream_id_, std::move(headers)) +
+            MakeHttp2Frame(NGHTTP2_DATA, ends ? NGHTTP2_FLAG_END_STREAM : 0, stream_id_, body),
+        {}));
+    return TakeHeaders();
+  }
+
+  Headers TakeHeaders() {
+    std::string output;
+    EXPECT_OK(session_->TakeOutput(output, SIZE_MAX));
+    Headers headers;
+    for (std::string_view rest = output; !rest.empty();) {
+      const auto* frame = reinterpret_cast<const uint8_t*>(rest.data());
+      std::span block(frame + 9, frame[1] << 8 | frame[2]);
+      rest.remove_prefix(9 + block.size());
+      if (frame[3] != NGHTTP2_HEADERS) continue;
+      for (int flags = 0; (flags & NGHTTP2_HD_INFLATE_FINAL) == 0;) {
+        nghttp2_nv field;
+        block = block.subspan(
+            nghttp2_hd_inflate_hd2(inflater_, &field, &flags, block.data(), block.size(), 1));
+        if ((flags & NGHTTP2_HD_INFLATE_EMIT) == 0) continue;
+        headers[{field.name, field.name + field.namelen}].assign(field.value,
+                                                                 field.value + field.valuelen);
+      }
+      nghttp2_hd_inflate_end_headers(inflater_);
+    }
+    return headers;
+  }
+
+  MemoryBudget budget_{kBudgetBytes};
+  FakeSessionHost host_;
+  std::vector<Call> calls_;
+  std::shared_ptr<Session> session_;
+  nghttp2_hd_inflater* inflater_ = nullptr;
+  int stream_id_ = -1;
+};
+
+TEST_F(SessionTest, RequestThatIsNotGrpcGetsAnHttpError) {
+  for (const char* type : {"application/json", "application/grpc-web", "application/grpc+json"}) {
+    EXPECT_THAT(StartCall({{":path", "/query"}, {"content-type", type}}),
+                Contains(Pair(":status", "415")));
+  }
+  EXPECT_THAT(StartCall({{":path", "/query"}, {":method", "PUT"}}),
+              Contains(Pair(":status", "405")));
+  EXPECT_TRUE(calls_.empty());
+  StartCall({{":path", "/query"}, {"content-type", "application/grpc+proto"}});
+  EXPECT_EQ(calls_.size(), 1);
+}
+
+TEST_F(SessionTest, CompressedMessageNeedsASupportedEncoding) {
+  const std::string message("\1\0\0\0\1x", 6);
+  EXPECT_THAT(StartCall({{":path", "/query"}}, message), Contains(Pair("grpc-status", "13")));
+  EXPECT_THAT(StartCall({{":path", "/query"}, {"grpc-encoding", "snappy"}}, message),
+              IsSupersetOf(Headers{{"grpc-status", "12"},
+                                   {"grpc-accept-encoding", "identity,deflate,gzip"}}));
+}
+
+TEST_F(SessionTest, TokenOfOneCallDoesNotAuthorizeTheNext) {
+  EXPECT_TRUE(StartCall({{":path", "/private"}, {"authorization", "Bearer secret"}}).empty());
+  EXPECT_THAT(StartCall({{":path", "/private"}}), Contains(Pair("grpc-status", "16")));
+  EXPECT_EQ(calls_.size(), 1);
+}
+
+TEST_F(SessionTest, RefusesAMessageByItsPrefix) {
+  const std::string prefix("\0\0\x10\0\0", kMessagePrefixBytes);
+  EXPECT_THAT(StartCall({{":path", "/watch"}}, prefix, false), Contains(Pair("grpc-status", "8")));
+  EXPECT_TRUE(StartCall({{":path", "/query"}}, prefix, false).empty());
+  EXPECT_EQ(budget_.GetUsedBytes(), 1 << 20);
+  EXPECT_TRUE(StartCall({{":path", "/query"}}, prefix, false).empty());
+  EXPECT_THAT(StartCall({{":path", "/query"}}, prefix, false), Contains(Pair("grpc-status", "8")));
+  session_.reset();
+  EXPECT_EQ(budget_.GetUsedBytes(), 0);
+}
+
+TEST_F(SessionTest, UnreadResponsesAreBoundedAndCloseTheConnection) {
+  v1::SearchResponse response;
+  response.mutable_ids()->Resize(100'000, 0);
+  for (int index = 0; index < 10; ++index) {
+    StartCall({{":path", "/query"}});
+    calls_.back().SendResponse(response);
+  }
+  EXPECT_THAT(TakeHeaders(), Contains(Pair("grpc-status", "8")));
+  EXPECT_LT(budget_.GetUsedBytes(), kBudgetBytes);
+  for (int tick = 0; tick < 4; ++tick) EXPECT_TRUE(session_->CheckProgress(true));
+  EXPECT_FALSE(session_->CheckProgress(true));
+}
+
+TEST_F(SessionTest, EndsEachStreamAtItsDeadline) {
+  StartCall({{":path", "/watch"}, {"grpc-timeout", "2S"}});
+  StartCall({{":path", "/watch"}, {"grpc-timeout", "1S"}});
+  StartCall({{":path", "/watch"}});
+  ASSERT_EQ(host_.wake_time, TimePoint(1s));
+  session_->HandleTimer(host_.wake_time);
+  EXPECT_THAT(TakeHeaders(), Contains(Pair("grpc-status", "4")));
+  EXPECT_EQ(host_.wake_time, TimePoint(2s));
+  EXPECT_TRUE(calls_[0].IsOpen() && !calls_[1].IsOpen() && calls_[2].IsOpen());
+}
+
+TEST_F(SessionTest, ResetAndDisconnectCancelCalls) {
+  StartCall({{":path", "/query"}});
+  StartCall({{":path", "/query"}});
+  const std::array flags = {calls_[0].WatchCancellation(), calls_[1].WatchCancellation()};
+  ASSERT_OK(session_->ReceiveBytes(
+      MakeHttp2Frame(NGHTTP2_RST_STREAM, 0, 1, {0, 0, 0, NGHTTP2_CANCEL}), {}));
+  EXPECT_TRUE(*flags[0] && !*flags[1]);
+  session_.reset();
+  EXPECT_TRUE(*flags[1]);
+}
+
+TEST_F(SessionTest, OnlyValidQueriesEarnReadingTime) {
+  StartCall({{":path", "/query"}});
+  EXPECT_EQ(session_->TakeQuerySurplus(), 1);
+  StartCall({{":path", "/watch"}});
+  StartCall({{":path", "/query"}});
+  calls_.back().FinishCall(absl::InvalidArgumentError(""));
+  EXPECT_EQ(session_->TakeQuerySurplus(), -2);
+}
+
+}  // namespace
+}  // namespace lockstep::rpc

@@ -1,0 +1,41 @@
+"""P11: disruptive clients do not affect the queries of other clients."""
+
+import numpy as np
+
+from faults.record import Violation, get_action
+
+# By quantile: the latency that always passes. The disruptive clients share the machine's cores.
+LATENCY_BUDGETS_S = {0.5: 0.03, 0.99: 0.3}
+# A slower machine passes with this multiple of its latency without them.
+MAX_SLOWDOWN = 3
+OVERLOAD_CODES = {"RESOURCE_EXHAUSTED", "DEADLINE_EXCEEDED"}
+
+
+def list_latencies(requests):
+    return [request.end_time - request.send_time for request in requests if request.code == "OK"]
+
+
+def check_isolation(record):
+    """No query is shed or late, and no process exits. check_availability sees other errors."""
+    faults = [fault for fault in record.faults if get_action(fault) == "disrupt"]
+    if not faults:
+        return
+    for message in record.errors:
+        yield Violation("P11", faults[0]["start_time"], message)
+    baseline_s = list_latencies(
+        request
+        for request in record.requests
+        if not record.list_faults(request.send_time, request.end_time)
+    )
+    for fault in faults:
+        start_time, end_time = fault["start_time"], fault["end_time"]
+        requests = [entry for entry in record.requests if start_time <= entry.send_time <= end_time]
+        for request in requests:
+            if request.code in OVERLOAD_CODES:
+                yield request.make_violation("P11", f"{request.code}: {request.message}")
+        for quantile, budget_s in LATENCY_BUDGETS_S.items():
+            limit_s = max(budget_s, MAX_SLOWDOWN * np.quantile(baseline_s or [0], quantile))
+            latency_s = np.quantile(list_latencies(requests) or [np.inf], quantile, method="lower")
+            if latency_s > limit_s:
+                message = f"latency quantile {quantile} is {latency_s:.3f} s, limit {limit_s:.3f} s"
+                yield Violation("P11", start_time, message)
