@@ -92,8 +92,8 @@ def _run_build(binary: FilePath, flags: Mapping[str, object], show_progress: boo
 def build_version(
     store: FilePath,
     version: str,
-    space: str,
-    vectors: Matrix | FilePath,
+    space: str | None = None,
+    vectors: Matrix | FilePath | None = None,
     *,
     ids: Ids | FilePath | None = None,
     shard_assignment: Ids | FilePath | None = None,
@@ -106,6 +106,9 @@ def build_version(
     recall: float | None = None,
     base: str | None = None,
     refresh_shards: Iterable[int] | None = None,
+    upsert: bool = False,
+    delete_ids: Ids | FilePath | None = None,
+    max_merged_shards: int | None = None,
     trust_space: bool = False,
     binary: FilePath = "lockstep",
     show_progress: bool = False,
@@ -114,7 +117,8 @@ def build_version(
 
     The parameters are the flags of `lockstep build`, and None keeps a flag's default. Each input is
     an array, which is copied to a file in TMPDIR, or the path of a file that the builder reads.
-    binary is the lockstep executable, by default the one on PATH.
+    Only an upsert may omit space and vectors. binary is the lockstep executable, by default the one
+    on PATH.
     """
     flags: dict[str, object] = {
         "store": os.fspath(store),
@@ -127,10 +131,16 @@ def build_version(
         "recall": recall,
         "base": base,
         "refresh-shards": None if refresh_shards is None else ",".join(map(str, refresh_shards)),
+        "upsert": "true" if upsert else None,
+        "max-merged-shards": max_merged_shards,
         "trust-space": "true" if trust_space else None,
     }
     with tempfile.TemporaryDirectory(prefix="lockstep-build-") as directory:
-        for name, integers in (("ids", ids), ("shard-assignment", shard_assignment)):
+        for name, integers in (
+            ("ids", ids),
+            ("delete-ids", delete_ids),
+            ("shard-assignment", shard_assignment),
+        ):
             if integers is not None:
                 flags[name] = _save_integers(integers, Path(directory, f"{name}.npy"))
         if tags is not None:

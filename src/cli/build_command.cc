@@ -1,9 +1,11 @@
+#include <algorithm>
 #include <memory>
 #include <optional>
 
 #include "builder/builder.h"
 #include "builder/shard_list.h"
 #include "builder/split_build.h"
+#include "builder/upsert/upsert.h"
 #include "cli/command.h"
 #include "common/units.h"
 #include "store/store_lock.h"
@@ -25,6 +27,8 @@ struct BuildFlags {
   std::optional<std::string> base_name;
   std::vector<std::string> refresh_shards;
   bool trust_space = false;
+  bool is_upsert = false;
+  builder::UpsertOptions upsert;
 
   std::string step;
   std::optional<uint64_t> total_row_count;
@@ -35,13 +39,22 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
   LOCKSTEP_RETURN_IF_ERROR(published.status());
   const internal::Manifest& manifest = published->manifest;
   uint64_t size_bytes = 0;
-  for (const auto& segment : manifest.segments()) size_bytes += segment.blob().size_bytes();
+  for (const auto& segment : manifest.segments()) {
+    size_bytes += segment.blob().size_bytes();
+    for (const auto& delta : segment.changes().deltas()) size_bytes += delta.blob().size_bytes();
+  }
   fmt::print(
       "published version \"{}\" in space \"{}\": {} items of dimension {}, {} shards, "
       "{} index, {} metric, {}\n",
       manifest.name(), manifest.space(), manifest::GetRowCount(manifest), manifest.dimension(),
       manifest.segments_size(), manifest.index_type(), manifest.metric(), FormatSize(size_bytes));
-  if (manifest.has_recall()) {
+  if (manifest.has_upsert()) {
+    const internal::UpsertSummary& upsert = manifest.upsert();
+    fmt::print("upsert of \"{}\": {} added, {} replaced, {} deleted; merged {} shards; wrote {}\n",
+               manifest.base_name(), upsert.added_count(), upsert.replaced_count(),
+               upsert.deleted_count(), upsert.merged_shards_size(),
+               FormatSize(upsert.written_bytes()));
+  } else if (manifest.has_recall()) {
     const internal::MeasuredRecall& recall = manifest.recall();
     fmt::print(
         "recall at k={} on {} held-out queries: mean {:.3f}, first percentile {:.3f}, "
@@ -56,11 +69,11 @@ template <typename Value>
 absl::Status CheckInheritedFlag(std::string_view flag, const std::optional<Value>& value,
                                 const Value& base_value) {
   if (value.value_or(base_value) == base_value) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("{} is {}, but a refresh keeps its base's value, {}", flag, *value, base_value));
+  return absl::InvalidArgumentError(fmt::format(
+      "{} is {}, but a refresh or an upsert keeps its base's value, {}", flag, *value, base_value));
 }
 
-absl::Status RunRefresh(store::Store& store, const BuildFlags& flags) {
+absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest base,
                             manifest::ReadManifest(store, *flags.base_name));
   const uint32_t shard_count = base.manifest.segments_size();
@@ -73,6 +86,10 @@ absl::Status RunRefresh(store::Store& store, const BuildFlags& flags) {
     LOCKSTEP_RETURN_IF_ERROR(
         CheckInheritedFlag("--recall", flags.target_recall, base.manifest.recall().target()));
   }
+  if (flags.is_upsert) {
+    flags.upsert.trust_space = flags.trust_space;
+    return PrintPublished(builder::BuildUpsert(store, flags.options, base, flags.upsert));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             builder::ParseShardList(flags.refresh_shards, shard_count));
   return PrintPublished(
@@ -82,7 +99,7 @@ absl::Status RunRefresh(store::Store& store, const BuildFlags& flags) {
 absl::Status CompleteVersionOptions(BuildFlags& flags) {
   builder::VersionOptions& version = flags.options.version;
   LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", version.name));
-  if (flags.step.empty() || flags.step == "prepare") {
+  if ((flags.step.empty() && !flags.is_upsert) || flags.step == "prepare") {
     LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("space", version.space));
   }
   version.shard_count = flags.shard_count.value_or(version.shard_count);
@@ -109,7 +126,7 @@ absl::Status RunBuild(BuildFlags& flags) {
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
                             store::LockStore(*unlocked_store, store::LockRole::kBuild));
-  if (flags.base_name) return RunRefresh(*store, flags);
+  if (flags.base_name) return BuildOnBase(*store, flags);
   if (flags.step == "prepare") {
     return builder::PrepareSplitBuild(*store, flags.options, flags.total_row_count);
   }
@@ -120,6 +137,19 @@ absl::Status RunBuild(BuildFlags& flags) {
     return PrintPublished(builder::PublishSplitBuild(*store, flags.options.version.name));
   }
   return PrintPublished(builder::BuildVersion(*store, flags.options));
+}
+
+void CheckUpsertFlags(const CLI::App& command) {
+  const auto has_any = [&](std::initializer_list<const char*> names) {
+    return std::ranges::any_of(names, [&](const char* name) { return command.count(name) > 0; });
+  };
+  const bool has_ids = has_any({"--ids"});
+  const bool has_fields = has_any({"--vectors", "--tags"});
+  if (has_ids && !has_fields) throw CLI::RequiresError("--ids", "--vectors or --tags");
+  if (!has_ids && (has_fields || has_any({"--shard-assignment"})))
+    throw CLI::RequiredError("--ids");
+  if (!has_ids && !has_any({"--delete-ids"}))
+    throw CLI::RequiresError("--upsert", "--ids or --delete-ids");
 }
 
 // CLI11 turns the exceptions into usage errors.
@@ -133,8 +163,15 @@ void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
     }
   };
   const bool creates_version = flags.step.empty() || flags.step == "prepare";
-  require_flag(creates_version, "--space");
-  require_flag(flags.step != "publish", "--vectors");
+  if (flags.is_upsert) {
+    CheckUpsertFlags(command);
+  } else if (flags.base_name) {
+    if (command.count("--refresh-shards") == 0)
+      throw CLI::RequiresError("--base", "--refresh-shards or --upsert");
+    if (command.count("--ids") == 0) throw CLI::RequiresError("--base", "--ids");
+  }
+  require_flag(creates_version && !flags.is_upsert, "--space");
+  require_flag(flags.step != "publish" && !flags.is_upsert, "--vectors");
   require_flag(flags.step == "shards", "--only-shards");
   limit_to_step("--only-shards", "shards");
   limit_to_step("--total-items", "prepare");
@@ -144,7 +181,8 @@ void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
   }
 }
 
-void AddInputFlags(CLI::App& command, builder::InputFiles& files) {
+void AddInputFlags(CLI::App& command, BuildFlags& flags) {
+  builder::InputFiles& files = flags.options.files;
   // An unset shell variable must not select the default, such as row numbers for ids.
   const CLI::Validator not_empty(
       [](const std::string& path) { return path.empty() ? "the path is empty" : ""; }, "");
@@ -158,6 +196,10 @@ void AddInputFlags(CLI::App& command, builder::InputFiles& files) {
       ->check(not_empty);
   command
       .add_option("--tags", files.tags, "Text file with one line of comma-separated tags per row")
+      ->check(not_empty);
+  command
+      .add_option("--delete-ids", flags.upsert.delete_ids_file,
+                  "With --upsert: a file of the ids to remove, in the format of the base's ids")
       ->check(not_empty);
 }
 
@@ -181,17 +223,29 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
 }
 
 void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
-  CLI::Option* const base =
-      command.add_option("--base", flags.base_name, "Version whose other shards a refresh reuses");
+  CLI::Option* const base = command.add_option("--base", flags.base_name,
+                                               "Version that a refresh or an upsert starts from");
   CLI::Option* const refresh_shards =
       command
           .add_option("--refresh-shards", flags.refresh_shards,
                       "Shards whose complete new content is the input, such as 0,1,2 or 0-5")
           ->delimiter(',')
           ->needs(base);
-  base->needs(refresh_shards)->needs("--ids")->excludes("--step");
+  base->excludes("--step");
+  CLI::Option* const upsert =
+      command
+          .add_flag("--upsert", flags.is_upsert,
+                    "Add or replace the rows of the input, and keep all other rows of --base")
+          ->needs(base)
+          ->excludes(refresh_shards);
+  command.get_option("--delete-ids")->needs(upsert);
+  command
+      .add_option("--max-merged-shards", flags.upsert.merge_policy.max_merged_shard_count,
+                  "The most shards that an upsert merges (default: in proportion to the change)")
+      ->needs(upsert);
   command.add_flag("--trust-space", flags.trust_space,
-                   "Accept a refresh that has no id in common with its base");
+                   "Accept a refresh that has no id in common with its base, or an upsert that "
+                   "appears to be in another space");
 }
 
 void AddSplitBuildFlags(CLI::App& command, BuildFlags& flags) {
@@ -212,7 +266,7 @@ CommandRunner ConfigureBuild(CLI::App& command) {
   command.add_option("--store", flags->store_uri, "A directory or s3://bucket/prefix")->required();
   command.add_option("--version", flags->options.version.name, "Name of the new version")
       ->required();
-  AddInputFlags(command, flags->options.files);
+  AddInputFlags(command, *flags);
   AddSchemaFlags(command, *flags);
   AddSplitBuildFlags(command, *flags);
   AddRefreshFlags(command, *flags);
