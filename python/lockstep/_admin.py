@@ -221,14 +221,23 @@ def activate_rollout(session: AdminSession, version: str | None = None) -> Opera
     return (yield from wait_for_rollout(session, rollout_id))
 
 
-def abort_rollout(session: AdminSession) -> Operation[None]:
+def abort_rollout(session: AdminSession, version: str | None = None) -> Operation[None]:
     """Ends a rollout that is not yet active."""
-    yield from session._send_rollout_command("Abort")
+    if version is None:
+        yield from session._send_rollout_command("Abort")
+    else:
+        yield from session._send_version_command("AbortVersion", version)
 
 
-def roll_back(session: AdminSession, *, from_version: str | None = None) -> Operation[Rollout]:
+def roll_back(
+    session: AdminSession, *, from_version: str | None = None, past_upserts: bool = False
+) -> Operation[Rollout]:
     """Acts like `lockstep rollback`. With from_version, it refuses unless that one is active."""
-    if from_version is None:
+    if past_upserts:
+        rollout_id = yield from session._send_version_command(
+            "RollbackPastUpserts", from_version or ""
+        )
+    elif from_version is None:
         rollout_id = yield from session._send_rollout_command("Rollback")
     else:
         rollout_id = yield from session._send_version_command("RollbackFromVersion", from_version)

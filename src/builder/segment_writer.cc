@@ -8,7 +8,7 @@
 #include "index/segment/segment_builder.h"
 #include "manifest/byte_view.h"
 #include "manifest/delta.h"
-#include "manifest/space_check.h"
+#include "manifest/fingerprint.h"
 
 namespace lockstep::builder {
 namespace {
@@ -115,7 +115,9 @@ absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
   std::vector<uint64_t> ids = manifest::ListSortedIds(segment);
   ids.insert(ids.end(), deleted_ids.begin(), deleted_ids.end());
   LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_ids(), store::PutBlob(store, manifest::ViewBytes(ids)));
-  const internal::Fingerprint fingerprint = manifest::ComputeFingerprint(segment);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const internal::Fingerprint fingerprint,
+      manifest::ComputeDeltaFingerprint(store, builder.manifest, segment, deleted_ids));
   LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_fingerprint(),
                             store::PutBlob(store, fingerprint.SerializeAsString()));
   return delta;

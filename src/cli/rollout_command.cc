@@ -150,8 +150,12 @@ CommandRunner ConfigureActivate(CLI::App& command) {
 }
 
 CommandRunner ConfigureAbort(CLI::App& command) {
-  return MakeAdminRunner(command, [](AdminClient& admin) {
-    LOCKSTEP_RETURN_IF_ERROR(admin.AbortRollout().status());
+  auto version = std::make_shared<std::optional<std::string>>();
+  command.add_option_function<std::string>(
+      "VERSION", [version](const std::string& name) { *version = name; },
+      "Refuse unless this version is being rolled out");
+  return MakeAdminRunner(command, [version](AdminClient& admin) {
+    LOCKSTEP_RETURN_IF_ERROR(admin.AbortRollout(*version).status());
     fmt::print("the rollout is aborted\n");
     return absl::OkStatus();
   });
@@ -164,8 +168,15 @@ CommandRunner ConfigureRollback(CLI::App& command) {
           "--from", [version](const std::string& name) { *version = name; },
           "The version to withdraw; refuse unless it is the active one")
       ->type_name("VERSION");
-  return MakeAdminRunner(command, [version](AdminClient& admin) {
-    return FollowRollout(admin, admin.StartRollback(*version), v1::ROLLOUT_PHASE_ACTIVE);
+  auto past_upserts = std::make_shared<bool>();
+  command.add_flag(
+      "--past-upserts", *past_upserts,
+      "Withdraw the last full rollout and all upserts since, not only the last upsert");
+  return MakeAdminRunner(command, [version, past_upserts](AdminClient& admin) {
+    return FollowRollout(
+        admin,
+        *past_upserts ? admin.StartRollbackPastUpserts(*version) : admin.StartRollback(*version),
+        v1::ROLLOUT_PHASE_ACTIVE);
   });
 }
 

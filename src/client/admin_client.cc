@@ -168,7 +168,15 @@ absl::StatusOr<uint64_t> AdminClient::ActivateRollout(const std::optional<std::s
   return SendRolloutCommand(&Stub::Activate);
 }
 
-absl::StatusOr<uint64_t> AdminClient::AbortRollout() { return SendRolloutCommand(&Stub::Abort); }
+absl::StatusOr<uint64_t> AdminClient::AbortRollout(const std::optional<std::string>& version) {
+  if (version) return SendVersionCommand(&Stub::AbortVersion, *version);
+  return SendRolloutCommand(&Stub::Abort);
+}
+
+absl::StatusOr<uint64_t> AdminClient::StartRollbackPastUpserts(
+    const std::optional<std::string>& from_version) {
+  return SendVersionCommand(&Stub::RollbackPastUpserts, from_version.value_or(""));
+}
 
 absl::StatusOr<uint64_t> AdminClient::StartRollback(
     const std::optional<std::string>& from_version) {

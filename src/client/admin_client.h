@@ -41,7 +41,8 @@ class AdminClient {
                                         const v1::RolloutOptions& options = {});
   // With `version`, it refuses unless that is the held one.
   absl::StatusOr<uint64_t> ActivateRollout(const std::optional<std::string>& version = {});
-  absl::StatusOr<uint64_t> AbortRollout();
+  absl::StatusOr<uint64_t> AbortRollout(const std::optional<std::string>& version = std::nullopt);
+  absl::StatusOr<uint64_t> StartRollbackPastUpserts(const std::optional<std::string>& from_version);
   // With `from_version`, it refuses unless that is the active one.
   absl::StatusOr<uint64_t> StartRollback(const std::optional<std::string>& from_version = {});
   absl::StatusOr<uint64_t> RetirePreviousVersion();

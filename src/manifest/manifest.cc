@@ -1,7 +1,6 @@
 #include "manifest/manifest.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/digest.h"
 #include "net/json.h"
@@ -163,13 +162,17 @@ absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::stri
 }
 
 absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,
-                                const internal::SegmentReference& verified) {
-  std::set<std::string> skipped_digests = {segment.blob().digest()};
-  for (const auto& delta : segment.changes().deltas())
-    skipped_digests.insert(delta.blob().digest());
-  for (const auto& blob : ListBlobs(verified)) skipped_digests.insert(blob.digest());
-  for (const internal::BlobReference& blob : ListBlobs(segment)) {
-    if (skipped_digests.contains(blob.digest())) continue;
+                                const std::set<std::string>& verified_digests) {
+  std::vector<internal::BlobReference> blobs;
+  if (!verified_digests.contains(segment.blob().digest())) {
+    blobs = {segment.ids(), segment.fingerprint()};
+    if (segment.has_evidence()) blobs.push_back(segment.evidence());
+  }
+  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
+    if (!verified_digests.contains(delta.blob().digest()))
+      blobs.insert(blobs.end(), {delta.ids(), delta.fingerprint()});
+  }
+  for (const internal::BlobReference& blob : blobs) {
     LOCKSTEP_RETURN_IF_ERROR(
         store::StreamBlob(store, blob, [](std::string_view) { return absl::OkStatus(); }));
   }

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -51,9 +52,10 @@ std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifes
 absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::string& name);
 
 // Reads the blobs of `segment` that only later builds need, and that no node therefore verifies.
-// Skips those of `verified`. Fails with DATA_LOSS if one is missing or corrupt.
+// Skips those of the segments and deltas in `verified_digests`. Fails with DATA_LOSS if one is
+// missing or corrupt.
 absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,
-                                const internal::SegmentReference& verified = {});
+                                const std::set<std::string>& verified_digests = {});
 
 // Makes the version visible under its name. Succeeds if the same manifest is already published,
 // and fails with ALREADY_EXISTS if another one is.

@@ -5,8 +5,6 @@
 #include <set>
 
 #include "common/median.h"
-#include "manifest/content_summary.h"
-#include "manifest/id_list.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::manifest {
@@ -62,18 +60,6 @@ std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
 
 }  // namespace
 
-internal::Fingerprint ComputeFingerprint(const index::Segment& segment) {
-  internal::Fingerprint fingerprint;
-  const std::vector<uint32_t> rows = SelectSample(segment.GetIds(), kFingerprintRowCount);
-  *fingerprint.mutable_summary() = SummarizeSegment(segment, rows);
-  for (const uint32_t row : rows) {
-    const std::vector<float> vector = segment.GetVector(row);
-    fingerprint.add_ids(segment.GetIds()[row]);
-    fingerprint.mutable_values()->Add(vector.begin(), vector.end());
-  }
-  return fingerprint;
-}
-
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize) {
   std::vector<double> distances;
   std::vector<double> spreads;
@@ -86,20 +72,6 @@ Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool norma
     previous = std::move(reference);
   }
   return {std::move(distances), ComputeMedian(std::move(spreads))};
-}
-
-absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
-                                                      const internal::Manifest& manifest,
-                                                      uint32_t shard) {
-  const internal::BlobReference& blob = manifest.segments(shard).fingerprint();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
-  internal::Fingerprint fingerprint;
-  if (!fingerprint.ParseFromString(bytes) ||
-      fingerprint.values_size() != int64_t{fingerprint.ids_size()} * manifest.dimension()) {
-    return absl::DataLossError(fmt::format("blob {} is not a fingerprint of dimension {}",
-                                           blob.digest(), manifest.dimension()));
-  }
-  return fingerprint;
 }
 
 absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
@@ -157,7 +129,7 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
   bool sampled_all_rows = true;
   for (const uint32_t shard : ListUnsharedShards(candidate, reference)) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, candidate, shard));
-    sampled_all_rows &= candidate.segments(shard).row_count() <= kFingerprintRowCount;
+    sampled_all_rows &= GetLiveRowCount(candidate.segments(shard)) <= kFingerprintRowCount;
     for (int row = 0; row < fingerprint.ids_size(); ++row) {
       if (auto entry = reference_vectors.extract(fingerprint.ids(row))) {
         shard_pairs[shard].push_back(

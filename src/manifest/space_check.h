@@ -9,12 +9,11 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/status.h"
-#include "index/segment/segment.h"
+#include "manifest/fingerprint.h"
 #include "store/store.h"
 
 namespace lockstep::manifest {
 
-inline constexpr size_t kFingerprintRowCount = 256;
 // The median of fewer pairs could be decided by a few items that really changed.
 inline constexpr size_t kMinPairCount = 9;
 
@@ -35,13 +34,6 @@ struct Displacements {
 
 // `pairs` is not empty. With `normalize`, only the directions of the vectors count.
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize);
-
-internal::Fingerprint ComputeFingerprint(const index::Segment& segment);
-
-// Fails with DATA_LOSS if the fingerprint is missing or corrupt.
-absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
-                                                      const internal::Manifest& manifest,
-                                                      uint32_t shard);
 
 // Returns the union of the fingerprints of `shards`.
 absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,

@@ -152,6 +152,22 @@ grpc::Status AdminService::RollbackFromVersion(grpc::ServerContext* context,
   return HandleCommand(*context, request->header(), command, *response);
 }
 
+grpc::Status AdminService::RollbackPastUpserts(grpc::ServerContext* context,
+                                               const v1::VersionRequest* request,
+                                               v1::CommandResponse* response) {
+  const auto command = [&](Draft& draft) {
+    return StartRollbackPastUpserts(draft, request->version());
+  };
+  return HandleCommand(*context, request->header(), command, *response);
+}
+
+grpc::Status AdminService::AbortVersion(grpc::ServerContext* context,
+                                        const v1::VersionRequest* request,
+                                        v1::CommandResponse* response) {
+  const auto command = [&](Draft& draft) { return AbortRolloutOf(draft, request->version()); };
+  return HandleCommand(*context, request->header(), command, *response);
+}
+
 grpc::Status AdminService::Retire(grpc::ServerContext* context, const v1::CommandHeader* request,
                                   v1::CommandResponse* response) {
   return HandleCommand(*context, *request, RetireNow, *response);
@@ -251,7 +267,10 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const grpc::ServerContext& c
   lock.unlock();
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(context, candidate));
-  return leader_.RunCommand(request.header(), [&](Draft& draft) -> absl::StatusOr<uint64_t> {
+  // From here on StartRollout compares the epoch, and tolerates upserts during the validation.
+  v1::CommandHeader header = request.header();
+  if (header.expected_epoch() == candidate.checked_epoch) header.clear_expected_epoch();
+  return leader_.RunCommand(header, [&](Draft& draft) -> absl::StatusOr<uint64_t> {
     // Another leader would not have protected the version from garbage collection.
     LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
     return controller::StartRollout(draft, candidate, request.options());

@@ -42,6 +42,10 @@ class AdminService final : public v1::AdminService::Service {
                         v1::CommandResponse* response) override;
   grpc::Status RollbackFromVersion(grpc::ServerContext* context, const v1::VersionRequest* request,
                                    v1::CommandResponse* response) override;
+  grpc::Status RollbackPastUpserts(grpc::ServerContext* context, const v1::VersionRequest* request,
+                                   v1::CommandResponse* response) override;
+  grpc::Status AbortVersion(grpc::ServerContext* context, const v1::VersionRequest* request,
+                            v1::CommandResponse* response) override;
   grpc::Status Retire(grpc::ServerContext* context, const v1::CommandHeader* request,
                       v1::CommandResponse* response) override;
   grpc::Status DrainNode(grpc::ServerContext* context, const v1::NodeRequest* request,

@@ -24,6 +24,9 @@ absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& ta
                            const internal::Manifest& candidate) {
   for (const auto* earlier : {&table.active(), &table.controller().rollback_target().version()}) {
     if (earlier->space() != candidate.space()) continue;
+    // The rows of an upsert are meant to differ. The builder has compared them with this base.
+    if (candidate.has_upsert() && candidate.base_manifest_digest() == earlier->manifest().digest())
+      break;
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference, ReadManifestOf(store, *earlier));
     return manifest::CheckSameSpace(store, reference, candidate);
   }
@@ -35,8 +38,14 @@ absl::Status VerifyChangedSegments(store::Store& store, const internal::RoutingT
   const ShardsByDigest active = IndexShards(table.active());
   const auto verify_shard = [&](size_t shard) {
     const internal::SegmentReference& segment = candidate.segments(static_cast<int>(shard));
-    if (active.contains(segment.blob().digest())) return absl::OkStatus();
-    return AddContext(manifest::VerifyRefreshBlobs(store, segment), fmt::format("shard {}", shard));
+    std::set<std::string> verified_digests;
+    if (const auto found = active.find(segment.blob().digest()); found != active.end()) {
+      verified_digests.insert(segment.blob().digest());
+      for (const auto& delta : table.active().segments(found->second).deltas())
+        verified_digests.insert(delta.digest());
+    }
+    return AddContext(manifest::VerifyRefreshBlobs(store, segment, verified_digests),
+                      fmt::format("shard {}", shard));
   };
   return RunInParallel(candidate.segments_size(), verify_shard, kMaxConcurrentReadCount);
 }

@@ -3,7 +3,11 @@
 #include <algorithm>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "cluster/table.h"
 #include "controller/core/format_check.h"
+#include "controller/core/upserts.h"
+#include "controller/core/versions.h"
 
 namespace lockstep::controller {
 namespace {
@@ -46,8 +50,52 @@ std::vector<PlacementNode> ReadNodes(const Draft& draft) {
   return nodes;
 }
 
-void AddCacheHints(const internal::RoutingTable& table, SegmentList& list) {
-  const internal::CachedVersion& cached = table.controller().rollback_target();
+// Only the base segments that an upsert does not share with the active version need a role, so an
+// upsert without merged shards leaves the planner free to move replicas.
+void AddUpsertSegments(const internal::RoutingTable& table, SegmentList& list) {
+  const auto add_unshared = [&](const internal::VersionEntry& version) {
+    for (const internal::SegmentEntry& entry : version.segments()) {
+      PlacementSegment& segment =
+          list.segments[list.FindOrAddSegment(entry.digest(), entry.size_bytes())];
+      if (!segment.in_active) segment.in_previous = true;
+    }
+  };
+  add_unshared(table.previous_upsert());
+  if (!HasMergedShards(table)) return;
+  if (table.has_next()) {
+    // With this role, they are placed at once as a repair, and not after the rollout's waves.
+    add_unshared(table.next_upsert());
+  } else {
+    list.AddVersion(table.next_upsert(), &PlacementSegment::in_next);
+  }
+  // A merged shard prefers the nodes of the segment that it replaces, which keeps the fan-out.
+  const ShardsByDigest active = IndexShards(table.active());
+  for (int node = 0; node < table.nodes_size(); ++node) {
+    for (const internal::Assignment& assignment : table.nodes(node).assignments()) {
+      const auto shard = active.find(assignment.segment_digest());
+      if (shard == active.end() || assignment.draining()) continue;
+      const std::string& digest = table.next_upsert().segments(shard->second).digest();
+      if (digest != shard->first)
+        list.segments[list.indexes.at(digest)].cached_nodes.push_back(node);
+    }
+  }
+}
+
+// A replica holds the deltas of all versions that list its segment, each once.
+void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
+  absl::flat_hash_set<std::string_view> delta_digests;
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    for (const internal::SegmentEntry& entry : version->segments()) {
+      for (const internal::BlobReference& delta : entry.deltas()) {
+        if (!delta_digests.insert(delta.digest()).second) continue;
+        list.segments[list.indexes.at(entry.digest())].size_bytes += delta.size_bytes();
+      }
+    }
+  }
+}
+
+void AddCacheHints(const internal::RoutingTable& table, const internal::CachedVersion& cached,
+                   SegmentList& list) {
   for (const internal::NodeShards& holder : cached.nodes()) {
     const auto node =
         std::ranges::lower_bound(table.nodes(), holder.node(), {}, &internal::NodeEntry::name);
@@ -107,7 +155,10 @@ Placement ReadPlacement(const Draft& draft) {
   list.AddVersion(table.active(), &PlacementSegment::in_active);
   list.AddVersion(table.previous(), &PlacementSegment::in_previous);
   list.AddVersion(table.next(), &PlacementSegment::in_next);
-  AddCacheHints(table, list);
+  AddUpsertSegments(table, list);
+  AddDeltaSizes(table, list);
+  AddCacheHints(table, table.controller().rollback_target(), list);
+  AddCacheHints(table, table.controller().upsert_rollback_target(), list);
 
   std::vector<std::pair<SegmentIndex, Replica>> replicas;
   for (int node = 0; node < table.nodes_size(); ++node) {

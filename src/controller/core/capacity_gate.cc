@@ -40,7 +40,7 @@ struct CostSamples {
 
 // A node measures its versions together, so its speed and its load cancel in its own ratio. Only a
 // node without the active version is compared with the others.
-CostSamples CollectCostSamples(const Draft& draft) {
+CostSamples CollectCostSamples(const Draft& draft, const internal::VersionEntry& next) {
   std::vector<double> active_costs;
   active_costs.reserve(draft.reports.nodes.size());
   for (const auto& [name, report] : draft.reports.nodes) {
@@ -51,7 +51,7 @@ CostSamples CollectCostSamples(const Draft& draft) {
   const double median_active_cost = ComputeMedian(std::move(active_costs));
   CostSamples samples;
   for (const auto& [name, report] : draft.reports.nodes) {
-    const double next_cost = GetCpuSecondsPerQuery(*report, draft.table.next());
+    const double next_cost = GetCpuSecondsPerQuery(*report, next);
     if (next_cost == 0) continue;
     const double active_cost = GetCpuSecondsPerQuery(*report, draft.table.active());
     samples.next_costs.push_back(next_cost);
@@ -62,12 +62,13 @@ CostSamples CollectCostSamples(const Draft& draft) {
 
 // Before the version can be activated, only a majority of all nodes decides, because the nodes that
 // have yet to measure cannot change that outcome.
-bool IsClearlyMoreExpensive(const Draft& draft, const std::vector<double>& ratios) {
+bool IsClearlyMoreExpensive(const Draft& draft, const internal::VersionEntry& next,
+                            const std::vector<double>& ratios) {
   const size_t expensive_count =
       std::ranges::count_if(ratios, [](double ratio) { return ratio >= kMinCostRatio; });
   if (2 * expensive_count <= ratios.size()) return false;
   return 2 * expensive_count > draft.reports.nodes.size() ||
-         std::ranges::min(CountServingReplicas(draft.table, draft.reports, draft.table.next())) >=
+         std::ranges::min(CountServingReplicas(draft.table, draft.reports, next)) >=
              draft.options.placement.min_replicas;
 }
 
@@ -94,9 +95,9 @@ double GetPeakQps(const internal::ControllerState& state, int64_t wall_time_ms) 
   return peak_qps;
 }
 
-absl::Status CheckCapacity(const Draft& draft) {
-  const CostSamples samples = CollectCostSamples(draft);
-  if (!IsClearlyMoreExpensive(draft, samples.ratios)) return absl::OkStatus();
+absl::Status CheckCapacity(const Draft& draft, const internal::VersionEntry& next) {
+  const CostSamples samples = CollectCostSamples(draft, next);
+  if (!IsClearlyMoreExpensive(draft, next, samples.ratios)) return absl::OkStatus();
   const double next_cost = ComputeMedian(samples.next_costs);
   uint32_t thread_count = 0;
   for (const auto& [name, report] : draft.reports.nodes) {

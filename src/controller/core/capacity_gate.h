@@ -13,6 +13,6 @@ void RecordPeakLoad(Draft& draft);
 double GetPeakQps(const internal::ControllerState& state, int64_t wall_time_ms);
 
 // Requires a next version. Passes while too few nodes have measured its cost.
-absl::Status CheckCapacity(const Draft& draft);
+absl::Status CheckCapacity(const Draft& draft, const internal::VersionEntry& next);
 
 }  // namespace lockstep::controller

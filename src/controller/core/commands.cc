@@ -4,11 +4,10 @@
 #include <ranges>
 
 #include "common/units.h"
-#include "controller/core/assignments.h"
 #include "controller/core/format_check.h"
 #include "controller/core/rollout.h"
+#include "controller/core/upserts.h"
 #include "controller/core/versions.h"
-#include "controller/planner/dry_run.h"
 #include "manifest/format_version.h"
 
 namespace lockstep::controller {
@@ -24,7 +23,7 @@ constexpr uint64_t kCompressedBytesPerEntry = 36;
 constexpr uint64_t kMaxRetainMs = 100ULL * 366 * 24 * 3'600'000;
 
 v1::Rollout& AddRollout(Draft& draft, const std::string& version, const v1::RolloutOptions& options,
-                        v1::RolloutPhase phase) {
+                        v1::RolloutPhase phase, bool upsert) {
   auto& rollouts = *draft.GetMutableState().mutable_rollouts();
   const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
   if (rollouts.size() >= kRolloutHistorySize) {
@@ -35,17 +34,36 @@ v1::Rollout& AddRollout(Draft& draft, const std::string& version, const v1::Roll
   rollout.set_id(id);
   rollout.set_version(version);
   rollout.set_phase(phase);
+  rollout.set_upsert(upsert);
   *rollout.mutable_options() = options;
   rollout.set_start_time_ms(draft.wall_time_ms);
   return rollout;
 }
 
-absl::Status CheckNoPendingRollout(Draft& draft) {
-  const v1::Rollout* rollout = FindOpenRollout(draft);
+absl::Status CheckNoPendingRollout(Draft& draft, bool upsert = false) {
+  const v1::Rollout* rollout = FindOpenRollout(draft, upsert);
   if (rollout == nullptr || rollout->phase() == v1::ROLLOUT_PHASE_ACTIVE) return absl::OkStatus();
   return absl::AbortedError(
       fmt::format("busy: the rollout of version {} is not yet active; wait for it or abort it",
                   rollout->version()));
+}
+
+// Returns whether `version` is an upsert of the version that the full rollout holds.
+bool IsUpsertOfHeldVersion(Draft& draft, const internal::VersionEntry& version) {
+  return version.upsert() && draft.table.has_next() && FindOpenRollout(draft)->options().hold() &&
+         version.base_manifest_digest() == draft.table.next().manifest().digest();
+}
+
+// An upsert and a refresh of the same base exclude each other: the later activation would undo the
+// earlier one.
+absl::Status CheckMayStage(Draft& draft, const internal::VersionEntry& version, bool upsert) {
+  const std::string& active_digest = draft.table.active().manifest().digest();
+  const internal::VersionEntry& full = upsert ? draft.table.next() : version;
+  if (!active_digest.empty() && full.base_manifest_digest() == active_digest) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft, !upsert));
+  }
+  return IsUpsertOfHeldVersion(draft, version) ? absl::OkStatus()
+                                               : CheckNoPendingRollout(draft, upsert);
 }
 
 absl::Status CheckOptions(const v1::RolloutOptions& options) {
@@ -55,16 +73,22 @@ absl::Status CheckOptions(const v1::RolloutOptions& options) {
       "retain_ms and max_retain_ms must not exceed {}, but one is {}", kMaxRetainMs, longest_ms));
 }
 
-absl::Status CheckContent(const Draft& draft, const Candidate& candidate,
+absl::Status CheckContent(Draft& draft, const Candidate& candidate,
                           const v1::RolloutOptions& options) {
   const internal::VersionEntry& active = draft.table.active();
-  if (!options.force() && !candidate.base_manifest_digest.empty() &&
-      candidate.base_manifest_digest != active.manifest().digest()) {
+  if (IsUpsertOfHeldVersion(draft, candidate.version)) {
+    if (!options.hold()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "version {} is an upsert of the held version {}; use --hold to hold it in its place",
+          candidate.version.name(), candidate.base_name));
+    }
+  } else if (!options.force() && !candidate.base_manifest_digest.empty() &&
+             candidate.base_manifest_digest != active.manifest().digest()) {
     return absl::FailedPreconditionError(fmt::format(
-        "version {} is a refresh of base {}, which is not the active version ({}); rebuild it on "
+        "version {} is {} of base {}, which is not the active version ({}); rebuild it on "
         "the active version or use --force",
-        candidate.version.name(), candidate.base_name,
-        draft.table.has_active() ? active.name() : "none"));
+        candidate.version.name(), candidate.version.upsert() ? "an upsert" : "a refresh",
+        candidate.base_name, draft.table.has_active() ? active.name() : "none"));
   }
   LOCKSTEP_RETURN_IF_ERROR(candidate.content_check);
   return options.accept_content_change() ? absl::OkStatus() : candidate.content_gate;
@@ -82,7 +106,12 @@ absl::Status CheckTableSize(const Draft& draft, const internal::VersionEntry& ve
       manifest::kFirstFormatVersion;
   const uint64_t entry_bytes = may_compress ? kCompressedBytesPerEntry : kPlainBytesPerEntry;
   const uint64_t node_bytes = draft.table.nodes_size() * 2 * entry_bytes;
-  const uint64_t shard_bytes = (3 + (2 * replicas)) * entry_bytes;
+  uint64_t entry_count = (3 + (2 * replicas)) * shard_count;
+  // An upsert is listed as the next, active and previous one and as a rollback target.
+  for (const auto& segment : version.segments()) {
+    if (version.upsert()) entry_count += 4 * (1 + segment.deltas_size());
+  }
+  const uint64_t shard_bytes = entry_count * entry_bytes / shard_count;
   const uint64_t max_shard_count =
       (kMaxTableBytes - std::min(node_bytes, kMaxTableBytes)) / shard_bytes;
   if (shard_count <= max_shard_count) return absl::OkStatus();
@@ -93,15 +122,25 @@ absl::Status CheckTableSize(const Draft& draft, const internal::VersionEntry& ve
 }
 
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.
-absl::StatusOr<v1::RolloutPlan> StageVersion(Draft& draft, const internal::VersionEntry& version) {
+absl::StatusOr<v1::RolloutPlan> StageVersion(Draft& draft, const internal::VersionEntry& version,
+                                             bool upsert) {
   LOCKSTEP_RETURN_IF_ERROR(CheckFormatSupport(draft.reports, version));
   v1::RolloutPlan plan;
-  if (!IsSameVersion(version, draft.table.previous()) &&
+  if (!IsSameVersion(version, GetPreviousVersion(draft.table, upsert)) &&
       !IsSameVersion(version, draft.table.active())) {
     LOCKSTEP_RETURN_IF_ERROR(CheckTableSize(draft, version));
-    RetirePreviousVersion(draft);
-    *draft.table.mutable_next() = version;
-    LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictRollout(ReadPlacement(draft)));
+    if (upsert) {
+      EndUpsertRetention(draft);
+      *draft.table.mutable_next_upsert() = version;
+    } else {
+      RetirePreviousVersion(draft);
+      internal::VersionEntry next = version;
+      // It replaces the held version, and so depends on that one's base.
+      if (IsUpsertOfHeldVersion(draft, version))
+        next.set_base_manifest_digest(draft.table.next().base_manifest_digest());
+      *draft.table.mutable_next() = std::move(next);
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(draft));
   }
   plan.set_version(version.name());
   plan.set_shard_count(version.segments_size());
@@ -112,26 +151,27 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(Draft& draft, const internal::Versi
 }
 
 absl::StatusOr<v1::Rollout*> BeginStaging(Draft& draft, const internal::VersionEntry& version,
-                                          const v1::RolloutOptions& options) {
-  LOCKSTEP_RETURN_IF_ERROR(StageVersion(draft, version).status());
-  if (v1::Rollout* superseded = FindOpenRollout(draft)) {
+                                          const v1::RolloutOptions& options, bool upsert) {
+  LOCKSTEP_RETURN_IF_ERROR(StageVersion(draft, version, upsert).status());
+  if (v1::Rollout* superseded = FindOpenRollout(draft, upsert)) {
     superseded->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
   }
-  return &AddRollout(draft, version.name(), options, v1::ROLLOUT_PHASE_STAGING);
+  return &AddRollout(draft, version.name(), options, v1::ROLLOUT_PHASE_STAGING, upsert);
 }
 
 // A rollout of the active version has nothing to do but to follow the one that activated it.
-uint64_t RepeatRollout(Draft& draft, const v1::RolloutOptions& options) {
-  if (const v1::Rollout* open = FindOpenRollout(draft)) return open->id();
+uint64_t RepeatRollout(Draft& draft, const v1::RolloutOptions& options, bool upsert) {
+  if (const v1::Rollout* open = FindOpenRollout(draft, upsert)) return open->id();
   v1::Rollout& rollout =
-      AddRollout(draft, draft.table.active().name(), options, v1::ROLLOUT_PHASE_ACTIVE);
+      AddRollout(draft, draft.table.active().name(), options, v1::ROLLOUT_PHASE_ACTIVE, upsert);
   rollout.set_epoch(draft.table.epoch());
   return rollout.id();
 }
 
-// Returns the rollouts that started after the one that activated the current epoch, latest first.
+// Returns the full rollouts that started after the last activated one, latest first.
 auto ListRolloutsSinceActivation(const Draft& draft) {
   return draft.GetState().rollouts() | std::views::reverse |
+         std::views::filter([](const v1::Rollout& rollout) { return !rollout.upsert(); }) |
          std::views::take_while([](const v1::Rollout& rollout) { return rollout.epoch() == 0; });
 }
 
@@ -144,6 +184,57 @@ std::string FindFailedVersion(const Draft& draft) {
   const bool has_failed = last.phase() == v1::ROLLOUT_PHASE_REJECTED ||
                           (last.phase() == v1::ROLLOUT_PHASE_ABORTED && !last.options().hold());
   return has_failed && !last.rollback() ? last.version() : "";
+}
+
+// Returns the rollout that has not been activated, or null.
+v1::Rollout* FindPendingRollout(Draft& draft, bool upsert) {
+  v1::Rollout* rollout = FindOpenRollout(draft, upsert);
+  return rollout != nullptr && rollout->epoch() == 0 ? rollout : nullptr;
+}
+
+// Returns the open upsert if it has `version`, and otherwise the open full rollout or null.
+v1::Rollout* FindNamedRollout(Draft& draft, const std::string& version) {
+  v1::Rollout* upsert = FindOpenRollout(draft, true);
+  return upsert != nullptr && upsert->version() == version ? upsert : FindOpenRollout(draft);
+}
+
+// Returns the rollout that `command` means without a version name, or null. A pipeline's upsert is
+// pending only briefly, so beside a full rollout it counts only if it is held.
+absl::StatusOr<v1::Rollout*> FindUnnamedRollout(Draft& draft, std::string_view command) {
+  v1::Rollout* full = FindPendingRollout(draft, false);
+  v1::Rollout* upsert = FindPendingRollout(draft, true);
+  if (upsert == nullptr)
+    return FindOpenRollout(draft, full == nullptr && draft.table.upsert_count() > 0);
+  if (full == nullptr) return upsert;
+  if (!upsert->options().hold()) return full;
+  return absl::FailedPreconditionError(
+      fmt::format("versions {0} and {1} are both being rolled out; name one: {2} {0}",
+                  full->version(), upsert->version(), command));
+}
+
+absl::Status CheckIsActive(const Draft& draft, const std::string& version) {
+  if (version == draft.table.active().name()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the active version is {}, not {:?}",
+                  draft.table.has_active() ? draft.table.active().name() : "none", version));
+}
+
+absl::StatusOr<uint64_t> BeginRollback(Draft& draft, bool upsert) {
+  const v1::Rollout* pending = FindPendingRollout(draft, upsert);
+  if (pending != nullptr && pending->rollback()) return pending->id();
+  const internal::ControllerState& state = draft.GetState();
+  const internal::VersionEntry version =
+      (upsert ? state.upsert_rollback_target() : state.rollback_target()).version();
+  LOCKSTEP_RETURN_IF_ERROR(upsert ? CheckMayStage(draft, version, true)
+                                  : CheckNoPendingRollout(draft));
+  if (!version.has_manifest()) {
+    return absl::FailedPreconditionError("no other version has been active before");
+  }
+  v1::RolloutOptions options;
+  options.set_force(true);
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(draft, version, options, upsert));
+  rollout->set_rollback(true);
+  return rollout->id();
 }
 
 absl::StatusOr<google::protobuf::RepeatedPtrField<internal::NodeEntry>::iterator> GetNode(
@@ -159,19 +250,23 @@ absl::StatusOr<google::protobuf::RepeatedPtrField<internal::NodeEntry>::iterator
 absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
                                       const v1::RolloutOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
-  if (IsSameVersion(candidate.version, draft.table.next())) {
-    v1::Rollout& rollout = *FindOpenRollout(draft);
+  const bool upsert = UsesUpsertSlots(draft, candidate.version);
+  if (IsSameVersion(candidate.version, GetNextVersion(draft.table, upsert))) {
+    v1::Rollout& rollout = *FindOpenRollout(draft, upsert);
     *rollout.mutable_options() = options;
     return rollout.id();
   }
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
-  if (IsSameVersion(candidate.version, draft.table.active())) return RepeatRollout(draft, options);
-  if (candidate.checked_epoch != draft.table.epoch()) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(draft, candidate.version, upsert));
+  if (IsSameVersion(candidate.version, draft.table.active())) {
+    return RepeatRollout(draft, options, upsert);
+  }
+  // Frequent upserts must not keep a full version from ever being admitted.
+  if (candidate.checked_epoch + (upsert ? 0 : draft.table.upsert_count()) < draft.table.epoch()) {
     return absl::AbortedError("busy: another version became active during validation");
   }
   if (const absl::Status status = CheckContent(draft, candidate, options); !status.ok()) {
     v1::Rollout& rollout =
-        AddRollout(draft, candidate.version.name(), options, v1::ROLLOUT_PHASE_REJECTED);
+        AddRollout(draft, candidate.version.name(), options, v1::ROLLOUT_PHASE_REJECTED, upsert);
     rollout.set_reason(std::string(status.message()));
     return rollout.id();
   }
@@ -183,25 +278,27 @@ absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
         FormatDuration(draft.options.idle_period)));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* rollout,
-                            BeginStaging(draft, candidate.version, options));
+                            BeginStaging(draft, candidate.version, options, upsert));
   return rollout->id();
 }
 
 absl::StatusOr<v1::RolloutPlan> PlanRollout(Draft& draft, const Candidate& candidate,
                                             const v1::RolloutOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
+  const bool upsert = UsesUpsertSlots(draft, candidate.version);
+  LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(draft, candidate.version, upsert));
   if (!IsSameVersion(candidate.version, draft.table.active())) {
     LOCKSTEP_RETURN_IF_ERROR(CheckContent(draft, candidate, options));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan, StageVersion(draft, candidate.version));
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan, StageVersion(draft, candidate.version, upsert));
   plan.mutable_content_checks()->Add(candidate.content_checks.begin(),
                                      candidate.content_checks.end());
   return plan;
 }
 
 bool IsWaitingForIdle(Draft& draft, const Candidate& candidate) {
-  return draft.table.has_previous() && CheckNoPendingRollout(draft).ok() &&
+  return draft.table.has_previous() && !UsesUpsertSlots(draft, candidate.version) &&
+         CheckNoPendingRollout(draft).ok() &&
          !IsSameVersion(candidate.version, draft.table.active()) &&
          !IsSameVersion(candidate.version, draft.table.previous()) && !IsPreviousVersionIdle(draft);
 }
@@ -212,7 +309,7 @@ absl::StatusOr<uint64_t> RecordRefusedRollout(Draft& draft, const std::string& v
 }
 
 absl::StatusOr<uint64_t> ReleaseHold(Draft& draft) {
-  const v1::Rollout* open = FindOpenRollout(draft);
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* open, FindUnnamedRollout(draft, "activate"));
   if (open == nullptr) return ReleaseHoldOf(draft, "");
   for (const v1::Rollout& rollout : ListRolloutsSinceActivation(draft)) {
     if (open->options().hold() && rollout.phase() == v1::ROLLOUT_PHASE_ABORTED &&
@@ -227,7 +324,7 @@ absl::StatusOr<uint64_t> ReleaseHold(Draft& draft) {
 }
 
 absl::StatusOr<uint64_t> ReleaseHoldOf(Draft& draft, const std::string& version) {
-  v1::Rollout* rollout = FindOpenRollout(draft);
+  v1::Rollout* rollout = FindNamedRollout(draft, version);
   if (rollout == nullptr ||
       (rollout->phase() == v1::ROLLOUT_PHASE_ACTIVE && !rollout->options().hold())) {
     return absl::FailedPreconditionError("no rollout is waiting to be activated");
@@ -241,8 +338,17 @@ absl::StatusOr<uint64_t> ReleaseHoldOf(Draft& draft, const std::string& version)
 }
 
 absl::StatusOr<uint64_t> AbortRollout(Draft& draft) {
-  v1::Rollout* rollout = FindOpenRollout(draft);
-  if (rollout == nullptr) return absl::FailedPreconditionError("no rollout is in progress");
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* rollout, FindUnnamedRollout(draft, "abort"));
+  return AbortRolloutOf(draft, rollout == nullptr ? "" : rollout->version());
+}
+
+absl::StatusOr<uint64_t> AbortRolloutOf(Draft& draft, const std::string& version) {
+  v1::Rollout* rollout = FindNamedRollout(draft, version);
+  if (rollout == nullptr || rollout->version() != version) {
+    return absl::FailedPreconditionError(
+        version.empty() ? "no rollout is in progress"
+                        : fmt::format("no rollout of version {:?} is in progress", version));
+  }
   if (rollout->epoch() != 0) {
     return absl::FailedPreconditionError(
         fmt::format("version {} is already active; use the rollback command", rollout->version()));
@@ -264,7 +370,7 @@ absl::StatusOr<uint64_t> StartRollback(Draft& draft) {
     }
     cause = "the last activation was a rollback";
   }
-  if (cause.empty() || !draft.GetState().has_rollback_target()) {
+  if (cause.empty() || draft.table.epoch() <= 1) {
     return StartRollbackFrom(draft, active);
   }
   return absl::FailedPreconditionError(
@@ -273,30 +379,36 @@ absl::StatusOr<uint64_t> StartRollback(Draft& draft) {
 }
 
 absl::StatusOr<uint64_t> StartRollbackFrom(Draft& draft, const std::string& withdrawn_version) {
-  if (withdrawn_version != draft.table.active().name()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the active version is {}, not {:?}",
-        draft.table.has_active() ? draft.table.active().name() : "none", withdrawn_version));
+  LOCKSTEP_RETURN_IF_ERROR(CheckIsActive(draft, withdrawn_version));
+  return BeginRollback(draft, draft.table.upsert_count() > 0);
+}
+
+absl::StatusOr<uint64_t> StartRollbackPastUpserts(Draft& draft,
+                                                  const std::string& withdrawn_version) {
+  if (!withdrawn_version.empty()) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckIsActive(draft, withdrawn_version));
+    return BeginRollback(draft, false);
   }
-  const v1::Rollout* open = FindOpenRollout(draft);
-  if (open != nullptr && open->rollback() && open->epoch() == 0) return open->id();
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
-  if (!draft.GetState().has_rollback_target()) {
-    return absl::FailedPreconditionError("no other version has been active before");
-  }
-  v1::RolloutOptions options;
-  options.set_force(true);
-  const internal::VersionEntry version = draft.GetState().rollback_target().version();
-  LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(draft, version, options));
-  rollout->set_rollback(true);
-  return rollout->id();
+  if (draft.table.upsert_count() == 0) return StartRollback(draft);
+  const auto history = draft.GetState().history() | std::views::reverse;
+  const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
+  if (last_full == history.end() || !last_full->rollback()) return BeginRollback(draft, false);
+  return absl::FailedPreconditionError(
+      fmt::format("the upserts follow a rollback to version {}; to undo that rollback, name the "
+                  "active version: "
+                  "rollback --past-upserts --from {}",
+                  last_full->version(), draft.table.active().name()));
 }
 
 absl::StatusOr<uint64_t> RetireNow(Draft& draft) {
   if (draft.table.has_previous()) LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
   RetirePreviousVersion(draft);
-  const v1::Rollout* rollout = FindOpenRollout(draft);
-  return rollout != nullptr && rollout->epoch() != 0 ? rollout->id() : 0;
+  EndUpsertRetention(draft);
+  for (const bool upsert : {false, true}) {
+    const v1::Rollout* rollout = FindOpenRollout(draft, upsert);
+    if (rollout != nullptr && rollout->epoch() != 0) return rollout->id();
+  }
+  return 0;
 }
 
 absl::StatusOr<uint64_t> SetNodeDraining(Draft& draft, const std::string& name, bool draining) {

@@ -41,8 +41,12 @@ absl::StatusOr<uint64_t> RecordRefusedRollout(Draft& draft, const std::string& v
 absl::StatusOr<uint64_t> ReleaseHold(Draft& draft);
 absl::StatusOr<uint64_t> ReleaseHoldOf(Draft& draft, const std::string& version);
 absl::StatusOr<uint64_t> AbortRollout(Draft& draft);
+absl::StatusOr<uint64_t> AbortRolloutOf(Draft& draft, const std::string& version);
 absl::StatusOr<uint64_t> StartRollback(Draft& draft);
 absl::StatusOr<uint64_t> StartRollbackFrom(Draft& draft, const std::string& withdrawn_version);
+// `withdrawn_version` may be empty.
+absl::StatusOr<uint64_t> StartRollbackPastUpserts(Draft& draft,
+                                                  const std::string& withdrawn_version);
 absl::StatusOr<uint64_t> RetireNow(Draft& draft);
 
 absl::StatusOr<uint64_t> SetNodeDraining(Draft& draft, const std::string& name, bool draining);

@@ -52,9 +52,13 @@ void UpdateNodes(Draft& draft) {
 void UpdateRoutability(Draft& draft) {
   const ShardsByDigest active = IndexShards(draft.table.active());
   const ShardsByDigest previous = IndexShards(draft.table.previous());
+  const ShardsByDigest previous_upsert = IndexShards(draft.table.previous_upsert());
+  // The merged shards of an upsert do not wait for a wave of the full rollout.
+  const ShardsByDigest next_upsert = IndexShards(draft.table.next_upsert());
   const auto is_in_use = [&](const internal::Assignment& assignment) {
-    return active.contains(assignment.segment_digest()) ||
-           previous.contains(assignment.segment_digest());
+    const std::string& digest = assignment.segment_digest();
+    return active.contains(digest) || previous.contains(digest) ||
+           previous_upsert.contains(digest) || next_upsert.contains(digest);
   };
   bool wave_finished = true;
   VisitLiveAssignments(draft, [&](const internal::Assignment& assignment, bool warm) {
@@ -131,13 +135,22 @@ std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,
   std::vector<uint32_t> counts(version.segments_size());
   for (const internal::NodeEntry& node : table.nodes()) {
     const internal::NodeReport* report = FindLiveReport(reports, node.name());
-    if (report == nullptr || FindManifestReport(*report, version) == nullptr) continue;
+    if (report == nullptr) continue;
     for (const internal::Assignment& assignment : node.assignments()) {
       const auto shard = shards.find(assignment.segment_digest());
-      if (shard != shards.end() && assignment.routable()) ++counts[shard->second];
+      if (shard != shards.end() && assignment.routable() &&
+          HasManifestAndDeltas(*report, version, shard->second)) {
+        ++counts[shard->second];
+      }
     }
   }
   return counts;
+}
+
+bool HasManifestAndDeltas(const internal::NodeReport& report, const internal::VersionEntry& version,
+                          uint32_t shard) {
+  const internal::ManifestReport* manifest = FindManifestReport(report, version);
+  return manifest != nullptr && std::ranges::count(manifest->incomplete_shards(), shard) == 0;
 }
 
 const internal::ManifestReport* FindManifestReport(const internal::NodeReport& report,

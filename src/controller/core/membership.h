@@ -40,4 +40,8 @@ std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,
 const internal::ManifestReport* FindManifestReport(const internal::NodeReport& report,
                                                    const internal::VersionEntry& version);
 
+// Returns whether a warm replica of `shard` on the node can answer for `version`.
+bool HasManifestAndDeltas(const internal::NodeReport& report, const internal::VersionEntry& version,
+                          uint32_t shard);
+
 }  // namespace lockstep::controller

@@ -7,6 +7,7 @@
 #include "controller/core/capacity_gate.h"
 #include "controller/core/format_check.h"
 #include "controller/core/membership.h"
+#include "controller/core/upserts.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -29,11 +30,12 @@ std::string DescribeFirstReplica(const Draft& draft, const Describer& describe) 
 
 // Returns why the next version must not become active, or nothing.
 std::string FindRejection(const Draft& draft, const v1::Rollout& rollout) {
-  if (const absl::Status status = CheckFormatSupport(draft.reports, draft.table.next());
-      !status.ok()) {
+  const internal::VersionEntry& version = GetNextVersion(draft.table, rollout.upsert());
+  if (std::string error = FindDeltaError(draft, version); !error.empty()) return error;
+  if (const absl::Status status = CheckFormatSupport(draft.reports, version); !status.ok()) {
     return std::string(status.message());
   }
-  const ShardsByDigest next = IndexShards(draft.table.next());
+  const ShardsByDigest next = IndexShards(version);
   const ShardsByDigest active = IndexShards(draft.table.active());
   std::string failure = DescribeFirstReplica(
       draft, [&](const internal::NodeEntry& node, const internal::ReplicaReport& replica) {
@@ -49,7 +51,7 @@ std::string FindRejection(const Draft& draft, const v1::Rollout& rollout) {
       rollout.phase() != v1::ROLLOUT_PHASE_STAGING) {
     return failure;
   }
-  return std::string(CheckCapacity(draft).message());
+  return std::string(CheckCapacity(draft, version).message());
 }
 
 std::string DescribeFreeze(const internal::RoutingTable& table) {
@@ -59,7 +61,8 @@ std::string DescribeFreeze(const internal::RoutingTable& table) {
 }
 
 // Returns what the planner waits for, or nothing if it has settled.
-std::string DescribePlan(const Draft& draft, const PlanResult& plan, const Progress& progress) {
+std::string DescribePlan(const Draft& draft, const PlanResult& plan,
+                         const RolloutProgress& progress) {
   if (IsFrozen(draft.table)) return DescribeFreeze(draft.table);
   if (plan.shortfall.replica_count > 0) {
     const std::vector<std::string> missing_nodes = ListMissingNodes(draft.table);
@@ -79,7 +82,7 @@ std::string DescribePlan(const Draft& draft, const PlanResult& plan, const Progr
   return fmt::format("replicas to become warm{}", error);
 }
 
-void CountProgress(const Placement& placement, Progress& progress) {
+void CountProgress(const Placement& placement, RolloutProgress& progress) {
   const uint32_t floor =
       placement.HasNextVersion() ? placement.GetPolicy().min_replicas : placement.GetTargetCount();
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
@@ -116,33 +119,42 @@ std::string DescribeUnpreparedRouters(const Draft& draft, const internal::Versio
 }
 
 // Returns what keeps the rollout's version from being activated now.
-std::string FindStagingObstacle(const Draft& draft, const std::string& plan_obstacle) {
+std::string FindStagingObstacle(const Draft& draft, bool upsert, const std::string& plan_obstacle) {
   const uint32_t min_replicas = draft.options.placement.min_replicas;
   if (!plan_obstacle.empty()) return plan_obstacle;
-  if (draft.table.has_next()) {
-    return DescribeMissingReplicas(draft, draft.table.next(), min_replicas);
+  if (const auto& next = GetNextVersion(draft.table, upsert); next.has_manifest()) {
+    // Routers choose among all replicas of a base segment, so each needs the deltas.
+    std::string waiting_for =
+        next.upsert() || upsert ? MeasureDeltaProgress(draft, next).waiting_for : "";
+    return waiting_for.empty() ? DescribeMissingReplicas(draft, next, min_replicas) : waiting_for;
   }
 
   // A return to the resident version does not wait for a floor that the active one lacks too.
   const uint32_t active_count =
       std::ranges::min(CountServingReplicas(draft.table, draft.reports, draft.table.active()));
-  return DescribeMissingReplicas(draft, draft.table.previous(),
+  return DescribeMissingReplicas(draft, GetPreviousVersion(draft.table, upsert),
                                  std::clamp(active_count, 1U, min_replicas));
 }
 
 std::string AdvanceStaging(Draft& draft, v1::Rollout& rollout, const std::string& plan_obstacle) {
-  if (std::string obstacle = FindStagingObstacle(draft, plan_obstacle); !obstacle.empty()) {
+  if (std::string obstacle = FindStagingObstacle(draft, rollout.upsert(), plan_obstacle);
+      !obstacle.empty()) {
     return obstacle;
   }
   rollout.set_phase(v1::ROLLOUT_PHASE_STAGED);
   if (rollout.options().hold()) return "the activate command";
-  const internal::RoutingTable& table = draft.table;
   if (std::string obstacle =
-          DescribeUnpreparedRouters(draft, table.has_next() ? table.next() : table.previous());
+          DescribeUnpreparedRouters(draft, GetTargetVersion(draft.table, rollout.upsert()));
       !obstacle.empty()) {
     return obstacle;
   }
   ActivateVersion(draft, rollout);
+  if (v1::Rollout* upsert = FindOpenRollout(draft, true);
+      upsert != nullptr && upsert->epoch() == 0) {
+    FailRollout(draft, *upsert, v1::ROLLOUT_PHASE_REJECTED,
+                fmt::format("version {} replaced its base; rebuild it on the active version",
+                            rollout.version()));
+  }
   return "routers to confirm the epoch";
 }
 
@@ -156,15 +168,13 @@ bool HasReceivedActivation(const Draft& draft) {
 }
 
 // Applies the changes that alter which versions the planner sees. Returns what they wait for.
-std::string UpdateVersions(Draft& draft) {
-  v1::Rollout* rollout = FindOpenRollout(draft);
-  if (rollout != nullptr && draft.table.has_next()) {
+std::string UpdateVersions(Draft& draft, bool upsert) {
+  v1::Rollout* rollout = FindOpenRollout(draft, upsert);
+  if (rollout != nullptr && GetNextVersion(draft.table, upsert).has_manifest()) {
     if (const std::string reason = FindRejection(draft, *rollout); !reason.empty()) {
       FailRollout(draft, *rollout, v1::ROLLOUT_PHASE_REJECTED, reason);
     }
-    return "";
-  }
-  if (rollout != nullptr && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE) {
+  } else if (rollout != nullptr && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE) {
     // A return to the resident version precedes planning, so that repair protects the right one.
     if (rollout->epoch() == 0) return AdvanceStaging(draft, *rollout, DescribeFreeze(draft.table));
     const std::vector<std::string> routers = ListUnconfirmedRouters(draft.table, draft.reports);
@@ -174,16 +184,44 @@ std::string UpdateVersions(Draft& draft) {
     if (!HasReceivedActivation(draft)) return "a router or a node to receive the epoch";
     rollout->set_phase(v1::ROLLOUT_PHASE_ACTIVE);
   }
-  return draft.table.has_previous() && !IsFrozen(draft.table) ? ApplyRetention(draft) : "";
+  if (IsFrozen(draft.table)) return "";
+  if (upsert) return ApplyUpsertRetention(draft);
+  return draft.table.has_previous() ? ApplyRetention(draft) : "";
+}
+
+// `plan_waiting_for` is empty if the planner has nothing left to do for `rollout`.
+void AdvancePhase(Draft& draft, v1::Rollout& rollout, const std::string& plan_waiting_for,
+                  RolloutProgress& progress) {
+  if (!progress.waiting_for.empty()) return;
+  progress.waiting_for = plan_waiting_for;
+  if (rollout.epoch() == 0) {
+    progress.waiting_for = AdvanceStaging(draft, rollout, plan_waiting_for);
+  } else if (plan_waiting_for.empty()) {
+    rollout.set_phase(v1::ROLLOUT_PHASE_COMPLETE);
+  }
+}
+
+void AdvanceUpsert(Draft& draft, const PlanResult& plan, RolloutProgress& progress) {
+  v1::Rollout* rollout = FindOpenRollout(draft, true);
+  if (rollout == nullptr) return;
+  const internal::RoutingTable& table = draft.table;
+  const DeltaProgress deltas = MeasureDeltaProgress(
+      draft, rollout->epoch() == 0 ? GetTargetVersion(table, true) : table.active());
+  progress.warm_replica_count = deltas.complete_count;
+  progress.planned_replica_count = deltas.replica_count;
+  // The waves belong to the full rollout while it stages a version.
+  const bool needs_plan = !table.has_next() && (rollout->epoch() != 0 || HasMergedShards(table));
+  AdvancePhase(draft, *rollout, needs_plan ? DescribePlan(draft, plan, {}) : DescribeFreeze(table),
+               progress);
 }
 
 }  // namespace
 
 bool HasEnded(const v1::Rollout& rollout) { return rollout.phase() >= v1::ROLLOUT_PHASE_COMPLETE; }
 
-v1::Rollout* FindOpenRollout(Draft& draft) {
+v1::Rollout* FindOpenRollout(Draft& draft, bool upsert) {
   for (v1::Rollout& rollout : *draft.GetMutableState().mutable_rollouts()) {
-    if (!HasEnded(rollout)) return &rollout;
+    if (!HasEnded(rollout) && rollout.upsert() == upsert) return &rollout;
   }
   return nullptr;
 }
@@ -192,27 +230,37 @@ void FailRollout(Draft& draft, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason) {
   rollout.set_phase(phase);
   rollout.set_reason(reason);
-  draft.table.clear_next();
+  if (rollout.upsert()) {
+    draft.table.clear_next_upsert();
+  } else {
+    draft.table.clear_next();
+    // An upsert that started later does not hide the failure from StartRollback.
+    if (phase == v1::ROLLOUT_PHASE_REJECTED && !rollout.rollback())
+      draft.GetMutableState().set_refused_version(rollout.version());
+  }
 }
 
 Progress AdvanceRollout(Draft& draft, CachingPlanner& planner) {
-  Progress progress{.waiting_for = UpdateVersions(draft)};
+  Progress progress;
+  progress.waiting_for = UpdateVersions(draft, false);
+  progress.upsert.waiting_for = UpdateVersions(draft, true);
 
   Placement placement = ReadPlacement(draft);
+  // A node that stays above its limit reports that it is waiting for memory.
+  if (!IsFrozen(draft.table)) EvictForDeltas(draft.table, placement).IgnoreError();
   const PlanResult plan = planner.PlanNextWave(
       placement, {.frozen = IsFrozen(draft.table), .unloading = IsUnloading(draft)});
   WritePlacement(placement, draft);
 
-  v1::Rollout* rollout = FindOpenRollout(draft);
-  if (rollout == nullptr) return {};
-  CountProgress(placement, progress);
-  if (!progress.waiting_for.empty()) return progress;
-  progress.waiting_for = DescribePlan(draft, plan, progress);
-  if (rollout->epoch() == 0) {
-    progress.waiting_for = AdvanceStaging(draft, *rollout, progress.waiting_for);
-  } else if (progress.waiting_for.empty()) {
-    rollout->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
+  if (plan.shortfall.replica_count > 0) EndUpsertRetention(draft);
+
+  const uint64_t epoch = draft.table.epoch();
+  if (v1::Rollout* rollout = FindOpenRollout(draft)) {
+    CountProgress(placement, progress);
+    AdvancePhase(draft, *rollout, DescribePlan(draft, plan, progress), progress);
   }
+  // After an activation, `plan` is that of other versions.
+  if (draft.table.epoch() == epoch) AdvanceUpsert(draft, plan, progress.upsert);
   return progress;
 }
 

@@ -11,17 +11,21 @@
 
 namespace lockstep::controller {
 
-// What the table does not store about the rollout in progress, because it changes too often.
-struct Progress {
+// What the table does not store about a rollout in progress, because it changes too often.
+struct RolloutProgress {
   std::string waiting_for;
   uint32_t warm_replica_count = 0;
   uint32_t planned_replica_count = 0;
 };
 
+struct Progress : RolloutProgress {
+  RolloutProgress upsert;
+};
+
 bool HasEnded(const v1::Rollout& rollout);
 
-// Returns the rollout that has not ended, or null.
-v1::Rollout* FindOpenRollout(Draft& draft);
+// Returns the rollout with this value of Rollout.upsert that has not ended, or null.
+v1::Rollout* FindOpenRollout(Draft& draft, bool upsert = false);
 
 // Ends a rollout that has not been activated. The planner then restores the active version.
 void FailRollout(Draft& draft, v1::Rollout& rollout, v1::RolloutPhase phase,

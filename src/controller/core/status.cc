@@ -21,7 +21,10 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   status.set_index_type(version.index_type());
   for (const internal::SegmentEntry& segment : version.segments()) {
     status.set_index_bytes(status.index_bytes() + segment.size_bytes());
+    for (const auto& delta : segment.deltas())
+      status.set_delta_bytes(status.delta_bytes() + delta.size_bytes());
   }
+  status.set_index_bytes(status.index_bytes() + status.delta_bytes());
   if (version.has_recall()) {
     v1::RecallStatus& recall = *status.mutable_recall();
     recall.set_target(version.recall().target());
@@ -33,6 +36,31 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   status.set_min_serving_replica_count(
       std::ranges::min(CountServingReplicas(*snapshot.table, snapshot.reports, version)));
   return status;
+}
+
+void DescribeUpsertVersions(const Snapshot& snapshot, v1::ClusterStatus& status) {
+  const internal::RoutingTable& table = *snapshot.table;
+  if (table.has_previous_upsert()) {
+    *status.mutable_previous_upsert() = DescribeVersion(snapshot, table.previous_upsert());
+    if (!table.has_previous()) *status.mutable_previous() = status.previous_upsert();
+  }
+  if (table.has_next_upsert()) {
+    *status.mutable_next_upsert() = DescribeVersion(snapshot, table.next_upsert());
+    if (!table.has_next()) *status.mutable_next() = status.next_upsert();
+  }
+}
+
+void DescribeRollouts(const internal::ControllerState& state, const Progress& progress,
+                      v1::ClusterStatus& status) {
+  for (const v1::Rollout& rollout : state.rollouts()) {
+    if (rollout.upsert()) *status.mutable_upsert_rollout() = DescribeRollout(rollout, progress);
+    const v1::Rollout& shown = status.rollout();
+    const bool is_latest_change = status.has_rollout() && !shown.upsert() &&
+                                  (shown.phase() < v1::ROLLOUT_PHASE_ACTIVE ||
+                                   (shown.epoch() > rollout.epoch() && rollout.epoch() != 0));
+    if (!rollout.upsert() || !is_latest_change)
+      *status.mutable_rollout() = DescribeRollout(rollout, progress);
+  }
 }
 
 v1::ReplicaState GetReplicaState(const internal::Assignment& assignment, bool live,
@@ -135,9 +163,8 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   if (table.has_previous())
     *status.mutable_previous() = DescribeVersion(snapshot, table.previous());
   if (table.has_next()) *status.mutable_next() = DescribeVersion(snapshot, table.next());
-  if (!state.rollouts().empty()) {
-    *status.mutable_rollout() = DescribeRollout(*state.rollouts().rbegin(), progress);
-  }
+  DescribeUpsertVersions(snapshot, status);
+  DescribeRollouts(state, progress, status);
   VersionIndexes versions;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     if (!omit_replicas) versions.emplace_back(version->name(), IndexShards(*version));
@@ -157,8 +184,9 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   return status;
 }
 
-v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& progress) {
+v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& all_progress) {
   if (!HasEnded(rollout)) {
+    const RolloutProgress& progress = rollout.upsert() ? all_progress.upsert : all_progress;
     rollout.set_waiting_for(progress.waiting_for);
     rollout.set_warm_replica_count(progress.warm_replica_count);
     rollout.set_planned_replica_count(progress.planned_replica_count);
@@ -170,6 +198,9 @@ v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& tab
   std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
   if (table.controller().has_rollback_target()) {
     versions.push_back(&table.controller().rollback_target().version());
+  }
+  if (table.controller().has_upsert_rollback_target()) {
+    versions.push_back(&table.controller().upsert_rollback_target().version());
   }
   v1::ListReferencesResponse response;
   for (const internal::VersionEntry* version : versions) {

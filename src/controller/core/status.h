@@ -12,7 +12,7 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
                                   const Progress& progress, bool omit_replicas);
 
 // Returns a stored rollout with its progress fields filled.
-v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& progress);
+v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& all_progress);
 
 v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& table);
 

@@ -4,6 +4,7 @@
 
 #include "common/units.h"
 #include "controller/core/membership.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::controller {
 namespace {
@@ -31,7 +32,8 @@ internal::CachedVersion RecordHolders(const internal::RoutingTable& table,
 internal::Retention ComputeRetention(const Draft& draft, const v1::Rollout& rollout) {
   internal::Retention retention;
   // Clients that know only the withdrawn space are answered until an operator decides otherwise.
-  if (rollout.rollback() && draft.table.previous().space() != draft.table.active().space()) {
+  if (rollout.rollback() && !rollout.upsert() &&
+      draft.table.previous().space() != draft.table.active().space()) {
     return retention;
   }
   const v1::RolloutOptions& options = rollout.options();
@@ -41,6 +43,15 @@ internal::Retention ComputeRetention(const Draft& draft, const v1::Rollout& roll
     retention.set_latest_time_ms(draft.wall_time_ms + options.max_retain_ms());
   }
   return retention;
+}
+
+// Upserts take at most half of a full history, so that they do not displace the other activations.
+void TrimHistory(google::protobuf::RepeatedPtrField<v1::Activation>& history) {
+  if (history.size() > kHistorySize &&
+      std::ranges::count_if(history, &v1::Activation::upsert) > kHistorySize / 2) {
+    history.erase(std::ranges::find_if(history, &v1::Activation::upsert));
+  }
+  TrimOldest(history, kHistorySize);
 }
 
 }  // namespace
@@ -69,8 +80,11 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
     internal::SegmentEntry& entry = *version.add_segments();
     entry.set_digest(segment.blob().digest());
     entry.set_size_bytes(segment.blob().size_bytes());
-    version.set_item_count(version.item_count() + segment.row_count());
+    for (const auto& delta : segment.changes().deltas()) *entry.add_deltas() = delta.blob();
   }
+  version.set_item_count(manifest::GetRowCount(manifest));
+  version.set_base_manifest_digest(manifest.base_manifest_digest());
+  version.set_upsert(manifest.has_upsert());
   return version;
 }
 
@@ -78,14 +92,38 @@ bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEn
   return left.manifest().digest() == right.manifest().digest();
 }
 
+const internal::VersionEntry& GetNextVersion(const internal::RoutingTable& table, bool upsert) {
+  return upsert ? table.next_upsert() : table.next();
+}
+
+const internal::VersionEntry& GetPreviousVersion(const internal::RoutingTable& table, bool upsert) {
+  return upsert ? table.previous_upsert() : table.previous();
+}
+
+const internal::VersionEntry& GetTargetVersion(const internal::RoutingTable& table, bool upsert) {
+  const internal::VersionEntry& next = GetNextVersion(table, upsert);
+  return next.has_manifest() ? next : GetPreviousVersion(table, upsert);
+}
+
 void ActivateVersion(Draft& draft, v1::Rollout& rollout) {
   internal::RoutingTable& table = draft.table;
   internal::ControllerState& state = draft.GetMutableState();
-  internal::VersionEntry version = table.has_next() ? table.next() : table.previous();
-  table.clear_next();
-  if (table.has_active()) {
-    *state.mutable_rollback_target() = RecordHolders(table, table.active());
-    *table.mutable_previous() = table.active();
+  internal::VersionEntry version = GetTargetVersion(table, rollout.upsert());
+  if (rollout.upsert()) {
+    table.clear_next_upsert();
+    *state.mutable_upsert_rollback_target() = RecordHolders(table, table.active());
+    *table.mutable_previous_upsert() = table.active();
+    *state.mutable_upsert_retention() = ComputeRetention(draft, rollout);
+    table.set_upsert_count(table.upsert_count() + 1);
+  } else {
+    table.clear_next();
+    if (table.has_active()) {
+      *state.mutable_rollback_target() = RecordHolders(table, table.active());
+      *table.mutable_previous() = table.active();
+    }
+    state.clear_upsert_rollback_target();
+    state.clear_upsert_retention();
+    table.set_upsert_count(0);
   }
   table.set_epoch(table.epoch() + 1);
   table.set_number(std::max(table.number(), table.epoch() * kTableNumbersPerEpoch));
@@ -95,14 +133,16 @@ void ActivateVersion(Draft& draft, v1::Rollout& rollout) {
   rollout.set_epoch(table.epoch());
   state.clear_refused_version();
   state.set_activation_table_number(table.number());
-  if (table.has_previous()) *state.mutable_retention() = ComputeRetention(draft, rollout);
+  if (table.has_previous() && !rollout.upsert())
+    *state.mutable_retention() = ComputeRetention(draft, rollout);
   v1::Activation& activation = *state.add_history();
   activation.set_epoch(table.epoch());
   activation.set_version(table.active().name());
   activation.set_space(table.active().space());
   activation.set_time_ms(draft.wall_time_ms);
   activation.set_rollback(rollout.rollback());
-  TrimOldest(*state.mutable_history(), kHistorySize);
+  activation.set_upsert(rollout.upsert());
+  TrimHistory(*state.mutable_history());
 }
 
 void RetirePreviousVersion(Draft& draft) {
@@ -131,6 +171,17 @@ bool IsPreviousVersionIdle(const Draft& draft) {
          std::ranges::all_of(draft.reports.nodes, is_node_idle);
 }
 
+std::string DescribeRetentionTime(const Draft& draft, const internal::Retention& retention,
+                                  const std::string& name) {
+  const int64_t end_time_ms =
+      std::min(retention.earliest_time_ms(),
+               retention.has_latest_time_ms() ? retention.latest_time_ms() : INT64_MAX);
+  if (draft.wall_time_ms >= end_time_ms) return "";
+  const std::chrono::milliseconds remaining(end_time_ms - draft.wall_time_ms);
+  return fmt::format("the retention of version {} to end in {}", name,
+                     FormatDuration(std::chrono::ceil<std::chrono::seconds>(remaining)));
+}
+
 std::string ApplyRetention(Draft& draft) {
   const internal::Retention& retention = draft.GetState().retention();
   const std::string& name = draft.table.previous().name();
@@ -138,14 +189,8 @@ std::string ApplyRetention(Draft& draft) {
     if (!retention.has_earliest_time_ms()) {
       return fmt::format("the retire command to free the withdrawn version {}", name);
     }
-    if (draft.wall_time_ms < retention.earliest_time_ms()) {
-      const std::chrono::milliseconds remaining(
-          std::min(retention.earliest_time_ms(),
-                   retention.has_latest_time_ms() ? retention.latest_time_ms() : INT64_MAX) -
-          draft.wall_time_ms);
-      return fmt::format("the retention of version {} to end in {}", name,
-                         FormatDuration(std::chrono::ceil<std::chrono::seconds>(remaining)));
-    }
+    if (std::string time = DescribeRetentionTime(draft, retention, name); !time.empty())
+      return time;
     if (!IsPreviousVersionIdle(draft)) {
       return fmt::format("version {} to receive no query for {}", name,
                          FormatDuration(draft.options.idle_period));

@@ -24,13 +24,24 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
 
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right);
 
-// Starts a new epoch with the next version or, if there is none, with the previous one.
+// Both return the table's field for a rollout with this value of Rollout.upsert. It has no manifest
+// if it is unset.
+const internal::VersionEntry& GetNextVersion(const internal::RoutingTable& table, bool upsert);
+const internal::VersionEntry& GetPreviousVersion(const internal::RoutingTable& table, bool upsert);
+// Returns the next version or, if there is none, the previous one.
+const internal::VersionEntry& GetTargetVersion(const internal::RoutingTable& table, bool upsert);
+
+// Starts a new epoch with the target version of `rollout`.
 void ActivateVersion(Draft& draft, v1::Rollout& rollout);
 
 void RetirePreviousVersion(Draft& draft);
 
 // Requires a previous version. Returns whether there is evidence that no client depends on it.
 bool IsPreviousVersionIdle(const Draft& draft);
+
+// Returns the time that `retention` keeps version `name` resident for, or nothing if it has passed.
+std::string DescribeRetentionTime(const Draft& draft, const internal::Retention& retention,
+                                  const std::string& name);
 
 // Retires the previous version if its retention has ended, or returns what that waits for.
 std::string ApplyRetention(Draft& draft);

@@ -41,6 +41,7 @@ Candidate MakeRefresh(const std::string& name, const Candidate& base,
                       .base_name = base.version.name(),
                       .base_manifest_digest = base.version.manifest().digest()};
   candidate.version.set_name(name);
+  candidate.version.set_base_manifest_digest(candidate.base_manifest_digest);
   candidate.version.mutable_manifest()->set_digest(name);
   for (const uint32_t shard : changed_shards) {
     candidate.version.mutable_segments(shard)->set_digest(fmt::format("{}/{}", name, shard));

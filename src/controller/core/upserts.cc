@@ -1,0 +1,146 @@
+#include "controller/core/upserts.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "cluster/table.h"
+#include "common/units.h"
+#include "controller/core/assignments.h"
+#include "controller/core/membership.h"
+#include "controller/core/versions.h"
+#include "controller/planner/dry_run.h"
+#include "controller/planner/release.h"
+
+namespace lockstep::controller {
+namespace {
+
+bool HasDeltas(const internal::VersionEntry* version) {
+  return std::ranges::any_of(version->segments(),
+                             [](const auto& segment) { return !segment.deltas().empty(); });
+}
+
+// Evicts replicas of the active version last.
+void EvictUntilFits(Placement& placement, NodeIndex node) {
+  while (!placement.HasFreeBytes(node, 0)) {
+    std::vector<SegmentIndex> segments = placement.GetNodeSegments(node);
+    std::erase_if(segments, [&](SegmentIndex segment) {
+      return !placement.IsEvictable(segment, node, Priority::kStagedFloor);
+    });
+    if (segments.empty()) return;
+    placement.RemoveReplica(std::ranges::min(segments, {},
+                                             [&](SegmentIndex segment) {
+                                               const PlacementSegment& entry =
+                                                   placement.GetSegments()[segment];
+                                               return std::tuple(entry.in_active, entry.in_next,
+                                                                 entry.in_previous, segment);
+                                             }),
+                            node);
+  }
+}
+
+bool HaveQueriesDrained(const Draft& draft) {
+  const uint64_t activation_number = draft.GetState().activation_table_number();
+  const auto has_drained = [&](const auto& entry) {
+    return entry.second->drained_table_number() >= activation_number;
+  };
+  return std::ranges::all_of(draft.reports.routers, has_drained) ||
+         draft.observations.GetTableAge(activation_number, draft.now) >=
+             draft.options.drain_timeout;
+}
+
+}  // namespace
+
+bool UsesUpsertSlots(const Draft& draft, const internal::VersionEntry& version) {
+  const internal::RoutingTable& table = draft.table;
+  if (IsSameVersion(version, table.next()) || IsSameVersion(version, table.previous()))
+    return false;
+  if (IsSameVersion(version, table.active())) return table.upsert_count() > 0;
+  return IsSameVersion(version, table.next_upsert()) ||
+         IsSameVersion(version, draft.GetState().upsert_rollback_target().version()) ||
+         (version.upsert() && version.base_manifest_digest() == table.active().manifest().digest());
+}
+
+bool HasMergedShards(const internal::RoutingTable& table) {
+  const ShardsByDigest active = IndexShards(table.active());
+  return std::ranges::any_of(table.next_upsert().segments(), [&](const auto& segment) {
+    return !active.contains(segment.digest());
+  });
+}
+
+absl::Status EvictForDeltas(const internal::RoutingTable& table, Placement& placement) {
+  if (std::ranges::none_of(cluster::ListVersions(table), HasDeltas)) return absl::OkStatus();
+  uint64_t shortfall_bytes = 0;
+  std::vector<std::string> node_names;
+  for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
+    if (!placement.IsEligible(node)) continue;
+    EvictUntilFits(placement, node);
+    if (placement.HasFreeBytes(node, 0)) continue;
+    shortfall_bytes += placement.GetUsedBytes(node) - placement.GetNodes()[node].limit_bytes;
+    node_names.push_back(placement.GetNodes()[node].name);
+  }
+  if (node_names.empty()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "the version does not fit in index memory: the shortfall is {} ({} bytes) to hold the deltas "
+      "beside their base segments on {}; raise --index-memory-limit or add nodes",
+      FormatSize(shortfall_bytes), shortfall_bytes, FormatNames(node_names)));
+}
+
+absl::StatusOr<v1::RolloutPlan> PredictStaging(Draft draft) {
+  const bool has_previous_upsert = draft.table.has_previous_upsert();
+  draft.table.clear_previous_upsert();
+  Placement placement = ReadPlacement(draft);
+  if (has_previous_upsert) ReleaseReplicas(placement);
+  LOCKSTEP_RETURN_IF_ERROR(EvictForDeltas(draft.table, placement));
+  return PredictRollout(placement);
+}
+
+void EndUpsertRetention(Draft& draft) { draft.GetMutableState().clear_upsert_retention(); }
+
+std::string ApplyUpsertRetention(Draft& draft) {
+  if (!draft.table.has_previous_upsert()) return "";
+  const std::string& name = draft.table.previous_upsert().name();
+  std::string waiting_for = DescribeRetentionTime(draft, draft.GetState().upsert_retention(), name);
+  if (!waiting_for.empty()) return waiting_for;
+  // Deltas have no assignments to drain: nodes unload them when the version leaves the table.
+  if (!HaveQueriesDrained(draft)) return fmt::format("the queries on version {} to finish", name);
+  draft.table.clear_previous_upsert();
+  EndUpsertRetention(draft);
+  return "";
+}
+
+std::string FindDeltaError(const Draft& draft, const internal::VersionEntry& version) {
+  for (const auto& [name, report] : draft.reports.nodes) {
+    const internal::ManifestReport* manifest = FindManifestReport(*report, version);
+    if (manifest != nullptr && !manifest->delta_error().empty()) {
+      return fmt::format("a delta failed on node {}: {}", name, manifest->delta_error());
+    }
+  }
+  return "";
+}
+
+DeltaProgress MeasureDeltaProgress(const Draft& draft, const internal::VersionEntry& version) {
+  const ShardsByDigest shards = IndexShards(version);
+  DeltaProgress progress;
+  for (const internal::NodeEntry& node : draft.table.nodes()) {
+    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+    if (report == nullptr) continue;
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards.find(assignment.segment_digest());
+      if (shard == shards.end() || !assignment.routable()) continue;
+      ++progress.replica_count;
+      if (HasManifestAndDeltas(*report, version, shard->second)) {
+        ++progress.complete_count;
+        continue;
+      }
+      const internal::ReplicaReport* replica = FindReplicaReport(*report, assignment);
+      const bool has_error = replica != nullptr && !replica->error().empty();
+      if (!has_error && !progress.waiting_for.empty()) continue;
+      progress.waiting_for =
+          fmt::format("node {} to load the changes of shard {}{}", node.name(), shard->second,
+                      has_error ? fmt::format(" ({})", replica->error()) : "");
+    }
+  }
+  return progress;
+}
+
+}  // namespace lockstep::controller
