@@ -1,5 +1,7 @@
 #include "node/catalog.h"
 
+#include <algorithm>
+
 #include "node/shard_joiner.h"
 
 namespace lockstep::node {
@@ -63,7 +65,8 @@ std::vector<ServedVersion> JoinVersions(
                                    ? joiner.JoinShard(*version, shard, found->second, warm_replicas)
                                    : found->second;
     }
-    if (!served.replicas.empty()) served_versions.push_back(std::move(served));
+    const auto is_warm = [](const auto& replica) { return replica != nullptr; };
+    if (std::ranges::any_of(served.replicas, is_warm)) served_versions.push_back(std::move(served));
   }
   joiner.EndCatalog();
   return served_versions;
