@@ -1,7 +1,7 @@
 """Repeating a command, or running it after another operator's, activates no unintended version."""
 
 import pytest
-from harness import make_catalog
+from harness import make_catalog, wait_until
 
 
 @pytest.fixture
@@ -55,3 +55,33 @@ def test_activate_releases_only_the_intended_version(cluster):
     cluster.run_command("activate", "v4")
     run_refused(cluster, "activate", "v4")
     assert get_activation(cluster) == ("v4", 3)
+
+
+def restart_with_flags(process, **flags):
+    process.terminate()
+    for flag, value in flags.items():
+        process.argv = [item for item in process.argv if not item.startswith(f"--{flag}=")]
+        process.argv.append(f"--{flag}={value}")
+    process.restart(wait_until_ready=False)
+
+
+def test_activation_waits_for_each_of_two_routers_with_one_name(cluster):
+    first, second = cluster.routers
+    restart_with_flags(second, name=first.name)
+    cluster.wait_for_status(lambda status: len(status["routers"]) == 2)
+    for router, version in [(first, "v2"), (second, "v1")]:
+        router.pause()
+        cluster.run_command("rollback", "--from", version)
+        # Only the expiry of the paused router's lease lets the command return.
+        assert len(cluster.get_status()["routers"]) == 1
+        router.resume()
+        cluster.wait_for_status(lambda status: len(status["routers"]) == 2)
+
+
+def test_second_node_with_one_name_waits_for_the_first_to_stop(cluster):
+    first, second = cluster.nodes[:2]
+    restart_with_flags(second, name=first.name, zone="other")
+    wait_until(lambda: "another node has the name" in second.read_log(), "the error")
+    assert "other" not in {node["zone"] for node in cluster.get_status()["nodes"]}
+    first.kill()
+    cluster.wait_for_status(lambda status: "other" in {node["zone"] for node in status["nodes"]})

@@ -254,12 +254,12 @@ def retire_previous_version(session: AdminSession) -> Operation[None]:
 
 
 def block_ids(session: AdminSession, ids: Ids) -> Operation[int]:
-    """Adds ids to the blocklist durably, and returns its size."""
+    """Adds ids to the blocklist, and returns its size once every router with a lease applies it."""
     return (yield from session._update_blocklist(ids, ()))
 
 
 def unblock_ids(session: AdminSession, ids: Ids) -> Operation[int]:
-    """Removes ids from the blocklist durably, and returns its size."""
+    """Removes ids from the blocklist, and returns like block_ids."""
     return (yield from session._update_blocklist((), ids))
 
 

@@ -232,14 +232,10 @@ absl::Status AdminClient::RemoveNode(const std::string& node) {
   return SendNodeCommand(&Stub::RemoveNode, node);
 }
 
-absl::StatusOr<uint64_t> AdminClient::UpdateBlocklist(std::span<const uint64_t> added_ids,
-                                                      std::span<const uint64_t> removed_ids) {
-  v1::UpdateBlocklistRequest request;
+absl::StatusOr<v1::UpdateBlocklistResponse> AdminClient::UpdateBlocklist(
+    v1::UpdateBlocklistRequest request) {
   *request.mutable_header() = MakeHeader();
-  request.mutable_added_ids()->Add(added_ids.begin(), added_ids.end());
-  request.mutable_removed_ids()->Add(removed_ids.begin(), removed_ids.end());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(&Stub::UpdateBlocklist, request));
-  return response.blocked_id_count();
+  return SendCommand(&Stub::UpdateBlocklist, request);
 }
 
 absl::StatusOr<v1::ListBlocklistResponse> AdminClient::ListBlocklist() {

@@ -3,7 +3,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -58,9 +57,8 @@ class AdminClient {
   absl::Status UndrainNode(const std::string& node);
   absl::Status RemoveNode(const std::string& node);
 
-  // Returns the number of blocked ids once the change is durable.
-  absl::StatusOr<uint64_t> UpdateBlocklist(std::span<const uint64_t> added_ids,
-                                           std::span<const uint64_t> removed_ids);
+  // Returns once the change is durable and every router with a lease applies it. Sets the header.
+  absl::StatusOr<v1::UpdateBlocklistResponse> UpdateBlocklist(v1::UpdateBlocklistRequest request);
   absl::StatusOr<v1::ListBlocklistResponse> ListBlocklist();
   absl::StatusOr<v1::ListReferencesResponse> ListReferences();
 

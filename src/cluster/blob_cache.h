@@ -79,6 +79,8 @@ class BlobCache {
   // at most `spare_bytes`.
   void TrimCache(const std::set<std::string>& kept_digests, uint64_t spare_bytes);
 
+  store::Store& GetStore() const { return store_; }
+
  private:
   std::unique_ptr<BlobOffer> OfferMemory(const std::string& digest,
                                          std::span<const std::byte> bytes);

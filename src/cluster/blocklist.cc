@@ -1,19 +1,111 @@
 #include "cluster/blocklist.h"
 
-#include <algorithm>
 #include <bit>
 #include <charconv>
-#include <functional>
+
+#include "common/digest.h"
+#include "manifest/format_version.h"
+#include "store/store.h"
 
 namespace lockstep::cluster {
+namespace {
 
 static_assert(std::endian::native == std::endian::little);
+
+template <typename Id, typename Field>
+void AppendDifference(const std::vector<Id>& ids, const std::vector<Id>& other_ids, Field* field) {
+  std::set_difference(ids.begin(), ids.end(), other_ids.begin(), other_ids.end(),
+                      google::protobuf::RepeatedFieldBackInserter(field));
+}
+
+std::string SerializeStringIds(std::span<const std::string> string_ids) {
+  internal::BlockedStringIds message;
+  message.mutable_string_ids()->Add(string_ids.begin(), string_ids.end());
+  return message.SerializeAsString();
+}
+
+absl::StatusOr<std::vector<std::string>> ParseStringIds(const std::string& bytes) {
+  internal::BlockedStringIds message;
+  if (!message.ParseFromString(bytes) ||
+      std::ranges::adjacent_find(message.string_ids(), std::greater_equal()) !=
+          message.string_ids().end()) {
+    return absl::DataLossError("the string ids of the blocklist are not an ascending, unique list");
+  }
+  return std::vector(message.string_ids().begin(), message.string_ids().end());
+}
+
+}  // namespace
+
+internal::BlocklistRecord GetBlocklistRecord(const internal::RoutingTable& table) {
+  internal::BlocklistRecord record;
+  record.set_sequence(table.controller().blocklist_sequence());
+  record.set_removal_count(table.blocklist_removal_count());
+  if (table.has_blocklist()) *record.mutable_blob() = table.blocklist();
+  if (table.has_blocklist_delta()) *record.mutable_delta() = table.blocklist_delta();
+  return record;
+}
+
+void SetBlocklistRecord(const internal::BlocklistRecord& record, internal::RoutingTable& table) {
+  table.mutable_controller()->set_blocklist_sequence(record.sequence());
+  table.set_blocklist_removal_count(record.removal_count());
+  table.clear_blocklist();
+  table.clear_blocklist_delta();
+  table.clear_blocklist_content();
+  if (record.has_blob()) *table.mutable_blocklist() = record.blob();
+  if (record.has_delta()) *table.mutable_blocklist_delta() = record.delta();
+}
+
+TablePointer WithNewerBlocklist(TablePointer table, const internal::BlocklistRecord& record) {
+  if (record.sequence() <= table->controller().blocklist_sequence()) return table;
+  auto copy = std::make_shared<internal::RoutingTable>(*table);
+  SetBlocklistRecord(record, *copy);
+  return copy;
+}
+
+const std::string& GetBlocklistDigest(const internal::BlocklistRecord& record) {
+  return record.has_delta() ? record.delta().digest() : record.blob().digest();
+}
+
+const std::string& GetBlocklistDigest(const internal::RoutingTable& table) {
+  return table.has_blocklist_delta() ? table.blocklist_delta().digest()
+                                     : table.blocklist().digest();
+}
 
 uint64_t GetBlocklistFingerprint(std::string_view digest) {
   const std::string_view prefix = digest.substr(0, 2 * sizeof(uint64_t));
   uint64_t fingerprint = 0;
   std::from_chars(prefix.data(), prefix.data() + prefix.size(), fingerprint, 16);
   return fingerprint;
+}
+
+uint64_t CountBlockedItems(const internal::RoutingTable& table) {
+  return table.has_blocklist_delta() ? table.blocklist_delta().entry_count()
+                                     : table.blocklist().size_bytes() / sizeof(uint64_t);
+}
+
+std::vector<internal::BlobReference> ListBlocklistBlobs(const internal::BlocklistRecord& record) {
+  std::vector<internal::BlobReference> blobs;
+  if (record.has_blob()) blobs.push_back(record.blob());
+  if (record.delta().has_string_blob()) blobs.push_back(record.delta().string_blob());
+  return blobs;
+}
+
+bool HasIdChanges(const internal::BlocklistDelta& delta) {
+  return !delta.added_ids().empty() || !delta.removed_ids().empty();
+}
+
+bool AppliesBlocklist(const internal::RouterReport& report, const internal::RoutingTable& table) {
+  if (report.max_format_version() > manifest::kFirstFormatVersion) {
+    return report.blocklist_digest() == GetBlocklistDigest(table);
+  }
+  return report.blocklist_digest() == table.blocklist().digest() &&
+         !HasIdChanges(table.blocklist_delta());
+}
+
+std::optional<std::string> FindInlineBlob(const internal::RoutingTable& table,
+                                          const internal::BlobReference& blob) {
+  if (ComputeDigest(table.blocklist_content()) != blob.digest()) return std::nullopt;
+  return table.blocklist_content();
 }
 
 std::string SerializeBlockedIds(std::span<const uint64_t> ids) {
@@ -31,6 +123,68 @@ absl::StatusOr<std::vector<uint64_t>> ParseBlockedIds(std::string_view bytes) {
     return absl::DataLossError("the ids of the blocklist are not ascending and unique");
   }
   return ids;
+}
+
+absl::StatusOr<BlockedItems> ReadBlocklistBlobs(
+    const internal::BlocklistRecord& record,
+    const std::function<absl::StatusOr<std::string>(const internal::BlobReference&)>& read_blob) {
+  BlockedItems items;
+  if (record.has_blob()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, read_blob(record.blob()));
+    LOCKSTEP_ASSIGN_OR_RETURN(items.ids, ParseBlockedIds(bytes));
+  }
+  if (record.delta().has_string_blob()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, read_blob(record.delta().string_blob()));
+    LOCKSTEP_ASSIGN_OR_RETURN(items.string_ids, ParseStringIds(bytes));
+  }
+  return items;
+}
+
+EncodedBlocklist EncodeBlocklist(const BlockedItems& items,
+                                 const internal::BlocklistRecord& previous,
+                                 const BlockedItems& base, bool allows_id_changes,
+                                 size_t max_inline_bytes) {
+  EncodedBlocklist encoded;
+  std::string id_bytes = SerializeBlockedIds(items.ids);
+  const internal::BlobReference id_blob = store::MakeBlobReference(id_bytes);
+  std::string string_bytes = SerializeStringIds(items.string_ids);
+  const internal::BlobReference string_blob = store::MakeBlobReference(string_bytes);
+
+  internal::BlocklistDelta delta;
+  AppendDifference(items.ids, base.ids, delta.mutable_added_ids());
+  AppendDifference(base.ids, items.ids, delta.mutable_removed_ids());
+  if (!HasIdChanges(delta) || (allows_id_changes && id_bytes.size() > max_inline_bytes &&
+                               delta.ByteSizeLong() <= max_inline_bytes)) {
+    if (previous.has_blob()) *encoded.record.mutable_blob() = previous.blob();
+  } else {
+    delta.Clear();
+    if (!items.ids.empty()) {
+      *encoded.record.mutable_blob() = id_blob;
+      encoded.new_blobs.push_back(std::move(id_bytes));
+    }
+  }
+
+  if (!items.string_ids.empty()) {
+    internal::BlocklistDelta strings;
+    AppendDifference(items.string_ids, base.string_ids, strings.mutable_added_string_ids());
+    AppendDifference(base.string_ids, items.string_ids, strings.mutable_removed_string_ids());
+    if (strings.ByteSizeLong() > max_inline_bytes) {
+      strings.Clear();
+      *strings.mutable_string_blob() = string_blob;
+      encoded.new_blobs.push_back(std::move(string_bytes));
+    } else if (previous.delta().has_string_blob()) {
+      *strings.mutable_string_blob() = previous.delta().string_blob();
+    }
+    delta.MergeFrom(strings);
+    delta.set_digest(ComputeDigest(id_blob.digest() + string_blob.digest()));
+  } else if (HasIdChanges(delta)) {
+    delta.set_digest(id_blob.digest());
+  } else {
+    return encoded;
+  }
+  delta.set_entry_count(items.CountEntries());
+  *encoded.record.mutable_delta() = std::move(delta);
+  return encoded;
 }
 
 }  // namespace lockstep::cluster

@@ -3,52 +3,127 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/loaded_manifest.h"
+#include "cluster/record_log.h"
 #include "common/metrics.h"
 #include "common/process.h"
 
 namespace lockstep::cluster {
 namespace {
 
-constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
+using namespace std::chrono_literals;
+
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kStoreRetryDelay = 2s;
+// A router must start during a store outage, so it waits no longer than this for the store's
+// record.
+constexpr Duration kStoreTimeout = 5s;
 
 }  // namespace
 
-BlocklistFollower::BlocklistFollower(BlobCache& cache, std::string own_name, Callback on_blocklist)
+BlocklistFollower::BlocklistFollower(BlobCache& cache, Role role, std::string own_name,
+                                     Callback on_blocklist)
     : cache_(cache),
+      role_(role),
       own_name_(std::move(own_name)),
       on_blocklist_(std::move(on_blocklist)),
-      worker_([this](const TablePointer& table, const std::stop_token& stop_token) {
+      list_loader_([this](const TablePointer& table, const std::stop_token& stop_token) {
         if (stop_token.stop_requested()) return;
-        const absl::Status status = ApplyTable(*table, stop_token);
+        const absl::Status status = ApplyTable(*table);
         if (status.ok()) return;
         spdlog::warn("cannot load the blocklist: {}", status);
         GetCounter("lockstep_failed_blocklist_loads_total", "Blocklist loads that will be retried.")
             .Increment();
-        if (SleepFor(kRetryDelay, stop_token)) worker_.RetryValue(table);
+        if (SleepFor(kRetryDelay, stop_token)) list_loader_.RetryValue(table);
+      }),
+      store_reader_([this](const TablePointer& table, const std::stop_token& stop_token) {
+        if (stop_token.stop_requested()) return;
+        const absl::Status status = ReadStoredRecord(*table);
+        if (status.ok()) return;
+        spdlog::warn("cannot compare the blocklist with the one in the store: {}", status);
+        if (SleepFor(kStoreRetryDelay, stop_token)) store_reader_.RetryValue(table);
       }) {}
 
-void BlocklistFollower::FollowTable(TablePointer table) { worker_.SubmitValue(std::move(table)); }
-
-absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table,
-                                           const std::stop_token& stop_token) {
-  Blocklist blocklist{.digest = table.blocklist().digest()};
-  if (applied_digest_ == blocklist.digest) return absl::OkStatus();
-  if (!blocklist.digest.empty()) {
-    // Peers learn of a change at the same time, and one that is paused would delay a takedown, so
-    // they are asked only when the store fails.
-    BlobRequest request{.blob = table.blocklist()};
-    absl::StatusOr<LoadedBlob> blob = cache_.LoadBlob(request);
-    if (!blob.ok() && !stop_token.stop_requested()) {
-      request.peer_addresses = ChoosePeers(table, own_name_);
-      blob = cache_.LoadBlob(request);
-    }
-    LOCKSTEP_RETURN_IF_ERROR(blob.status());
-    LOCKSTEP_ASSIGN_OR_RETURN(blocklist.ids, ParseBlockedIds(blob->buffer.GetStringView()));
-    blocklist.id_set.emplace(blocklist.ids);
+void BlocklistFollower::FollowTable(TablePointer table) {
+  const absl::MutexLock lock(&mutex_);
+  if (role_ == Role::kRouter &&
+      (table_ == nullptr || table_->cluster_id() != table->cluster_id())) {
+    stored_record_.reset();
+    store_deadline_ = Clock::now() + kStoreTimeout;
+    store_reader_.SubmitValue(table);
   }
-  applied_digest_ = blocklist.digest;
-  on_blocklist_(std::make_shared<const Blocklist>(std::move(blocklist)));
+  if (role_ == Role::kNode && applied_record_ &&
+      applied_record_->removal_count() != table->blocklist_removal_count()) {
+    applied_record_.reset();
+    on_blocklist_(std::make_shared<const Blocklist>());
+  }
+  table_ = table;
+  list_loader_.SubmitValue(std::move(table));
+}
+
+absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table) {
+  auto blocklist = std::make_shared<Blocklist>();
+  internal::BlocklistRecord& record = blocklist->record = GetBlocklistRecord(table);
+  {
+    const absl::MutexLock lock(&mutex_);
+    const auto is_store_read = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+      return store_deadline_ == TimePoint();
+    };
+    mutex_.AwaitWithTimeout(absl::Condition(&is_store_read),
+                            absl::FromChrono(store_deadline_ - Clock::now()));
+    if (stored_record_ && stored_record_->sequence() > record.sequence()) record = *stored_record_;
+    if (applied_record_ && applied_record_->SerializeAsString() == record.SerializeAsString()) {
+      return absl::OkStatus();
+    }
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(BlockedItems items, LoadBlobs(record, table));
+  items = ApplyBlocklistChanges(std::move(items), record.delta());
+  blocklist->digest = GetBlocklistDigest(record);
+  blocklist->ids = std::move(items.ids);
+  blocklist->string_ids = std::move(items.string_ids);
+  if (!blocklist->ids.empty()) blocklist->id_set.emplace(blocklist->ids);
+
+  const absl::MutexLock lock(&mutex_);
+  if (role_ == Role::kNode && record.removal_count() != table_->blocklist_removal_count()) {
+    return absl::OkStatus();
+  }
+  applied_record_ = record;
+  on_blocklist_(std::move(blocklist));
   return absl::OkStatus();
+}
+
+absl::Status BlocklistFollower::ReadStoredRecord(const internal::RoutingTable& table) {
+  internal::BlocklistRecord record;
+  absl::Status status =
+      RecordLog::OpenBlocklistLog(cache_.GetStore(), table.cluster_id()).ReadLatest(record);
+  if (status.ok() && record.sequence() > table.controller().blocklist_sequence()) {
+    status = LoadBlobs(record, table).status();
+  }
+  const absl::MutexLock lock(&mutex_);
+  if (table_->cluster_id() != table.cluster_id()) return absl::OkStatus();
+  store_deadline_ = TimePoint();
+  // The leader decides about a record that cannot be read.
+  if (!status.ok()) return absl::IsDataLoss(status) ? absl::OkStatus() : status;
+  stored_record_ = std::move(record);
+  list_loader_.SubmitValue(table_);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<BlockedItems> BlocklistFollower::LoadBlobs(const internal::BlocklistRecord& record,
+                                                          const internal::RoutingTable& table) {
+  return ReadBlocklistBlobs(
+      record, [&](const internal::BlobReference& blob) -> absl::StatusOr<std::string> {
+        if (std::optional<std::string> content = FindInlineBlob(table, blob)) return *content;
+        // Peers learn of a change at the same time, and one that is paused would delay a takedown,
+        // so they are asked only when the store fails.
+        BlobRequest request{.blob = blob};
+        absl::StatusOr<LoadedBlob> loaded = cache_.LoadBlob(request);
+        if (!loaded.ok()) {
+          request.peer_addresses = ChoosePeers(table, own_name_);
+          loaded = cache_.LoadBlob(request);
+        }
+        LOCKSTEP_RETURN_IF_ERROR(loaded.status());
+        return std::string(loaded->buffer.GetStringView());
+      });
 }
 
 }  // namespace lockstep::cluster

@@ -6,10 +6,12 @@
 
 #include "absl/random/random.h"
 #include "absl/synchronization/mutex.h"
+#include "cluster/blocklist.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/keys.h"
 #include "cluster/latest_value_worker.h"
 #include "cluster/peer_service.h"
+#include "cluster/report_key.h"
 #include "cluster/report_publisher.h"
 #include "cluster/table_codec.h"
 #include "cluster/table_file.h"
@@ -92,15 +94,39 @@ class EtcdMember final : public Member {
     AdoptTable(std::move(table));
   }
 
-  // A router's key appears only while etcd's table is still the one that the router has loaded, so
-  // an activation either precedes the registration and is loaded, or sees the router.
-  absl::StatusOr<std::vector<EtcdCondition>> PrepareRegistration(const std::string& key) {
-    if (!key.starts_with(kRouterKeyPrefix)) return std::vector<EtcdCondition>();
+  using Registration = ReportPublisher::Registration;
+
+  absl::StatusOr<std::optional<Registration>> PrepareRegistration(const std::string& key,
+                                                                  const std::string& report,
+                                                                  int64_t lease_id) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing holders, etcd_.ListPrefix(key));
+    const EtcdEntry entry = ChooseReportKey(key, report, lease_id, holders.entries);
+    if (entry.key.empty()) {
+      if (!std::exchange(has_name_conflict_, true)) {
+        spdlog::error(
+            "another node has the name {:?}; this one joins when that has stopped, or with another "
+            "--name",
+            options_.server.name);
+      }
+      return std::nullopt;
+    }
+    Registration registration{.key = {entry.key, entry.revision}};
+    if (!key.starts_with(kRouterKeyPrefix)) return registration;
+
+    // A router's key appears only while etcd's table is still the one that the router has loaded,
+    // so an activation or a takedown either precedes the registration and is applied, or sees the
+    // router.
     LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, etcd_.ListPrefix(kTableKey));
     AdoptListing(listing);
-    const auto entry = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);
-    return std::vector<EtcdCondition>{
-        {kTableKey, entry == listing.entries.end() ? 0 : entry->revision}};
+    internal::RouterReport router;
+    if (entry.lease_id != lease_id && router.ParseFromString(report) &&
+        !AppliesBlocklist(router, *GetTable())) {
+      return std::nullopt;
+    }
+    const auto table = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);
+    registration.conditions.push_back(
+        {kTableKey, table == listing.entries.end() ? 0 : table->revision});
+    return registration;
   }
 
   void FetchFromPeer(const std::string& address) {
@@ -133,7 +159,7 @@ class EtcdMember final : public Member {
     const auto table = std::make_shared<const internal::RoutingTable>(std::move(candidate));
     // An epoch or a blocklist reaches the disk before it is used, so that a restart cannot undo it.
     const bool saves_first = table->epoch() != current->epoch() ||
-                             table->blocklist().digest() != current->blocklist().digest();
+                             GetBlocklistDigest(*table) != GetBlocklistDigest(*current);
     if (saves_first) SaveIfNewer(table);
     {
       const absl::MutexLock lock(&table_mutex_);
@@ -160,6 +186,8 @@ class EtcdMember final : public Member {
   const MemberOptions options_;
   EtcdClient etcd_;
   std::atomic<bool> has_read_etcd_ = false;
+  // Used by `publisher_` only.
+  bool has_name_conflict_ = false;
 
   // Orders the calls of `on_table`.
   absl::Mutex adoption_mutex_;

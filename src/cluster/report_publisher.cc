@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 // Outlasts a renewal that times out on one etcd member and succeeds on the next.
 constexpr std::chrono::seconds kLeaseTimeToLive = 4s;
 constexpr Duration kRenewalInterval = 1s;
+constexpr Duration kDeferralDelay = 250ms;
 
 }  // namespace
 
@@ -46,8 +47,14 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
     std::map<std::string, std::string> reports;
     if (Clock::now() >= write_time) {
       std::unique_lock lock(mutex_);
-      changed_.wait_until(lock, stop_token, renewal_time,
+      changed_.wait_until(lock, stop_token,
+                          deferred_keys_.empty()
+                              ? renewal_time
+                              : std::min(renewal_time, Clock::now() + kDeferralDelay),
                           [this] { return !unwritten_reports_.empty(); });
+      for (const std::string& key : std::exchange(deferred_keys_, {})) {
+        unwritten_reports_[key] = reports_[key];
+      }
       reports.swap(unwritten_reports_);
     }
     if (stop_token.stop_requested()) break;
@@ -68,7 +75,7 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
       GetCounter("lockstep_lost_leases_total", "Leases that expired or were revoked.").Increment();
       lease_id_ = 0;
     }
-    key_revisions_.clear();
+    written_keys_.clear();
     RepublishReports();
     if (!absl::IsFailedPrecondition(status)) {
       write_time = Clock::now() + etcd_.ChooseRetryDelay(backoff);
@@ -83,23 +90,23 @@ absl::Status ReportPublisher::WriteReport(const std::string& key, const std::str
     LOCKSTEP_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTimeToLive));
   }
   std::vector<EtcdCondition> conditions;
-  if (!key_revisions_.contains(key)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(key_revisions_[key], ReadKeyRevision(key));
-    LOCKSTEP_ASSIGN_OR_RETURN(conditions, prepare_registration_(key));
+  if (!written_keys_.contains(key)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(auto registration, prepare_registration_(key, report, lease_id_));
+    if (!registration) {
+      deferred_keys_.insert(key);
+      return absl::OkStatus();
+    }
+    written_keys_[key] = std::move(registration->key);
+    conditions = std::move(registration->conditions);
   }
   // A write that timed out can still arrive later; this condition keeps it from replacing a newer
   // report.
-  conditions.push_back({key, key_revisions_[key]});
+  EtcdCondition& written = written_keys_[key];
+  conditions.push_back(written);
   LOCKSTEP_ASSIGN_OR_RETURN(
-      key_revisions_[key],
-      etcd_.PutIf(conditions, {.key = key, .value = report, .lease_id = lease_id_}));
+      written.revision,
+      etcd_.PutIf(conditions, {.key = written.key, .value = report, .lease_id = lease_id_}));
   return absl::OkStatus();
-}
-
-absl::StatusOr<int64_t> ReportPublisher::ReadKeyRevision(const std::string& key) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, etcd_.ListPrefix(key));
-  const auto entry = std::ranges::find(listing.entries, key, &EtcdEntry::key);
-  return entry == listing.entries.end() ? 0 : entry->revision;
 }
 
 }  // namespace lockstep::cluster

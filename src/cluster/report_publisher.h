@@ -4,6 +4,8 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -16,9 +18,15 @@ namespace lockstep::cluster {
 // is lost. Destruction revokes the lease. Thread-safe.
 class ReportPublisher {
  public:
-  // Runs before each attempt to register `key`, and returns conditions for that write.
-  using PrepareRegistration =
-      std::function<absl::StatusOr<std::vector<EtcdCondition>>(const std::string& key)>;
+  struct Registration {
+    // The key to write, and the conditions of that write.
+    EtcdCondition key;
+    std::vector<EtcdCondition> conditions;
+  };
+  // Runs before each attempt to register `key` under `lease_id`. Returns nothing if the report must
+  // wait, which delays no other key.
+  using PrepareRegistration = std::function<absl::StatusOr<std::optional<Registration>>(
+      const std::string& key, const std::string& report, int64_t lease_id)>;
 
   // `etcd` must outlive the publisher.
   ReportPublisher(EtcdClient& etcd, PrepareRegistration prepare_registration);
@@ -30,7 +38,6 @@ class ReportPublisher {
  private:
   void RunLoop(const std::stop_token& stop_token);
   absl::Status WriteReport(const std::string& key, const std::string& report);
-  absl::StatusOr<int64_t> ReadKeyRevision(const std::string& key);
 
   EtcdClient& etcd_;
   const PrepareRegistration prepare_registration_;
@@ -43,8 +50,9 @@ class ReportPublisher {
 
   // Used by `thread_` only.
   int64_t lease_id_ = 0;
-  // The revision of each key's last write, if that is known to have succeeded.
-  std::map<std::string, int64_t> key_revisions_;
+  // By published key: the last write, if that is known to have succeeded.
+  std::map<std::string, EtcdCondition> written_keys_;
+  std::set<std::string> deferred_keys_;
 
   std::jthread thread_;
 };

@@ -31,7 +31,8 @@ class NodeRole final : public Node {
                   .release_bytes_per_second = options.release_bytes_per_second,
                   .warm_up = options.warm_up},
                  runtime.GetBlobCache(), pacer_, faults_, catalog_),
-        blocklist_follower_(runtime.GetBlobCache(), server_.name,
+        blocklist_follower_(runtime.GetBlobCache(), cluster::BlocklistFollower::Role::kNode,
+                            server_.name,
                             std::bind_front(&ReplicaManager::SetBlocklist, &manager_)) {}
 
   absl::StatusOr<QueryServer*> StartQueryServer(

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/blocklist.h"
 #include "cluster/loaded_manifest.h"
 #include "common/metrics.h"
 #include "common/process.h"
@@ -21,7 +22,8 @@ RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
     : cache_(cache),
       trims_cache_(trims_cache),
       on_change_(std::move(on_change)),
-      blocklist_follower_(cache, "", [this](const auto& blocklist) { ApplyBlocklist(blocklist); }),
+      blocklist_follower_(cache, cluster::BlocklistFollower::Role::kRouter, "",
+                          [this](const auto& blocklist) { ApplyBlocklist(blocklist); }),
       version_loader_(
           [this](const cluster::TablePointer& table, const std::stop_token& stop_token) {
             if (stop_token.stop_requested() || LoadVersions(*table)) return;
@@ -57,7 +59,8 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
     const std::scoped_lock lock(mutex_);
     change();
     // Without a prepared version queries wait, as they must until the first blocklist is known.
-    snapshot_.routes = BuildRoutes(table_, has_blocklist_ ? prepared_versions_ : PreparedVersions(),
+    snapshot_.routes = BuildRoutes(cluster::WithNewerBlocklist(table_, blocklist_record_),
+                                   has_blocklist_ ? prepared_versions_ : PreparedVersions(),
                                    blocked_ids_, snapshot_.routes.get(), Clock::now());
     revision_.fetch_add(1, std::memory_order_release);
   }
@@ -69,6 +72,7 @@ void RoutesSource::ApplyBlocklist(const std::shared_ptr<const cluster::Blocklist
   if (blocklist->id_set) ids = {blocklist, &blocklist->id_set->GetIds()};
   UpdateRoutes([&] {
     has_blocklist_ = true;
+    blocklist_record_ = blocklist->record;
     blocked_ids_.swap(ids);
     snapshot_.blocklist_digest = blocklist->digest;
   });
@@ -122,7 +126,10 @@ absl::StatusOr<RoutesSource::LoadedVersion> RoutesSource::LoadVersion(
 }
 
 void RoutesSource::TrimCache(const internal::RoutingTable& table) {
-  std::set<std::string> digests = {table.blocklist().digest()};
+  std::set<std::string> digests;
+  for (const auto& blob : cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(table))) {
+    digests.insert(blob.digest());
+  }
   for (const auto& [manifest_digest, version] : loaded_versions_) {
     digests.insert({manifest_digest, version.quantizer_digest});
   }

@@ -62,6 +62,7 @@ class RoutesSource {
   cluster::TablePointer table_;
   PreparedVersions prepared_versions_;
   bool has_blocklist_ = false;
+  internal::BlocklistRecord blocklist_record_;
   std::shared_ptr<const BlockedIds> blocked_ids_;
   Snapshot snapshot_;
 

@@ -197,7 +197,7 @@ class AnswerChecker:
             return violation
         blocked_ids, optional_ids = self._blocklist.get_blocked_ids(answer)
         if leaked_ids := blocked_ids.intersection(answer.ids.tolist()):
-            return answer.make_violation("blocklist", f"ids {sorted(leaked_ids)} are blocked")
+            return answer.make_violation("P12", f"ids {sorted(leaked_ids)} are blocked")
 
         ranked_rows = reference.rank_rows(query, answer.k)
         ranked_ids = reference.catalog.ids[ranked_rows].tolist()

@@ -7,7 +7,13 @@ from dataclasses import dataclass, replace
 import numpy as np
 from harness import Catalog, Store
 
-from faults.workload import CORRUPT_VERSION, MISLABELLED_VERSION, SPACES, STALE_VERSION
+from faults.workload import (
+    CORRUPT_VERSION,
+    DAMAGED_VERSIONS,
+    MISLABELLED_VERSION,
+    SPACES,
+    STALE_VERSION,
+)
 
 QUERY_COUNT = 1000
 CALIBRATION_QUERY_COUNT = 2000
@@ -87,6 +93,12 @@ class Dataset:
         content[len(content) // 2] ^= 1
         (store.path / "blobs" / digest).write_bytes(content)
 
+        for space in SPACES:
+            for damage in DAMAGED_VERSIONS:
+                # The index type is no part of the content, and exact builds fastest.
+                catalog = damage_catalog(self.catalogs[f"{space}1"], damage)
+                store.build_version(f"{damage}-{space}", catalog)
+
         # In another store the builder has no version to compare them with.
         for space, source in zip(SPACES, [second, first], strict=True):
             shutil.rmtree(other_store.path, ignore_errors=True)
@@ -116,6 +128,24 @@ class Dataset:
         shards[rows] = self._random.permutation(shards[rows])
         ids[rows[::10]] += np.uint64(1)
         return replace(base.perturb_shards(REFRESHED_SHARDS), shards=shards, ids=ids)
+
+
+def damage_catalog(catalog, damage):
+    """Damages 40% of the rows, or 2% for outliers. No shard looks mislabelled."""
+    rows = np.arange(len(catalog.ids))
+    is_damaged = rows % 5 < 2
+    if damage == "truncated":
+        return catalog.select_rows(rows[~is_damaged])
+    if damage == "renumbered":
+        return replace(catalog, ids=np.where(is_damaged, rows.astype(np.uint64), catalog.ids))
+    vectors = catalog.vectors.copy()
+    if damage == "zeroed":
+        vectors[is_damaged] = 0
+    elif damage == "shuffled":
+        vectors[is_damaged] = np.roll(vectors[is_damaged], 1, axis=0)
+    else:
+        vectors[::50] *= 1000
+    return replace(catalog, vectors=vectors)
 
 
 def rotate_rows(rows, rotation):

@@ -1,4 +1,4 @@
-"""P5 to P10: the order of commands, answers and statuses. Each check yields Violations."""
+"""P5 to P10, and P12: the order of commands, answers and statuses. Each check yields Violations."""
 
 import bisect
 import itertools
@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from faults.answer_checks import BlocklistHistory
 from faults.isolation_checks import check_isolation
 from faults.record import Violation, get_action, list_targets
-from faults.workload import SHORTFALL_MESSAGE
+from faults.workload import PADDING_IDS, SHORTFALL_MESSAGE
 
 # A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
 MAX_OVERHEAD_BYTES = 160 << 20
@@ -269,19 +269,58 @@ def check_durability(record):
             message = f"the status has epoch {status['epoch']} after {epoch} was acknowledged"
             yield Violation("P9", status["start_time"], message)
     blocklist = BlocklistHistory(record)
+    padding_ids = frozenset()
     for command in record.commands:
+        if command["arguments"][:2] == ["blocklist", "replace"]:
+            padding_ids = PADDING_IDS
         if command["arguments"] == ["blocklist", "list"] and command["exit_status"] == 0:
             listed_ids = set(map(int, command["stdout"].split()))
-            if differing_ids := listed_ids ^ blocklist.get_state(command["start_time"]):
+            expected_ids = blocklist.get_state(command["start_time"]) | padding_ids
+            if differing_ids := listed_ids ^ expected_ids:
                 message = f"the blocklist differs from the acknowledged one in {differing_ids}"
                 yield Violation("P9", command["start_time"], message)
 
 
 def check_containment(record):
-    """P10: the rollout of a bad version fails. check_labels sees to it that none answers."""
+    """P10: a bad version's rollout and a rollback that nobody intended fail, and nothing changes.
+
+    check_labels sees to it that no bad version answers.
+    """
     for command in record.commands:
         if command["must_fail"] and command["exit_status"] == 0:
             yield Violation("P10", command["start_time"], f"{command['arguments']} succeeded")
+        if command["arguments"][0] != "rollback" or "activated_version" in command:
+            continue
+        epoch = sum(item["end_time"] <= command["start_time"] for item in record.list_activations())
+        if command["exit_status"] == 0 and f"epoch {epoch}" not in command["stdout"]:
+            message = f"a repeated rollback at epoch {epoch} printed {command['stdout']!r}"
+            yield Violation("P10", command["start_time"], message)
+
+
+def check_takedowns(record):
+    """P12: from the moment that `blocklist add` exits 0, no router with a lease returns the ids."""
+    changes = [command for command in record.commands if command["arguments"][0] == "blocklist"]
+    answers = defaultdict(list)
+    for answer in sorted(record.list_answers(), key=lambda answer: answer.send_time):
+        answers[answer.router].append(answer)
+    for index, change in enumerate(changes):
+        if change["arguments"][1] != "add" or change["exit_status"] != 0:
+            continue
+        for router, router_answers in answers.items():
+            start_time = find_barrier_time(record, change, router)
+            first = bisect.bisect(router_answers, start_time, key=lambda answer: answer.send_time)
+            for item_id in change["arguments"][2:]:
+                removal_time = find_removal_time(changes[index:], item_id)
+                for answer in itertools.islice(router_answers, first, None):
+                    if answer.send_time > removal_time:
+                        break
+                    if answer.end_time < removal_time and int(item_id) in answer.ids.tolist():
+                        yield answer.make_violation("P12", f"id {item_id} had been taken down")
+
+
+def find_removal_time(changes, item_id):
+    removals = (change for change in changes if change["arguments"][1] == "remove")
+    return next((item["start_time"] for item in removals if item_id in item["arguments"]), math.inf)
 
 
 HISTORY_CHECKS = [
@@ -297,4 +336,5 @@ HISTORY_CHECKS = [
     check_durability,
     check_containment,
     check_isolation,
+    check_takedowns,
 ]

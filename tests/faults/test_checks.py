@@ -137,8 +137,14 @@ CORRECT_RECORDS = {
     "floor with a killed node": dict(
         statuses=[make_status(5, serving_count=1)], faults=[make_fault("kill node", ["node-1"])]
     ),
+    "second rollback": dict(commands=[make_command(12, "rollback", stdout="active, epoch 2")]),
+    "takedown without a lease": dict(
+        requests=[make_answer(3.5)],
+        commands=[BLOCK],
+        faults=[make_fault("pause router", ["router-0"], 1)],
+    ),
     "blocklist": dict(
-        requests=[make_answer(4), omit_ids(4.5, [BEST_ID]), omit_ids(6, [BEST_ID])],
+        requests=[make_answer(2.5), omit_ids(4.5, [BEST_ID]), omit_ids(6, [BEST_ID])],
         commands=[BLOCK, make_command(7, "blocklist", "list", stdout=f"{BEST_ID}\n")],
     ),
 }
@@ -207,12 +213,20 @@ DEFECTIVE_RECORDS = {
     "P9 lost blocklist": dict(commands=[BLOCK, make_command(7, "blocklist", "list")]),
     "P9 stuck rollout": dict(errors=["timeout"]),
     "P10 accepted": dict(commands=[make_command(5, "rollout", "corrupt", must_fail=True)]),
-    "blocklist leak without a warning": dict(
+    "P12 leak without a warning": dict(
         requests=[make_answer(6)],
         commands=[BLOCK],
         faults=[make_fault("split control_plane", ["etcd-0"], 1)],
     ),
-    "blocklist leak": dict(requests=[make_answer(6)], commands=[BLOCK]),
+    "P10 second rollback": dict(commands=[make_command(12, "rollback", stdout="active, epoch 3")]),
+    "P12 leak just after the command": dict(requests=[make_answer(3.01)], commands=[BLOCK]),
+    "P12 leak with a new lease": dict(
+        requests=[make_answer(3.5)],
+        statuses=[make_status(3.2)],
+        commands=[BLOCK],
+        faults=[make_fault("pause router", ["router-0"], 1)],
+    ),
+    "P12 leak": dict(requests=[make_answer(6)], commands=[BLOCK]),
 }
 
 

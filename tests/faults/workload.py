@@ -10,6 +10,10 @@ SPACES = ["a", "b"]
 CORRUPT_VERSION = "corrupt"
 MISLABELLED_VERSION = "mislabelled"
 STALE_VERSION = "stale-refresh"
+# Each exists once per space, as NAME-SPACE. Only the content gate refuses them.
+DAMAGED_VERSIONS = ["truncated", "renumbered", "zeroed", "shuffled", "outliers"]
+# Ids of no item. They make the blocklist so long that its changes are stored as a delta.
+PADDING_IDS = frozenset(range(1, 3000))
 
 ROLLOUT_PHASES = ["staging", "staged", "activating", "retained", "retiring"]
 PHASES_BY_CHANGE = {
@@ -47,6 +51,8 @@ class Operator:
     def activate_first_version(self):
         version = f"{SPACES[0]}1"
         self._activate(version, "rollout", version, "--wait-for=complete")
+        if self._random.random() < 0.5:
+            self._run_command("blocklist", "replace", *map(str, PADDING_IDS))
 
     def apply_change(self, change):
         yield from getattr(self, f"_apply_{change}")()
@@ -69,7 +75,11 @@ class Operator:
     def _apply_rollback(self):
         self._run_steps(self._roll_out(self._get_other_space_version()))
         yield "activating"
-        self._activate(self._rollback_target, "rollback", "--from", self._active_version)
+        withdrawn_version = self._active_version
+        self._activate(self._rollback_target, "rollback")
+        # Repeating the command must not start another epoch.
+        self._run_command("rollback")
+        self._run_command("rollback", "--from", withdrawn_version, must_fail=True)
         yield from self._retire()
 
     def _apply_rollback_from_disk(self):
@@ -92,6 +102,10 @@ class Operator:
         mislabelled_versions = [f"{MISLABELLED_VERSION}-{space}" for space in sorted(spaces)]
         for version in [CORRUPT_VERSION, *mislabelled_versions, STALE_VERSION, CORRUPT_VERSION]:
             self._run_command("rollout", version, must_fail=True)
+        for damage in DAMAGED_VERSIONS:
+            self._run_command("rollout", f"{damage}-{self._active_version[0]}", must_fail=True)
+        # As in `rollout VERSION || rollback`.
+        self._run_command("rollback", must_fail=True)
 
     def _roll_out(self, version):
         # Only the queries of its own clients keep the previous space resident.

@@ -5,6 +5,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/random/random.h"
+#include "controller/admin/blocklist_confirmation.h"
 #include "controller/admin/validation.h"
 #include "controller/core/status.h"
 #include "manifest/names.h"
@@ -195,8 +196,8 @@ grpc::Status AdminService::UpdateBlocklist(grpc::ServerContext* context,
                                            const v1::UpdateBlocklistRequest* request,
                                            v1::UpdateBlocklistResponse* response) {
   return HandleCall(*context, [&]() -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t id_count, archive_.UpdateBlocklist(*request));
-    response->set_blocked_id_count(id_count);
+    LOCKSTEP_RETURN_IF_ERROR(archive_.UpdateBlocklist(*request));
+    LOCKSTEP_ASSIGN_OR_RETURN(*response, WaitForBlocklistConfirmation(leader_));
     return absl::OkStatus();
   });
 }
@@ -205,8 +206,9 @@ grpc::Status AdminService::ListBlocklist(grpc::ServerContext* context,
                                          const v1::ListBlocklistRequest* /*request*/,
                                          v1::ListBlocklistResponse* response) {
   return HandleCall(*context, [&]() -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, archive_.ListBlockedIds());
-    response->mutable_ids()->Add(ids.begin(), ids.end());
+    LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, archive_.ReconcileBlocklist());
+    response->mutable_ids()->Add(items.ids.begin(), items.ids.end());
+    response->mutable_string_ids()->Add(items.string_ids.begin(), items.string_ids.end());
     return absl::OkStatus();
   });
 }
@@ -215,7 +217,8 @@ grpc::Status AdminService::ListReferences(grpc::ServerContext* context,
                                           const v1::ListReferencesRequest* /*request*/,
                                           v1::ListReferencesResponse* response) {
   return HandleCall(*context, [&]() -> absl::Status {
-    LOCKSTEP_RETURN_IF_ERROR(archive_.RecoverState());
+    // An interrupted update's blob is referenced only once its record is in the table.
+    LOCKSTEP_RETURN_IF_ERROR(archive_.ReconcileBlocklist().status());
     // Read before the table, so that a version that moves from here to the table is in one of them.
     std::unique_lock lock(mutex_);
     const std::multiset<std::string> validating_versions = validating_versions_;

@@ -434,11 +434,4 @@ absl::StatusOr<uint64_t> RemoveNode(Draft& draft, const std::string& name) {
   return 0;
 }
 
-void ApplyBlocklist(Draft& draft, const internal::BlocklistRecord& record) {
-  if (record.sequence() <= draft.GetState().blocklist_sequence()) return;
-  draft.GetMutableState().set_blocklist_sequence(record.sequence());
-  draft.table.clear_blocklist();
-  if (record.has_blob()) *draft.table.mutable_blocklist() = record.blob();
-}
-
 }  // namespace lockstep::controller

@@ -52,7 +52,4 @@ absl::StatusOr<uint64_t> RetireNow(Draft& draft);
 absl::StatusOr<uint64_t> SetNodeDraining(Draft& draft, const std::string& name, bool draining);
 absl::StatusOr<uint64_t> RemoveNode(Draft& draft, const std::string& name);
 
-// Ignores a record that is not newer than the table's.
-void ApplyBlocklist(Draft& draft, const internal::BlocklistRecord& record);
-
 }  // namespace lockstep::controller

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "cluster/blocklist.h"
 #include "cluster/table_codec.h"
 #include "common/digest.h"
 #include "common/testing/assertions.h"
@@ -400,7 +401,7 @@ TEST(FirstActivationTest, WaitsForTheRoutersToApplyTheBlocklist) {
   record.set_sequence(1);
   record.mutable_blob()->set_digest("blocklist");
   ASSERT_OK(cluster.ApplyCommand([&](Draft& draft) {
-    ApplyBlocklist(draft, record);
+    cluster::SetBlocklistRecord(record, draft.table);
     return 0;
   }));
   ASSERT_OK(cluster.BeginRollout(MakeVersion("v1", "a")));

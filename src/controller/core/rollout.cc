@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/blocklist.h"
 #include "common/units.h"
 #include "controller/core/assignments.h"
 #include "controller/core/capacity_gate.h"
@@ -108,7 +109,7 @@ std::string DescribeUnpreparedRouters(const Draft& draft, const internal::Versio
   for (const auto& [name, router] : draft.reports.routers) {
     // An inherited blocklist must apply to the first query.
     const bool lacks_blocklist =
-        draft.table.epoch() == 0 && router->blocklist_digest() != draft.table.blocklist().digest();
+        draft.table.epoch() == 0 && !cluster::AppliesBlocklist(*router, draft.table);
     if (lacks_blocklist ||
         std::ranges::count(router->prepared_manifest_digests(), version.manifest().digest()) == 0) {
       names.push_back(name);

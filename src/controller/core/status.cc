@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/blocklist.h"
 #include "common/status.h"
 #include "controller/core/capacity_gate.h"
 #include "controller/core/membership.h"
@@ -125,7 +126,7 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     router.set_grpc_address(report->grpc_address());
     router.set_epoch_confirmed(report->table_number() >=
                                table.controller().activation_table_number());
-    router.set_blocklist_confirmed(report->blocklist_digest() == table.blocklist().digest());
+    router.set_blocklist_confirmed(cluster::AppliesBlocklist(*report, table));
     router.set_query_qps(report->query_qps());
     router.set_fallback_qps(report->fallback_qps());
     router.set_p99_ms(report->p99_seconds() * 1e3);
@@ -174,7 +175,7 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   }
   DescribeRouters(snapshot, status);
   *status.mutable_history() = state.history();
-  status.set_blocked_id_count(table.blocklist().size_bytes() / sizeof(uint64_t));
+  status.set_blocked_id_count(cluster::CountBlockedItems(table));
   status.set_peak_qps(GetPeakQps(state, snapshot.wall_time_ms));
   status.set_cluster_id(table.cluster_id());
   status.set_table_number(table.number());
@@ -208,7 +209,9 @@ v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& tab
     response.add_versions(version->name());
     response.add_blob_digests(version->manifest().digest());
   }
-  if (table.has_blocklist()) response.add_blob_digests(table.blocklist().digest());
+  for (const auto& blob : cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(table))) {
+    response.add_blob_digests(blob.digest());
+  }
   return response;
 }
 

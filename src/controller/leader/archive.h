@@ -1,11 +1,10 @@
 #pragma once
 
-#include <map>
-#include <mutex>
 #include <string>
 #include <thread>
-#include <vector>
 
+#include "absl/synchronization/mutex.h"
+#include "controller/leader/blocklist_archive.h"
 #include "controller/leader/leader.h"
 #include "store/store.h"
 
@@ -18,6 +17,7 @@ struct ArchiveOptions {
   bool inherits_other_blocklists = false;
   // A new cluster starts with an empty blocklist. Overrides inherits_other_blocklists.
   bool ignores_other_blocklists = false;
+  size_t max_inline_blocklist_bytes = cluster::kMaxInlineBlocklistBytes;
 };
 
 // Keeps in the store what must survive the loss of etcd and of every disk: the blocklist, below
@@ -32,9 +32,9 @@ class Archive {
   // UNAVAILABLE until the cluster exists.
   absl::Status RecoverState();
 
-  // Returns the number of blocked ids once the change is durable in the store and in etcd.
-  absl::StatusOr<uint64_t> UpdateBlocklist(const v1::UpdateBlocklistRequest& request);
-  absl::StatusOr<std::vector<uint64_t>> ListBlockedIds();
+  // See BlocklistArchive.
+  absl::Status UpdateBlocklist(const v1::UpdateBlocklistRequest& request);
+  absl::StatusOr<cluster::BlockedItems> ReconcileBlocklist();
 
   // Fails if this is a new cluster on a store in which another one has blocked items, because that
   // is what a cluster looks like after it has lost every disk. Passes if the options say what to do
@@ -47,35 +47,22 @@ class Archive {
  private:
   void RunLoop(const std::stop_token& stop_token);
   absl::Status SaveTable(const internal::RoutingTable& table);
-  absl::Status RecoverBlocklist();
-  absl::Status InheritBlocklists();
-
-  // Makes `ids` the blocklist with the number `sequence`, first in the store and then in etcd.
-  absl::Status WriteBlocklist(const std::string& cluster_id, const std::string& request_id,
-                              uint64_t sequence, const std::vector<uint64_t>& ids);
-  // Returns, by cluster id, the current records that block any id, except that of `cluster_id`.
-  absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlocklists(
-      const std::string& cluster_id);
-  absl::StatusOr<internal::BlocklistRecord> ReadBlocklistRecord(
-      const internal::RoutingTable& table);
-  absl::StatusOr<std::vector<uint64_t>> ReadIds(const internal::BlocklistRecord& record);
+  absl::Status RecoverTable() ABSL_EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
 
   Leader& leader_;
   store::Store& store_;
   const ArchiveOptions options_;
 
   // Held during store I/O.
-  std::mutex update_mutex_;
-  std::pair<int64_t, std::string> recovered_term_and_cluster_;
+  absl::Mutex update_mutex_;
+  BlocklistArchive blocklist_ ABSL_GUARDED_BY(update_mutex_);
+  std::pair<int64_t, std::string> recovered_term_and_cluster_ ABSL_GUARDED_BY(update_mutex_);
+  bool has_reconciled_blocklist_ ABSL_GUARDED_BY(update_mutex_) = false;
 
-  mutable std::mutex status_mutex_;
-  absl::Status store_status_;
+  mutable absl::Mutex status_mutex_;
+  absl::Status store_status_ ABSL_GUARDED_BY(status_mutex_);
 
   std::jthread thread_;
 };
-
-// Returns an error of the store as ABORTED if it is transient. To a client, UNAVAILABLE would mean
-// that this controller is not the leader.
-absl::Status MapStoreError(const absl::Status& status);
 
 }  // namespace lockstep::controller

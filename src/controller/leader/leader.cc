@@ -4,7 +4,9 @@
 
 #include "absl/random/random.h"
 #include "cluster/keys.h"
+#include "cluster/peer_service.h"
 #include "cluster/table_codec.h"
+#include "common/digest.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "controller/leader/peer_tables.h"
@@ -82,6 +84,22 @@ absl::Status Leader::OfferTable(internal::RoutingTable table) {
     LOCKSTEP_RETURN_IF_ERROR(AdoptIfAhead(view, std::move(table)).status());
   }
   return RunStep();
+}
+
+std::optional<std::string> Leader::FetchPeerBlob(const Snapshot& snapshot,
+                                                 const internal::BlobReference& blob) const {
+  for (const std::string& address : SamplePeers(*snapshot.table, snapshot.reports)) {
+    std::string content;
+    const absl::Status status =
+        cluster::PeerBlobReader(server_.security)
+            .ReadBlob(address, blob.digest(), /*offset=*/0, [&](std::string_view chunk) {
+              content += chunk;
+              return content.size() <= blob.size_bytes() ? absl::OkStatus()
+                                                         : absl::DataLossError("");
+            });
+    if (status.ok() && ComputeDigest(content) == blob.digest()) return content;
+  }
+  return std::nullopt;
 }
 
 void Leader::RunLoop(const std::stop_token& stop_token) {

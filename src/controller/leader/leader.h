@@ -51,6 +51,12 @@ class Leader {
   // Adopts `table` if it is ahead of etcd's.
   absl::Status OfferTable(internal::RoutingTable table);
 
+  // Makes a decision now. The state afterwards reflects every write of this leader.
+  absl::Status RunStep();
+  // Returns the verified content of `blob` if a node or a router has it.
+  std::optional<std::string> FetchPeerBlob(const Snapshot& snapshot,
+                                           const internal::BlobReference& blob) const;
+
   // Returns whether etcd has been read.
   bool IsInitialized() const { return mirror_.GetRevision() > 0; }
 
@@ -69,7 +75,6 @@ class Leader {
   };
 
   void RunLoop(const std::stop_token& stop_token);
-  absl::Status RunStep();
   absl::Status MakeStandbyError() const;
 
   // These require `step_mutex_`.

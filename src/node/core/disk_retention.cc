@@ -1,5 +1,6 @@
 #include "node/core/disk_retention.h"
 
+#include "cluster/blocklist.h"
 #include "cluster/table.h"
 
 namespace lockstep::node {
@@ -48,7 +49,9 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
   for (const auto& [manifest_digest, digests] : digests_by_manifest_) {
     retained.digests.insert(digests.begin(), digests.end());
   }
-  retained.digests.insert(table.blocklist().digest());
+  for (const auto& blob : cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(table))) {
+    retained.digests.insert(blob.digest());
+  }
 
   // The unknown rollback version is among the most recently loaded files, and about this large.
   if (!rollback_version_) {

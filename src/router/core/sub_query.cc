@@ -39,7 +39,7 @@ bool IsOrdered(const internal::SubReply& reply) {
 bool AppliedBlocklist(const internal::SubReply& reply, const internal::RoutingTable& table) {
   return reply.blocklist_fingerprint() != 0 &&
          reply.blocklist_fingerprint() ==
-             cluster::GetBlocklistFingerprint(table.blocklist().digest());
+             cluster::GetBlocklistFingerprint(cluster::GetBlocklistDigest(table));
 }
 
 }  // namespace

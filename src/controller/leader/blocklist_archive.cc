@@ -1,0 +1,242 @@
+#include "controller/leader/blocklist_archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+
+#include "cluster/record_log.h"
+#include "manifest/format_version.h"
+
+namespace lockstep::controller {
+namespace {
+
+using cluster::BlockedItems;
+using cluster::RecordLog;
+
+v1::CommandHeader MakeRecoveryHeader(uint64_t sequence) {
+  v1::CommandHeader header;
+  header.set_request_id(fmt::format("recover-blocklist-{}", sequence));
+  return header;
+}
+
+absl::Status ExplainLoss(const absl::Status& status) {
+  if (!absl::IsDataLoss(status)) return status;
+  return absl::DataLossError(fmt::format(
+      "neither the store nor a node or router has the blocklist ({}); restore it in the store, or "
+      "give the whole list to `blocklist replace`",
+      status));
+}
+
+}  // namespace
+
+absl::StatusOr<BlockedItems> BlocklistArchive::ReconcileList() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  absl::StatusOr<LoadedList> list = ReconcileWith(*state);
+  if (list.ok() && cluster::HasIdChanges(list->record.delta()) &&
+      HasProcessWithoutDeltas(state->snapshot)) {
+    list = WriteList(*state, *list, list->items, MakeRecoveryHeader(list->record.sequence() + 1));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(ExplainLoss(list.status()));
+  return std::move(list->items);
+}
+
+absl::Status BlocklistArchive::UpdateList(const v1::UpdateBlocklistRequest& request) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const internal::RoutingTable& table = *state->snapshot.table;
+  if (FindAppliedCommand(table, request.header().request_id()) != nullptr) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(table, request.header()));
+  absl::StatusOr<LoadedList> list = ReconcileWith(*state);
+  if (request.replace() && absl::IsDataLoss(list.status())) {
+    const auto sequence =
+        RecordLog::OpenBlocklistLog(store_, table.cluster_id()).FindLatestSequence();
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(sequence.status()));
+    list.emplace();
+    list->record.set_sequence(std::max(*sequence, table.controller().blocklist_sequence()));
+    list->record.set_removal_count(table.blocklist_removal_count() + 1);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(ExplainLoss(list.status()));
+  BlockedItems items =
+      cluster::ApplyBlocklistChanges(request.replace() ? BlockedItems() : list->items, request);
+  // The epoch was checked above. Once the record is in the store, the change cannot be refused.
+  v1::CommandHeader header = request.header();
+  header.clear_expected_epoch();
+  return WriteList(*state, *list, std::move(items), header).status();
+}
+
+absl::Status BlocklistArchive::InheritLists() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const internal::RoutingTable& table = *state->snapshot.table;
+  if (table.epoch() > 0 || table.controller().blocklist_sequence() > 0) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedList own_list, ReconcileWith(*state));
+  if (own_list.record.sequence() > 0) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto records, ReadOtherBlocklists(store_, table.cluster_id()));
+  if (records.empty()) return absl::OkStatus();
+  internal::BlocklistDelta inherited;
+  for (const auto& [cluster_id, record] : records) {
+    const absl::StatusOr<LoadedList> list = LoadList(*state, record);
+    LOCKSTEP_RETURN_IF_ERROR(
+        AddContext(list.status(), fmt::format("cannot inherit the blocklist of cluster {0} (to "
+                                              "discard it, delete {1}{0}/ from the store)",
+                                              cluster_id, store::kControlPrefix)));
+    const BlockedItems& items = list->items;
+    inherited.mutable_added_ids()->Add(items.ids.begin(), items.ids.end());
+    inherited.mutable_added_string_ids()->Add(items.string_ids.begin(), items.string_ids.end());
+  }
+  BlockedItems items = cluster::ApplyBlocklistChanges({}, inherited);
+  spdlog::warn("inheriting {} blocked ids from {} other clusters in the store",
+               items.CountEntries(), records.size());
+  return WriteList(*state, {}, std::move(items), MakeRecoveryHeader(1)).status();
+}
+
+absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::ReconcileWith(
+    const LeaderState& state) {
+  const internal::BlocklistRecord current = cluster::GetBlocklistRecord(*state.snapshot.table);
+  const RecordLog log = RecordLog::OpenBlocklistLog(store_, state.snapshot.table->cluster_id());
+  const absl::StatusOr<uint64_t> sequence = log.FindLatestSequence();
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(sequence.status()));
+  if (*sequence <= current.sequence()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(LoadedList list, LoadList(state, current));
+    if (*sequence < current.sequence()) LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, current));
+    return list;
+  }
+
+  // A table that names an unreadable list would stop every process that restarts.
+  internal::BlocklistRecord stored;
+  const absl::Status status = MapStoreError(log.ReadRecord(*sequence, stored));
+  absl::StatusOr<LoadedList> list = status.ok() ? LoadList(state, stored) : status;
+  if (list.ok()) {
+    LOCKSTEP_RETURN_IF_ERROR(CommitList(state, *list, MakeRecoveryHeader(*sequence)));
+    return list;
+  }
+  // An interrupted update leaves the store one record ahead. Any other record was acknowledged.
+  if (!absl::IsDataLoss(list.status()) || *sequence != current.sequence() + 1) return list;
+  spdlog::error("discarding blocklist update {}, which did not reach etcd: {}", *sequence,
+                list.status());
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedList previous, LoadList(state, current));
+  previous.record.set_sequence(*sequence);
+  return WriteList(state, previous, previous.items, MakeRecoveryHeader(*sequence + 1));
+}
+
+absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::LoadList(
+    const LeaderState& state, const internal::BlocklistRecord& record) {
+  std::map<std::string, std::string> blobs;
+  const auto read_blob = [&](const internal::BlobReference& blob) -> absl::StatusOr<std::string> {
+    LOCKSTEP_ASSIGN_OR_RETURN(blobs[blob.digest()], ReadOrRestoreBlob(state, blob));
+    return blobs[blob.digest()];
+  };
+  absl::StatusOr<BlockedItems> base = cluster::ReadBlocklistBlobs(record, read_blob);
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(base.status()));
+  cached_blobs_ = std::move(blobs);
+  return LoadedList{record, *base, cluster::ApplyBlocklistChanges(*base, record.delta())};
+}
+
+absl::StatusOr<std::string> BlocklistArchive::ReadOrRestoreBlob(
+    const LeaderState& state, const internal::BlobReference& blob) {
+  std::optional<std::string> content;
+  if (const auto cached = cached_blobs_.find(blob.digest()); cached != cached_blobs_.end()) {
+    const auto object = store_.GetObjectInfo(store::GetBlobKey(blob.digest()));
+    if (!absl::IsNotFound(object.status())) LOCKSTEP_RETURN_IF_ERROR(object.status());
+    if (object.ok() && object->size_bytes == blob.size_bytes()) return cached->second;
+    content = cached->second;
+  } else {
+    const absl::StatusOr<std::string> stored = store::ReadBlob(store_, blob);
+    if (!absl::IsDataLoss(stored.status())) return stored;
+    content = cluster::FindInlineBlob(*state.snapshot.table, blob);
+    if (!content) content = leader_.FetchPeerBlob(state.snapshot, blob);
+    if (!content) return stored;
+  }
+  spdlog::warn("restoring blob {} of the blocklist in the store", blob.digest());
+  LOCKSTEP_RETURN_IF_ERROR(store::PutBlob(store_, *content).status());
+  return *std::move(content);
+}
+
+absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::WriteList(
+    const LeaderState& state, const LoadedList& previous, BlockedItems items,
+    const v1::CommandHeader& header) {
+  if (items.CountEntries() > cluster::kMaxBlockedIdCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the blocklist would have {} ids; the limit is {}", items.CountEntries(),
+                    cluster::kMaxBlockedIdCount));
+  }
+  // A deposed leader must not edit its successor's record. From here on, the sequence number
+  // fences.
+  LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state.term));
+  cluster::EncodedBlocklist encoded =
+      cluster::EncodeBlocklist(items, previous.record, previous.base,
+                               !HasProcessWithoutDeltas(state.snapshot), max_inline_bytes_);
+  const bool removes_entries = !std::ranges::includes(items.ids, previous.items.ids) ||
+                               !std::ranges::includes(items.string_ids, previous.items.string_ids);
+  encoded.record.set_sequence(previous.record.sequence() + 1);
+  encoded.record.set_removal_count(previous.record.removal_count() + (removes_entries ? 1 : 0));
+  for (std::string& content : encoded.new_blobs) {
+    const absl::StatusOr<internal::BlobReference> blob = store::PutBlob(store_, content);
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(blob.status()));
+    cached_blobs_[blob->digest()] = std::move(content);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedList list, LoadList(state, encoded.record));
+  LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, list.record));
+  LOCKSTEP_RETURN_IF_ERROR(CommitList(state, list, header));
+  return list;
+}
+
+absl::Status BlocklistArchive::AppendRecord(const LeaderState& state,
+                                            const internal::BlocklistRecord& record) {
+  const absl::Status status =
+      RecordLog::OpenBlocklistLog(store_, state.snapshot.table->cluster_id())
+          .AppendRecord(
+              record.sequence(), record,
+              record.has_delta() ? cluster::RecordFormat::kSecond : cluster::RecordFormat::kFirst);
+  if (absl::IsAlreadyExists(status)) {
+    return absl::UnavailableError("another controller has changed the blocklist");
+  }
+  return MapStoreError(status);
+}
+
+absl::Status BlocklistArchive::CommitList(const LeaderState& state, const LoadedList& list,
+                                          const v1::CommandHeader& header) {
+  const auto apply_record = [&](Draft& draft) -> absl::StatusOr<uint64_t> {
+    if (draft.table.cluster_id() != state.snapshot.table->cluster_id() ||
+        draft.GetState().blocklist_sequence() >= list.record.sequence()) {
+      return absl::UnavailableError("the controller has recovered a newer table");
+    }
+    cluster::SetBlocklistRecord(list.record, draft.table);
+    if (list.record.blob().size_bytes() <= max_inline_bytes_) {
+      draft.table.set_blocklist_content(cluster::SerializeBlockedIds(list.base.ids));
+    }
+    return 0;
+  };
+  return leader_.RunCommand(header, apply_record).status();
+}
+
+absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlocklists(
+    store::Store& store, const std::string& cluster_id) {
+  const auto objects = store.ListObjects(std::string(store::kControlPrefix));
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
+  std::map<std::string, internal::BlocklistRecord> records;
+  for (const store::ObjectInfo& object : *objects) {
+    const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();
+    const std::string other_id = directory.parent_path().filename();
+    if (directory.filename() != "blocklist" || other_id == cluster_id || records.contains(other_id))
+      continue;
+    LOCKSTEP_RETURN_IF_ERROR(
+        MapStoreError(RecordLog::OpenBlocklistLog(store, other_id).ReadLatest(records[other_id])));
+  }
+  std::erase_if(
+      records, [](const auto& entry) { return cluster::GetBlocklistDigest(entry.second).empty(); });
+  return records;
+}
+
+bool HasProcessWithoutDeltas(const Snapshot& snapshot) {
+  const auto is_first_release = [](const auto& entry) {
+    return entry.second->max_format_version() <= manifest::kFirstFormatVersion;
+  };
+  return std::ranges::any_of(snapshot.reports.nodes, is_first_release) ||
+         std::ranges::any_of(snapshot.reports.routers, is_first_release);
+}
+
+absl::Status MapStoreError(const absl::Status& status) {
+  if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) return status;
+  return absl::AbortedError(fmt::format("the store is unavailable: {}", status));
+}
+
+}  // namespace lockstep::controller

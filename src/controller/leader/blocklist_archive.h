@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/blocklist.h"
+#include "controller/leader/leader.h"
+#include "store/store.h"
+
+namespace lockstep::controller {
+
+// Keeps the blocklist in the store and in the table. An update writes its blobs, then a record
+// below control/<cluster id>/blocklist/, then the table. So the store is ahead of the table after
+// an interrupted update or a restore of etcd, and behind it after a restore of the store. Every
+// method blocks. Not thread-safe.
+class BlocklistArchive {
+ public:
+  // `leader` and `store` must outlive the archive.
+  BlocklistArchive(Leader& leader, store::Store& store, size_t max_inline_bytes)
+      : leader_(leader), store_(store), max_inline_bytes_(max_inline_bytes) {}
+
+  // Makes the store and the table agree on the newer of their lists, and restores missing blobs
+  // from the nodes and routers. Returns that list. Fails with DATA_LOSS if no copy of it is left.
+  absl::StatusOr<cluster::BlockedItems> ReconcileList();
+
+  // Returns once the change is durable in the store and in etcd.
+  absl::Status UpdateList(const v1::UpdateBlocklistRequest& request);
+
+  // Starts the list of a new cluster with the entries of the other clusters in the store.
+  absl::Status InheritLists();
+
+ private:
+  struct LoadedList {
+    internal::BlocklistRecord record;
+    // The content of the record's blobs, and that content after its delta.
+    cluster::BlockedItems base;
+    cluster::BlockedItems items;
+  };
+
+  absl::StatusOr<LoadedList> ReconcileWith(const LeaderState& state);
+  absl::StatusOr<LoadedList> LoadList(const LeaderState& state,
+                                      const internal::BlocklistRecord& record);
+  absl::StatusOr<std::string> ReadOrRestoreBlob(const LeaderState& state,
+                                                const internal::BlobReference& blob);
+  // Makes `items` the successor of `previous`, first in the store and then in etcd.
+  absl::StatusOr<LoadedList> WriteList(const LeaderState& state, const LoadedList& previous,
+                                       cluster::BlockedItems items,
+                                       const v1::CommandHeader& header);
+  absl::Status AppendRecord(const LeaderState& state, const internal::BlocklistRecord& record);
+  absl::Status CommitList(const LeaderState& state, const LoadedList& list,
+                          const v1::CommandHeader& header);
+
+  Leader& leader_;
+  store::Store& store_;
+  const size_t max_inline_bytes_;
+  // By digest: the blobs of the list that was loaded last.
+  std::map<std::string, std::string> cached_blobs_;
+};
+
+// Returns, by cluster id, the current records that block any item, except that of `cluster_id`.
+absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlocklists(
+    store::Store& store, const std::string& cluster_id);
+
+// Returns whether `snapshot` has a node or a router that ignores the delta of the blocklist.
+bool HasProcessWithoutDeltas(const Snapshot& snapshot);
+
+// Returns an error of the store as ABORTED if it is transient. To a client, UNAVAILABLE would mean
+// that this controller is not the leader.
+absl::Status MapStoreError(const absl::Status& status);
+
+}  // namespace lockstep::controller
