@@ -149,7 +149,7 @@ def replace_element(array, index, value):
         ("vectors", np.zeros((2, 3, 4)), "shape (2, 3, 4)"),
         ("vectors", VECTORS.astype(np.complex64), 'dtype "<c8" is not supported'),
         ("ids", replace_element(np.arange(50), 40, 7), "row 40: duplicate id 7, also in row 7"),
-        ("ids", replace_element(np.arange(50), 9, -1), "row 9: value -1 is negative"),
+        ("shard_assignment", replace_element(np.zeros(50, int), 9, -1), "row 9: shard -1 is out"),
         ("ids", np.arange(49), "has 49 rows, but"),
         ("ids", np.arange(50.0), "dtype float64, expected an integer"),
         ("shard_assignment", np.arange(50), "row 3: shard 3 is out of range"),

@@ -71,7 +71,7 @@ def test_refresh_changes_only_its_shards(store):
     [
         ({"vectors": np.array([[1.0], [np.nan]])}, lockstep.BuildError, "row 1"),
         ({"ids": [7, 7]}, lockstep.BuildError, "7"),
-        ({"ids": [1, -1]}, ValueError, "ids"),
+        ({"ids": [2**63, -1]}, ValueError, "ids"),
         ({"tags": [["a"], ["b\nc"]]}, ValueError, "row 1"),
         ({"tags": ["ab", "cd"]}, TypeError, "row 0"),
     ],
@@ -110,7 +110,7 @@ def test_parquet_gives_the_same_segments_as_the_command(store, build_from_parque
         ({"id": [1, 2], "vector": [[1.0], None]}, "'vector' is null in row 1"),
         ({"id": [1, 2], "vector": [[1.0], [None]]}, "row 1"),
         ({"id": [1, None], "vector": [[1.0], [2.0]]}, "'id' is null in row 1"),
-        ({"id": [1.0, 2.0], "vector": [[1.0], [2.0]]}, "float64"),
+        ({"id": [1.0, 2.0], "vector": [[1.0], [2.0]]}, "type double; expected integers"),
         ({"id": [1, 2], "vector": [1.0, 2.0]}, "expected a list type"),
         ({"id": [1, 2], "embedding": [[1.0], [2.0]]}, "no column 'vector'"),
     ],

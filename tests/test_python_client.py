@@ -141,7 +141,7 @@ def test_errors_have_types(secure_cluster, connect):
         client.search(QUERIES, K, space=SPACE)
     with pytest.raises(TypeError, match="float64"):
         admin.block_ids(np.array([2.0**60]))
-    with pytest.raises(ValueError, match="negative"):
+    with pytest.raises(lockstep.InvalidArgumentError, match='"-1" is not an id'):
         client.search(QUERY, K, space=SPACE, exclude_ids=np.array([-1]))
 
 

@@ -15,7 +15,7 @@ from lockstep.errors import (
     OverloadedError,
     UnavailableError,
 )
-from lockstep.types import Answer, EpochInfo, TagFilter, VersionInfo
+from lockstep.types import Answer, EpochInfo, GroupLimit, Range, TagFilter, VersionInfo
 
 __all__ = [
     "AdminClient",
@@ -28,10 +28,12 @@ __all__ = [
     "DeadlineExceededError",
     "EpochInfo",
     "FailedPreconditionError",
+    "GroupLimit",
     "InvalidArgumentError",
     "LockstepError",
     "NotFoundError",
     "OverloadedError",
+    "Range",
     "TagFilter",
     "UnavailableError",
     "VersionInfo",

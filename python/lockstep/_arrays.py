@@ -2,23 +2,32 @@
 
 import operator
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-Ids = NDArray[np.uint64] | NDArray[np.int64] | Iterable[int]
+Ids = NDArray[Any] | Iterable[int] | Iterable[str]
 
 
-def convert_ids(ids: Ids, parameter: str) -> NDArray[np.uint64]:
-    """Refuses floats and negative values, which a cast would turn into other ids."""
-    if not isinstance(ids, np.ndarray) or ids.dtype == object:
-        # NumPy would infer float64 for a list that holds values on both sides of 2^63.
-        integers = list(map(operator.index, ids))
-        if integers and not 0 <= min(integers) <= max(integers) < 2**64:
-            raise ValueError(f"{parameter} holds a value outside the range of uint64")
-        return np.array(integers, dtype=np.uint64)
-    if ids.size > 0 and ids.dtype.kind not in "iu":
-        raise TypeError(f"{parameter} has dtype {ids.dtype}; expected an integer dtype")
-    if ids.size > 0 and ids.min() < 0:
-        raise ValueError(f"{parameter} holds the negative value {ids.min()}")
-    return ids.astype(np.uint64, copy=False).ravel()
+def convert_ids(ids: Ids, parameter: str) -> NDArray[Any] | list[str]:
+    """Returns strings, int64 values if an id is negative, or else uint64 values.
+
+    Refuses floats, which a cast would turn into other ids.
+    """
+    if isinstance(ids, str | bytes):
+        raise TypeError(f"{parameter} is the string {ids!r}; expected a sequence of ids")
+    if isinstance(ids, np.ndarray) and ids.dtype.kind in "iu":
+        is_signed = ids.size > 0 and ids.min() < 0
+        return ids.astype(np.int64 if is_signed else np.uint64, copy=False).ravel()
+    if isinstance(ids, np.ndarray) and ids.size > 0 and ids.dtype.kind not in "OUT":
+        raise TypeError(f"{parameter} has dtype {ids.dtype}; expected integers or strings")
+    values: list[Any] = ids.ravel().tolist() if isinstance(ids, np.ndarray) else list(ids)
+    if values and all(issubclass(kind, str) for kind in set(map(type, values))):
+        return values
+    # NumPy would infer float64 for a list that holds values on both sides of 2^63.
+    integers = list(map(operator.index, values))
+    lowest, highest = min(integers, default=0), max(integers, default=0)
+    if lowest < -(2**63) or highest >= (2**63 if lowest < 0 else 2**64):
+        raise ValueError(f"{parameter} fits neither int64 nor uint64")
+    return np.array(integers, dtype=np.int64 if lowest < 0 else np.uint64)

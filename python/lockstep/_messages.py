@@ -1,5 +1,6 @@
 """Conversion between NumPy arrays and the messages of SearchService."""
 
+import numbers
 from collections.abc import Mapping
 from typing import Any
 
@@ -7,7 +8,9 @@ import numpy as np
 from google.protobuf import descriptor_pb2, message_factory
 from numpy.typing import ArrayLike, NDArray
 
-from lockstep.types import Answer, EpochInfo, VersionInfo
+from lockstep._arrays import Ids, convert_ids
+from lockstep.errors import make_error
+from lockstep.types import Answer, EpochInfo, TagFilter, VersionInfo
 from lockstep.v1 import search_pb2
 
 Vectors = ArrayLike | Mapping[str, ArrayLike]
@@ -20,7 +23,13 @@ def _create_packed_classes() -> Mapping[str, Any]:
     Both have the same wire format, so arrays cross without a Python object per element.
     """
     field_type = descriptor_pb2.FieldDescriptorProto
-    array_types = (field_type.TYPE_FLOAT, field_type.TYPE_FIXED64, field_type.TYPE_UINT64)
+    array_types = (
+        field_type.TYPE_FLOAT,
+        field_type.TYPE_FIXED64,
+        field_type.TYPE_UINT64,
+        field_type.TYPE_DOUBLE,
+        field_type.TYPE_SFIXED64,
+    )
     file = descriptor_pb2.FileDescriptorProto.FromString(search_pb2.DESCRIPTOR.serialized_pb)
     file.name = "lockstep/packed/search.proto"
     file.package = "lockstep.packed"
@@ -71,6 +80,45 @@ def encode_varints(values: NDArray[np.uint64]) -> bytes:
     return groups.tobytes()
 
 
+def set_exclusions(request: Any, exclude_ids: Ids) -> None:
+    ids = convert_ids(exclude_ids, "exclude_ids")
+    if isinstance(ids, list):
+        request.exclude_string_ids.extend(ids)
+        return
+    if ids.dtype == np.int64:
+        # As text, the router can tell a negative id from an unsigned one with the same bits.
+        request.exclude_string_ids.extend(list(map(str, ids[ids < 0].tolist())))
+        ids = ids[ids >= 0]
+    request.exclude_ids = encode_varints(ids.view(np.uint64))
+
+
+def set_filter(message: Any, filter: TagFilter) -> None:
+    message.all_of.extend(filter.all_of)
+    message.any_of.extend(filter.any_of)
+    message.none_of.extend(filter.none_of)
+    for tags in filter.any_of_groups:
+        message.any_of_groups.add(tags=tags)
+    for bounds in filter.ranges:
+        encoded = message.ranges.add(attribute=bounds.attribute)
+        for name, bound in (("min", bounds.min), ("max", bounds.max)):
+            if isinstance(bound, numbers.Integral) and -(2**63) <= int(bound) < 2**63:
+                setattr(encoded, f"integer_{name}", int(bound))
+            elif bound is not None:
+                setattr(encoded, name, float(bound))
+
+
+def check_applied(request: Any, response: Any) -> None:
+    """A router of release 0.1.0 ignores the fields that it does not know."""
+    if not response.applied_catalog_fields and (
+        request.HasField("string_item_id")
+        or request.exclude_string_ids
+        or request.HasField("group_limit")
+        or request.return_attributes
+        or (request.HasField("filter") and (request.filter.ranges or request.filter.any_of_groups))
+    ):
+        raise make_error("UNIMPLEMENTED", "the router is too old for a field of the request")
+
+
 def add_vectors(request: Any, vectors: VectorsBySpace) -> None:
     for space, vector in vectors.items():
         request.vectors.add(space=space, values=vector.tobytes())
@@ -89,20 +137,42 @@ def serialize_batch(template: Any, matrices: VectorsBySpace) -> bytes:
     return bytes(batch.SerializeToString())
 
 
+def _convert_attribute(values: Any) -> Any:
+    for data, dtype in ((values.integers, "<i8"), (values.floats, "<f4"), (values.doubles, "<f8")):
+        if data:
+            array = np.frombuffer(data, dtype)
+            if not values.missing_indexes:
+                return array
+            mask = np.zeros(len(array), bool)
+            mask[values.missing_indexes[:]] = True
+            return np.ma.masked_array(array, mask)
+    strings = values.strings[:]
+    for index in values.missing_indexes:
+        strings[index] = None
+    return strings
+
+
 def convert_response(response: Any) -> Answer:
     return Answer(
-        np.frombuffer(response.ids, dtype="<u8"),
+        np.frombuffer(
+            response.ids, "<i8" if response.id_type == search_pb2.ID_TYPE_SIGNED else "<u8"
+        ),
         np.frombuffer(response.scores, dtype="<f4"),
         response.epoch,
         response.version,
         response.version_epoch,
         response.space,
         tuple(response.missing_shards),
+        response.string_ids[:],
+        {values.attribute: _convert_attribute(values) for values in response.attributes},
     )
 
 
-def parse_batch(payload: bytes) -> list[Answer]:
-    return list(map(convert_response, BatchSearchResponse.FromString(payload).responses))
+def parse_batch(template: Any, payload: bytes) -> list[Answer]:
+    responses = BatchSearchResponse.FromString(payload).responses
+    if responses:
+        check_applied(template, responses[0])
+    return list(map(convert_response, responses))
 
 
 def parse_epoch_info(payload: bytes) -> EpochInfo:

@@ -10,13 +10,13 @@ from typing import Any, TypeVar
 from numpy.typing import ArrayLike
 
 from lockstep import _messages
-from lockstep._arrays import Ids, convert_ids
+from lockstep._arrays import Ids
 from lockstep._connection import Connection, FilePath
 from lockstep._hedging import RouterPool
 from lockstep._messages import Vectors
 from lockstep._operation import Invoke, Operation
 from lockstep.errors import FailedPreconditionError, make_error
-from lockstep.types import Answer, EpochInfo, TagFilter
+from lockstep.types import Answer, EpochInfo, GroupLimit, TagFilter
 
 SERVICE = "/lockstep.v1.SearchService/"
 
@@ -67,6 +67,8 @@ class SearchSession(Connection):
         k: int,
         filter: TagFilter | None,
         exclude_ids: Ids | None,
+        group_limit: GroupLimit | None,
+        return_attributes: Sequence[str],
         allow_partial: bool,
         timeout_s: float | None,
     ) -> Any:
@@ -80,18 +82,25 @@ class SearchSession(Connection):
             allow_partial=allow_partial,
         )
         if exclude_ids is not None:
-            request.exclude_ids = _messages.encode_varints(convert_ids(exclude_ids, "exclude_ids"))
+            _messages.set_exclusions(request, exclude_ids)
         if filter is not None:
-            request.filter.all_of.extend(filter.all_of)
-            request.filter.any_of.extend(filter.any_of)
-            request.filter.none_of.extend(filter.none_of)
+            _messages.set_filter(request.filter, filter)
+        if group_limit is not None:
+            request.group_limit.attribute = group_limit.attribute
+            request.group_limit.max_count = group_limit.max_count
+        if isinstance(return_attributes, str):
+            raise TypeError(f"expected a sequence of attributes, got {return_attributes!r}")
+        if return_attributes:
+            request.return_attributes.extend(return_attributes)
         return request
 
     def _send_request(self, request: Any) -> Operation[Answer]:
         payload = yield from self._routers.call_routers(
             SERVICE + "Search", request.SerializeToString(), request.timeout_ms / 1000
         )
-        answer = _messages.convert_response(_messages.SearchResponse.FromString(payload))
+        response = _messages.SearchResponse.FromString(payload)
+        _messages.check_applied(request, response)
+        answer = _messages.convert_response(response)
         self.observe_epoch(answer.epoch)
         return answer
 
@@ -104,28 +113,39 @@ def search(
     space: str | None = None,
     filter: TagFilter | None = None,
     exclude_ids: Ids | None = None,
+    group_limit: GroupLimit | None = None,
+    return_attributes: Sequence[str] = (),
     allow_partial: bool = False,
     timeout_s: float | None = None,
 ) -> Operation[Answer]:
     """Returns the top k for a vector in space, or for a mapping from space to vector."""
-    request = session._make_request(k, filter, exclude_ids, allow_partial, timeout_s)
+    request = session._make_request(
+        k, filter, exclude_ids, group_limit, return_attributes, allow_partial, timeout_s
+    )
     _messages.add_vectors(request, _messages.convert_vectors(vector, space, axis_count=1))
     return (yield from session._send_request(request))
 
 
 def search_similar(
     session: SearchSession,
-    item_id: int,
+    item_id: int | str,
     k: int,
     *,
     filter: TagFilter | None = None,
     exclude_ids: Ids | None = None,
+    group_limit: GroupLimit | None = None,
+    return_attributes: Sequence[str] = (),
     allow_partial: bool = False,
     timeout_s: float | None = None,
 ) -> Operation[Answer]:
     """Returns the top k for the vector of an item in the active version, without that item."""
-    request = session._make_request(k, filter, exclude_ids, allow_partial, timeout_s)
-    request.item_id = operator.index(item_id)
+    request = session._make_request(
+        k, filter, exclude_ids, group_limit, return_attributes, allow_partial, timeout_s
+    )
+    if isinstance(item_id, str) or operator.index(item_id) < 0:
+        request.string_item_id = str(item_id)
+    else:
+        request.item_id = operator.index(item_id)
     return (yield from session._send_request(request))
 
 
@@ -137,18 +157,22 @@ def search_batch(
     space: str | None = None,
     filter: TagFilter | None = None,
     exclude_ids: Ids | None = None,
+    group_limit: GroupLimit | None = None,
+    return_attributes: Sequence[str] = (),
     allow_partial: bool = False,
     timeout_s: float | None = None,
 ) -> Operation[list[Answer]]:
     """Returns an answer for each row of a matrix, all under one epoch."""
-    template = session._make_request(k, filter, exclude_ids, allow_partial, timeout_s)
+    template = session._make_request(
+        k, filter, exclude_ids, group_limit, return_attributes, allow_partial, timeout_s
+    )
     matrices = _messages.convert_vectors(vectors, space, axis_count=2)
     payload = yield from session._routers.call_routers(
         SERVICE + "BatchSearch",
         _messages.serialize_batch(template, matrices),
         template.timeout_ms / 1000,
     )
-    answers = _messages.parse_batch(payload)
+    answers = _messages.parse_batch(template, payload)
     session.observe_epoch(answers[0].epoch if answers else 0)
     return answers
 
@@ -180,6 +204,8 @@ def encode_and_search(
     encoders: Mapping[str, Callable[[Query], ArrayLike | Awaitable[ArrayLike]]],
     filter: TagFilter | None = None,
     exclude_ids: Ids | None = None,
+    group_limit: GroupLimit | None = None,
+    return_attributes: Sequence[str] = (),
     allow_partial: bool = False,
     timeout_s: float | None = None,
 ) -> Operation[Answer]:
@@ -188,7 +214,9 @@ def encode_and_search(
     encoders maps each space to a function from a query to a vector; AsyncClient also accepts
     coroutine functions. The client follows an activation as soon as one answer has shown it.
     """
-    request = session._make_request(k, filter, exclude_ids, allow_partial, timeout_s)
+    request = session._make_request(
+        k, filter, exclude_ids, group_limit, return_attributes, allow_partial, timeout_s
+    )
 
     def search_in_epoch(epoch_info: EpochInfo) -> Operation[Answer]:
         space = _choose_space(epoch_info, encoders)

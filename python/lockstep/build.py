@@ -1,16 +1,19 @@
 """Builds versions by running `lockstep build`."""
 
+import hashlib
 import os
+import re
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, cast
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
+from lockstep import _input_files
 from lockstep._arrays import Ids, convert_ids
 from lockstep._connection import FilePath
 from lockstep.errors import BuildError
@@ -18,57 +21,30 @@ from lockstep.errors import BuildError
 Matrix = NDArray[np.floating[Any]]
 
 
+def _hash_string_id(string_id: str) -> int:
+    data = string_id.strip().encode()
+    if data.isdigit() and len(data) < 20 and b"%d" % int(data) == data and int(data) < 2**63:
+        return int(data)
+    return int.from_bytes(hashlib.sha256(data).digest()[:8], "little") & ~7 | 2**63
+
+
 def get_default_shards(ids: Ids, shard_count: int) -> NDArray[np.uint64]:
     """Returns the shard of each id in a version built without shard_assignment (SplitMix64)."""
     if shard_count < 1:
         raise ValueError(f"shard_count is {shard_count}; expected at least 1")
-    hashes = convert_ids(ids, "ids") + np.uint64(0x9E3779B97F4A7C15)
+    values = convert_ids(ids, "ids")
+    if isinstance(values, list):
+        values = np.fromiter(map(_hash_string_id, values), np.uint64)
+    hashes = values.view(np.uint64) + np.uint64(0x9E3779B97F4A7C15)
     hashes = (hashes ^ (hashes >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     hashes = (hashes ^ (hashes >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     return (hashes ^ (hashes >> np.uint64(31))) % np.uint64(shard_count)
 
 
-def _save_array(values: Any, path: Path) -> FilePath:
-    """Returns values if it is a path already."""
-    if isinstance(values, str | os.PathLike):
-        return values
-    np.save(path, values, allow_pickle=False)
-    return path
-
-
-def _save_integers(values: Ids | FilePath, path: Path) -> FilePath:
-    if isinstance(values, str | os.PathLike):
-        return values
-    return _save_array(convert_ids(values, path.stem), path)
-
-
-def _format_tag(tag: str, row: int) -> str:
-    """Returns a quoted CSV field and its separator."""
-    if not isinstance(tag, str):
-        raise TypeError(f"tags row {row} has the tag {tag!r}; expected a string")
-    if "\n" in tag:
-        raise ValueError(f"tags row {row} has the tag {tag!r}; a tag cannot hold a line break")
-    return '"' + tag.replace('"', '""') + '",'
-
-
-def _save_tags(tags: Iterable[Sequence[str]] | FilePath, path: Path) -> FilePath:
-    if isinstance(tags, str | os.PathLike):
-        return tags
-    fields: dict[str, str] = {}
-    with path.open("w", encoding="utf-8") as file:
-        for row, row_tags in enumerate(tags):
-            if isinstance(row_tags, str | bytes | Mapping):
-                raise TypeError(f"tags row {row} is {row_tags!r}; expected a sequence of strings")
-            for tag in row_tags:
-                if tag not in fields:
-                    fields[tag] = _format_tag(tag, row)
-                file.write(fields[tag])
-            file.write("\n")
-    return path
-
-
-def _run_build(binary: FilePath, flags: Mapping[str, object], show_progress: bool) -> str:
-    arguments = [f"--{name}={value}" for name, value in flags.items() if value is not None]
+def run_build(
+    binary: FilePath, arguments: Sequence[str], show_message: Callable[[str], object] | None
+) -> str:
+    """Runs `lockstep build` and returns its summary. show_message gets each line of its log."""
     with subprocess.Popen(
         [binary, "build", *arguments],
         stdin=subprocess.DEVNULL,
@@ -80,8 +56,8 @@ def _run_build(binary: FilePath, flags: Mapping[str, object], show_progress: boo
         messages = []
         for line in process.stderr:
             messages.append(line)
-            if show_progress:
-                sys.stderr.write(line)
+            if show_message:
+                show_message(line)
         summary = process.stdout.read()
     if process.returncode != 0:
         cause = "".join(messages[-5:]).strip()
@@ -96,8 +72,10 @@ def build_version(
     vectors: Matrix | FilePath | None = None,
     *,
     ids: Ids | FilePath | None = None,
+    string_ids: Iterable[str] | FilePath | None = None,
     shard_assignment: Ids | FilePath | None = None,
     tags: Iterable[Sequence[str]] | FilePath | None = None,
+    attributes: Mapping[str, ArrayLike | Iterable[Any] | FilePath] | None = None,
     shard_count: int | None = None,
     metric: Literal["dot", "cosine", "l2"] | None = None,
     index: Literal["exact", "ivf"] | None = None,
@@ -117,8 +95,8 @@ def build_version(
 
     The parameters are the flags of `lockstep build`, and None keeps a flag's default. Each input is
     an array, which is copied to a file in TMPDIR, or the path of a file that the builder reads.
-    Only an upsert may omit space and vectors. binary is the lockstep executable, by default the one
-    on PATH.
+    ids may hold strings too, but a path in it names a .npy file. Only an upsert may omit space and
+    vectors. binary is the lockstep executable, by default the one on PATH.
     """
     flags: dict[str, object] = {
         "store": os.fspath(store),
@@ -136,16 +114,21 @@ def build_version(
         "trust-space": "true" if trust_space else None,
     }
     with tempfile.TemporaryDirectory(prefix="lockstep-build-") as directory:
-        for name, integers in (
-            ("ids", ids),
-            ("delete-ids", delete_ids),
-            ("shard-assignment", shard_assignment),
+        if ids is not None:
+            path = _input_files.save_ids(ids, Path(directory, "ids"))
+            flags["string-ids" if path == Path(directory, "ids.txt") else "ids"] = path
+        for name, values, save, suffix in (
+            ("string-ids", string_ids, _input_files.save_string_ids, ".txt"),
+            ("shard-assignment", shard_assignment, _input_files.save_ids, ".npy"),
+            ("delete-ids", delete_ids, _input_files.save_ids, ".npy"),
+            ("tags", tags, _input_files.save_tags, ".txt"),
+            ("vectors", vectors, _input_files.save_array, ".npy"),
+            ("queries", queries, _input_files.save_array, ".npy"),
         ):
-            if integers is not None:
-                flags[name] = _save_integers(integers, Path(directory, f"{name}.npy"))
-        if tags is not None:
-            flags["tags"] = _save_tags(tags, Path(directory, "tags.txt"))
-        for name, matrix in (("vectors", vectors), ("queries", queries)):
-            if matrix is not None:
-                flags[name] = _save_array(matrix, Path(directory, f"{name}.npy"))
-        return _run_build(binary, flags, show_progress)
+            if values is not None:
+                flags[name] = save(cast(Any, values), Path(directory, name + suffix))
+        arguments = [f"--{name}={value}" for name, value in flags.items() if value is not None]
+        for name, column in (attributes or {}).items():
+            path = Path(directory, "attribute-" + re.sub(r"\W", "_", name) + f"-{len(arguments)}")
+            arguments.append("--attribute=" + _input_files.save_attribute(name, column, path))
+        return run_build(binary, arguments, sys.stderr.write if show_progress else None)

@@ -1,75 +1,124 @@
-"""Builds versions from Parquet files. Requires pyarrow."""
+"""Builds versions from Parquet files, also as the command lockstep-parquet. Requires pyarrow."""
 
+import argparse
+import contextlib
+import functools
+import os
+import re
+import sys
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-import pyarrow.dataset
-from numpy.typing import NDArray
-
+from lockstep import _parquet_columns as writers
 from lockstep._connection import FilePath
-from lockstep.build import build_version
+from lockstep._parquet_parts import Part, list_parts, locate_row
+from lockstep.build import build_version, run_build
+from lockstep.errors import BuildError
 
-BATCH_ROW_COUNT = 16_384
-
-
-def _read_column(dataset: Any, column: str) -> Iterator[tuple[int, Any]]:
-    """Yields the first row number and the values of each non-empty batch, in row order."""
-    if column not in dataset.schema.names:
-        raise ValueError(f"there is no column {column!r}; the columns are {dataset.schema.names}")
-    first_row = 0
-    for batch in dataset.to_batches(columns=[column], batch_size=BATCH_ROW_COUNT):
-        if batch.num_rows > 0:
-            yield first_row, batch.column(0)
-        first_row += batch.num_rows
+# Each thread holds one batch, so this bounds the memory.
+_MAX_THREAD_COUNT = 8
 
 
-def _refuse_nulls(values: Any, column: str, first_row: int) -> None:
-    if values.null_count > 0:
-        row = first_row + values.is_null().index(True).as_py()
-        raise ValueError(f"column {column!r} is null in row {row}")
+@dataclass
+class _Conversion:
+    """The input files that stand for the columns, and the functions that write them."""
+
+    parts: list[Part]
+    directory: Path
+    # By the parameter of build_version, and by attribute.
+    paths: dict[str, Path] = field(default_factory=dict)
+    attribute_paths: dict[str, Path] = field(default_factory=dict)
+    columns_by_file_name: dict[str, str] = field(default_factory=dict)
+    tasks: list[Callable[[], None]] = field(default_factory=list)
+
+    def add_path(self, suffix: str, columns: Sequence[str]) -> Path:
+        name = f"column-{len(self.columns_by_file_name)}{suffix}"
+        self.columns_by_file_name[name] = " or ".join(map(repr, columns))
+        return self.directory / name
+
+    def add_column(self, write: Callable[..., None], column: str, suffix: str) -> Path:
+        path = self.add_path(suffix, [column])
+        self.tasks.append(functools.partial(write, self.parts, column, path))
+        return path
+
+    def write_files(self) -> None:
+        executor = ThreadPoolExecutor(min(_MAX_THREAD_COUNT, os.cpu_count() or 1))
+        try:
+            for future in list(map(executor.submit, self.tasks)):
+                future.result()
+        finally:
+            executor.shutdown(cancel_futures=True)
+
+    def translate_message(self, message: str) -> str:
+        """Replaces the builder's files and rows by the parts, columns and rows of the source."""
+
+        def describe_file(match: re.Match[str]) -> str:
+            column = f"column {self.columns_by_file_name[match[1]]}"
+            if match[2] is None:
+                return column
+            part, row = locate_row(self.parts, int(match[2]))
+            return f"{part.path}: {column}: row {row}"
+
+        def describe_other_row(match: re.Match[str]) -> str:
+            part, row = locate_row(self.parts, int(match[1]))
+            return f"also in row {row} of {part.path}"
+
+        file = (
+            re.escape(f"{self.directory}/") + r"(column-\d+\.\w+)(?:: row (\d+)(?: \(line \d+\))?)?"
+        )
+        message, count = re.subn(file, describe_file, message)
+        return re.sub(r"also in row (\d+)", describe_other_row, message) if count else message
 
 
-def _write_vectors(dataset: Any, column: str, path: Path) -> None:
-    dimension = None
-    with path.open("wb") as file:
-        for first_row, values in _read_column(dataset, column):
-            if not hasattr(values, "value_lengths"):
-                raise TypeError(f"column {column!r} has type {values.type}; expected a list type")
-            _refuse_nulls(values, column, first_row)
-            lengths = values.value_lengths().to_numpy()
-            if dimension is None:
-                dimension = int(lengths[0])
-                shape = (dataset.count_rows(), dimension)
-                header = {"descr": "<f4", "fortran_order": False, "shape": shape}
-                np.lib.format.write_array_header_1_0(file, header)
-            if (wrong_rows := np.flatnonzero(lengths != dimension)).size > 0:
-                raise ValueError(
-                    f"column {column!r} has {lengths[wrong_rows[0]]} values in row "
-                    f"{first_row + wrong_rows[0]}, and {dimension} in row 0"
-                )
-            # A null element becomes NaN, which the builder refuses with its row.
-            file.write(values.flatten().to_numpy(zero_copy_only=False).astype("<f4", copy=False))
-    if dimension is None:
-        raise ValueError("the Parquet input has no rows")
+def _list_names(columns: str | Sequence[str] | None) -> list[str]:
+    return [columns] if isinstance(columns, str) else list(columns or [])
 
 
-def _read_integers(dataset: Any, column: str) -> NDArray[Any]:
-    chunks = []
-    for first_row, values in _read_column(dataset, column):
-        _refuse_nulls(values, column, first_row)
-        chunks.append(values.to_numpy(zero_copy_only=False))
-    return np.concatenate(chunks)
-
-
-def _read_tags(dataset: Any, column: str) -> Iterator[Sequence[str]]:
-    for _, values in _read_column(dataset, column):
-        if pyarrow.types.is_struct(values.type) or pyarrow.types.is_map(values.type):
-            raise TypeError(f"column {column!r} has type {values.type}; expected strings")
-        for tags in values.to_pylist():
-            yield [tags] if isinstance(tags, str) else tags or []
+@contextlib.contextmanager
+def _convert_columns(
+    source: FilePath | Sequence[FilePath],
+    vector_column: str | None,
+    id_column: str,
+    shard_column: str | None,
+    tag_columns: list[str],
+    prefixed_tag_columns: list[str],
+    attribute_columns: list[str],
+) -> Iterator[_Conversion]:
+    parts = list_parts(source)
+    with tempfile.TemporaryDirectory(prefix="lockstep-parquet-") as directory:
+        conversion = _Conversion(parts, Path(directory))
+        paths = conversion.paths
+        if writers.has_text(parts, id_column):
+            paths["string_ids"] = conversion.add_column(writers.write_string_ids, id_column, ".txt")
+        else:
+            paths["ids"] = conversion.add_column(writers.write_integers, id_column, ".npy")
+        if shard_column:
+            paths["shard_assignment"] = conversion.add_column(
+                writers.write_integers, shard_column, ".npy"
+            )
+        prefixes = [(column, "") for column in tag_columns]
+        prefixes += [(column, f"{column}=") for column in prefixed_tag_columns]
+        if prefixes:
+            paths["tags"] = conversion.add_path(".txt", tag_columns + prefixed_tag_columns)
+            conversion.tasks.append(lambda: writers.write_tags(parts, prefixes, paths["tags"]))
+        for column in attribute_columns:
+            type_name = writers.get_attribute_type(parts, column)
+            name = f"{column}:{type_name}" if type_name else column
+            conversion.attribute_paths[name] = conversion.add_column(
+                writers.write_attribute, column, ".txt"
+            )
+        if vector_column:
+            paths["vectors"] = conversion.add_path(".npy", [vector_column])
+            conversion.tasks += writers.prepare_vectors(parts, vector_column, paths["vectors"])
+        conversion.write_files()
+        try:
+            yield conversion
+        except BuildError as error:
+            raise BuildError(error.code, conversion.translate_message(error.message)) from None
 
 
 def build_version_from_parquet(
@@ -78,28 +127,80 @@ def build_version_from_parquet(
     space: str,
     source: FilePath | Sequence[FilePath],
     *,
-    vector_column: str = "vector",
+    vector_column: str | None = "vector",
     id_column: str = "id",
     shard_column: str | None = None,
-    tag_column: str | None = None,
+    tag_column: str | Sequence[str] | None = None,
+    prefixed_tag_columns: Sequence[str] = (),
+    attribute_columns: Sequence[str] = (),
     **build_options: Any,
 ) -> str:
     """Publishes a version from a Parquet file, a list of files or a directory of files.
 
-    vector_column holds lists of floats, and tag_column a string or a list of strings. The vectors
-    stream through a file in TMPDIR. build_options are the keyword arguments of build_version.
+    The values of tag_column are tags, and those of prefixed_tag_columns give the tags COLUMN=VALUE.
+    vector_column is None for an upsert without vectors. The columns stream through files in TMPDIR.
+    build_options are the keyword arguments of build_version.
     """
-    dataset = pyarrow.dataset.dataset(source, format="parquet", partitioning="hive")
-    with tempfile.TemporaryDirectory(prefix="lockstep-parquet-") as directory:
-        vectors_path = Path(directory, "vectors.npy")
-        _write_vectors(dataset, vector_column, vectors_path)
+    name_lists = map(_list_names, (tag_column, prefixed_tag_columns, attribute_columns))
+    with _convert_columns(source, vector_column, id_column, shard_column, *name_lists) as files:
+        inputs: dict[str, Any] = {"vectors": None, **files.paths}
         return build_version(
-            store,
-            version,
-            space,
-            vectors_path,
-            ids=_read_integers(dataset, id_column),
-            shard_assignment=_read_integers(dataset, shard_column) if shard_column else None,
-            tags=_read_tags(dataset, tag_column) if tag_column else None,
-            **build_options,
+            store, version, space, **inputs, attributes=files.attribute_paths, **build_options
         )
+
+
+def _create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        "lockstep-parquet",
+        description="Build a version from Parquet files.",
+        epilog="All other flags, such as --store, --version and --space, go to `lockstep build`.",
+        allow_abbrev=False,
+    )
+    parser.add_argument(
+        "--source", required=True, nargs="+", help="A directory of parts, or Parquet files"
+    )
+    parser.add_argument(
+        "--vector-column", default="vector", help="Default: vector. Empty for no vectors"
+    )
+    parser.add_argument("--id-column", default="id", help="Default: id")
+    parser.add_argument("--shard-column")
+    for flag, description in [
+        ("--tag-column", "A column whose values are tags"),
+        ("--prefixed-tag-column", "A column that gives the tags COLUMN=VALUE"),
+        ("--attribute-column", "A column that becomes the attribute of its name"),
+    ]:
+        parser.add_argument(flag, action="append", default=[], help=f"{description}; repeatable")
+    parser.add_argument("--binary", default="lockstep", help="The lockstep executable")
+    return parser
+
+
+def run_command() -> None:
+    flags, build_arguments = _create_parser().parse_known_args()
+    try:
+        with _convert_columns(
+            flags.source[0] if len(flags.source) == 1 else flags.source,
+            flags.vector_column,
+            flags.id_column,
+            flags.shard_column,
+            flags.tag_column,
+            flags.prefixed_tag_column,
+            flags.attribute_column,
+        ) as files:
+            for name, path in files.paths.items():
+                build_arguments.append(f"--{name.replace('_', '-')}={path}")
+            for name, path in files.attribute_paths.items():
+                build_arguments.append(f"--attribute={name}={path}")
+
+            def show_message(line: str) -> None:
+                sys.stderr.write(files.translate_message(line))
+
+            print(run_build(flags.binary, build_arguments, show_message))
+    except BuildError:
+        sys.exit(1)
+    except (ValueError, TypeError, OSError) as error:
+        cause = f"{error} does not exist" if error.args == (flags.source[0],) else error
+        sys.exit(f"lockstep-parquet: {cause}")
+
+
+if __name__ == "__main__":
+    run_command()

@@ -1,23 +1,44 @@
 """The values that searches take and return."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 
 @dataclass(frozen=True, slots=True)
+class Range:
+    """Passes items whose numeric attribute is from min to max, both included."""
+
+    attribute: str
+    min: float | None = None
+    max: float | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class GroupLimit:
+    """At most max_count hits have the same value of the attribute."""
+
+    attribute: str
+    max_count: int
+
+
+@dataclass(frozen=True, slots=True)
 class TagFilter:
-    """Conditions on the tags given at build time. An item must meet all three."""
+    """Conditions on the tags and attributes given at build time. An item must meet all of them."""
 
     all_of: Sequence[str] = ()
     # Empty is no condition.
     any_of: Sequence[str] = ()
     none_of: Sequence[str] = ()
+    # An item needs a tag of each group.
+    any_of_groups: Sequence[Sequence[str]] = ()
+    ranges: Sequence[Range] = ()
 
     def __post_init__(self) -> None:
-        for tags in (self.all_of, self.any_of, self.none_of):
+        for tags in (self.all_of, self.any_of, self.none_of, *self.any_of_groups):
             if isinstance(tags, str):
                 raise TypeError(f"expected a sequence of tags, got the string {tags!r}")
 
@@ -26,7 +47,8 @@ class TagFilter:
 class Answer:
     """The top k of one version, best first. The arrays are read-only."""
 
-    ids: NDArray[np.uint64]
+    # int64 if the version has negative ids. With string ids, these are their hashes.
+    ids: NDArray[np.uint64] | NDArray[np.int64]
     scores: NDArray[np.float32]
     # The cluster's epoch when the query was pinned.
     epoch: int
@@ -36,6 +58,11 @@ class Answer:
     space: str
     # Empty unless the request had allow_partial.
     missing_shards: tuple[int, ...]
+    # Empty unless the version has string ids.
+    string_ids: Sequence[str] = ()
+    # Those of return_attributes. Strings come as a list, with None for a missing value. Numbers
+    # come as an array, which is a masked array if a value is missing.
+    attributes: Mapping[str, Any] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

@@ -83,8 +83,7 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       bool trust_space) {
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
-  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
-                            LoadBuildInput(options.files, base.manifest.segments_size()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, base.manifest));
   LOCKSTEP_RETURN_IF_ERROR(
       CheckRefresh(store, base.manifest, builder.manifest, input, shards, trust_space));
   LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));

@@ -98,6 +98,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   manifest.set_metric(std::string(index::GetMetricName(options.metric)));
   manifest.set_index_type(std::string(index::GetIndexTypeName(options.index_type)));
   manifest.set_dimension(input.vectors->GetDimension());
+  SetColumnSchema(input, manifest);
   for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
     manifest.add_segments();
     builder.samples.add_segment_answers();

@@ -27,14 +27,15 @@ absl::Status CheckShape(const internal::Manifest& base, const BuildInput& input,
         "base \"{}\" has tags, so --tags is required: the refreshed items would lose theirs",
         base.name()));
   }
+  LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, base));
   for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
     if (input.shard_rows[shard].empty() || std::ranges::binary_search(shards, shard)) continue;
     const uint32_t row = input.shard_rows[shard].front();
     const bool hashed = input.files.shard_assignment.empty();
-    return absl::InvalidArgumentError(
-        fmt::format("{}: row {}: id {} belongs to shard {}{}, which is not in --refresh-shards",
-                    hashed ? input.files.ids : input.files.shard_assignment, row, input.ids[row],
-                    shard, hashed ? " by the default hash (no --shard-assignment)" : ""));
+    return absl::InvalidArgumentError(fmt::format(
+        "{}: row {}: id {} belongs to shard {}{}, which is not in --refresh-shards",
+        hashed ? input.files.ids : input.files.shard_assignment, row, input.FormatId(row), shard,
+        hashed ? " by the default hash (no --shard-assignment)" : ""));
   }
   return absl::OkStatus();
 }
@@ -50,7 +51,7 @@ absl::StatusOr<BaseShards> FindBaseShards(store::Store& store, const internal::M
     return absl::InvalidArgumentError(
         fmt::format("{}: row {}: duplicate id {} would be in two shards: base \"{}\" has it in "
                     "shard {}, which is not in --refresh-shards",
-                    input.files.ids, row, input.ids[row], base.name(), *shard));
+                    input.files.ids, row, input.FormatId(row), base.name(), *shard));
   }
   return base_shards;
 }

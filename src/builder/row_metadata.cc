@@ -1,6 +1,7 @@
 #include "builder/row_metadata.h"
 
 #include "builder/input/tag_file.h"
+#include "index/columns/segment_columns.h"
 
 namespace lockstep::builder {
 namespace {
@@ -15,18 +16,23 @@ std::vector<uint64_t> SelectIds(std::span<const uint64_t> ids, std::span<const u
 }  // namespace
 
 RowMetadata SelectRows(const BuildInput& input, std::span<const uint32_t> rows) {
-  RowMetadata selected{.ids = SelectIds(input.ids, rows)};
+  RowMetadata selected{.ids = SelectIds(input.ids, rows),
+                       .columns = input.columns.SelectRows(rows)};
   selected.tags.offsets.resize(rows.size() + 1);
-  ReplaceFields(input, rows, selected);
+  if (input.tags.has_value()) selected.tags = SelectRowTags(*input.tags, rows);
   return selected;
 }
 
 RowMetadata SelectRows(const index::Segment& segment, std::span<const uint32_t> rows) {
   return {.ids = SelectIds(segment.GetIds(), rows),
-          .tags = SelectRowTags(segment.GetTags().DecodeTags(), rows)};
+          .tags = SelectRowTags(segment.GetTags().DecodeTags(), rows),
+          .columns = index::SelectColumns(segment, rows)};
 }
 
 void AppendRows(const RowMetadata& source, RowMetadata& target) {
+  if (target.ids.empty()) target.columns = source.columns.SelectRows({});
+  for (size_t row = 0; row < source.ids.size(); ++row)
+    target.columns.AppendRow(source.columns, row);
   target.ids.insert(target.ids.end(), source.ids.begin(), source.ids.end());
   index::RowTags& tags = target.tags;
   for (const uint64_t offset : std::span(source.tags.offsets).subspan(1)) {
@@ -41,6 +47,11 @@ void AppendRows(const RowMetadata& source, RowMetadata& target) {
 void ReplaceFields(const BuildInput& input, std::span<const uint32_t> input_rows,
                    RowMetadata& target) {
   if (input.tags.has_value()) target.tags = SelectRowTags(*input.tags, input_rows);
+  for (index::Attribute& attribute : target.columns.attributes) {
+    if (const index::Attribute* const source = input.columns.FindAttribute(attribute.name)) {
+      attribute.values = source->values.SelectRows(input_rows);
+    }
+  }
 }
 
 }  // namespace lockstep::builder

@@ -15,12 +15,14 @@ struct RowMetadata {
   std::vector<uint64_t> ids;
   // Has one offset more than there are ids.
   index::RowTags tags = {.offsets = {0}};
+  index::Columns columns;
 };
 
 // Both return `rows` in the given order.
 RowMetadata SelectRows(const BuildInput& input, std::span<const uint32_t> rows);
 RowMetadata SelectRows(const index::Segment& segment, std::span<const uint32_t> rows);
 
+// Unless one of them has no rows, both have the same attributes.
 void AppendRows(const RowMetadata& source, RowMetadata& target);
 
 // `input_rows` are the rows of `input` with the ids of `target`. Replaces those of the tags and

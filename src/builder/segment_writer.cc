@@ -67,7 +67,8 @@ absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uin
                            .vectors = {ViewFloats(vectors), builder.manifest.dimension()},
                            .vector_type = vector_type,
                            .tags = &rows.tags,
-                           .quantizer = builder.quantizer.get()}));
+                           .quantizer = builder.quantizer.get(),
+                           .columns = &rows.columns}));
   LOCKSTEP_ASSIGN_OR_RETURN(encoded.segment, index::Segment::Open(encoded.bytes.GetBytes()));
   return encoded;
 }

@@ -155,8 +155,8 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, manifest.segments_size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
-                            LoadBuildInput(options.files, manifest.segments_size()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, manifest));
+  LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, manifest));
   if (input.vectors->GetDimension() != manifest.dimension()) {
     return absl::InvalidArgumentError(
         fmt::format("{} has dimension {}, but the build was prepared for dimension {}",

@@ -7,7 +7,9 @@
 #include "builder/split_build.h"
 #include "builder/upsert/upsert.h"
 #include "cli/command.h"
+#include "cli/input_flags.h"
 #include "common/units.h"
+#include "manifest/column_schema.h"
 #include "store/store_lock.h"
 
 namespace lockstep::cli {
@@ -48,6 +50,9 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
       "{} index, {} metric, {}\n",
       manifest.name(), manifest.space(), manifest::GetRowCount(manifest), manifest.dimension(),
       manifest.segments_size(), manifest.index_type(), manifest.metric(), FormatSize(size_bytes));
+  if (manifest.has_columns()) {
+    fmt::print("the items have {}\n", manifest::DescribeColumns(manifest.columns()));
+  }
   if (manifest.has_upsert()) {
     const internal::UpsertSummary& upsert = manifest.upsert();
     fmt::print("upsert of \"{}\": {} added, {} replaced, {} deleted; merged {} shards; wrote {}\n",
@@ -143,9 +148,9 @@ void CheckUpsertFlags(const CLI::App& command) {
   const auto has_any = [&](std::initializer_list<const char*> names) {
     return std::ranges::any_of(names, [&](const char* name) { return command.count(name) > 0; });
   };
-  const bool has_ids = has_any({"--ids"});
-  const bool has_fields = has_any({"--vectors", "--tags"});
-  if (has_ids && !has_fields) throw CLI::RequiresError("--ids", "--vectors or --tags");
+  const bool has_ids = has_any({"--ids", "--string-ids"});
+  const bool has_fields = has_any({"--vectors", "--tags", "--attribute"});
+  if (has_ids && !has_fields) throw CLI::RequiresError("--ids", "--vectors, --tags or --attribute");
   if (!has_ids && (has_fields || has_any({"--shard-assignment"})))
     throw CLI::RequiredError("--ids");
   if (!has_ids && !has_any({"--delete-ids"}))
@@ -168,7 +173,7 @@ void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
   } else if (flags.base_name) {
     if (command.count("--refresh-shards") == 0)
       throw CLI::RequiresError("--base", "--refresh-shards or --upsert");
-    if (command.count("--ids") == 0) throw CLI::RequiresError("--base", "--ids");
+    if (flags.options.files.ids.empty()) throw CLI::RequiresError("--base", "--ids");
   }
   require_flag(creates_version && !flags.is_upsert, "--space");
   require_flag(flags.step != "publish" && !flags.is_upsert, "--vectors");
@@ -179,28 +184,6 @@ void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
       command.count("--queries") == 0) {
     throw CLI::RequiresError("--index ivf", "--queries");
   }
-}
-
-void AddInputFlags(CLI::App& command, BuildFlags& flags) {
-  builder::InputFiles& files = flags.options.files;
-  // An unset shell variable must not select the default, such as row numbers for ids.
-  const CLI::Validator not_empty(
-      [](const std::string& path) { return path.empty() ? "the path is empty" : ""; }, "");
-  command.add_option("--vectors", files.vectors, "Item vectors: a .npy, .fvecs or .fbin file")
-      ->check(not_empty);
-  command.add_option("--ids", files.ids, "Integer .npy file of unique ids (default: row numbers)")
-      ->check(not_empty);
-  command
-      .add_option("--shard-assignment", files.shard_assignment,
-                  "Integer .npy file with each row's shard (default: a hash of the id)")
-      ->check(not_empty);
-  command
-      .add_option("--tags", files.tags, "Text file with one line of comma-separated tags per row")
-      ->check(not_empty);
-  command
-      .add_option("--delete-ids", flags.upsert.delete_ids_file,
-                  "With --upsert: a file of the ids to remove, in the format of the base's ids")
-      ->check(not_empty);
 }
 
 void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
@@ -266,7 +249,7 @@ CommandRunner ConfigureBuild(CLI::App& command) {
   command.add_option("--store", flags->store_uri, "A directory or s3://bucket/prefix")->required();
   command.add_option("--version", flags->options.version.name, "Name of the new version")
       ->required();
-  AddInputFlags(command, *flags);
+  AddInputFlags(command, flags->options.files, flags->upsert.delete_ids_file);
   AddSchemaFlags(command, *flags);
   AddSplitBuildFlags(command, *flags);
   AddRefreshFlags(command, *flags);

@@ -1,6 +1,8 @@
 #include "cli/filter_flags.h"
 
+#include "absl/strings/numbers.h"
 #include "builder/input/tag_file.h"
+#include "common/text.h"
 
 namespace lockstep::cli {
 namespace {
@@ -18,19 +20,92 @@ std::vector<std::string> ParseTagList(const std::string& flag_name, const std::s
   return tags;
 }
 
+// Returns false unless `text` is empty or a number.
+bool SetBound(const std::string& text, bool is_min, v1::AttributeRange& range) {
+  if (int64_t integer = 0; absl::SimpleAtoi(text, &integer)) {
+    is_min ? range.set_integer_min(integer) : range.set_integer_max(integer);
+  } else if (double number = 0; absl::SimpleAtod(text, &number)) {
+    is_min ? range.set_min(number) : range.set_max(number);
+  } else {
+    return text.empty();
+  }
+  return true;
+}
+
+v1::AttributeRange ParseRange(const std::string& text) {
+  const size_t equals = text.find('=');
+  const size_t colon = text.find(':', equals);
+  v1::AttributeRange range;
+  range.set_attribute(text.substr(0, equals));
+  if (colon == std::string::npos ||
+      !SetBound(text.substr(equals + 1, colon - equals - 1), true, range) ||
+      !SetBound(text.substr(colon + 1), false, range)) {
+    throw CLI::ValidationError("--range", "expected ATTRIBUTE=MIN:MAX, got " + QuoteText(text));
+  }
+  return range;
+}
+
+v1::GroupLimit ParseGroupLimit(const std::string& text) {
+  const size_t equals = text.find('=');
+  int32_t max_count = 0;
+  if (equals == std::string::npos || !absl::SimpleAtoi(text.substr(equals + 1), &max_count)) {
+    throw CLI::ValidationError("--group-limit", "expected ATTRIBUTE=COUNT, got " + QuoteText(text));
+  }
+  v1::GroupLimit limit;
+  limit.set_attribute(text.substr(0, equals));
+  limit.set_max_count(max_count);
+  return limit;
+}
+
 }  // namespace
+
+void AddRepeatableFlag(CLI::App& command, const std::string& name,
+                       std::function<void(const std::string&)> add_value,
+                       const std::string& description) {
+  const auto add_values = [add_value =
+                               std::move(add_value)](const std::vector<std::string>& values) {
+    std::ranges::for_each(values, add_value);
+  };
+  // With extra arguments allowed, CLI11 would remove the brackets of a tag such as [sale].
+  command.add_option_function<std::vector<std::string>>(name, add_values, description)
+      ->expected(1, kMaxValueCount)
+      ->allow_extra_args(false);
+}
 
 void AddTagFlag(CLI::App& command, const std::string& name, std::vector<std::string>& tags,
                 const std::string& description) {
-  const auto append_tags = [name, &tags](const std::vector<std::string>& values) {
-    for (const std::string& value : values) {
-      std::ranges::move(ParseTagList(name, value), std::back_inserter(tags));
-    }
+  const auto append_tags = [name, &tags](const std::string& text) {
+    std::ranges::move(ParseTagList(name, text), std::back_inserter(tags));
   };
-  // With extra arguments allowed, CLI11 would remove the brackets of a tag such as [sale].
-  command.add_option_function<std::vector<std::string>>(name, append_tags, description)
-      ->expected(1, kMaxValueCount)
-      ->allow_extra_args(false);
+  AddRepeatableFlag(command, name, append_tags, description);
+}
+
+void AddCatalogFlags(CLI::App& command, v1::SearchRequest& request) {
+  const auto add_group = [&request](const std::string& text) {
+    const std::vector<std::string> tags = ParseTagList("--any-of-group", text);
+    request.mutable_filter()->add_any_of_groups()->mutable_tags()->Add(tags.begin(), tags.end());
+  };
+  AddRepeatableFlag(command, "--any-of-group", add_group,
+                    "Require one of these tags; each use is a separate condition");
+  const auto add_range = [&request](const std::string& text) {
+    *request.mutable_filter()->add_ranges() = ParseRange(text);
+  };
+  AddRepeatableFlag(command, "--range", add_range,
+                    "ATTRIBUTE=MIN:MAX; both are included, and either may be empty");
+  command.add_option_function<std::string>(
+      "--group-limit",
+      [&request](const std::string& text) {
+        *request.mutable_group_limit() = ParseGroupLimit(text);
+      },
+      "ATTRIBUTE=COUNT: the most hits with the same value");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--return-attributes",
+          [&request](const std::vector<std::string>& names) {
+            request.mutable_return_attributes()->Assign(names.begin(), names.end());
+          },
+          "Return these attributes of each hit")
+      ->delimiter(',');
 }
 
 }  // namespace lockstep::cli

@@ -3,14 +3,26 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <functional>
 #include <string>
 #include <vector>
 
+#include "lockstep/v1/search.pb.h"
+
 namespace lockstep::cli {
+
+// Adds a flag that calls `add_value` for each of its values, exactly as it was written.
+void AddRepeatableFlag(CLI::App& command, const std::string& name,
+                       std::function<void(const std::string&)> add_value,
+                       const std::string& description);
 
 // Adds a repeatable flag whose values have the syntax of a line of a tag file. `tags` must outlive
 // `command`.
 void AddTagFlag(CLI::App& command, const std::string& name, std::vector<std::string>& tags,
                 const std::string& description);
+
+// Adds --any-of-group, --range, --group-limit and --return-attributes, which set the fields of
+// `request`. That must outlive `command`.
+void AddCatalogFlags(CLI::App& command, v1::SearchRequest& request);
 
 }  // namespace lockstep::cli

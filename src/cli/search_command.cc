@@ -3,12 +3,15 @@
 #include <deque>
 #include <future>
 
+#include "builder/input/tag_file.h"
 #include "builder/input/vector_file.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/filter_flags.h"
 #include "client/search_client.h"
+#include "common/text.h"
 #include "index/types.h"
+#include "manifest/column_schema.h"
 #include "net/search_json.h"
 
 namespace lockstep::cli {
@@ -23,29 +26,61 @@ struct SearchFlags {
   ClusterFlags cluster;
   std::string space;
   std::string query_file;
-  std::optional<uint64_t> item_id;
+  std::optional<std::string> item_id;
   uint32_t k = 300;
   uint64_t query_limit = std::numeric_limits<uint64_t>::max();
   index::TagFilter filter;
-  std::vector<uint64_t> exclude_ids;
+  std::vector<std::string> exclude_ids;
+  // Has the fields of AddCatalogFlags, and after CompleteRequest all but the vectors.
+  v1::SearchRequest request;
   uint64_t min_epoch = 0;
   Duration timeout = std::chrono::seconds(30);
   bool allow_partial = false;
   bool json = false;
 };
 
-v1::SearchRequest MakeRequest(const SearchFlags& flags) {
-  v1::SearchRequest request;
+// Integers are sent as such where possible, so that a router of release 0.1.0 applies them.
+absl::Status SetIds(SearchFlags& flags, client::SearchClient& client) {
+  if (!flags.item_id && flags.exclude_ids.empty()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::EpochInfo epoch, client.GetEpoch());
+  const bool uses_previous = !flags.item_id && epoch.active().space() != flags.space &&
+                             epoch.previous().space() == flags.space;
+  const v1::IdType id_type = (uses_previous ? epoch.previous() : epoch.active()).id_type();
+  const auto parse_id = [id_type](const std::string& flag_name, const std::string& text) {
+    const absl::StatusOr<uint64_t> id = manifest::ParseIntegerId(TrimText(text), id_type);
+    if (!id.ok()) throw CLI::ValidationError(flag_name, std::string(id.status().message()));
+    return *id;
+  };
+  if (id_type != v1::ID_TYPE_UNSIGNED) {
+    if (flags.item_id) flags.request.set_string_item_id(*flags.item_id);
+    flags.request.mutable_exclude_string_ids()->Assign(flags.exclude_ids.begin(),
+                                                       flags.exclude_ids.end());
+    return absl::OkStatus();
+  }
+  if (flags.item_id) flags.request.set_item_id(parse_id("--item-id", *flags.item_id));
+  for (const std::string& text : flags.exclude_ids)
+    flags.request.add_exclude_ids(parse_id("--exclude-ids", text));
+  return absl::OkStatus();
+}
+
+absl::Status CompleteRequest(SearchFlags& flags, client::SearchClient& client) {
+  v1::SearchRequest& request = flags.request;
   request.set_k(flags.k);
   request.set_min_epoch(flags.min_epoch);
   request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(flags.timeout).count());
   request.set_allow_partial(flags.allow_partial);
-  request.mutable_exclude_ids()->Add(flags.exclude_ids.begin(), flags.exclude_ids.end());
-  if (flags.item_id) request.set_item_id(*flags.item_id);
   for (const std::string& tag : flags.filter.all_of) request.mutable_filter()->add_all_of(tag);
   for (const std::string& tag : flags.filter.any_of) request.mutable_filter()->add_any_of(tag);
   for (const std::string& tag : flags.filter.none_of) request.mutable_filter()->add_none_of(tag);
-  return request;
+  return SetIds(flags, client);
+}
+
+std::string FormatValue(const v1::AttributeValues& values, int rank) {
+  if (std::ranges::binary_search(values.missing_indexes(), static_cast<uint32_t>(rank))) return "";
+  if (rank < values.integers_size()) return fmt::to_string(values.integers(rank));
+  if (rank < values.floats_size()) return fmt::to_string(values.floats(rank));
+  if (rank < values.doubles_size()) return fmt::to_string(values.doubles(rank));
+  return values.strings(rank);
 }
 
 std::string FormatResponse(const v1::SearchResponse& response, uint64_t row, bool json) {
@@ -57,7 +92,14 @@ std::string FormatResponse(const v1::SearchResponse& response, uint64_t row, boo
     fmt::format_to(output, "missing shards: {}\n", fmt::join(response.missing_shards(), ", "));
   }
   for (int rank = 0; rank < response.ids_size(); ++rank) {
-    fmt::format_to(output, "{:6} {:20} {}\n", rank + 1, response.ids(rank), response.scores(rank));
+    const std::string id = rank < response.string_ids_size()
+                               ? response.string_ids(rank)
+                               : manifest::FormatIntegerId(response.ids(rank), response.id_type());
+    fmt::format_to(output, "{:6} {:>20} {}", rank + 1, id, response.scores(rank));
+    for (const v1::AttributeValues& values : response.attributes()) {
+      fmt::format_to(output, " {}={}", values.attribute(), FormatValue(values, rank));
+    }
+    text += '\n';
   }
   return text;
 }
@@ -71,7 +113,7 @@ absl::StatusOr<std::string> SearchRows(const SearchFlags& flags, const builder::
   LOCKSTEP_RETURN_IF_ERROR(queries.ReadRows(first_row, values));
   v1::BatchSearchRequest batch;
   for (auto row = values.begin(); row != values.end(); row += dimension) {
-    v1::SearchRequest& request = *batch.add_requests() = MakeRequest(flags);
+    v1::SearchRequest& request = *batch.add_requests() = flags.request;
     v1::QueryVector& vector = *request.add_vectors();
     vector.set_space(flags.space);
     vector.mutable_values()->Add(row, row + dimension);
@@ -104,14 +146,15 @@ absl::Status SearchFile(const SearchFlags& flags, client::SearchClient& client) 
   return absl::OkStatus();
 }
 
-absl::Status RunSearch(const SearchFlags& flags) {
+absl::Status RunSearch(SearchFlags& flags) {
   client::SearchClientOptions options{.security = flags.cluster.security};
   // A batch takes much longer than the single query that the default suits.
   options.hedging.min_delay = std::chrono::milliseconds(250);
   LOCKSTEP_ASSIGN_OR_RETURN(options.router_addresses, GetRouterAddresses(flags.cluster));
   client::SearchClient client(options);
+  LOCKSTEP_RETURN_IF_ERROR(CompleteRequest(flags, client));
   if (!flags.item_id) return SearchFile(flags, client);
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::SearchResponse response, client.Search(MakeRequest(flags)));
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::SearchResponse response, client.Search(flags.request));
   if (!flags.space.empty() && response.space() != flags.space) {
     return absl::FailedPreconditionError(
         fmt::format(R"(--space is "{}", but the active version "{}" is in space "{}")", flags.space,
@@ -135,7 +178,16 @@ CommandRunner ConfigureSearch(CLI::App& command) {
   AddTagFlag(command, "--all-of", flags->filter.all_of, "Require each of these tags");
   AddTagFlag(command, "--any-of", flags->filter.any_of, "Require one of these tags");
   AddTagFlag(command, "--none-of", flags->filter.none_of, "Omit items with one of these tags");
-  command.add_option("--exclude-ids", flags->exclude_ids, "Omit these items")->delimiter(',');
+  AddCatalogFlags(command, flags->request);
+  const auto add_excluded_ids = [flags](const std::string& text) {
+    std::vector<std::string> ids;
+    if (const absl::Status status = builder::SplitFields(text, ids); !status.ok()) {
+      throw CLI::ValidationError("--exclude-ids", std::string(status.message()));
+    }
+    std::erase(ids, "");
+    std::ranges::move(ids, std::back_inserter(flags->exclude_ids));
+  };
+  AddRepeatableFlag(command, "--exclude-ids", add_excluded_ids, "Omit these items");
   command.add_option("--min-epoch", flags->min_epoch, "Refuse answers from an older epoch");
   AddDurationFlag(command, "--timeout", flags->timeout, "The timeout of each batch of queries");
   command.add_flag("--allow-partial", flags->allow_partial, "Accept answers that lack shards");

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "net/catalog_fields.h"
 #include "net/grpc_server/encoding.h"
 
 namespace lockstep::client {
@@ -23,6 +24,22 @@ uint64_t GetResponseEpoch(const Response& response) {
 
 uint64_t GetResponseEpoch(const v1::BatchSearchResponse& response) {
   return response.responses().empty() ? 0 : response.responses(0).epoch();
+}
+
+int CountCatalogRequests(const v1::GetEpochRequest& /*request*/) { return 0; }
+int CountCatalogRequests(const v1::SearchRequest& request) {
+  return HasCatalogFields(request) ? 1 : 0;
+}
+int CountCatalogRequests(const v1::BatchSearchRequest& batch) {
+  return std::ranges::count_if(batch.requests(), HasCatalogFields);
+}
+
+int CountCatalogResponses(const v1::EpochInfo& /*response*/) { return 0; }
+int CountCatalogResponses(const v1::SearchResponse& response) {
+  return response.applied_catalog_fields() ? 1 : 0;
+}
+int CountCatalogResponses(const v1::BatchSearchResponse& batch) {
+  return std::ranges::count_if(batch.responses(), &v1::SearchResponse::applied_catalog_fields);
 }
 
 template <typename Response>
@@ -55,9 +72,13 @@ void SearchClient::StartCall(std::string_view method, const Request& request, Du
   const TimePoint now = Clock::now();
   UnaryCall call{.method = method, .submit_time = now, .deadline = now + timeout + kReplyMargin};
   rpc::AppendMessage(request, call.body);
-  call.on_result = [this, min_epoch, callback = std::move(callback)](
-                       const absl::StatusOr<std::string>& payload, const CallInfo& info) {
+  call.on_result = [this, min_epoch, catalog_request_count = CountCatalogRequests(request),
+                    callback = std::move(callback)](const absl::StatusOr<std::string>& payload,
+                                                    const CallInfo& info) {
     Reply<Response> reply{ParseResponse<Response>(payload), info, min_epoch};
+    if (reply.response.ok() && CountCatalogResponses(*reply.response) < catalog_request_count) {
+      reply.response = absl::UnimplementedError("the router is too old for a field of the request");
+    }
     if (reply.response.ok() && GetResponseEpoch(*reply.response) > highest_epoch_) {
       highest_epoch_ = GetResponseEpoch(*reply.response);
     }

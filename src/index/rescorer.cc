@@ -90,7 +90,7 @@ void Rescorer::AddHits(std::span<const RowReference> rows) {
     const Hit hit = {rows[i].GetId(),
                      compute_score(vector.data(), rows[i].GetVectorBytes().data(), vector.size())};
     if (!CanChangeResult(hit)) continue;
-    hits_.emplace_back(hit.id, hit.score);
+    hits_.emplace_back(hit.id, hit.score, rows[i].GetLocation());
     if (hits_.size() >= 2 * required_count + kIdBatchSize) SelectBestHits();
   }
 }

@@ -17,6 +17,9 @@ struct RowReference {
   uint32_t row;
 
   const uint64_t& GetId() const { return segment->GetIds()[row]; }
+  uint32_t GetLocation() const {
+    return row * kLocationShardModulus + segment->GetShard() % kLocationShardModulus;
+  }
   std::span<const std::byte> GetVectorBytes() const { return segment->GetVectorBytes(row); }
 };
 

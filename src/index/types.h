@@ -52,11 +52,16 @@ struct MatrixView {
   }
 };
 
+inline constexpr uint32_t kLocationShardModulus = 64;
+
 struct Hit {
   uint64_t id = 0;
   float score = 0;
+  // Where the hit's string id and attributes are. A search sets it, as a hint that may overflow, to
+  // row * kLocationShardModulus + shard % kLocationShardModulus.
+  uint32_t location = 0;
 
-  bool operator==(const Hit&) const = default;
+  bool operator==(const Hit& other) const { return id == other.id && score == other.score; }
 };
 
 // The order of every answer: descending score, then ascending id.
@@ -64,12 +69,24 @@ inline bool RanksBefore(const Hit& left, const Hit& right) {
   return left.score != right.score ? left.score > right.score : left.id < right.id;
 }
 
-// An item passes if it has every tag of `all_of`, a tag of `any_of` unless that is empty, and no
-// tag of `none_of`.
+// Both bounds are included, and in the encoding of columns/value.h.
+struct ValueRange {
+  std::string attribute;
+  std::string min;
+  std::string max;
+};
+
+// An item passes if it has every tag of `all_of`, a tag of `any_of` and of each of `any_of_groups`
+// unless that list is empty, no tag of `none_of`, a value in each of `ranges`, and none of
+// `excluded_values` in `excluded_attribute`.
 struct TagFilter {
   std::vector<std::string> all_of;
   std::vector<std::string> any_of;
   std::vector<std::string> none_of;
+  std::vector<std::vector<std::string>> any_of_groups;
+  std::vector<ValueRange> ranges;
+  std::string excluded_attribute;
+  std::vector<std::string> excluded_values;
 };
 
 class Segment;

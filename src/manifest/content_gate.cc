@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "manifest/column_schema.h"
 #include "manifest/content_profile.h"
 #include "manifest/content_summary.h"
 #include "manifest/id_hash.h"
@@ -303,6 +304,12 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
       active.space() == candidate.space() && active.dimension() == candidate.dimension();
   comparison.CompareItemCounts();
   comparison.CompareIds();
+  if (active.has_columns() || candidate.has_columns()) {
+    comparison.AddCheck(
+        "changed_column_type", AreTypesCompatible(active.columns(), candidate.columns()) ? 0 : 1, 0,
+        fmt::format("it has {}, and the active version has {}",
+                    DescribeColumns(candidate.columns()), DescribeColumns(active.columns())));
+  }
   if (has_same_space) {
     comparison.AddCheck("changed_metric", active.metric() == candidate.metric() ? 0 : 1, 0,
                         fmt::format("its metric is {}, and that of the active version is {}",

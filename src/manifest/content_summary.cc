@@ -46,6 +46,11 @@ internal::ContentSummary SummarizeSegment(const index::Segment& segment,
     bucket.set_index(bucket_index);
     bucket.set_row_count(row_count);
   }
+  for (const index::AttributeIndex& attribute : segment.GetAttributes()) {
+    internal::ContentSummary::NamedCount& entry = *summary.add_attribute_counts();
+    entry.set_name(std::string(attribute.GetName()));
+    entry.set_row_count(attribute.CountValues());
+  }
   const index::TagIndex& tags = segment.GetTags();
   std::vector<index::TagCount> tag_counts;
   tag_counts.reserve(tags.GetTagCount());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/digest.h"
+#include "manifest/column_schema.h"
 #include "net/json.h"
 
 namespace lockstep::manifest {
@@ -93,6 +94,7 @@ absl::Status ValidateManifestHeader(const internal::Manifest& manifest) {
   LOCKSTEP_RETURN_IF_ERROR(
       ValidateRange("format_version", manifest.format_version(), kMaxFormatVersion));
   LOCKSTEP_RETURN_IF_ERROR(ValidateName("version", manifest.name()));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateColumnSchema(manifest.columns()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateName("space", manifest.space()));
   LOCKSTEP_RETURN_IF_ERROR(index::ParseMetric(manifest.metric()).status());
   LOCKSTEP_RETURN_IF_ERROR(index::ParseIndexType(manifest.index_type()).status());

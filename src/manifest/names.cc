@@ -9,19 +9,22 @@
 
 namespace lockstep::manifest {
 
-absl::Status ValidateName(std::string_view role, std::string_view name, size_t max_bytes) {
-  if (name.empty() || name.size() > max_bytes) {
+absl::Status ValidateText(std::string_view subject, std::string_view text, size_t max_bytes) {
+  if (text.empty() || text.size() > max_bytes) {
     return absl::InvalidArgumentError(
-        fmt::format("the {} name has {} bytes, expected 1 to {}", role, name.size(), max_bytes));
+        fmt::format("{} has {} bytes, expected 1 to {}", subject, text.size(), max_bytes));
   }
-  const std::string text(name);
-  if (!google::protobuf::internal::IsStructurallyValidUTF8(text) ||
-      std::ranges::any_of(name, absl::ascii_iscntrl)) {
+  if (!google::protobuf::internal::IsStructurallyValidUTF8(text.data(), text.size()) ||
+      std::ranges::any_of(text, absl::ascii_iscntrl)) {
     return absl::InvalidArgumentError(
-        fmt::format("the {} name \"{}\" must be UTF-8 without control characters", role,
-                    absl::CHexEscape(text)));
+        fmt::format("{} \"{}\" must be UTF-8 without control characters", subject,
+                    absl::CHexEscape({text.data(), text.size()})));
   }
   return absl::OkStatus();
+}
+
+absl::Status ValidateName(std::string_view role, std::string_view name, size_t max_bytes) {
+  return ValidateText(fmt::format("the {} name", role), name, max_bytes);
 }
 
 std::string EscapeName(std::string_view name) {

@@ -12,8 +12,11 @@ namespace lockstep::manifest {
 // An escaped name of this length still fits in a file name.
 inline constexpr size_t kMaxNameBytes = 80;
 
-// Accepts 1 to `max_bytes` bytes of UTF-8 without control characters. `role`, such as "version",
-// appears in the error.
+// Accepts 1 to `max_bytes` bytes of UTF-8 without control characters. The error starts with
+// `subject`.
+absl::Status ValidateText(std::string_view subject, std::string_view text, size_t max_bytes);
+
+// ValidateText for the name of a `role`, such as "version".
 absl::Status ValidateName(std::string_view role, std::string_view name,
                           size_t max_bytes = kMaxNameBytes);
 

@@ -1,13 +1,10 @@
 #include "net/search_json.h"
 
-#include <fmt/compile.h>
-#include <fmt/ranges.h>
-
-#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <vector>
 
 #include "net/json.h"
@@ -20,9 +17,21 @@ using google::protobuf::Message;
 
 // Every integer up to this magnitude is a float.
 constexpr int64_t kMaxExactFloatInteger = 1 << 24;
+// The same for a double.
+constexpr int64_t kMaxExactDoubleInteger = int64_t{1} << 53;
+
+template <typename Integer>
+std::optional<Integer> ParseCanonicalInteger(const std::string& text) {
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  const bool is_padded = text.size() > 1 && text[text[0] == '-' ? 1 : 0] == '0';
+  if (error != std::errc() || end != text.data() + text.size() || is_padded) return std::nullopt;
+  return value;
+}
 
 // Fills a message from the usual spelling of its fields. It stops the parse at anything else, valid
-// or not, so that protobuf alone defines the rare forms and the error messages.
+// or not, so that protobuf alone defines the rare forms and the error messages. It also
+// moves an id or a bound that its field cannot hold to the field that can.
 class RequestReader final : public nlohmann::json::json_sax_t {
  public:
   explicit RequestReader(Message& request) : request_(request) {}
@@ -51,6 +60,9 @@ class RequestReader final : public nlohmann::json::json_sax_t {
     level.field = descriptor.FindFieldByName(name);
     if (level.field == nullptr) level.field = descriptor.FindFieldByCamelcaseName(name);
     if (level.field == nullptr || level.field->index() >= 64) return false;
+    const auto* const oneof = level.field->real_containing_oneof();
+    if (oneof != nullptr && level.message->GetReflection()->HasOneof(*level.message, oneof))
+      return false;
     const uint64_t field_bit = uint64_t{1} << level.field->index();
     return (std::exchange(level.seen_fields, level.seen_fields | field_bit) & field_bit) == 0;
   }
@@ -71,6 +83,9 @@ class RequestReader final : public nlohmann::json::json_sax_t {
   }
 
   bool number_float(double value, const std::string& /*text*/) override {
+    if (Expects(FieldDescriptor::CPPTYPE_DOUBLE)) {
+      return StoreValue(&Reflection::SetDouble, &Reflection::AddDouble, value);
+    }
     return Expects(FieldDescriptor::CPPTYPE_FLOAT) &&
            std::abs(value) <= std::numeric_limits<float>::max() &&
            StoreValue(&Reflection::SetFloat, &Reflection::AddFloat, static_cast<float>(value));
@@ -78,12 +93,18 @@ class RequestReader final : public nlohmann::json::json_sax_t {
 
   // Called for negative integers only.
   bool number_integer(int64_t value) override {
+    if (Expects(FieldDescriptor::CPPTYPE_UINT64))
+      return value != 0 && StoreStringId(fmt::to_string(value));
+    if (ExpectsBound()) return StoreBound(value);
     return value >= -kMaxExactFloatInteger && number_float(value, {});
   }
 
   bool number_unsigned(uint64_t value) override {
     if (Expects(FieldDescriptor::CPPTYPE_UINT64)) {
       return StoreValue(&Reflection::SetUInt64, &Reflection::AddUInt64, value);
+    }
+    if (ExpectsBound()) {
+      return std::in_range<int64_t>(value) ? StoreBound(value) : number_float(value, {});
     }
     if (value > kMaxExactFloatInteger) return false;
     if (Expects(FieldDescriptor::CPPTYPE_UINT32)) {
@@ -99,13 +120,17 @@ class RequestReader final : public nlohmann::json::json_sax_t {
     if (Expects(FieldDescriptor::CPPTYPE_STRING)) {
       return StoreValue(&Reflection::SetString, &Reflection::AddString, text);
     }
-    uint64_t value = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-    return Expects(FieldDescriptor::CPPTYPE_UINT64) && error == std::errc() &&
-           end == text.data() + text.size() && number_unsigned(value);
+    if (ExpectsBound()) {
+      const auto bound = ParseCanonicalInteger<int64_t>(text);
+      return bound && StoreBound(*bound);
+    }
+    if (!Expects(FieldDescriptor::CPPTYPE_UINT64)) return false;
+    const auto value = ParseCanonicalInteger<uint64_t>(text);
+    return value ? number_unsigned(*value) : StoreStringId(text);
   }
 
-  bool null() override { return false; }
+  // As in protobuf, a field that is null is absent.
+  bool null() override { return !levels_.empty() && !levels_.back().is_in_array; }
   bool binary(binary_t& /*bytes*/) override { return false; }
   bool parse_error(size_t /*position*/, const std::string& /*token*/,
                    const nlohmann::json::exception& /*error*/) override {
@@ -131,6 +156,38 @@ class RequestReader final : public nlohmann::json::json_sax_t {
            levels_.back().field->is_repeated() == levels_.back().is_in_array;
   }
 
+  bool ExpectsBound() const {
+    return Expects(FieldDescriptor::CPPTYPE_DOUBLE) || Expects(FieldDescriptor::CPPTYPE_INT64);
+  }
+
+  bool StoreBound(int64_t value) {
+    Level& level = levels_.back();
+    if (Expects(FieldDescriptor::CPPTYPE_DOUBLE)) {
+      if (value >= -kMaxExactDoubleInteger && value <= kMaxExactDoubleInteger)
+        return number_float(value, {});
+      level.field =
+          level.message->GetDescriptor()->FindFieldByName("integer_" + level.field->name());
+    }
+    return level.field != nullptr &&
+           StoreValue(&Reflection::SetInt64, &Reflection::AddInt64, value);
+  }
+
+  bool StoreStringId(const std::string& text) {
+    const Level& level = levels_.back();
+    auto* const request =
+        google::protobuf::DynamicCastToGenerated<v1::SearchRequest>(level.message);
+    if (request == nullptr) return false;
+    if (level.field->number() == v1::SearchRequest::kExcludeIdsFieldNumber) {
+      request->add_exclude_string_ids(text);
+      return true;
+    }
+    if (level.field->number() != v1::SearchRequest::kItemIdFieldNumber ||
+        request->has_string_item_id())
+      return false;
+    request->set_string_item_id(text);
+    return true;
+  }
+
   template <typename Value>
   bool StoreValue(Setter<Value> set_value, Setter<Value> add_value, Value value) {
     const Level& level = levels_.back();
@@ -143,45 +200,7 @@ class RequestReader final : public nlohmann::json::json_sax_t {
   std::vector<Level> levels_;
 };
 
-std::string QuoteString(const std::string& text) {
-  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
-void AppendResponse(const v1::SearchResponse& response, fmt::memory_buffer& text) {
-  // JSON has no number for these.
-  if (!std::ranges::all_of(response.scores(), [](float score) { return std::isfinite(score); })) {
-    text.append(FormatJson(response));
-    return;
-  }
-  const fmt::appender output(text);
-  const char* const id_quote = response.ids().empty() ? "" : "\"";
-  fmt::format_to(output, FMT_COMPILE(R"({{"ids":[{}{}{}],"scores":[{}],)"), id_quote,
-                 fmt::join(response.ids(), "\",\""), id_quote, fmt::join(response.scores(), ","));
-  fmt::format_to(
-      output,
-      R"("epoch":"{}","version":{},"version_epoch":"{}","space":{},"missing_shards":[{}]}})",
-      response.epoch(), QuoteString(response.version()), response.version_epoch(),
-      QuoteString(response.space()), fmt::join(response.missing_shards(), ","));
-}
-
 }  // namespace
-
-std::string FormatSearchJson(const v1::SearchResponse& response) {
-  fmt::memory_buffer text;
-  AppendResponse(response, text);
-  return fmt::to_string(text);
-}
-
-std::string FormatSearchJson(const v1::BatchSearchResponse& batch) {
-  fmt::memory_buffer text;
-  text.append(std::string_view(R"({"responses":[)"));
-  for (int index = 0; index < batch.responses_size(); ++index) {
-    if (index > 0) text.push_back(',');
-    AppendResponse(batch.responses(index), text);
-  }
-  text.append(std::string_view("]}"));
-  return fmt::to_string(text);
-}
 
 absl::Status ParseSearchJson(std::string_view text, Message& request) {
   RequestReader reader(request);

@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <cmath>
-#include <nlohmann/json.hpp>
 #include <random>
 
 #include "common/testing/assertions.h"
@@ -21,7 +20,13 @@ void ExpectSameParse(std::string_view text) {
   Request expected;
   Request actual;
   const absl::Status expected_status = ParseJson(text, expected);
-  ASSERT_EQ(ParseSearchJson(text, actual), expected_status) << text;
+  const absl::Status status = ParseSearchJson(text, actual);
+  if constexpr (std::is_same_v<Request, v1::SearchRequest>) {
+    // MovesIdsAndBoundsToTheFieldThatHoldsThem covers these.
+    if (status.ok() && (actual.has_string_item_id() || !actual.exclude_string_ids().empty()))
+      return;
+  }
+  ASSERT_EQ(status, expected_status) << text;
   if (!expected_status.ok()) return;
   EXPECT_EQ(actual.SerializeAsString(), expected.SerializeAsString()) << text;
 }
@@ -76,8 +81,25 @@ TEST(SearchJsonTest, ParsesEveryKindOfValueInEveryFieldLikeProtobuf) {
       ExpectSameParse(fmt::format(R"({{"{}":[{}]}})", field, value));
     }
     ExpectSameParse(fmt::format(R"({{"vectors":[{{"values":[{}]}}]}})", value));
+    ExpectSameParse(
+        fmt::format(R"({{"filter":{{"ranges":[{{"min":{0},"integer_max":{0}}}]}}}})", value));
     ExpectSameParse(fmt::format(R"({{"filter":{{"all_of":[{}]}}}})", value));
   }
+}
+
+TEST(SearchJsonTest, MovesIdsAndBoundsToTheFieldThatHoldsThem) {
+  v1::SearchRequest actual;
+  v1::SearchRequest expected;
+  ASSERT_OK(ParseSearchJson(
+      R"({"item_id":"007","exclude_ids":[7,"8",-9,"a b"],"group_limit":null,)"
+      R"("filter":{"ranges":[{"min":9007199254740993,"max":"-9007199254740993"}]}})",
+      actual));
+  ASSERT_OK(
+      ParseJson(R"({"string_item_id":"007","exclude_ids":[7,8],"exclude_string_ids":["-9","a b"],)"
+                R"("filter":{"ranges":[{"integer_min":"9007199254740993",)"
+                R"("integer_max":"-9007199254740993"}]}})",
+                expected));
+  EXPECT_EQ(actual.DebugString(), expected.DebugString());
 }
 
 TEST(SearchJsonTest, ParsesEverySingleCharacterEditLikeProtobuf) {
@@ -97,8 +119,17 @@ TEST(SearchJsonTest, FormatsEveryFieldLikeProtobuf) {
       R"({"ids":["18446744073709551615","0"],"scores":[0.83,-1e20],"epoch":"3","version":"<\"é\n",)"
       R"("version_epoch":"2","space":"\\","missing_shards":[1,5]})",
       *batch.add_responses()));
-  EXPECT_EQ(nlohmann::json::parse(FormatSearchJson(batch)),
-            nlohmann::json::parse(FormatJson(batch)));
+  ASSERT_OK(
+      ParseJson(R"({"ids":["7"],"scores":[1],"id_type":"ID_TYPE_STRING","string_ids":["\"é"],)"
+                R"("attributes":[{"attribute":"a","strings":["b",""],"integers":["-1"]},)"
+                R"({"floats":[19.99],"doubles":[0.1],"missing_indexes":[0]}]})",
+                *batch.add_responses()));
+  v1::BatchSearchResponse parsed;
+  ASSERT_OK(ParseJson(FormatSearchJson(batch), parsed));
+  EXPECT_EQ(parsed.DebugString(), batch.DebugString());
+  EXPECT_EQ(FormatSearchJson(v1::SearchResponse()),
+            R"({"ids":[],"scores":[],"epoch":"0","version":"","version_epoch":"0","space":"",)"
+            R"("missing_shards":[]})");
 }
 
 TEST(SearchJsonTest, PreservesTheBitsOfScores) {

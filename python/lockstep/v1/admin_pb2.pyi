@@ -551,6 +551,19 @@ global___RecallStatus = RecallStatus
 
 class VersionStatus(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    class AttributesEntry(google.protobuf.message.Message):
+        DESCRIPTOR: google.protobuf.descriptor.Descriptor
+        KEY_FIELD_NUMBER: builtins.int
+        VALUE_FIELD_NUMBER: builtins.int
+        key: typing.Text
+        value: typing.Text
+        def __init__(self,
+            *,
+            key: typing.Text = ...,
+            value: typing.Text = ...,
+            ) -> None: ...
+        def ClearField(self, field_name: typing_extensions.Literal["key",b"key","value",b"value"]) -> None: ...
+
     VERSION_FIELD_NUMBER: builtins.int
     SPACE_FIELD_NUMBER: builtins.int
     DIMENSION_FIELD_NUMBER: builtins.int
@@ -562,6 +575,8 @@ class VersionStatus(google.protobuf.message.Message):
     RECALL_FIELD_NUMBER: builtins.int
     ACTIVATION_EPOCH_FIELD_NUMBER: builtins.int
     MIN_SERVING_REPLICA_COUNT_FIELD_NUMBER: builtins.int
+    ID_TYPE_FIELD_NUMBER: builtins.int
+    ATTRIBUTES_FIELD_NUMBER: builtins.int
     DELTA_BYTES_FIELD_NUMBER: builtins.int
     version: typing.Text
     space: typing.Text
@@ -587,6 +602,13 @@ class VersionStatus(google.protobuf.message.Message):
     min_serving_replica_count: builtins.int
     """The serving replicas on live nodes of the shard that has the fewest."""
 
+    id_type: typing.Text
+    """"unsigned", "signed" or "string"."""
+
+    @property
+    def attributes(self) -> google.protobuf.internal.containers.ScalarMap[typing.Text, typing.Text]:
+        """The type of each attribute, by name."""
+        pass
     delta_bytes: builtins.int
     """The part of `index_bytes` that upserts added and that has not been merged."""
 
@@ -603,10 +625,12 @@ class VersionStatus(google.protobuf.message.Message):
         recall: typing.Optional[global___RecallStatus] = ...,
         activation_epoch: builtins.int = ...,
         min_serving_replica_count: builtins.int = ...,
+        id_type: typing.Text = ...,
+        attributes: typing.Optional[typing.Mapping[typing.Text, typing.Text]] = ...,
         delta_bytes: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["recall",b"recall"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","delta_bytes",b"delta_bytes","dimension",b"dimension","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","attributes",b"attributes","delta_bytes",b"delta_bytes","dimension",b"dimension","id_type",b"id_type","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
 global___VersionStatus = VersionStatus
 
 class ReplicaStatus(google.protobuf.message.Message):

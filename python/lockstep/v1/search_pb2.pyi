@@ -5,11 +5,29 @@ isort:skip_file
 import builtins
 import google.protobuf.descriptor
 import google.protobuf.internal.containers
+import google.protobuf.internal.enum_type_wrapper
 import google.protobuf.message
 import typing
 import typing_extensions
 
 DESCRIPTOR: google.protobuf.descriptor.FileDescriptor
+
+class _IdType:
+    ValueType = typing.NewType('ValueType', builtins.int)
+    V: typing_extensions.TypeAlias = ValueType
+class _IdTypeEnumTypeWrapper(google.protobuf.internal.enum_type_wrapper._EnumTypeWrapper[_IdType.ValueType], builtins.type):
+    DESCRIPTOR: google.protobuf.descriptor.EnumDescriptor
+    ID_TYPE_UNSIGNED: _IdType.ValueType  # 0
+    ID_TYPE_SIGNED: _IdType.ValueType  # 1
+    ID_TYPE_STRING: _IdType.ValueType  # 2
+class IdType(_IdType, metaclass=_IdTypeEnumTypeWrapper):
+    pass
+
+ID_TYPE_UNSIGNED: IdType.ValueType  # 0
+ID_TYPE_SIGNED: IdType.ValueType  # 1
+ID_TYPE_STRING: IdType.ValueType  # 2
+global___IdType = IdType
+
 
 class QueryVector(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
@@ -28,12 +46,60 @@ class QueryVector(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["space",b"space","values",b"values"]) -> None: ...
 global___QueryVector = QueryVector
 
+class TagGroup(google.protobuf.message.Message):
+    """Passes an item that has at least one of the tags."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    TAGS_FIELD_NUMBER: builtins.int
+    @property
+    def tags(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    def __init__(self,
+        *,
+        tags: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["tags",b"tags"]) -> None: ...
+global___TagGroup = TagGroup
+
+class AttributeRange(google.protobuf.message.Message):
+    """Passes an item whose value of a numeric attribute is from the lower to the upper bound, both
+    included. A bound is rounded to the attribute's type if that is a float type.
+    """
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    ATTRIBUTE_FIELD_NUMBER: builtins.int
+    MIN_FIELD_NUMBER: builtins.int
+    INTEGER_MIN_FIELD_NUMBER: builtins.int
+    MAX_FIELD_NUMBER: builtins.int
+    INTEGER_MAX_FIELD_NUMBER: builtins.int
+    attribute: typing.Text
+    min: builtins.float
+    integer_min: builtins.int
+    """For an integer that a double cannot hold."""
+
+    max: builtins.float
+    integer_max: builtins.int
+    def __init__(self,
+        *,
+        attribute: typing.Text = ...,
+        min: builtins.float = ...,
+        integer_min: builtins.int = ...,
+        max: builtins.float = ...,
+        integer_max: builtins.int = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["integer_max",b"integer_max","integer_min",b"integer_min","lower_bound",b"lower_bound","max",b"max","min",b"min","upper_bound",b"upper_bound"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attribute",b"attribute","integer_max",b"integer_max","integer_min",b"integer_min","lower_bound",b"lower_bound","max",b"max","min",b"min","upper_bound",b"upper_bound"]) -> None: ...
+    @typing.overload
+    def WhichOneof(self, oneof_group: typing_extensions.Literal["lower_bound",b"lower_bound"]) -> typing.Optional[typing_extensions.Literal["min","integer_min"]]: ...
+    @typing.overload
+    def WhichOneof(self, oneof_group: typing_extensions.Literal["upper_bound",b"upper_bound"]) -> typing.Optional[typing_extensions.Literal["max","integer_max"]]: ...
+global___AttributeRange = AttributeRange
+
 class TagFilter(google.protobuf.message.Message):
-    """Conditions on the tags given at build time. An item must meet all three."""
+    """Conditions on the tags and attributes given at build time. An item must meet all of them."""
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     ALL_OF_FIELD_NUMBER: builtins.int
     ANY_OF_FIELD_NUMBER: builtins.int
     NONE_OF_FIELD_NUMBER: builtins.int
+    RANGES_FIELD_NUMBER: builtins.int
+    ANY_OF_GROUPS_FIELD_NUMBER: builtins.int
     @property
     def all_of(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     @property
@@ -42,14 +108,37 @@ class TagFilter(google.protobuf.message.Message):
         pass
     @property
     def none_of(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    @property
+    def ranges(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___AttributeRange]: ...
+    @property
+    def any_of_groups(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___TagGroup]: ...
     def __init__(self,
         *,
         all_of: typing.Optional[typing.Iterable[typing.Text]] = ...,
         any_of: typing.Optional[typing.Iterable[typing.Text]] = ...,
         none_of: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        ranges: typing.Optional[typing.Iterable[global___AttributeRange]] = ...,
+        any_of_groups: typing.Optional[typing.Iterable[global___TagGroup]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["all_of",b"all_of","any_of",b"any_of","none_of",b"none_of"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["all_of",b"all_of","any_of",b"any_of","any_of_groups",b"any_of_groups","none_of",b"none_of","ranges",b"ranges"]) -> None: ...
 global___TagFilter = TagFilter
+
+class GroupLimit(google.protobuf.message.Message):
+    """Takes items in order of score, and skips one if `max_count` items with its value of `attribute`
+    have been taken. An item without a value is never skipped.
+    """
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    ATTRIBUTE_FIELD_NUMBER: builtins.int
+    MAX_COUNT_FIELD_NUMBER: builtins.int
+    attribute: typing.Text
+    max_count: builtins.int
+    def __init__(self,
+        *,
+        attribute: typing.Text = ...,
+        max_count: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attribute",b"attribute","max_count",b"max_count"]) -> None: ...
+global___GroupLimit = GroupLimit
 
 class SearchRequest(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
@@ -61,6 +150,10 @@ class SearchRequest(google.protobuf.message.Message):
     EXCLUDE_IDS_FIELD_NUMBER: builtins.int
     ITEM_ID_FIELD_NUMBER: builtins.int
     FILTER_FIELD_NUMBER: builtins.int
+    STRING_ITEM_ID_FIELD_NUMBER: builtins.int
+    EXCLUDE_STRING_IDS_FIELD_NUMBER: builtins.int
+    GROUP_LIMIT_FIELD_NUMBER: builtins.int
+    RETURN_ATTRIBUTES_FIELD_NUMBER: builtins.int
     @property
     def vectors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___QueryVector]:
         """The same query in one or more spaces. The router uses the vector in the active version's
@@ -86,6 +179,19 @@ class SearchRequest(google.protobuf.message.Message):
 
     @property
     def filter(self) -> global___TagFilter: ...
+    string_item_id: typing.Text
+    """As `item_id` and `exclude_ids`. A version with integer ids reads these as decimal numbers,
+    which may be negative.
+    """
+
+    @property
+    def exclude_string_ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    @property
+    def group_limit(self) -> global___GroupLimit: ...
+    @property
+    def return_attributes(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """The attributes whose values the response gives for each hit."""
+        pass
     def __init__(self,
         *,
         vectors: typing.Optional[typing.Iterable[global___QueryVector]] = ...,
@@ -96,11 +202,54 @@ class SearchRequest(google.protobuf.message.Message):
         exclude_ids: typing.Optional[typing.Iterable[builtins.int]] = ...,
         item_id: typing.Optional[builtins.int] = ...,
         filter: typing.Optional[global___TagFilter] = ...,
+        string_item_id: typing.Optional[typing.Text] = ...,
+        exclude_string_ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        group_limit: typing.Optional[global___GroupLimit] = ...,
+        return_attributes: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","filter",b"filter","item_id",b"item_id"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","allow_partial",b"allow_partial","exclude_ids",b"exclude_ids","filter",b"filter","item_id",b"item_id","k",b"k","min_epoch",b"min_epoch","timeout_ms",b"timeout_ms","vectors",b"vectors"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","string_item_id",b"string_item_id"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","allow_partial",b"allow_partial","exclude_ids",b"exclude_ids","exclude_string_ids",b"exclude_string_ids","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","k",b"k","min_epoch",b"min_epoch","return_attributes",b"return_attributes","string_item_id",b"string_item_id","timeout_ms",b"timeout_ms","vectors",b"vectors"]) -> None: ...
+    @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_item_id",b"_item_id"]) -> typing.Optional[typing_extensions.Literal["item_id"]]: ...
+    @typing.overload
+    def WhichOneof(self, oneof_group: typing_extensions.Literal["_string_item_id",b"_string_item_id"]) -> typing.Optional[typing_extensions.Literal["string_item_id"]]: ...
 global___SearchRequest = SearchRequest
+
+class AttributeValues(google.protobuf.message.Message):
+    """One attribute of the hits. The list of the attribute's type has one element per hit."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    ATTRIBUTE_FIELD_NUMBER: builtins.int
+    STRINGS_FIELD_NUMBER: builtins.int
+    INTEGERS_FIELD_NUMBER: builtins.int
+    FLOATS_FIELD_NUMBER: builtins.int
+    DOUBLES_FIELD_NUMBER: builtins.int
+    MISSING_INDEXES_FIELD_NUMBER: builtins.int
+    attribute: typing.Text
+    @property
+    def strings(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    @property
+    def integers(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]: ...
+    @property
+    def floats(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.float]:
+        """For float32 and float16."""
+        pass
+    @property
+    def doubles(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.float]: ...
+    @property
+    def missing_indexes(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]:
+        """The indexes of the hits that have no value. Their elements are 0 or empty."""
+        pass
+    def __init__(self,
+        *,
+        attribute: typing.Text = ...,
+        strings: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        integers: typing.Optional[typing.Iterable[builtins.int]] = ...,
+        floats: typing.Optional[typing.Iterable[builtins.float]] = ...,
+        doubles: typing.Optional[typing.Iterable[builtins.float]] = ...,
+        missing_indexes: typing.Optional[typing.Iterable[builtins.int]] = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attribute",b"attribute","doubles",b"doubles","floats",b"floats","integers",b"integers","missing_indexes",b"missing_indexes","strings",b"strings"]) -> None: ...
+global___AttributeValues = AttributeValues
 
 class SearchResponse(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
@@ -111,6 +260,10 @@ class SearchResponse(google.protobuf.message.Message):
     VERSION_EPOCH_FIELD_NUMBER: builtins.int
     SPACE_FIELD_NUMBER: builtins.int
     MISSING_SHARDS_FIELD_NUMBER: builtins.int
+    STRING_IDS_FIELD_NUMBER: builtins.int
+    ATTRIBUTES_FIELD_NUMBER: builtins.int
+    ID_TYPE_FIELD_NUMBER: builtins.int
+    APPLIED_CATALOG_FIELDS_FIELD_NUMBER: builtins.int
     @property
     def ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]:
         """Ordered by descending score, then by ascending id."""
@@ -129,6 +282,22 @@ class SearchResponse(google.protobuf.message.Message):
     space: typing.Text
     @property
     def missing_shards(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]: ...
+    @property
+    def string_ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """For a version with string ids, in the order of `scores`. `ids` then holds their hashes."""
+        pass
+    @property
+    def attributes(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___AttributeValues]:
+        """In the order of `return_attributes`."""
+        pass
+    id_type: global___IdType.ValueType
+    """With ID_TYPE_SIGNED, `ids` holds int64 values in two's complement."""
+
+    applied_catalog_fields: builtins.bool
+    """Set if the request has string ids, ranges, any_of_groups, group_limit or return_attributes. A
+    router of release 0.1.0 ignores those fields, and leaves this one unset.
+    """
+
     def __init__(self,
         *,
         ids: typing.Optional[typing.Iterable[builtins.int]] = ...,
@@ -138,8 +307,12 @@ class SearchResponse(google.protobuf.message.Message):
         version_epoch: builtins.int = ...,
         space: typing.Text = ...,
         missing_shards: typing.Optional[typing.Iterable[builtins.int]] = ...,
+        string_ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        attributes: typing.Optional[typing.Iterable[global___AttributeValues]] = ...,
+        id_type: global___IdType.ValueType = ...,
+        applied_catalog_fields: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","ids",b"ids","missing_shards",b"missing_shards","scores",b"scores","space",b"space","version",b"version","version_epoch",b"version_epoch"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["applied_catalog_fields",b"applied_catalog_fields","attributes",b"attributes","epoch",b"epoch","id_type",b"id_type","ids",b"ids","missing_shards",b"missing_shards","scores",b"scores","space",b"space","string_ids",b"string_ids","version",b"version","version_epoch",b"version_epoch"]) -> None: ...
 global___SearchResponse = SearchResponse
 
 class BatchSearchRequest(google.protobuf.message.Message):
@@ -185,16 +358,23 @@ class VersionInfo(google.protobuf.message.Message):
     VERSION_FIELD_NUMBER: builtins.int
     SPACE_FIELD_NUMBER: builtins.int
     DIMENSION_FIELD_NUMBER: builtins.int
+    ID_TYPE_FIELD_NUMBER: builtins.int
     version: typing.Text
     space: typing.Text
     dimension: builtins.int
+    id_type: global___IdType.ValueType
+    """Unset for unsigned ids."""
+
     def __init__(self,
         *,
         version: typing.Text = ...,
         space: typing.Text = ...,
         dimension: builtins.int = ...,
+        id_type: typing.Optional[global___IdType.ValueType] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["dimension",b"dimension","space",b"space","version",b"version"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["_id_type",b"_id_type","id_type",b"id_type"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_id_type",b"_id_type","dimension",b"dimension","id_type",b"id_type","space",b"space","version",b"version"]) -> None: ...
+    def WhichOneof(self, oneof_group: typing_extensions.Literal["_id_type",b"_id_type"]) -> typing.Optional[typing_extensions.Literal["id_type"]]: ...
 global___VersionInfo = VersionInfo
 
 class EpochInfo(google.protobuf.message.Message):

@@ -4,12 +4,15 @@
 #include <limits>
 #include <numeric>
 
+#include "builder/input/id_file.h"
 #include "builder/input/tag_file.h"
 #include "builder/input/vector_file.h"
 #include "common/parallel.h"
+#include "common/text.h"
+#include "index/columns/string_ids.h"
 #include "index/kernels/score.h"
+#include "manifest/column_schema.h"
 #include "manifest/id_hash.h"
-#include "manifest/id_list.h"
 
 namespace lockstep::builder {
 namespace {
@@ -20,48 +23,110 @@ constexpr size_t kChunkValueCount = 1 << 18;
 
 absl::Status CheckRowCount(const BuildInput& input, const std::string& path, size_t row_count) {
   const bool has_vectors = input.vectors != nullptr;
-  const uint64_t expected_count = has_vectors ? input.vectors->GetRowCount() : input.ids.size();
+  const size_t expected_count = has_vectors ? input.vectors->GetRowCount() : input.ids.size();
   if (row_count == expected_count) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("mismatched row counts: {} has {} rows, but {} has {} rows", path, row_count,
                   has_vectors ? input.files.vectors : input.files.ids, expected_count));
 }
 
-absl::Status LoadIds(BuildInput& input) {
+absl::Status CheckRowLimit(const std::string& path, uint64_t row_count) {
+  if (row_count <= kMaxRowCount) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} has {} rows; the limit is {}", path, row_count, kMaxRowCount));
+}
+
+absl::Status LoadIds(BuildInput& input, const internal::ColumnSchema* base) {
   const std::string& path = input.files.ids;
+  IdList list;
   if (path.empty()) {
-    input.ids.resize(input.vectors->GetRowCount());
-    std::iota(input.ids.begin(), input.ids.end(), 0);
-    return absl::OkStatus();
+    list.ids.resize(input.vectors->GetRowCount());
+    std::iota(list.ids.begin(), list.ids.end(), 0);
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        list, input.files.has_string_ids ? ReadStringIdFile(path) : ReadIntegerIdFile(path));
+    LOCKSTEP_RETURN_IF_ERROR(CheckRowLimit(path, list.ids.size()));
+    LOCKSTEP_RETURN_IF_ERROR(MakeIdsUnique(list, path));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(input.ids, ReadIntegerFile(path));
-  LOCKSTEP_RETURN_IF_ERROR(CheckRowCount(input, path, input.ids.size()));
-  const std::vector<manifest::IdPosition> sorted = manifest::SortIds(input.ids);
-  const auto first = std::ranges::adjacent_find(sorted, {}, &manifest::IdPosition::id);
-  if (first == sorted.end()) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format("{}: row {}: duplicate id {}, also in row {}", path,
-                                                first[1].position, first->id, first->position));
+  if (base != nullptr) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        CheckIdType(list, path.empty() ? input.files.vectors : path, base->id_type()));
+  }
+  input.id_type = base != nullptr ? base->id_type() : list.type;
+  input.ids = std::move(list.ids);
+  if (input.id_type == v1::ID_TYPE_STRING) {
+    input.columns.string_ids = std::move(list.string_ids).value_or(index::ValueList());
+  }
+  return CheckRowCount(input, path, input.ids.size());
 }
 
 absl::Status AssignShards(BuildInput& input, uint32_t shard_count) {
   const std::string& path = input.files.shard_assignment;
-  std::vector<uint64_t> shards;
+  IdList shards;
   if (!path.empty()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(shards, ReadIntegerFile(path));
-    LOCKSTEP_RETURN_IF_ERROR(CheckRowCount(input, path, shards.size()));
+    LOCKSTEP_ASSIGN_OR_RETURN(shards, ReadIntegerIdFile(path));
+    LOCKSTEP_RETURN_IF_ERROR(CheckRowCount(input, path, shards.ids.size()));
   }
   input.shard_rows.resize(shard_count);
   for (uint32_t row = 0; row < input.ids.size(); ++row) {
+    // Strings with one hash share a shard, so a build of any shards sees all of them or none.
+    const uint64_t key =
+        input.columns.string_ids ? index::GetStringHash(input.ids[row]) : input.ids[row];
     const uint64_t shard =
-        path.empty() ? manifest::GetDefaultShard(input.ids[row], shard_count) : shards[row];
+        path.empty() ? manifest::GetDefaultShard(key, shard_count) : shards.ids[row];
     if (shard >= shard_count) {
       return absl::InvalidArgumentError(
           fmt::format("{}: row {}: shard {} is out of range: the shard count is {}", path, row,
-                      shard, shard_count));
+                      manifest::FormatIntegerId(shard, shards.type), shard_count));
     }
     input.shard_rows[shard].push_back(row);
   }
   return absl::OkStatus();
+}
+
+absl::Status LoadTags(BuildInput& input) {
+  if (input.files.tags.empty()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(input.tags, ReadTagFile(input.files.tags));
+  return CheckRowCount(input, input.files.tags, input.tags->offsets.size() - 1);
+}
+
+absl::Status LoadAttribute(BuildInput& input, size_t position, const internal::ColumnSchema* base) {
+  AttributeFile file = input.files.attributes[position];
+  if (base != nullptr) {
+    LOCKSTEP_ASSIGN_OR_RETURN(file.type, manifest::GetAttributeType(*base, file.name));
+  }
+  index::Attribute& attribute = input.columns.attributes[position];
+  LOCKSTEP_ASSIGN_OR_RETURN(attribute, ReadAttributeFile(file));
+  return CheckRowCount(input, file.path, attribute.values.GetRowCount());
+}
+
+internal::ColumnSchema MakeColumnSchema(const BuildInput& input) {
+  internal::ColumnSchema schema;
+  schema.set_id_type(input.id_type);
+  for (const index::Attribute& attribute : input.columns.attributes) {
+    internal::AttributeSchema& entry = *schema.add_attributes();
+    entry.set_name(attribute.name);
+    entry.set_type(std::string(index::GetValueTypeName(attribute.type)));
+  }
+  return schema;
+}
+
+absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, uint32_t shard_count,
+                                     const internal::ColumnSchema* base) {
+  BuildInput input{.files = files};
+  if (!files.vectors.empty() || files.ids.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(input.vectors, OpenVectorFile(files.vectors));
+    LOCKSTEP_RETURN_IF_ERROR(CheckRowLimit(files.vectors, input.vectors->GetRowCount()));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(LoadIds(input, base));
+  std::ranges::sort(input.files.attributes, {}, &AttributeFile::name);
+  input.columns.attributes.resize(files.attributes.size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(2 + files.attributes.size(), [&](size_t task) {
+    if (task == 0) return AssignShards(input, shard_count);
+    return task == 1 ? LoadTags(input) : LoadAttribute(input, task - 2, base);
+  }));
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateColumnSchema(MakeColumnSchema(input)));
+  return input;
 }
 
 // Fills those parts of `targets` that lie in the rows [begin_row, end_row).
@@ -93,22 +158,32 @@ absl::Status GatherChunk(const BuildInput& input, index::Metric metric,
 
 }  // namespace
 
+std::string BuildInput::FormatId(uint32_t row) const {
+  return columns.string_ids ? QuoteText(columns.string_ids->GetValue(row))
+                            : manifest::FormatIntegerId(ids[row], id_type);
+}
+
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shard_count) {
-  BuildInput input{.files = files};
-  if (!files.vectors.empty() || files.ids.empty()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(input.vectors, OpenVectorFile(files.vectors));
+  return LoadInput(files, shard_count, nullptr);
+}
+
+absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const internal::Manifest& base) {
+  return LoadInput(files, base.segments_size(), &base.columns());
+}
+
+void SetColumnSchema(const BuildInput& input, internal::Manifest& manifest) {
+  if (input.id_type == v1::ID_TYPE_UNSIGNED && input.columns.attributes.empty()) return;
+  *manifest.mutable_columns() = MakeColumnSchema(input);
+}
+
+absl::Status CheckAllAttributesGiven(const BuildInput& input, const internal::Manifest& base) {
+  for (const internal::AttributeSchema& attribute : base.columns().attributes()) {
+    if (input.ids.empty() || input.columns.FindAttribute(attribute.name()) != nullptr) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("version \"{0}\" has attribute \"{1}\", so --attribute {1}=FILE is required",
+                    base.name(), attribute.name()));
   }
-  if (input.vectors != nullptr && input.vectors->GetRowCount() > kMaxRowCount) {
-    return absl::InvalidArgumentError(fmt::format("{} has {} rows; the limit is {}", files.vectors,
-                                                  input.vectors->GetRowCount(), kMaxRowCount));
-  }
-  LOCKSTEP_RETURN_IF_ERROR(LoadIds(input));
-  LOCKSTEP_RETURN_IF_ERROR(AssignShards(input, shard_count));
-  if (!files.tags.empty()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(input.tags, ReadTagFile(files.tags));
-    LOCKSTEP_RETURN_IF_ERROR(CheckRowCount(input, files.tags, input.tags->offsets.size() - 1));
-  }
-  return input;
+  return absl::OkStatus();
 }
 
 absl::Status GatherVectors(const BuildInput& input, index::Metric metric,

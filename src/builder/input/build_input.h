@@ -1,5 +1,5 @@
-// The items that a build reads. Ids, shards and tags are held in memory; vectors stay in their
-// file.
+// The items that a build reads. Ids, shards, tags and attributes are held in memory; vectors stay
+// in their file.
 
 #pragma once
 
@@ -10,35 +10,53 @@
 #include <string>
 #include <vector>
 
+#include "builder/input/attribute_file.h"
 #include "builder/input/row_source.h"
 #include "builder/progress_bar.h"
 #include "common/status.h"
 #include "index/filter/tag_index.h"
 #include "index/types.h"
+#include "lockstep/internal/manifest.pb.h"
 
 namespace lockstep::builder {
 
-// Paths. `vectors` or, for an upsert, `ids` is required.
+// Paths. At least one of `vectors` and `ids` is required.
 struct InputFiles {
   std::string vectors;
   std::string ids;
   std::string shard_assignment;
   std::string tags;
+  // `ids` is a text file of string ids.
+  bool has_string_ids = false;
+  std::vector<AttributeFile> attributes;
 };
 
 struct BuildInput {
   InputFiles files;
-  // Null without a vector file.
+  // Null without `files.vectors`.
   std::unique_ptr<RowSource> vectors;
   // By row, and unique.
   std::vector<uint64_t> ids;
   // By shard: its rows, ascending.
   std::vector<std::vector<uint32_t>> shard_rows;
   std::optional<index::RowTags> tags;
+  index::Columns columns;
+  v1::IdType id_type = v1::ID_TYPE_UNSIGNED;
+
+  // Returns the id of `row` as the user wrote it, for an error message.
+  std::string FormatId(uint32_t row) const;
 };
 
 // Checks everything but the values of the vectors.
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shard_count);
+// The same for rows that join the version `base`: the ids must fit its id type, and the attributes
+// must be among its own, whose types they get.
+absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const internal::Manifest& base);
+
+// Sets `manifest.columns`, unless the input has only unsigned ids.
+void SetColumnSchema(const BuildInput& input, internal::Manifest& manifest);
+// Fails if `input` has rows, but lacks an attribute of `base`.
+absl::Status CheckAllAttributesGiven(const BuildInput& input, const internal::Manifest& base);
 
 struct GatherTarget {
   // Ascending.

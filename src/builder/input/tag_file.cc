@@ -28,8 +28,8 @@ absl::StatusOr<std::string> ConsumeQuotedField(std::string_view& text) {
 
 }  // namespace
 
-absl::Status SplitTags(std::string_view text, std::vector<std::string>& tags) {
-  tags.clear();
+absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields) {
+  fields.clear();
   while (true) {
     std::string_view field = TrimText(text.substr(0, text.find(',')));
     if (field.starts_with('"')) {
@@ -37,17 +37,23 @@ absl::Status SplitTags(std::string_view text, std::vector<std::string>& tags) {
       LOCKSTEP_ASSIGN_OR_RETURN(const std::string content, ConsumeQuotedField(text));
       if (!TrimText(text.substr(0, text.find(','))).empty()) {
         return absl::InvalidArgumentError(
-            fmt::format("expected a comma after the quoted tag {}, got {}", QuoteText(content),
+            fmt::format("expected a comma after the quoted field {}, got {}", QuoteText(content),
                         QuoteText(text)));
       }
-      tags.push_back(NormalizeText(content));
+      fields.push_back(content);
     } else {
-      tags.push_back(NormalizeText(field));
+      fields.emplace_back(field);
     }
     const size_t comma = text.find(',');
     if (comma == std::string_view::npos) return absl::OkStatus();
     text.remove_prefix(comma + 1);
   }
+}
+
+absl::Status SplitTags(std::string_view text, std::vector<std::string>& tags) {
+  LOCKSTEP_RETURN_IF_ERROR(SplitFields(text, tags));
+  for (std::string& tag : tags) tag = NormalizeText(tag);
+  return absl::OkStatus();
 }
 
 absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path) {

@@ -210,37 +210,32 @@ absl::StatusOr<std::unique_ptr<RowSource>> OpenVectorFile(const std::filesystem:
   return std::make_unique<VectorFile>(std::move(file), layout);
 }
 
-absl::StatusOr<std::vector<uint64_t>> ReadIntegerFile(const std::filesystem::path& path) {
+absl::StatusOr<NumberArray> ReadNumberFile(const std::filesystem::path& path) {
   LOCKSTEP_ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
   LOCKSTEP_ASSIGN_OR_RETURN(const NpyHeader header, ReadNpyHeader(file));
   const ElementType type = header.element_type;
-  if (type.kind == 'f') {
-    return absl::InvalidArgumentError(fmt::format("{} has dtype float{}, expected an integer dtype",
-                                                  path.string(), 8 * type.size_bytes));
-  }
   if (header.shape.size() != 1 && (header.shape.size() != 2 || header.shape[1] != 1)) {
     return absl::InvalidArgumentError(
         fmt::format("{} has shape ({}), expected (rows,) or (rows, 1)", path.string(),
                     fmt::join(header.shape, ", ")));
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckFileSize(file, {type, header.shape[0], 1, header.data_offset}));
-  std::vector<uint64_t> values(header.shape[0]);
-  constexpr size_t kChunkRowCount = 1 << 16;
-  std::vector<std::byte> buffer;
-  for (size_t row = 0; row < values.size(); row += kChunkRowCount) {
-    buffer.resize(std::min(kChunkRowCount, values.size() - row) * type.size_bytes);
-    LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(header.data_offset + row * type.size_bytes, buffer));
-    ConvertElements(buffer, type, &values[row]);
-  }
-  if (type.kind == 'u') return values;
-  const auto negative =
-      std::ranges::find_if(values, [](uint64_t value) { return static_cast<int64_t>(value) < 0; });
-  if (negative != values.end()) {
-    return absl::InvalidArgumentError(fmt::format("{}: row {}: value {} is negative", path.string(),
-                                                  negative - values.begin(),
-                                                  static_cast<int64_t>(*negative)));
-  }
-  return values;
+  NumberArray array = {type};
+  if (type.kind == 'i') array.values.emplace<std::vector<int64_t>>();
+  if (type.kind == 'u') array.values.emplace<std::vector<uint64_t>>();
+  const auto read_values = [&](auto& values) {
+    constexpr size_t kChunkRowCount = 1 << 16;
+    values.resize(header.shape[0]);
+    std::vector<std::byte> buffer;
+    for (size_t row = 0; row < values.size(); row += kChunkRowCount) {
+      buffer.resize(std::min(kChunkRowCount, values.size() - row) * type.size_bytes);
+      LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(header.data_offset + row * type.size_bytes, buffer));
+      ConvertElements(buffer, type, &values[row]);
+    }
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(std::visit(read_values, array.values));
+  return array;
 }
 
 }  // namespace lockstep::builder

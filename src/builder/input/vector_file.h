@@ -5,8 +5,10 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <variant>
 #include <vector>
 
+#include "builder/input/npy.h"
 #include "builder/input/row_source.h"
 #include "common/status.h"
 
@@ -17,7 +19,12 @@ namespace lockstep::builder {
 // row.
 absl::StatusOr<std::unique_ptr<RowSource>> OpenVectorFile(const std::filesystem::path& path);
 
-// Reads an integer .npy array of shape (n,) or (n, 1). Refuses negative values.
-absl::StatusOr<std::vector<uint64_t>> ReadIntegerFile(const std::filesystem::path& path);
+struct NumberArray {
+  ElementType element_type;
+  std::variant<std::vector<double>, std::vector<int64_t>, std::vector<uint64_t>> values;
+};
+
+// Reads a .npy array of shape (n,) or (n, 1), without loss of precision.
+absl::StatusOr<NumberArray> ReadNumberFile(const std::filesystem::path& path);
 
 }  // namespace lockstep::builder

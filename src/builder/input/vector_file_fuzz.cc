@@ -6,6 +6,8 @@
 #include <cmath>
 #include <fstream>
 
+#include "builder/input/attribute_file.h"
+#include "builder/input/id_file.h"
 #include "builder/input/npy.h"
 #include "builder/input/tag_file.h"
 #include "builder/input/vector_file.h"
@@ -24,7 +26,10 @@ std::string MakeNpyHeader(std::span<const uint8_t, 4> bytes) {
 }
 
 void ReadAsEveryType(const std::filesystem::path& path) {
-  ReadIntegerFile(path).IgnoreError();
+  ReadIntegerIdFile(path).IgnoreError();
+  if (auto list = ReadStringIdFile(path); list.ok()) MakeIdsUnique(*list, path).IgnoreError();
+  ReadAttributeFile({"a", path}).IgnoreError();
+  ReadAttributeFile({"a", path, index::ValueType::kInt64}).IgnoreError();
   if (const auto tags = ReadTagFile(path); tags.ok()) {
     LOCKSTEP_CHECK(tags->offsets.back() == tags->name_indexes.size());
   }

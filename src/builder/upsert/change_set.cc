@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "builder/input/vector_file.h"
+#include "builder/input/id_file.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
 
@@ -17,9 +17,10 @@ using BaseShards = std::span<const std::optional<uint16_t>>;
 
 absl::StatusOr<BuildInput> LoadInput(const internal::Manifest& base, const InputFiles& files) {
   if (files.ids.empty()) {
-    return BuildInput{.shard_rows = std::vector<std::vector<uint32_t>>(base.segments_size())};
+    return BuildInput{.shard_rows = std::vector<std::vector<uint32_t>>(base.segments_size()),
+                      .id_type = base.columns().id_type()};
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(files, base.segments_size()));
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(files, base));
   if (input.vectors != nullptr && input.vectors->GetDimension() != base.dimension()) {
     return absl::InvalidArgumentError(
         fmt::format("{} has dimension {}, but base \"{}\" has dimension {}", files.vectors,
@@ -32,14 +33,18 @@ absl::StatusOr<BuildInput> LoadInput(const internal::Manifest& base, const Input
 absl::StatusOr<std::vector<uint64_t>> LoadDeletedIds(const std::string& path,
                                                      const BuildInput& input) {
   if (path.empty()) return std::vector<uint64_t>();
-  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ReadIntegerFile(path));
+  LOCKSTEP_ASSIGN_OR_RETURN(IdList list, input.id_type == v1::ID_TYPE_STRING
+                                             ? ReadStringIdFile(path)
+                                             : ReadIntegerIdFile(path));
+  LOCKSTEP_RETURN_IF_ERROR(CheckIdType(list, path, input.id_type));
+  std::vector<uint64_t> ids = std::move(list.ids);
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   for (size_t row = 0; row < input.ids.size(); ++row) {
     if (!std::ranges::binary_search(ids, input.ids[row])) continue;
     return absl::InvalidArgumentError(
         fmt::format("{}: row {}: id {} is also in {}; an upsert either writes or deletes an id",
-                    input.files.ids, row, input.ids[row], path));
+                    input.files.ids, row, input.FormatId(row), path));
   }
   return ids;
 }
@@ -50,6 +55,10 @@ std::vector<std::string> ListOmittedFields(const internal::Manifest& base,
   std::vector<std::string> flags;
   if (input.vectors == nullptr) flags.emplace_back("--vectors");
   if (base.has_tags() && !input.tags.has_value()) flags.emplace_back("--tags");
+  for (const internal::AttributeSchema& attribute : base.columns().attributes()) {
+    if (input.columns.FindAttribute(attribute.name()) != nullptr) continue;
+    flags.push_back(fmt::format("--attribute {}=FILE", attribute.name()));
+  }
   return flags;
 }
 
@@ -70,10 +79,10 @@ absl::Status AssignRows(const internal::Manifest& base, BaseShards base_shards,
     update.keeps_fields = !omitted_flags.empty();
     if (base_shard == shard) continue;
     if (update.keeps_fields) {
-      return absl::InvalidArgumentError(
-          fmt::format("{}: row {}: id {} is not in {}base \"{}\", so it needs {}", input.files.ids,
-                      row, input.ids[row], base_shard ? fmt::format("shard {} of ", shard) : "",
-                      base.name(), fmt::join(omitted_flags, " and ")));
+      return absl::InvalidArgumentError(fmt::format(
+          "{}: row {}: id {} is not in {}base \"{}\", so it needs {}", input.files.ids, row,
+          input.FormatId(row), base_shard ? fmt::format("shard {} of ", shard) : "", base.name(),
+          fmt::join(omitted_flags, " and ")));
     }
     ++update.added_count;
     if (base_shard) changes.updates[*base_shard].deleted_ids.push_back(input.ids[row]);

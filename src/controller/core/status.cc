@@ -7,6 +7,7 @@
 #include "controller/core/capacity_gate.h"
 #include "controller/core/membership.h"
 #include "controller/core/versions.h"
+#include "manifest/column_schema.h"
 
 namespace lockstep::controller {
 namespace {
@@ -18,6 +19,10 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   status.set_dimension(version.dimension());
   status.set_shard_count(version.segments_size());
   status.set_item_count(version.item_count());
+  status.set_id_type(std::string(manifest::GetIdTypeName(version.columns().id_type())));
+  for (const internal::AttributeSchema& attribute : version.columns().attributes()) {
+    (*status.mutable_attributes())[attribute.name()] = attribute.type();
+  }
   status.set_metric(version.metric());
   status.set_index_type(version.index_type());
   for (const internal::SegmentEntry& segment : version.segments()) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/columns/attribute_index.h"
 #include "index/filter/tag_index.h"
 #include "index/segment/segment_file.h"
 
@@ -18,6 +19,7 @@ struct FilterIndex {
 
   size_t row_count = 0;
   TagIndex tags;
+  std::vector<AttributeIndex> attributes;
 };
 
 struct MergeSource {

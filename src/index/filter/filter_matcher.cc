@@ -22,13 +22,14 @@ size_t FindFirstRow(std::span<const uint32_t> rows, size_t row, size_t start_ind
 
 void FilterMatcher::StartFilter(const FilterIndex& index, const TagFilter* filter) {
   index_ = &index;
-  max_passing_count_ = index.row_count;
+  max_passing_count_ = attribute_matcher_.StartFilter(index.attributes, index.row_count, filter);
   terms_.clear();
   clauses_.clear();
   merged_bitmaps_.clear();
   if (filter == nullptr) return;
   for (const std::string& name : filter->all_of) AddClause({&name, 1}, false);
   AddClause(filter->any_of, false);
+  for (const std::vector<std::string>& names : filter->any_of_groups) AddClause(names, false);
   AddClause(filter->none_of, true);
 }
 
@@ -85,6 +86,7 @@ void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) {
     const uint64_t inversion = clause.is_negated ? ~uint64_t{0} : 0;
     for (size_t i = 0; i < masks.size(); ++i) masks[i] &= clause_masks_[i] ^ inversion;
   }
+  attribute_matcher_.ClearMasks(first_word, masks);
 }
 
 void FilterMatcher::FillBitmap(std::vector<uint64_t>& bitmap) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "index/columns/attribute_matcher.h"
 #include "index/filter/filter_index.h"
 #include "index/types.h"
 
@@ -12,8 +13,9 @@ namespace lockstep::index {
 
 // Returns whether `filter`, which may be null, can reject a row.
 inline bool HasConditions(const TagFilter* filter) {
-  return filter != nullptr &&
-         !(filter->all_of.empty() && filter->any_of.empty() && filter->none_of.empty());
+  return filter != nullptr && !(filter->all_of.empty() && filter->any_of.empty() &&
+                                filter->none_of.empty() && filter->any_of_groups.empty() &&
+                                filter->ranges.empty() && filter->excluded_values.empty());
 }
 
 // Evaluates a filter on ranges of rows, in time proportional to the range, so that a scan of a few
@@ -59,6 +61,7 @@ class FilterMatcher {
   std::vector<Clause> clauses_;
   std::vector<std::vector<uint64_t>> merged_bitmaps_;
   std::vector<uint64_t> clause_masks_;
+  AttributeMatcher attribute_matcher_;
 };
 
 }  // namespace lockstep::index

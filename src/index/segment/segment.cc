@@ -44,6 +44,7 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte
                             file.GetArray<uint32_t>(SectionKind::kRowsById, row_count));
   LOCKSTEP_RETURN_IF_ERROR(ValidateIdLookup(segment->rows_by_id_, segment->ids_));
   LOCKSTEP_ASSIGN_OR_RETURN(segment->filter_index_, FilterIndex::Open(file));
+  LOCKSTEP_ASSIGN_OR_RETURN(segment->string_ids_, StringIdList::Open(file));
   LOCKSTEP_ASSIGN_OR_RETURN(segment->index_, OpenIndex(file));
   return segment;
 }

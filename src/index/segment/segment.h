@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/columns/string_ids.h"
 #include "index/filter/bitmap.h"
 #include "index/filter/filter_index.h"
 #include "index/segment/segment_file.h"
@@ -46,6 +47,8 @@ class Segment {
   std::span<const uint32_t> GetRowsById() const { return rows_by_id_; }
   const FilterIndex& GetFilterIndex() const { return filter_index_; }
   const TagIndex& GetTags() const { return filter_index_.tags; }
+  std::span<const AttributeIndex> GetAttributes() const { return filter_index_.attributes; }
+  const StringIdList& GetStringIds() const { return string_ids_; }
   // A bitmap; empty if no row is deleted.
   std::span<const uint64_t> GetDeletedRows() const { return deleted_rows_; }
   bool IsDeleted(size_t row) const { return !deleted_rows_.empty() && HasBit(deleted_rows_, row); }
@@ -65,6 +68,7 @@ class Segment {
   size_t vector_size_bytes_ = 0;
   std::span<const uint32_t> rows_by_id_;
   FilterIndex filter_index_;
+  StringIdList string_ids_;
   std::shared_ptr<const SegmentIndex> index_;
   std::vector<uint64_t> deleted_rows_;
 };

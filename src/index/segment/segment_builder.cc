@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 
+#include "index/columns/segment_columns.h"
 #include "index/exact/exact_index.h"
 #include "index/ivf/ivf_index.h"
 #include "index/kernels/score.h"
@@ -116,6 +117,9 @@ absl::StatusOr<PageBuffer> BuildSegment(const SegmentInput& input) {
   std::ranges::move(tag_sections, std::back_inserter(index.sections));
   std::ranges::move(EncodeIds(input.ids, index.input_rows, std::move(rows_by_id)),
                     std::back_inserter(index.sections));
+  if (input.columns != nullptr) {
+    LOCKSTEP_RETURN_IF_ERROR(EncodeColumns(*input.columns, index.input_rows, index.sections));
+  }
   return WriteFile(input, index);
 }
 

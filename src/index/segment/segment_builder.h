@@ -5,6 +5,7 @@
 
 #include "common/page_buffer.h"
 #include "common/status.h"
+#include "index/columns/columns.h"
 #include "index/filter/tag_index.h"
 #include "index/types.h"
 
@@ -23,6 +24,7 @@ struct SegmentInput {
   const RowTags* tags = nullptr;
   // Required for `ivf`.
   const Quantizer* quantizer = nullptr;
+  const Columns* columns = nullptr;
 };
 
 // Returns the bytes of a segment file, which do not depend on the order of the input rows.

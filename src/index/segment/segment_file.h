@@ -29,6 +29,8 @@ enum class SectionKind : uint32_t {
   kTagNames = 5,
   kTagRows = 6,
   kTagBitmaps = 7,
+  kStringIdOffsets = 12,
+  kStringIdBytes = 13,
   kExactCenter = 16,
   kExactTileBounds = 17,
   kExactCodes = 18,
@@ -36,6 +38,8 @@ enum class SectionKind : uint32_t {
   kIvfListOffsets = 33,
   kIvfRowCells = 34,
   kIvfCodes = 35,
+  // From here on, each attribute has 8 kinds.
+  kFirstAttribute = 256,
 };
 
 struct SegmentProperties {

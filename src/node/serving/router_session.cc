@@ -39,7 +39,8 @@ void RouterSession::FinishTask(const SearchTask& task, Duration injected_delay) 
   } else if (!task.cancelled) {
     internal::SubReply& reply = *reply_frame_.add_replies();
     FillTimedReply(task, reply);
-    reply_value_count_ += 1 + reply.ids_size() + reply.item_vector_size();
+    reply_value_count_ += 1 + reply.ids_size() + reply.item_vector_size() +
+                          reply.hit_values().size() / sizeof(uint64_t);
     if (connection_ != nullptr && reply_value_count_ > kMaxReplyFrameValueCount) SendReplyFrame();
   }
   if (task.reply_group != 0) {

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/query_filter.h"
+#include "index/columns/hit_values.h"
+#include "index/columns/segment_columns.h"
 #include "index/ivf/plan.h"
 #include "index/kernels/score.h"
 #include "manifest/manifest.h"
@@ -38,6 +41,8 @@ bool IsSearchValid(const internal::SubQuery& query, const index::Schema& schema)
   return query.limit() >= 1 && query.limit() <= index::kMaxK &&
          static_cast<uint32_t>(query.vector_size()) == schema.dimension &&
          index::ValidateVector(schema.metric, MakeSpan(query.vector())).ok() &&
+         static_cast<size_t>(query.attribute_query().returned_attributes_size()) <=
+             index::kMaxAttributeCount &&
          !std::isnan(query.minimum_score()) && std::ranges::is_sorted(query.exclude_ids());
 }
 
@@ -60,14 +65,37 @@ void RecordUse(const LoadedVersion& version, TimePoint now) {
   if (now - version.last_use_time.load() > kUseTimeResolution) version.last_use_time = now;
 }
 
-void FillItemVector(const SearchTask& task, internal::SubReply& reply) {
+std::vector<const index::Segment*> ListSegments(const SearchTask& task) {
+  std::vector<const index::Segment*> segments;
+  segments.reserve(task.query.shards_size());
   for (const uint32_t shard : task.query.shards()) {
-    if (const auto item = task.version->replicas[shard]->FindItem(task.query.lookup_id())) {
-      const auto vector = item->segment->GetVector(item->row);
-      reply.mutable_item_vector()->Add(vector.begin(), vector.end());
-      return;
-    }
+    std::ranges::copy(task.version->replicas[shard]->GetSegments(), std::back_inserter(segments));
   }
+  return segments;
+}
+
+void FillItemVector(const SearchTask& task, internal::SubReply& reply) {
+  const std::string& string_id = task.query.lookup_string_id();
+  for (const index::Segment* segment : ListSegments(task)) {
+    const std::optional<size_t> row =
+        string_id.empty() ? segment->FindRow(task.query.lookup_id())
+                          : index::FindStringId(*segment, string_id, task.query.lookup_id());
+    if (!row) continue;
+    const std::vector<float> vector = segment->GetVector(*row);
+    reply.mutable_item_vector()->Add(vector.begin(), vector.end());
+    reply.set_item_id(segment->GetIds()[*row]);
+    return;
+  }
+}
+
+void FillHitValues(const SearchTask& task, internal::SubReply& reply) {
+  const bool has_string_ids =
+      task.version->loaded->manifest.columns().id_type() == v1::ID_TYPE_STRING;
+  const auto& names = task.query.attribute_query().returned_attributes();
+  if (!has_string_ids && names.empty()) return;
+  reply.set_hit_values(
+      index::EncodeHitValues(ListSegments(task), task.result.hits, has_string_ids,
+                             std::vector<std::string_view>(names.begin(), names.end())));
 }
 
 void FillHits(const index::SearchResult& result, internal::SubReply& reply) {
@@ -113,13 +141,7 @@ void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimeP
   if (task.version != nullptr) RecordUse(*task.version->loaded, now);
   task.code = ClassifyTask(task);
   if (!query.has_filter()) return;
-  const v1::TagFilter& filter = query.filter();
-  task.filter = {.all_of = {filter.all_of().begin(), filter.all_of().end()},
-                 .any_of = {filter.any_of().begin(), filter.any_of().end()},
-                 .none_of = {filter.none_of().begin(), filter.none_of().end()}};
-  // Every segment looks up each tag, which is faster in this order.
-  std::ranges::sort(task.filter.any_of);
-  std::ranges::sort(task.filter.none_of);
+  task.filter = cluster::MakeIndexFilter(query.filter(), query.attribute_query());
 }
 
 bool FinishIfAbandoned(SearchTask& task, TimePoint now) {
@@ -178,7 +200,9 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
   reply.set_blocklist_fingerprint(
       cluster::GetBlocklistFingerprint(task.catalog->blocklist->digest));
+  reply.set_applied_tag_groups(!task.query.filter().any_of_groups().empty());
   FillHits(task.result, reply);
+  FillHitValues(task, reply);
 }
 
 std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(

@@ -12,11 +12,20 @@ namespace lockstep::router {
 // A call of a higher cost is bulk work, which routers and nodes serve after ordinary calls.
 inline constexpr int64_t kMaxOrdinaryCallCost = 16;
 
-// An ordinary query costs 1. Each 500 hits, 500 excluded ids or 16 tags add 1.
+inline int CountTags(const v1::TagFilter& filter) {
+  int count = filter.all_of_size() + filter.any_of_size() + filter.none_of_size();
+  for (const v1::TagGroup& group : filter.any_of_groups()) count += std::max(1, group.tags_size());
+  return count;
+}
+
+// An ordinary query costs 1. Each 500 hits, 1,000 returned values, 500 excluded ids, 16 tags or 4
+// ranges add 1. A group limit doubles the hits.
 inline int64_t EstimateRequestCost(const v1::SearchRequest& request) {
-  const v1::TagFilter& filter = request.filter();
-  return 1 + (int64_t{std::max(0, request.k())} + request.exclude_ids_size()) / 500 +
-         (filter.all_of_size() + filter.any_of_size() + filter.none_of_size()) / 16;
+  const int64_t k = std::max(0, request.k());
+  const int64_t hit_count =
+      (request.has_group_limit() ? 2 : 1) * k + k * request.return_attributes_size() / 2;
+  return 1 + (hit_count + request.exclude_ids_size() + request.exclude_string_ids_size()) / 500 +
+         CountTags(request.filter()) / 16 + request.filter().ranges_size() / 4;
 }
 
 inline bool IsBulkCall(const v1::BatchSearchRequest& batch) {

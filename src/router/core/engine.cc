@@ -32,6 +32,15 @@ absl::Status NameRequest(const SearchCall& call, int request_index, const absl::
   return call.is_batch ? AddContext(status, fmt::format("requests[{}]", request_index)) : status;
 }
 
+// Returns false if the batch has become too large.
+bool AddResponseBytes(PinnedCall& pinned, int request_index) {
+  const v1::SearchResponse& response = pinned.responses.responses(request_index);
+  if (pinned.call.is_batch && !(response.string_ids().empty() && response.attributes().empty())) {
+    pinned.response_bytes += response.ByteSizeLong();
+  }
+  return pinned.response_bytes <= kMaxBatchResponseBytes;
+}
+
 }  // namespace
 
 absl::Status ValidateCall(const SearchCall& call) {
@@ -219,6 +228,13 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
     RecordOutcome(outcome, now);
   }
   if (outcome.status.ok()) {
+    if (!AddResponseBytes(pinned, outcome.request_index)) {
+      return FinishCall(pinned,
+                        absl::InvalidArgumentError(fmt::format(
+                            "the responses exceed {} bytes; send fewer requests per batch",
+                            kMaxBatchResponseBytes)),
+                        now);
+    }
     if (pinned.finished_count < pinned.call.batch.requests_size()) return;
     return FinishCall(pinned, outcome.status, now);
   }
@@ -235,6 +251,7 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   ++statistics_.restart_count;
   ++pinned.restart_count;
   pinned.responses.Clear();
+  pinned.response_bytes = 0;
   pinned.awaited_table_number = table_number + 1;
   pinned.wait_start = now;
   RouteCall(pinned, now);

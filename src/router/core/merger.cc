@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "net/catalog_fields.h"
+
 namespace lockstep::router {
 namespace {
 
@@ -99,15 +101,20 @@ bool Merger::MayHideHits(const Query& query, const Attempt& attempt) const {
   return !is_full || hits.empty() || index::RanksBefore(hits.back(), hits_.back());
 }
 
-void Merger::WriteResponse(const QueryTask& task) const {
+void Merger::WriteResponse(const Query& query) const {
+  const QueryTask& task = query.task;
+  const HitSelector* const selector = query.selector.get();
+  const std::span<const Hit> hits = selector != nullptr ? selector->GetHits() : GetHits();
+  const auto missing_shards =
+      selector != nullptr ? selector->GetMissingShards() : GetMissingShards();
   v1::SearchResponse& response = *task.response;
   response.Clear();
-  if (!hits_.empty()) {
-    response.mutable_ids()->Reserve(hits_.size());
-    response.mutable_scores()->Reserve(hits_.size());
-    std::ranges::transform(hits_, response.mutable_ids()->AddNAlreadyReserved(hits_.size()),
+  if (!hits.empty()) {
+    response.mutable_ids()->Reserve(hits.size());
+    response.mutable_scores()->Reserve(hits.size());
+    std::ranges::transform(hits, response.mutable_ids()->AddNAlreadyReserved(hits.size()),
                            &Hit::id);
-    std::ranges::transform(hits_, response.mutable_scores()->AddNAlreadyReserved(hits_.size()),
+    std::ranges::transform(hits, response.mutable_scores()->AddNAlreadyReserved(hits.size()),
                            &Hit::score);
   }
   const internal::VersionEntry& version = *task.version->entry;
@@ -115,7 +122,11 @@ void Merger::WriteResponse(const QueryTask& task) const {
   response.set_version(version.name());
   response.set_version_epoch(version.activation_epoch());
   response.set_space(version.space());
-  response.mutable_missing_shards()->Add(missing_shards_.begin(), missing_shards_.end());
+  response.mutable_missing_shards()->Add(missing_shards.begin(), missing_shards.end());
+  response.set_id_type(version.columns().id_type());
+  if (selector == nullptr) return;
+  selector->WriteValues(response);
+  response.set_applied_catalog_fields(HasCatalogFields(*task.request));
 }
 
 }  // namespace lockstep::router

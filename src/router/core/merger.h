@@ -22,7 +22,7 @@ class Merger {
   // The attempts whose reply may have omitted one of the top k. The hits are final if it is empty.
   std::span<const AttemptIndex> GetIncompleteAttempts() const { return incomplete_attempts_; }
 
-  void WriteResponse(const QueryTask& task) const;
+  void WriteResponse(const Query& query) const;
 
  private:
   void CheckCoverage(const Query& query);

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "index/query_planner.h"
 #include "index/types.h"
 #include "lockstep/v1/search.pb.h"
 #include "router/core/attempt_tree.h"
+#include "router/core/hit_selector.h"
 #include "router/core/query_trace.h"
 #include "router/core/routes.h"
 
@@ -42,10 +45,16 @@ struct Query {
   bool is_running = false;
   // The sub-queries look up the vector of item_id.
   bool is_lookup = false;
+  uint64_t item_id = 0;
+  // If not empty, `item_id` is its hash.
+  std::string_view item_string_id;
   std::vector<float> item_vector;
   // Ascending.
   std::vector<uint64_t> exclude_ids;
+  bool has_filter = false;
   index::TagFilter filter;
+  // Null unless the version has string ids or the request has catalog fields.
+  std::unique_ptr<HitSelector> selector;
   float effort_multiplier = 1;
   index::QueryPlan plan;
 
@@ -65,7 +74,7 @@ struct Query {
   // The time of the query's one valid timer.
   TimePoint wake_time = TimePoint::max();
 
-  uint32_t GetK() const { return task.request->k(); }
+  uint32_t GetK() const { return selector != nullptr ? selector->GetPassK() : task.request->k(); }
   void SortExcludedIds() {
     if (!std::ranges::is_sorted(exclude_ids)) std::ranges::sort(exclude_ids);
     exclude_ids.erase(std::ranges::unique(exclude_ids).begin(), exclude_ids.end());

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/text.h"
 #include "router/core/query_errors.h"
+#include "router/core/query_setup.h"
 #include "router/core/sub_query.h"
 
 namespace lockstep::router {
@@ -14,6 +16,11 @@ using State = Attempt::State;
 constexpr float kEffortGrowth = 4;
 // Larger arrays are freed when their query ends, so that a burst does not keep its memory.
 constexpr size_t kMaxRetainedHitCount = 2048;
+
+std::string FormatItemId(const v1::SearchRequest& request) {
+  return request.has_string_item_id() ? QuoteText(request.string_item_id())
+                                      : fmt::to_string(request.item_id());
+}
 
 bool IsIdleLeaf(const Attempt& attempt) {
   return attempt.IsOpenLeaf() && attempt.state == State::kIdle;
@@ -47,16 +54,6 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   const v1::SearchRequest& request = *task.request;
   query.task = task;
   query.is_running = true;
-  query.is_lookup = request.has_item_id();
-  query.exclude_ids.assign(request.exclude_ids().begin(), request.exclude_ids().end());
-  if (query.is_lookup) query.exclude_ids.push_back(request.item_id());
-  query.SortExcludedIds();
-  if (request.has_filter()) {
-    const v1::TagFilter& filter = request.filter();
-    query.filter = {{filter.all_of().begin(), filter.all_of().end()},
-                    {filter.any_of().begin(), filter.any_of().end()},
-                    {filter.none_of().begin(), filter.none_of().end()}};
-  }
   query.effort_multiplier = 1;
   query.plan = {};
   query.excluded_replicas.clear();
@@ -68,6 +65,10 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.plan_time = TimePoint::max();
   query.stages = {};
   query.last_node = kNoNode;
+  if (absl::Status status = ApplyRequest(query); !status.ok()) {
+    query.attempts.ResetTree(task.version->replicas.size());
+    return FinishQuery(query, std::move(status), task.start_time);
+  }
   unsent_queries_.push_back(&query);
 }
 
@@ -96,7 +97,7 @@ void QueryRunner::PlanQueries(TimePoint now) {
     for (const Query* query : std::span(unsent_queries_).subspan(first)) {
       if (get_planner(query) != planner) break;
       plan_requests_.push_back({query->task.vector, query->GetK(),
-                                query->task.request->has_filter() ? &query->filter : nullptr,
+                                query->has_filter ? &query->filter : nullptr,
                                 query->effort_multiplier});
     }
     if (planner == nullptr) continue;
@@ -156,6 +157,10 @@ void QueryRunner::AcceptReply(Query& query, AttemptIndex index, const internal::
     query.item_vector.assign(reply.item_vector().begin(), reply.item_vector().end());
     query.task.vector = query.item_vector;
     query.is_lookup = false;
+    if (!query.item_string_id.empty()) {
+      query.exclude_ids.push_back(reply.item_id());
+      query.SortExcludedIds();
+    }
     CancelAttempts(query, now);
     unsent_queries_.push_back(&query);
     return;
@@ -274,8 +279,13 @@ void QueryRunner::ConcludeRound(Query& query, TimePoint now) {
     ++statistics_.replan_count;
     CancelAttempts(query, now);
     unsent_queries_.push_back(&query);
+  } else if (query.selector != nullptr &&
+             PrepareNextPass(query, merger_.GetHits(), missing_shards)) {
+    ++statistics_.replan_count;
+    CancelAttempts(query, now);
+    unsent_queries_.push_back(&query);
   } else {
-    merger_.WriteResponse(query.task);
+    merger_.WriteResponse(query);
     FinishQuery(query, absl::OkStatus(), now);
   }
 }
@@ -284,7 +294,7 @@ void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
   FinishQuery(query,
               merger_.GetMissingShards().empty()
                   ? absl::NotFoundError(fmt::format(R"(item_id {} is not in version "{}")",
-                                                    query.task.request->item_id(),
+                                                    FormatItemId(*query.task.request),
                                                     query.task.version->entry->name()))
                   : MakeUnreachableError(query, merger_.GetMissingShards()),
               now);
@@ -330,8 +340,9 @@ void QueryRunner::FinishQuery(Query& query, absl::Status status, TimePoint now) 
 void QueryRunner::ReleaseQuery(Query& query, TimePoint now) {
   CancelAttempts(query, now);
   query.is_running = false;
+  query.selector.reset();
   if (query.hits.capacity() + query.exclude_ids.capacity() > kMaxRetainedHitCount ||
-      query.task.request->has_filter()) {
+      query.has_filter) {
     query = Query();
   }
   free_queries_.push_back(&query);

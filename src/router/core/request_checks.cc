@@ -6,6 +6,7 @@
 
 #include "common/text.h"
 #include "index/kernels/score.h"
+#include "router/core/call_cost.h"
 
 namespace lockstep::router {
 namespace {
@@ -44,20 +45,46 @@ absl::Status ValidateQueryVector(const v1::SearchRequest& request, int position)
   return absl::OkStatus();
 }
 
-absl::Status ValidateFilter(const v1::TagFilter& filter) {
-  const int tag_count = filter.all_of_size() + filter.any_of_size() + filter.none_of_size();
-  if (tag_count > kMaxFilterTagCount) {
-    return MakeInvalid("filter has {} tags; the limit is {}", tag_count, kMaxFilterTagCount);
-  }
-  for (const auto* tags : {&filter.all_of(), &filter.any_of(), &filter.none_of()}) {
-    for (const std::string& tag : *tags) {
-      if (tag.size() > kMaxTagBytes) {
-        return MakeInvalid("filter has a tag of {} bytes; the limit is {}", tag.size(),
-                           kMaxTagBytes);
-      }
+absl::Status ValidateTags(const google::protobuf::RepeatedPtrField<std::string>& tags) {
+  for (const std::string& tag : tags) {
+    if (tag.size() > kMaxTagBytes) {
+      return MakeInvalid("filter has a tag of {} bytes; the limit is {}", tag.size(), kMaxTagBytes);
     }
   }
   return absl::OkStatus();
+}
+
+absl::Status ValidateFilter(const v1::TagFilter& filter) {
+  if (const int tag_count = CountTags(filter); tag_count > kMaxFilterTagCount) {
+    return MakeInvalid("filter has {} tags; the limit is {}", tag_count, kMaxFilterTagCount);
+  }
+  if (filter.ranges_size() > kMaxRangeCount) {
+    return MakeInvalid("filter has {} ranges; the limit is {}", filter.ranges_size(),
+                       kMaxRangeCount);
+  }
+  for (const auto* tags : {&filter.all_of(), &filter.any_of(), &filter.none_of()}) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateTags(*tags));
+  }
+  for (const v1::TagGroup& group : filter.any_of_groups()) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateTags(group.tags()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateAttributeFields(const v1::SearchRequest& request) {
+  if (request.has_group_limit() && request.group_limit().max_count() < 1) {
+    return MakeInvalid("group_limit.max_count is {}; it must be at least 1",
+                       request.group_limit().max_count());
+  }
+  if (request.return_attributes_size() > kMaxReturnedAttributeCount) {
+    return MakeInvalid("return_attributes has {} entries; the limit is {}",
+                       request.return_attributes_size(), kMaxReturnedAttributeCount);
+  }
+  return absl::OkStatus();
+}
+
+void NormalizeTags(google::protobuf::RepeatedPtrField<std::string>& tags) {
+  for (std::string& tag : tags) tag = NormalizeText(tag);
 }
 
 const v1::QueryVector* FindVector(const v1::SearchRequest& request,
@@ -88,8 +115,11 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
   if (request.k() < 1 || static_cast<uint32_t>(request.k()) > index::kMaxK) {
     return MakeInvalid("k is {}; it must be from 1 to {}", request.k(), index::kMaxK);
   }
-  if (request.has_item_id() != request.vectors().empty()) {
-    return MakeInvalid("the request must have exactly one of vectors and item_id");
+  if (int{request.has_item_id()} + int{request.has_string_item_id()} +
+          int{!request.vectors().empty()} !=
+      1) {
+    return MakeInvalid(
+        "the request must have exactly one of vectors and item_id (or string_item_id)");
   }
   if (request.vectors_size() > kMaxVectorCount) {
     return MakeInvalid("vectors has {} entries; the limit is {}", request.vectors_size(),
@@ -98,19 +128,22 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
   for (int position = 0; position < request.vectors_size(); ++position) {
     LOCKSTEP_RETURN_IF_ERROR(ValidateQueryVector(request, position));
   }
-  if (request.exclude_ids_size() > kMaxExcludedIdCount) {
-    return MakeInvalid("exclude_ids has {} entries; the limit is {}", request.exclude_ids_size(),
-                       kMaxExcludedIdCount);
+  if (const int count = request.exclude_ids_size() + request.exclude_string_ids_size();
+      count > kMaxExcludedIdCount) {
+    return MakeInvalid("exclude_ids has {} entries; the limit is {}", count, kMaxExcludedIdCount);
   }
+  LOCKSTEP_RETURN_IF_ERROR(ValidateAttributeFields(request));
   return ValidateFilter(request.filter());
 }
 
 void NormalizeRequest(v1::SearchRequest& request) {
+  if (request.has_string_item_id()) request.set_item_id(0);
   if (!request.has_filter()) return;
   v1::TagFilter& filter = *request.mutable_filter();
   for (auto* tags : {filter.mutable_all_of(), filter.mutable_any_of(), filter.mutable_none_of()}) {
-    for (std::string& tag : *tags) tag = NormalizeText(tag);
+    NormalizeTags(*tags);
   }
+  for (v1::TagGroup& group : *filter.mutable_any_of_groups()) NormalizeTags(*group.mutable_tags());
 }
 
 absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch) {

@@ -15,15 +15,20 @@ inline constexpr size_t kMaxSpaceNameBytes = 1024;
 inline constexpr int kMaxExcludedIdCount = 100'000;
 inline constexpr int kMaxFilterTagCount = 1024;
 inline constexpr size_t kMaxTagBytes = 1024;
+inline constexpr int kMaxRangeCount = 16;
+inline constexpr int kMaxReturnedAttributeCount = 16;
 inline constexpr int kMaxBatchRequestCount = 10'000;
 // The sum of k over a batch; it keeps the response below the gRPC message limit.
 inline constexpr int64_t kMaxBatchHitCount = 4'000'000;
+// Of the responses of a batch that have string ids or attributes.
+inline constexpr size_t kMaxBatchResponseBytes = 60 << 20;
 
 // These checks need no routing table. They fail with INVALID_ARGUMENT.
 absl::Status ValidateRequest(const v1::SearchRequest& request);
 absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch);
 
 // Applies NormalizeText to the tags of a valid request, as the builder does to those of the items.
+// Also sets `item_id` if `string_item_id` is set, so that has_item_id() marks every item search.
 void NormalizeRequest(v1::SearchRequest& request);
 
 struct VersionChoice {

@@ -80,6 +80,8 @@ void DescribeVersion(const internal::VersionEntry& entry, v1::VersionInfo& info)
   info.set_version(entry.name());
   info.set_space(entry.space());
   info.set_dimension(entry.dimension());
+  if (entry.columns().id_type() != v1::ID_TYPE_UNSIGNED)
+    info.set_id_type(entry.columns().id_type());
 }
 
 }  // namespace

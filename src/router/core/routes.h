@@ -76,6 +76,8 @@ struct Routes {
   std::optional<VersionRoutes> next_upsert;
   // Null if no id is blocked.
   std::shared_ptr<const BlockedIds> blocked_ids;
+  // Null if no string id is blocked.
+  std::shared_ptr<const absl::flat_hash_set<std::string>> blocked_string_ids;
 };
 
 using RoutesPointer = std::shared_ptr<const Routes>;

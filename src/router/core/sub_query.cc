@@ -69,13 +69,17 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   message.set_timeout_microseconds(
       std::max<int64_t>(1, (task.deadline - now) / std::chrono::microseconds(1)));
   if (query.is_lookup) {
-    message.set_lookup_id(task.request->item_id());
+    message.set_lookup_id(query.item_id);
+    if (!query.item_string_id.empty())
+      message.set_lookup_string_id(std::string(query.item_string_id));
     return;
   }
   AppendValues(*message.mutable_vector(), task.vector);
   if (!query.plan.bytes.empty()) message.set_plan(query.plan.bytes);
   if (attempt.minimum_score != kNoMinimumScore) message.set_minimum_score(attempt.minimum_score);
-  if (task.request->has_filter()) *message.mutable_filter() = task.request->filter();
+  if (query.has_filter) *message.mutable_filter() = task.request->filter();
+  if (query.selector != nullptr)
+    *message.mutable_attribute_query() = query.selector->GetAttributeQuery();
   AppendValues(*message.mutable_exclude_ids(), query.exclude_ids);
 }
 
@@ -89,6 +93,11 @@ bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubRep
     return reply.item_vector().empty() ||
            static_cast<uint32_t>(reply.item_vector_size()) == version.dimension();
   }
+  if (query.selector != nullptr &&
+      (!query.selector->HasValidRecords(reply) ||
+       reply.applied_tag_groups() == query.task.request->filter().any_of_groups().empty())) {
+    return false;
+  }
   return reply.ids_size() == reply.scores_size() &&
          static_cast<uint32_t>(reply.ids_size()) <= query.attempts[index].limit && IsOrdered(reply);
 }
@@ -98,6 +107,8 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
   query.hits.resize(offset + reply.ids_size());
   std::ranges::transform(reply.ids(), reply.scores(), query.hits.begin() + offset,
                          [](uint64_t id, float score) { return index::Hit{id, score}; });
+  if (query.selector != nullptr)
+    query.selector->StoreRecords(reply, std::span(query.hits).subspan(offset));
 
   const size_t excluded_count = query.exclude_ids.size();
   const Routes& routes = *query.task.routes;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "builder/input/id_file.h"
 #include "builder/input/tag_file.h"
 #include "builder/input/vector_file.h"
 #include "common/file.h"
@@ -10,6 +11,11 @@
 
 namespace lockstep::bench {
 namespace {
+
+absl::StatusOr<std::vector<uint64_t>> ReadIntegers(const std::filesystem::path& path) {
+  LOCKSTEP_ASSIGN_OR_RETURN(builder::IdList list, builder::ReadIntegerIdFile(path));
+  return std::move(list.ids);
+}
 
 using nlohmann::json;
 using SharedIntegers = std::shared_ptr<const std::vector<uint64_t>>;
@@ -63,7 +69,7 @@ absl::StatusOr<SharedIntegers> ReadColumn(const json& entry, const char* key, ui
                                           const std::filesystem::path& directory) {
   if (!entry.contains(key)) return SharedIntegers();
   LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint64_t> values,
-                            builder::ReadIntegerFile(directory / entry[key].get<std::string>()));
+                            ReadIntegers(directory / entry[key].get<std::string>()));
   if (values.size() != row_count) {
     return absl::InvalidArgumentError(
         fmt::format("{} has {} rows, but the vectors have {}", key, values.size(), row_count));
@@ -149,8 +155,7 @@ absl::StatusOr<CatalogsByVersion> ReadCatalogs(const std::filesystem::path& path
     if (document.contains("blocked_ids")) {
       LOCKSTEP_ASSIGN_OR_RETURN(
           const std::vector<uint64_t> ids,
-          builder::ReadIntegerFile(path.parent_path() /
-                                   document["blocked_ids"].get<std::string>()));
+          ReadIntegers(path.parent_path() / document["blocked_ids"].get<std::string>()));
       for (auto& [name, catalog] : catalogs) catalog.blocked_ids.insert(ids.begin(), ids.end());
     }
   } catch (const json::exception& error) {

@@ -1,0 +1,28 @@
+// The file of one attribute: a numeric .npy array, or UTF-8 text with one value per line. NaN and
+// an empty line are missing values.
+
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "index/columns/columns.h"
+
+namespace lockstep::builder {
+
+struct AttributeFile {
+  std::string name;
+  std::string path;
+  // By default, an array keeps its float type, and its integers are int64 or, if one is too large,
+  // strings. Text is int64 if all lines are plain integers, else float64 if all are plain numbers.
+  std::optional<index::ValueType> type;
+};
+
+// Reads NAME=FILE or NAME:TYPE=FILE.
+absl::StatusOr<AttributeFile> ParseAttributeArgument(std::string_view argument);
+
+absl::StatusOr<index::Attribute> ReadAttributeFile(const AttributeFile& file);
+
+}  // namespace lockstep::builder

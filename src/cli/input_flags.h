@@ -1,0 +1,12 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "builder/input/build_input.h"
+
+namespace lockstep::cli {
+
+// Adds the flags of `build` that name the files of the items. The variables must outlive `command`.
+void AddInputFlags(CLI::App& command, builder::InputFiles& files, std::string& delete_ids_file);
+
+}  // namespace lockstep::cli

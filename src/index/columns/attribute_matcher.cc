@@ -1,0 +1,93 @@
+#include "index/columns/attribute_matcher.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "index/filter/bitmap.h"
+#include "index/kernels/instruction_set.h"
+
+namespace lockstep::index {
+namespace {
+
+// Setting the bit of one listed row costs about as much as comparing the codes of this many rows.
+constexpr size_t kListedRowCost = 16;
+
+}  // namespace
+
+size_t AttributeMatcher::StartFilter(std::span<const AttributeIndex> attributes, size_t row_count,
+                                     const TagFilter* filter) {
+  ranges_.clear();
+  excluded_attribute_ = nullptr;
+  if (filter == nullptr) return row_count;
+  size_t max_passing_count = row_count;
+  for (const ValueRange& range : filter->ranges) {
+    const AttributeIndex* const attribute = FindAttribute(attributes, range.attribute);
+    if (attribute == nullptr) return 0;
+    const CodeRange codes = attribute->FindCodes(range.min, range.max);
+    const size_t passing_count = attribute->GetRows(codes).size();
+    if (passing_count < row_count) ranges_.push_back({attribute, codes});
+    max_passing_count = std::min(max_passing_count, passing_count);
+  }
+  std::ranges::sort(
+      ranges_, {}, [](const Range& range) { return range.attribute->GetRows(range.codes).size(); });
+  if (filter->excluded_values.empty()) return max_passing_count;
+  const AttributeIndex* const attribute = FindAttribute(attributes, filter->excluded_attribute);
+  if (attribute == nullptr) return max_passing_count;
+  return std::min(max_passing_count,
+                  row_count - ExcludeValues(*attribute, filter->excluded_values));
+}
+
+size_t AttributeMatcher::ExcludeValues(const AttributeIndex& attribute,
+                                       std::span<const std::string> values) {
+  excluded_codes_.assign(GetWordCount(attribute.GetCodeCount()), 0);
+  size_t row_count = 0;
+  for (const std::string& value : values) {
+    const CodeRange codes = attribute.FindCodes(value, value);
+    if (codes.begin == codes.end || HasBit(excluded_codes_, codes.begin)) continue;
+    SetBits({&codes.begin, 1}, excluded_codes_);
+    row_count += attribute.GetRows(codes).size();
+    excluded_attribute_ = &attribute;
+  }
+  return row_count;
+}
+
+void AttributeMatcher::ApplyRange(const Range& range, size_t first_word,
+                                  std::span<uint64_t> masks) {
+  const std::span<const uint32_t> codes = range.attribute->GetCodes();
+  const std::span<const uint32_t> rows = range.attribute->GetRows(range.codes);
+  if (64 * masks.size() == codes.size() && kListedRowCost * rows.size() < codes.size()) {
+    range_bitmap_.assign(masks.size(), 0);
+    SetBits(rows, range_bitmap_);
+    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= range_bitmap_[i];
+    return;
+  }
+  const uint32_t begin = range.codes.begin;
+  const uint32_t code_count = range.codes.end - begin;
+  CallVectorized(GetInstructionSet(), [&] {
+    using Codes = uint32_t __attribute__((ext_vector_type(64)));
+    using Mask = bool __attribute__((ext_vector_type(64)));
+    for (size_t i = 0; i < masks.size(); ++i) {
+      if (masks[i] == 0) continue;
+      Codes block;
+      std::memcpy(&block, &codes[64 * (first_word + i)], sizeof(block));
+      masks[i] &=
+          __builtin_bit_cast(uint64_t, __builtin_convertvector(block - begin < code_count, Mask));
+    }
+  });
+}
+
+void AttributeMatcher::ClearMasks(size_t first_word, std::span<uint64_t> masks) {
+  for (const Range& range : ranges_) ApplyRange(range, first_word, masks);
+  if (excluded_attribute_ == nullptr) return;
+  for (size_t i = 0; i < masks.size(); ++i) {
+    if (masks[i] == 0) continue;
+    const uint32_t* const codes = &excluded_attribute_->GetCodes()[64 * (first_word + i)];
+    uint64_t excluded_rows = 0;
+    for (size_t bit = 0; bit < 64; ++bit) {
+      excluded_rows |= uint64_t{HasBit(excluded_codes_, codes[bit])} << bit;
+    }
+    masks[i] &= ~excluded_rows;
+  }
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,119 @@
+#include <fmt/compile.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "net/json.h"
+#include "net/search_json.h"
+
+namespace lockstep {
+namespace {
+
+void AppendText(std::string_view text, fmt::memory_buffer& output) { output.append(text); }
+
+void AppendString(const std::string& text, fmt::memory_buffer& output) {
+  const auto is_plain = [](char byte) {
+    return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\';
+  };
+  if (!std::ranges::all_of(text, is_plain)) {
+    return AppendText(
+        nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+        output);
+  }
+  output.push_back('"');
+  AppendText(text, output);
+  output.push_back('"');
+}
+
+void AppendStrings(const google::protobuf::RepeatedPtrField<std::string>& texts,
+                   fmt::memory_buffer& output) {
+  for (int index = 0; index < texts.size(); ++index) {
+    if (index > 0) output.push_back(',');
+    AppendString(texts[index], output);
+  }
+}
+
+// Protobuf's JSON mapping has 64-bit integers in quotes.
+template <typename Integer>
+void AppendIntegers(std::span<const Integer> values, fmt::memory_buffer& output) {
+  if (values.empty()) return;
+  fmt::format_to(fmt::appender(output), FMT_COMPILE("\"{}\""), fmt::join(values, "\",\""));
+}
+
+// The values are finite, because the builder refuses others.
+void AppendAttribute(const v1::AttributeValues& values, fmt::memory_buffer& output) {
+  AppendText(R"({"attribute":)", output);
+  AppendString(values.attribute(), output);
+  AppendText(R"(,"strings":[)", output);
+  AppendStrings(values.strings(), output);
+  AppendText(R"(],"integers":[)", output);
+  AppendIntegers(std::span(values.integers().data(), values.integers_size()), output);
+  fmt::format_to(fmt::appender(output),
+                 FMT_COMPILE(R"(],"floats":[{}],"doubles":[{}],"missing_indexes":[{}]}})"),
+                 fmt::join(values.floats(), ","), fmt::join(values.doubles(), ","),
+                 fmt::join(values.missing_indexes(), ","));
+}
+
+// A version with unsigned ids, and a request without attributes, get none of these fields.
+void AppendCatalogFields(const v1::SearchResponse& response, fmt::memory_buffer& output) {
+  if (response.id_type() != v1::ID_TYPE_UNSIGNED) {
+    AppendText(R"(,"id_type":)", output);
+    AppendString(v1::IdType_Name(response.id_type()), output);
+  }
+  if (response.id_type() == v1::ID_TYPE_STRING) {
+    AppendText(R"(,"string_ids":[)", output);
+    AppendStrings(response.string_ids(), output);
+    output.push_back(']');
+  }
+  for (int index = 0; index < response.attributes_size(); ++index) {
+    AppendText(index == 0 ? R"(,"attributes":[)" : ",", output);
+    AppendAttribute(response.attributes(index), output);
+  }
+  if (!response.attributes().empty()) output.push_back(']');
+}
+
+void AppendResponse(const v1::SearchResponse& response, fmt::memory_buffer& output) {
+  // JSON has no number for these.
+  if (!std::ranges::all_of(response.scores(), [](float score) { return std::isfinite(score); })) {
+    return AppendText(FormatJson(response), output);
+  }
+  AppendText(R"({"ids":[)", output);
+  const std::span ids(response.ids().data(), response.ids_size());
+  if (response.id_type() == v1::ID_TYPE_SIGNED) {
+    AppendIntegers(std::span(reinterpret_cast<const int64_t*>(ids.data()), ids.size()), output);
+  } else {
+    AppendIntegers(ids, output);
+  }
+  const fmt::appender appender(output);
+  fmt::format_to(appender, FMT_COMPILE(R"(],"scores":[{}],"epoch":"{}","version":)"),
+                 fmt::join(response.scores(), ","), response.epoch());
+  AppendString(response.version(), output);
+  fmt::format_to(appender, R"(,"version_epoch":"{}","space":)", response.version_epoch());
+  AppendString(response.space(), output);
+  fmt::format_to(appender, R"(,"missing_shards":[{}])", fmt::join(response.missing_shards(), ","));
+  AppendCatalogFields(response, output);
+  output.push_back('}');
+}
+
+}  // namespace
+
+std::string FormatSearchJson(const v1::SearchResponse& response) {
+  fmt::memory_buffer text;
+  AppendResponse(response, text);
+  return fmt::to_string(text);
+}
+
+std::string FormatSearchJson(const v1::BatchSearchResponse& batch) {
+  fmt::memory_buffer text;
+  text.append(std::string_view(R"({"responses":[)"));
+  for (int index = 0; index < batch.responses_size(); ++index) {
+    if (index > 0) text.push_back(',');
+    AppendResponse(batch.responses(index), text);
+  }
+  text.append(std::string_view("]}"));
+  return fmt::to_string(text);
+}
+
+}  // namespace lockstep

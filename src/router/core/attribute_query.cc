@@ -1,0 +1,88 @@
+#include "router/core/attribute_query.h"
+
+#include <cmath>
+#include <limits>
+
+#include "common/text.h"
+#include "manifest/column_schema.h"
+
+namespace lockstep::router {
+namespace {
+
+using index::ValueType;
+
+// On x86-64 this holds every double and every int64 exactly.
+using Bound = long double;
+static_assert(std::numeric_limits<Bound>::digits >= 64);
+
+void EncodeBounds(Bound min, Bound max, ValueType type, internal::AttributeQuery::Range& range) {
+  if (type != ValueType::kInt64) {
+    range.set_min(index::EncodeFloat(static_cast<double>(min), type));
+    range.set_max(index::EncodeFloat(static_cast<double>(max), type));
+    return;
+  }
+  min = std::max<Bound>(std::ceil(min), std::numeric_limits<int64_t>::min());
+  max = std::min<Bound>(std::floor(max), std::numeric_limits<int64_t>::max());
+  // The bounds of an empty range may be outside int64.
+  range.set_min(index::EncodeInteger(min <= max ? static_cast<int64_t>(min) : 1));
+  range.set_max(index::EncodeInteger(min <= max ? static_cast<int64_t>(max) : 0));
+}
+
+absl::Status AddRange(const v1::AttributeRange& range, const internal::ColumnSchema& schema,
+                      internal::AttributeQuery& query) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const ValueType type,
+                            manifest::GetAttributeType(schema, range.attribute()));
+  if (type == ValueType::kString) {
+    return absl::InvalidArgumentError(
+        fmt::format("attribute {} holds strings, not numbers", QuoteText(range.attribute())));
+  }
+  Bound min = -std::numeric_limits<Bound>::infinity();
+  Bound max = std::numeric_limits<Bound>::infinity();
+  if (range.has_min()) min = range.min();
+  if (range.has_max()) max = range.max();
+  if (range.has_integer_min()) min = range.integer_min();
+  if (range.has_integer_max()) max = range.integer_max();
+  if (std::isnan(min) || std::isnan(max)) return absl::InvalidArgumentError("a bound is NaN");
+  internal::AttributeQuery::Range& encoded = *query.add_ranges();
+  encoded.set_attribute(range.attribute());
+  EncodeBounds(min, max, type, encoded);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<internal::AttributeQuery> MakeAttributeQuery(const v1::SearchRequest& request,
+                                                            const internal::ColumnSchema& schema) {
+  internal::AttributeQuery query;
+  for (const v1::AttributeRange& range : request.filter().ranges()) {
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(AddRange(range, schema, query), "filter.ranges"));
+  }
+  const auto add_attribute = [&](const std::string& name, std::string_view field) {
+    query.add_returned_attributes(name);
+    return AddContext(manifest::GetAttributeType(schema, name).status(), field);
+  };
+  if (request.has_group_limit()) {
+    LOCKSTEP_RETURN_IF_ERROR(add_attribute(request.group_limit().attribute(), "group_limit"));
+  }
+  for (const std::string& name : request.return_attributes()) {
+    LOCKSTEP_RETURN_IF_ERROR(add_attribute(name, "return_attributes"));
+  }
+  return query;
+}
+
+void AppendAttributeValue(std::string_view value, ValueType type, uint32_t hit_index,
+                          v1::AttributeValues& values) {
+  const bool is_number = value.size() == index::kNumberBytes;
+  if (value.empty()) values.add_missing_indexes(hit_index);
+  if (type == ValueType::kString) {
+    values.add_strings(value.data(), value.size());
+  } else if (type == ValueType::kInt64) {
+    values.add_integers(is_number ? index::DecodeInteger(value) : 0);
+  } else if (type == ValueType::kFloat64) {
+    values.add_doubles(is_number ? index::DecodeFloat(value) : 0);
+  } else {
+    values.add_floats(is_number ? static_cast<float>(index::DecodeFloat(value)) : 0);
+  }
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,206 @@
+"""String ids, negative ids, attributes and group limits on a running cluster."""
+
+import json
+
+import lockstep
+import numpy as np
+import pytest
+from harness import make_queries
+from harness.binary import BINARY
+from harness.shop import COLLIDING_IDS, make_shop
+from lockstep import GroupLimit, Range, TagFilter
+
+SHOP = make_shop(12_000)
+QUERIES = make_queries(3, dimension=16)
+SPACE = "model-a"
+NOW_NS = 1_700_000_000_000_000_000
+
+
+def connect(cluster):
+    return lockstep.Client(lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(nodes=6)
+    SHOP.build_version(cluster.store, "v1", shard_count=12)
+    cluster.run_command("rollout", "v1")
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with connect(cluster) as client:
+        yield client
+
+
+def post_search(cluster, **fields):
+    body = {"k": 20, "timeout_ms": 30_000, **fields}
+    return cluster.routers[0].request_http("POST", "/v1/search", json=body).json()
+
+
+@pytest.mark.parametrize(
+    "filter",
+    [
+        TagFilter(),
+        TagFilter(ranges=[Range("price", 19.99, 49.99)]),
+        TagFilter(ranges=[Range("price", 19.99, 19.99)]),
+        TagFilter(ranges=[Range("price", 50, 20)]),
+        TagFilter(ranges=[Range("price")], none_of=["color=1"]),
+        TagFilter(ranges=[Range("rating", 4.1, 4.3), Range("weight", max=-0.5)]),
+        TagFilter(ranges=[Range("listed_ns", NOW_NS + 101, NOW_NS + 133)]),
+        TagFilter(ranges=[Range("stock", -0.5, 1.5), Range("stock", -1e30, 1e30)]),
+        TagFilter(any_of_groups=[["color=1", "color=2"], ['size 3", EU', "unknown"]]),
+    ],
+)
+@pytest.mark.parametrize("group_limit", [None, GroupLimit("seller", 3), GroupLimit("stock", 2)])
+def test_answer_equals_brute_force(client, filter, group_limit):
+    conditions = {"filter": filter, "group_limit": group_limit}
+    answers = client.search_batch(
+        QUERIES, 100, space=SPACE, return_attributes=list(SHOP.attributes), **conditions
+    )
+    for query, answer in zip(QUERIES, answers, strict=True):
+        rows = SHOP.search_rows(query, 100, **conditions)
+        assert answer.string_ids == [SHOP.ids[row] for row in rows]
+        np.testing.assert_allclose(answer.scores, SHOP.vectors[rows] @ query, atol=1e-4)
+        for name, values in SHOP.attributes.items():
+            actual = answer.attributes[name]
+            assert (actual if isinstance(actual, list) else actual.tolist()) == values[
+                rows
+            ].tolist()
+
+
+def test_group_limit_with_the_largest_k_returns_every_group(client):
+    limit = GroupLimit("seller", 1)
+    answer = client.search(QUERIES[0], 10_000, space=SPACE, group_limit=limit)
+    assert answer.string_ids == SHOP.search_ids(QUERIES[0], 10_000, group_limit=limit)
+
+
+@pytest.mark.parametrize("excluded_count", [1, 30, 11_990])
+def test_string_exclusions(client, excluded_count):
+    excluded_ids = [*SHOP.search_ids(QUERIES[0], excluded_count), "unknown"]
+    answer = client.search(QUERIES[0], 20, space=SPACE, exclude_ids=excluded_ids)
+    assert answer.string_ids == SHOP.search_ids(QUERIES[0], 20, exclude_ids=excluded_ids)
+
+
+@pytest.mark.parametrize("row", range(7))
+def test_each_unusual_id_names_only_its_own_item(client, row):
+    item_id = SHOP.ids[row]
+    first_rows = TagFilter(ranges=[Range("listed_ns", max=NOW_NS + 10)])
+    expected_ids = SHOP.search_ids(SHOP.vectors[row], 20, filter=first_rows, exclude_ids=[item_id])
+    assert client.search_similar(item_id, 20, filter=first_rows).string_ids == expected_ids
+    conditions = {"filter": first_rows, "exclude_ids": [item_id]}
+    assert (
+        client.search(SHOP.vectors[row], 20, space=SPACE, **conditions).string_ids == expected_ids
+    )
+
+
+def test_http_and_command_line_agree_with_brute_force(cluster):
+    excluded_ids = [SHOP.search_ids(SHOP.vectors[3], 2)[1], SHOP.ids[6]]
+    rows = SHOP.search_rows(
+        SHOP.vectors[3],
+        20,
+        TagFilter(
+            ranges=[Range("price", 19.99), Range("listed_ns", max=NOW_NS + 9001)],
+            any_of_groups=[["color=1", "color=2"]],
+        ),
+        [*excluded_ids, "007"],
+        GroupLimit("seller", 3),
+    )
+    answer = post_search(
+        cluster,
+        item_id="007",
+        exclude_ids=excluded_ids,
+        filter={
+            "ranges": [
+                {"attribute": "price", "min": 19.99},
+                {"attribute": "listed_ns", "max": NOW_NS + 9001},
+            ],
+            "any_of_groups": [{"tags": ["color=1", "color=2"]}],
+        },
+        group_limit={"attribute": "seller", "max_count": 3},
+        return_attributes=["price"],
+    )
+    assert answer["string_ids"] == [SHOP.ids[row] for row in rows]
+    assert answer["attributes"][0]["floats"] == [round(row % 100 + 0.99, 2) for row in rows]
+    flags = [
+        "--item-id=007",
+        "--k=20",
+        "--range=price=19.99:",
+        f"--range=listed_ns=:{NOW_NS + 9001}",
+    ]
+    flags += [
+        "--any-of-group=color=1,color=2",
+        "--group-limit=seller=3",
+        "--return-attributes=price",
+    ]
+    flags += [f'--exclude-ids={excluded_ids[0]},"größe 48, ""XL"""']
+    assert json.loads(cluster.run_command("search", *flags, "--json").stdout) == answer
+    first_hit = cluster.run_command("search", *flags).stdout.splitlines()[1].split()
+    assert first_hit[1::2] == [SHOP.ids[rows[0]], f"price={rows[0] % 100}.99"]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_message"),
+    [
+        ({"filter": {"ranges": [{"attribute": "cost", "min": 1}]}}, 'no attribute "cost"'),
+        ({"filter": {"ranges": [{"attribute": "seller", "min": 1}]}}, "holds strings"),
+        ({"filter": {"ranges": [{"attribute": "price", "min": "NaN"}]}}, "a bound is NaN"),
+        ({"group_limit": {"attribute": "seller"}}, "max_count is 0"),
+        ({"group_limit": {"attribute": "shop", "max_count": 1}}, "price (float32)"),
+        ({"return_attributes": ["price"] * 17}, "the limit is 16"),
+    ],
+)
+def test_bad_request_names_the_cause(cluster, fields, expected_message):
+    error = post_search(cluster, item_id=7, **fields)
+    assert error["code"] == "INVALID_ARGUMENT" and expected_message in error["message"]
+
+
+def test_absent_id_with_the_hash_of_a_present_one_names_nothing(store, start_cluster):
+    absent_id, present_id = COLLIDING_IDS
+    SHOP.build_version(store, "v1", rows=np.arange(1, 50), shard_count=3)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    with connect(cluster) as client:
+        with pytest.raises(lockstep.NotFoundError, match=absent_id):
+            client.search_similar(absent_id, 5)
+        answer = client.search(QUERIES[0], 50, space=SPACE, exclude_ids=[absent_id])
+        assert present_id in answer.string_ids
+
+
+def test_negative_ids(store, start_cluster):
+    ids = np.array([-(2**63), -5, -1, 0, 5, 2**63 - 1])
+    vectors = np.arange(1, 7, dtype=np.float32)[::-1, np.newaxis]
+    lockstep.build_version(store.uri, "v1", SPACE, vectors, ids=ids, shard_count=2, binary=BINARY)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    expected_ids = [-(2**63), 0, 2**63 - 1]
+    with connect(cluster) as client:
+        assert client.search([1.0], 6, space=SPACE).ids.tolist() == ids.tolist()
+        assert client.search_similar(-1, 6, exclude_ids=[-5, 5]).ids.tolist() == expected_ids
+    answer = post_search(cluster, item_id=-1, exclude_ids=["-5", 5])
+    assert list(map(int, answer["ids"])) == expected_ids
+    output = cluster.run_command("search", "--item-id", -1, "--exclude-ids", "-5,5").stdout
+    assert [int(line.split()[1]) for line in output.splitlines()[1:]] == expected_ids
+
+
+def test_refresh_keeps_the_columns_and_the_gate_notices_their_loss(store, start_cluster):
+    SHOP.build_version(store, "v1", shard_count=4)
+    rows = np.flatnonzero(np.isin(lockstep.get_default_shards(SHOP.ids, 4), [0, 1, 2]))
+    SHOP.build_version(store, "v2", rows, base="v1", refresh_shards=[0, 1, 2])
+    inputs = {"ids": SHOP.ids, "tags": SHOP.tags, "binary": BINARY, "shard_count": 4}
+    with pytest.raises(lockstep.BuildError, match="--attribute listed_ns=FILE is required"):
+        options = {"base": "v1", "refresh_shards": range(4)}
+        lockstep.build_version(store.uri, "v3", SPACE, SHOP.vectors, **inputs, **options)
+    lockstep.build_version(store.uri, "no-attributes", SPACE, SHOP.vectors, **inputs)
+    attributes = SHOP.attributes | {"price": ["N/A"] * len(SHOP.ids)}
+    lockstep.build_version(store.uri, "text", SPACE, SHOP.vectors, **inputs, attributes=attributes)
+    cluster = start_cluster()
+    for name in ("v1", "v2"):
+        cluster.run_command("rollout", name)
+    assert "attribute" in cluster.run_command("rollout", "no-attributes", expected_status=1).stderr
+    assert "price (string)" in cluster.run_command("rollout", "text", expected_status=1).stderr
+    limit = GroupLimit("seller", 2)
+    with connect(cluster) as client:
+        answer = client.search(QUERIES[0], 50, space=SPACE, group_limit=limit)
+    assert answer.string_ids == SHOP.search_ids(QUERIES[0], 50, group_limit=limit)

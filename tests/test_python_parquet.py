@@ -1,0 +1,149 @@
+"""Parquet datasets in the forms that Spark, pandas and polars write."""
+
+import datetime
+import decimal
+import json
+import os
+import subprocess
+import sys
+
+import lockstep
+import numpy as np
+import pytest
+from harness.binary import BINARY, REPOSITORY
+
+pa = pytest.importorskip("pyarrow")
+pq = pytest.importorskip("pyarrow.parquet")
+parquet = pytest.importorskip("lockstep.parquet")
+
+VECTORS = np.arange(12, dtype=np.float32).reshape(4, 3)
+OPTIONS = {"shard_count": 2, "binary": BINARY}
+
+
+def write_parts(directory, *parts, **write_options):
+    """Each part has the next 2 rows, and the given columns instead of or beside id and vector."""
+    directory.mkdir(parents=True)
+    (directory / "_SUCCESS").touch()
+    (directory / ".part-0.parquet.crc").write_bytes(b"crc")
+    for index, columns in enumerate(parts):
+        rows = slice(2 * index, 2 * index + 2)
+        table = pa.table({"id": range(4)[rows], "vector": VECTORS[rows].tolist()} | columns)
+        pq.write_table(
+            table, directory / f"part-{index}.parquet", row_group_size=1, **write_options
+        )
+    pq.write_table(pa.table({"id": pa.nulls(0)}), directory / "part-empty.parquet")
+    return directory
+
+
+def check_equal_versions(store, source, parquet_options, **array_inputs):
+    """A name can be published again only with the same content."""
+    array_inputs = {"ids": range(4)} | array_inputs
+    expected = lockstep.build_version(store.uri, "v1", "a", VECTORS, **array_inputs, **OPTIONS)
+    options = parquet_options | OPTIONS
+    assert parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options) == expected
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [
+        pa.FixedShapeTensorArray.from_numpy_ndarray,
+        lambda rows: pa.array(rows.astype(int).tolist(), pa.large_list(pa.int8())),
+        lambda rows: [
+            {"type": 1, "size": 3, "indices": [0], "values": row} for row in rows.tolist()
+        ],
+    ],
+)
+def test_vector_types(store, tmp_path, convert):
+    source = write_parts(tmp_path / "parts", {"vector": convert(VECTORS[:2])}, {})
+    check_equal_versions(store, source, {})
+
+
+@pytest.mark.parametrize(
+    ("first_ids", "second_ids", "expected_ids"),
+    [
+        (pa.array([-1, 2], pa.int32()), [3, -(2**63)], [-1, 2, 3, -(2**63)]),
+        ([1, 2], pa.array([3, 2**64 - 1], pa.uint64()), [1, 2, 3, 2**64 - 1]),
+        (pa.array([1, 2], pa.decimal128(38, 0)), [3, 4], [1, 2, 3, 4]),
+        (pa.array(["a", "é"], pa.large_string()), pa.array(["c", "d"]).dictionary_encode(), "aécd"),
+        ([1, 2], ["c", "d"], "12cd"),
+    ],
+)
+def test_id_types(store, tmp_path, first_ids, second_ids, expected_ids):
+    source = write_parts(tmp_path / "parts", {"id": first_ids}, {"id": second_ids})
+    check_equal_versions(store, source, {}, ids=list(expected_ids))
+
+
+def test_tag_columns_and_partition_directories(store, tmp_path):
+    write_parts(
+        tmp_path / "parts" / "region=a%2Fb",
+        {"tags": [[], None], "brand": ["", None], "sale": [True, None]},
+        {"tags": [["a,b", None, ""], ['"c"']], "brand": ["x", "y"], "sale": [False, True]},
+    )
+    options = {"tag_column": ["tags", "brand"], "prefixed_tag_columns": ["sale", "region"]}
+    tags = [["sale=true"], [], ["a,b", "x", "sale=false"], ['"c"', "y", "sale=true"]]
+    tags = [[*row, "region=a/b"] for row in tags]
+    check_equal_versions(store, tmp_path / "parts", options, tags=tags)
+
+
+@pytest.mark.parametrize(
+    ("first_values", "second_values", "expected_values"),
+    [
+        (pa.array([19.99, None], "float32"),) * 2 + (np.float32([19.99, np.nan] * 2),),
+        (pa.array([19.99, 1], "float32"), [19.99, np.nan], [19.99, 1, 19.99, None]),
+        ([None, None], [2**62 + 1, None], [None, None, 2**62 + 1, None]),
+        ([decimal.Decimal("19.99"), None], [1, 2], [19.99, None, 1, 2]),
+        ([True, False], [None, True], [1, 0, None, 1]),
+        (["7", "8"], pa.array(["9", None]).dictionary_encode(), ["7", "8", "9", None]),
+        (
+            [datetime.date(1970, 1, 2), None],
+            pa.array([1, 2], pa.timestamp("ms", "Europe/Paris")),
+            [86_400_000_000, None, 1000, 2000],
+        ),
+    ],
+)
+def test_attribute_types(store, tmp_path, first_values, second_values, expected_values):
+    parts = {"value": first_values}, {"value": second_values}
+    source = write_parts(tmp_path / "parts", *parts, use_deprecated_int96_timestamps=True)
+    options = {"attribute_columns": ["value"]}
+    check_equal_versions(store, source, options, attributes={"value": expected_values})
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected_message"),
+    [
+        ({"id": [5, 1]}, r"column 'id': row 1: duplicate id 1, also in row 1 of \S+part-0"),
+        ({"id": pa.array([5, 2**70], pa.decimal128(38, 0))}, "column 'id' has a bad value.* row 1"),
+        ({"id": ["a", "b\nc"]}, "column 'id' has a line break in row 1"),
+        ({"vector": [[1.0] * 3, [np.nan] * 3]}, "column 'vector': row 1: column 0 is NaN"),
+        ({"vector": [[1.0] * 3, [1.0]]}, "column 'vector' .* has 1 values in row 1"),
+        ({"tags": [["a"], ["x" * 300]]}, "column 'tags': row 1: the tag name has 300 bytes"),
+        ({"tags": [{"a": "b"}] * 2}, "column 'tags' has type struct"),
+        ({"price": [1.0, np.inf]}, "column 'price': row 1: inf is not a finite value"),
+    ],
+)
+def test_error_names_the_part_the_column_and_the_row(store, tmp_path, columns, expected_message):
+    valid = {"tags": [["a"], []], "price": [1.0, 2.0]}
+    source = write_parts(tmp_path / "parts", valid, valid | columns)
+    options = {"tag_column": "tags", "attribute_columns": ["price"], **OPTIONS}
+    errors = (ValueError, TypeError, lockstep.BuildError)
+    with pytest.raises(errors, match=f"part-1.parquet: {expected_message}"):
+        parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options)
+    assert list(store.path.glob("versions/*")) == []
+
+
+def test_command_passes_other_flags_to_the_builder(store, tmp_path):
+    source = write_parts(tmp_path / "parts", {"sku": ["a", "b"], "price": [1.5, 2.5]})
+    command = [sys.executable, "-m", "lockstep.parquet", "--binary", BINARY, "--source", source]
+    command += ["--store", store.uri, "--version", "v1", "--space", "a", "--shards", "3"]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "python")}
+    result = subprocess.run([*command, "--id-column=isbn"], env=environment, capture_output=True)
+    assert result.returncode == 1 and b"part-0.parquet: there is no column 'isbn'" in result.stderr
+    subprocess.run(
+        [*command, "--id-column=sku", "--attribute-column=price"], env=environment, check=True
+    )
+    manifest = json.loads((store.path / "versions/v1.json").read_text())
+    assert len(manifest["segments"]) == 3
+    assert manifest["columns"] == {
+        "id_type": "ID_TYPE_STRING",
+        "attributes": [{"name": "price", "type": "float64"}],
+    }
