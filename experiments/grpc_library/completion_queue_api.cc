@@ -133,6 +133,9 @@ class CompletionQueueApi final : public GrpcApi {
   }
 
   uint16_t GetPort() const override { return server_.port; }
+  void ReportNotServing() override {
+    server_.server->GetHealthCheckService()->SetServingStatus(false);
+  }
   void DrainCalls(Duration timeout) override { StopGrpcServer(*server_.server, timeout); }
 
  private:

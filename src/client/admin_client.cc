@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "absl/random/random.h"
+#include "common/backoff.h"
 #include "common/process.h"
 #include "common/units.h"
 #include "net/enum_names.h"
@@ -16,7 +17,8 @@ namespace {
 // Short, because a paused controller accepts a connection and then stays silent.
 constexpr Duration kReadTimeout = std::chrono::seconds(3);
 constexpr Duration kCommandTimeout = std::chrono::seconds(60);
-constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
+constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(25);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kRolloutElectionTimeout = std::chrono::minutes(10);
 constexpr uint32_t kProgressIntervalMs = 250;
 
@@ -90,6 +92,7 @@ absl::StatusOr<Response> AdminClient::CallLeader(Method<Request, Response> metho
                                                  const Request& request, Duration timeout,
                                                  Duration election_timeout) {
   TimePoint deadline = TimePoint::max();
+  Backoff backoff(kFirstRetryDelay, kMaxRetryDelay);
   while (true) {
     // A long timeout is spent only on a controller that has just answered.
     absl::Status status =
@@ -102,7 +105,8 @@ absl::StatusOr<Response> AdminClient::CallLeader(Method<Request, Response> metho
     if (!IsRetryable(status)) return status;
     leader_index_.reset();
     deadline = std::min(deadline, Clock::now() + election_timeout);
-    if (!SleepFor(kRetryInterval, options_.stop_token)) return absl::CancelledError("interrupted");
+    if (!SleepFor(backoff.TakeDelay(), options_.stop_token))
+      return absl::CancelledError("interrupted");
     if (Clock::now() >= deadline) {
       return absl::UnavailableError(fmt::format("no elected controller answered within {} ({})",
                                                 FormatDuration(election_timeout), status));

@@ -10,9 +10,8 @@ import subprocess
 import sys
 import time
 from functools import partial
-from pathlib import Path
 
-from harness import wait_until
+from harness import REPOSITORY, wait_until
 
 from faults.deployment import DISK_SIZE
 from faults.workload import CommandError
@@ -120,7 +119,8 @@ def step_clocks(deployment, servers, random):
 
 def run_disruptive_clients(deployment, servers, random):
     """Sends expensive, malformed and stalled requests to each server from the clients' host."""
-    argv = [*deployment.client_host.command_prefix, "env", "-C", Path(__file__).parents[1]]
+    argv = [*deployment.client_host.command_prefix, "env"]
+    argv += [f"PYTHONPATH={REPOSITORY / 'tests'}:{REPOSITORY / 'python'}"]
     argv += [sys.executable, "-m", "harness.disruptive_clients"]
     clients = [
         subprocess.Popen([*argv, server.grpc_address, server.http_address], stdin=subprocess.PIPE)

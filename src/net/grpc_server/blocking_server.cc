@@ -88,12 +88,12 @@ class ThreadPerCallServer final : public BlockingServer {
     const auto thread = call_threads_.emplace(call_threads_.end());
     *thread = std::jthread(
         [this, method, thread, rpc_call = request.call, message = DetachedMessage(request),
-         deadline = request.deadline,
+         deadline = request.deadline, peer_address = request.call.GetPeerAddress(),
          is_closed = request.call.WatchCancellation()](const std::stop_token& stop_token) mutable {
           SetThreadName("grpc-call");
           absl::StatusOr<std::string> response =
               RunHandler(*method, options_.handlers.at(method->name()),
-                         {is_closed, deadline, stop_token}, message);
+                         {peer_address, is_closed, deadline, stop_token}, message);
           post_to_loop_([this, thread, rpc_call, response = std::move(response)]() mutable {
             rpc_call.SendEncodedResponse(std::move(response));
             call_threads_.erase(thread);

@@ -26,6 +26,7 @@ struct BlockingCall {
     return *is_closed || Clock::now() >= deadline || stop_token.stop_requested();
   }
 
+  std::string peer_address;
   std::shared_ptr<const std::atomic<bool>> is_closed;
   TimePoint deadline;
   std::stop_token stop_token;

@@ -53,6 +53,11 @@ bool Call::IsOpen() const {
   return session != nullptr && session->FindStream(stream_id_) != nullptr;
 }
 
+std::string Call::GetPeerAddress() const {
+  const auto session = session_.lock();
+  return session != nullptr ? session->host_.GetPeerAddress() : "";
+}
+
 std::shared_ptr<const std::atomic<bool>> Call::WatchCancellation() const {
   const auto session = session_.lock();
   Session::Stream* stream = session != nullptr ? session->FindStream(stream_id_) : nullptr;

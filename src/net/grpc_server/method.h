@@ -37,6 +37,7 @@ class Call {
   // The same for the output of AppendMessage. It yields to the connection's other responses.
   void SendEncodedResponse(absl::StatusOr<std::string> response) const;
   bool IsOpen() const;
+  std::string GetPeerAddress() const;
   // Returns a flag that becomes true when the call ends for any reason. Any thread may read it.
   std::shared_ptr<const std::atomic<bool>> WatchCancellation() const;
   // Counts `size_bytes` against the memory budget until the call ends.

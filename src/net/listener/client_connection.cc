@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
+#include "net/address.h"
 #include "net/listener/refusals.h"
 
 namespace lockstep {
@@ -198,6 +199,12 @@ void ClientConnection::CheckProgress() {
 
 void ClientConnection::SetWakeTime(TimePoint time) {
   SetTimer(session_timer_, time - Clock::now(), &ClientConnection::WakeSession);
+}
+
+std::string ClientConnection::GetPeerAddress() const {
+  error_code error;
+  const asio::ip::tcp::endpoint endpoint = socket_.remote_endpoint(error);
+  return error ? "" : FormatAddress({endpoint.address().to_string(), endpoint.port()});
 }
 
 void ClientConnection::SetTimer(Timer& timer, Duration delay, Action action) {

@@ -43,6 +43,7 @@ class ClientConnection final : public std::enable_shared_from_this<ClientConnect
 
   void ScheduleWrite() override;
   void SetWakeTime(TimePoint time) override;
+  std::string GetPeerAddress() const override;
 
   void StartReading();
   void ReceiveInput(size_t byte_count);

@@ -16,13 +16,15 @@ namespace lockstep {
 // The time between two calls of ProtocolSession::CheckProgress.
 inline constexpr Duration kProgressInterval = std::chrono::seconds(15);
 
-// What a session asks of its connection. Neither method calls the session before it returns.
+// What a session asks of its connection. No method calls the session before it returns.
 class SessionHost {
  public:
   // TakeOutput may have more bytes, or the session may be finished.
   virtual void ScheduleWrite() = 0;
   // Calls HandleTimer at `time`, in place of an earlier request.
   virtual void SetWakeTime(TimePoint time) = 0;
+  // The client's host:port, for logs; empty if it has disconnected.
+  virtual std::string GetPeerAddress() const = 0;
 
  protected:
   ~SessionHost() = default;

@@ -9,6 +9,7 @@ class FakeSessionHost final : public SessionHost {
  public:
   void ScheduleWrite() override {}
   void SetWakeTime(TimePoint time) override { wake_time = time; }
+  std::string GetPeerAddress() const override { return {}; }
 
   TimePoint wake_time = TimePoint::max();
 };

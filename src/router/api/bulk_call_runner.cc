@@ -11,6 +11,8 @@ constexpr size_t kMaxSmallJobBytes = 2 << 20;
 // Of a SearchResponse in memory.
 constexpr size_t kResponseBytes = 512;
 constexpr size_t kHitBytes = sizeof(uint64_t) + sizeof(float);
+// The memory of responses with strings, and of their encoding, relative to their encoded size.
+constexpr size_t kStringExpansionFactor = 4;
 
 class RunningJob : public std::enable_shared_from_this<RunningJob> {
  public:
@@ -51,6 +53,11 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     if (status_ = PrepareCall(); !status_.ok()) return FinishJob();
     SearchCall call = std::move(job_.call);
     call.finished_batch = &job_.call.batch;
+    // `on_finish` keeps this object alive, and no other thread uses it until then.
+    call.reserve_response_bytes = [this](size_t encoded_bytes) {
+      size_bytes_ = std::max(size_bytes_, kStringExpansionFactor * encoded_bytes);
+      return CountRefusal(job_.protocol, RefusalReason::kMemoryLimit, memory_.Resize(size_bytes_));
+    };
     call.on_finish = [this, self = shared_from_this()](const absl::Status& status,
                                                        v1::BatchSearchResponse& responses) {
       status_ = status;

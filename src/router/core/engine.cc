@@ -235,6 +235,10 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
                             kMaxBatchResponseBytes)),
                         now);
     }
+    if (pinned.response_bytes > 0 && pinned.call.reserve_response_bytes) {
+      const absl::Status status = pinned.call.reserve_response_bytes(pinned.response_bytes);
+      if (!status.ok()) return FinishCall(pinned, status, now);
+    }
     if (pinned.finished_count < pinned.call.batch.requests_size()) return;
     return FinishCall(pinned, outcome.status, now);
   }

@@ -25,6 +25,9 @@ struct SearchCall {
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // If set, receives `batch` before on_finish, so that another thread can free a large one.
   v1::BatchSearchRequest* finished_batch = nullptr;
+  // If set, called with the encoded size of a batch's responses as string ids or attributes add to
+  // it. An error fails the call.
+  std::function<absl::Status(size_t)> reserve_response_bytes;
   // The W3C trace context header; empty if the client sent none.
   std::string traceparent;
   // Called exactly once, on the engine's thread, and must not call the engine. With an OK status,

@@ -1,0 +1,67 @@
+# Isolating clients from each other
+
+## Problem
+
+In 0.1.0, one client could stop a router or delay everyone else.
+
+| Input | Effect |
+|---|---|
+| A 60 kB gzip health check without a token: 60 MiB of empty unknown fields | 1.6 GiB, searches stalled |
+| `{"vectors":[[[[...` within the body limit | The router aborted under a 4 GiB cap |
+| Stalled uploads, unread responses | No bound across connections |
+| One valid batch in flight on each router | p99 of other clients from 3 ms to 1 s, and their queries shed |
+| A cancelled batch | Ran to its end |
+
+The ordinary query must not pay for the cure: it takes no lock, atomic operation, allocation or clock reading
+for any of what follows.
+
+## Bounding a parse
+
+A size limit is not enough, because two bytes on the wire become 50 (an unknown field) to 200 (an empty request)
+in memory, and a valid batch can have 38 MB.
+
+| Option | Result |
+|---|---|
+| Lower the message limit | Refuses batches that 0.1.0 documents as valid. |
+| Parse into an arena with a limit | Protobuf's arena cannot fail an allocation. |
+| Scan the wire format with the descriptor first | Chosen. It skips packed floats by their length, and follows new fields by itself. Messages under 1 KiB are not scanned. |
+
+The gRPC library's server parses a request before a service can look at its token, and decompresses before it
+checks the size. Interceptors run after the parse. So the controller moved to this project's own server. The peer
+port stays on the library, without compression, because it streams blobs and is behind mutual TLS.
+
+## Sharing memory
+
+| Option | Result |
+|---|---|
+| A limit per connection, as before | Multiplies by the number of connections. |
+| One limit, first come first served | Sixteen stalled uploads refuse every other large response. |
+| Wait for memory instead of refusing | A stalled holder makes the others wait for its timeout. |
+| One limit, and a holder may have twice what it leaves free | Chosen: the dynamic threshold of shared switch buffers. Large holders fail first, with no eviction or queue. |
+
+Sizes are counted in units of 64 KiB, which keeps ordinary connections off the shared counter.
+
+## Scheduling bulk work
+
+Each batch had its own window of 128 queries, counted by admission control like any others, in the same node queue.
+
+- **Router.** One window for all bulk calls, by cost. Bulk latencies stay out of the hedge delay and of admission control.
+- **Node.** A priority queue alone does not help, because a running batch of 128 `exact` queries holds its thread. Batches of
+  1 ms would lose the shared reads that make them cheap. A second pool at nice 5 lets the kernel preempt them. Nice 19 was
+  not taken: a saturated host would time batches out. The weakness is a CPU quota, which both pools draw on.
+
+## What went wrong
+
+- The count of ordinary queries in flight was "all minus bulk". A bulk query leaves the first term one step before the
+  second, so the unsigned difference wrapped around, and 1% of ordinary calls were shed beside a batch. The unit tests
+  missed it, because their calls never arrived between a frame and the next turn.
+- The connection's write buffer was at first outside the budget: up to 1 MiB for each of 8,192 connections.
+- Treating an HTTP client's half-close as a disconnect would break clients that shut down their side and wait.
+  It now cancels bulk work only, and the response is still sent.
+
+## Other findings
+
+- HTTP had its own accept loop, timeouts and TLS code in Beast coroutines. It now shares the connection class with gRPC and uses
+  only Beast's parser, which also removed most of its compile time.
+- Asio runs all lookups of an event loop on one thread, so one unanswered DNS name delayed every reconnection. c-ares would
+  avoid threads, but not follow `nsswitch.conf`. Each lookup now has a thread, shared by the callers of one name.
