@@ -4,7 +4,7 @@
 //   round_trip_probe --serve HOST:PORT
 //   round_trip_probe --qps 100 --seconds 60 --start-time UNIX_SECONDS HOST:PORT...
 //
-// The client prints one JSON array per window, of [latency in milliseconds, reply count] pairs.
+// The client prints one JSON object per window: [milliseconds, reply count] pairs by server.
 
 #include <netdb.h>
 #include <netinet/tcp.h>
@@ -88,7 +88,8 @@ void RunClient(const ClientOptions& options) {
     sockets.push_back({.fd = OpenSocket(address, connect), .events = POLLIN});
   }
   std::vector<Connection> connections(sockets.size());
-  std::vector<std::map<double, int>> windows(std::ceil(options.seconds / kWindowSeconds));
+  std::vector<std::map<std::string, std::map<double, int>>> windows(
+      std::ceil(options.seconds / kWindowSeconds));
   std::mt19937_64 random(std::random_device{}());
   std::exponential_distribution<double> gap(options.qps);
   std::vector<char> buffer(kMaxWriteRequestCount * kReplyBytes);
@@ -112,7 +113,7 @@ void RunClient(const ClientOptions& options) {
       LOCKSTEP_CHECK(size > 0);
       for (received_bytes += size; received_bytes >= kReplyBytes; received_bytes -= kReplyBytes) {
         const double milliseconds = 1e3 * (get_time() - scheduled_times.front());
-        ++windows[scheduled_times.front() / kWindowSeconds]
+        ++windows[scheduled_times.front() / kWindowSeconds][options.addresses[index]]
                  [std::ceil(milliseconds * kBucketsPerMillisecond) / kBucketsPerMillisecond];
         scheduled_times.pop_front();
       }

@@ -12,7 +12,6 @@ from typing import Any
 from scenario.config import MAIN_PORT, Host, Settings
 
 BUCKET = "scenario"
-STORE_URI = f"s3://{BUCKET}/store"
 
 
 def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float) -> None:
@@ -46,6 +45,9 @@ class Context:
 
     def join_addresses(self, *roles: str) -> str:
         return ",".join(self.list_addresses(*roles))
+
+    def get_store_uri(self) -> str:
+        return f"s3://{BUCKET}/{self.settings['catalog']['store_prefix']}"
 
     def get_store_url(self) -> str:
         """Spreads the hosts over the store's servers."""

@@ -4,7 +4,7 @@ import itertools
 import json
 import subprocess
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from scenario.config import PROBE_PORT, ROUTER_ROLES
@@ -47,14 +47,19 @@ def find_quantile(counts: Counter[float], fraction: float) -> float:
     return next((latency for latency, total in pairs if total >= rank), 0)
 
 
+def merge_results(directory: Path, name: str, group_by: str) -> dict[str, dict[str, float]]:
+    """Returns the quantiles of each "window", "server" or "client"."""
+    groups: defaultdict[str, Counter[float]] = defaultdict(Counter)
+    for path in sorted(directory.rglob(f"host-*-{name}.jsonl")):
+        for index, line in enumerate(path.read_text().splitlines()):
+            for server, counts in json.loads(line).items():
+                keys = {"window": str(index), "server": server, "client": path.stem}
+                groups[keys[group_by]].update(dict(counts))
+    return {
+        key: {"p50_ms": find_quantile(counts, 0.5), "p99_ms": find_quantile(counts, 0.99)}
+        for key, counts in groups.items()
+    }
+
+
 def merge_windows(directory: Path, name: str) -> list[dict[str, float]]:
-    """Returns the quantiles of each window over all hosts."""
-    files = [path.read_text().splitlines() for path in directory.rglob(f"host-*-{name}.jsonl")]
-    windows = [
-        sum((Counter(dict(json.loads(line))) for line in lines), Counter[float]())
-        for lines in zip(*files, strict=True)
-    ]
-    return [
-        {"p50_ms": find_quantile(counts, 0.5), "p99_ms": find_quantile(counts, 0.99)}
-        for counts in windows
-    ]
+    return list(merge_results(directory, name, "window").values())

@@ -81,6 +81,7 @@ def create_report(settings: Settings, lockstep_binary: Path, directory: Path) ->
         "status": [sample for record in records for sample in record["status"]],
         "probe": probe.merge_windows(directory, "probe"),
         "control": probe.merge_windows(directory, "control"),
+        "control_by_server": probe.merge_results(directory, "control", "server"),
         "load": merge_load_results(settings, lockstep_binary, directory),
     }
     return report | {"criteria": judge_criteria(settings, report)}

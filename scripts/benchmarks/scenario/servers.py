@@ -19,7 +19,7 @@ from scenario.config import (
     PROVISIONED_ROLES,
     ROUTER_ROLES,
 )
-from scenario.context import STORE_URI, Context, wait_until
+from scenario.context import Context, wait_until
 
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -115,7 +115,8 @@ def make_etcd_command(context: Context) -> list[str]:
 
 def get_memory_limit_bytes(context: Context) -> int:
     """Scales the mean bytes per node, which is at most the fullest node's."""
-    reply = context.request_store("GET", f"/store/versions/{INITIAL.name}.json")
+    prefix = context.settings["catalog"]["store_prefix"]
+    reply = context.request_store("GET", f"/{prefix}/versions/{INITIAL.name}.json")
     if reply.returncode != 0:
         raise RuntimeError(f"cannot read version {INITIAL.name}: {reply.stderr}")
     segments = json.loads(reply.stdout)["segments"]
@@ -132,7 +133,7 @@ def make_lockstep_command(context: Context, role: str) -> list[str]:
         role,
         f"--name={role}-{rank}",
         f"--data-directory={context.data_directory / role}",
-        f"--store={STORE_URI}",
+        f"--store={context.get_store_uri()}",
         f"--etcd-endpoints={context.join_addresses('etcd')}",
         f"--listen-host={socket.gethostbyname(host.name)}",
         f"--advertise-host={socket.gethostbyname(host.name)}",

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from scenario.config import INITIAL, NEW_SPACE, REFRESH, Version
-from scenario.context import STORE_URI, Context
+from scenario.context import Context
 
 WHOLE_VERSIONS = (INITIAL, NEW_SPACE)
 
@@ -19,6 +19,8 @@ def generate_files(context: Context, version: Version, directory: Path, *flags: 
         f"--shards={context.settings['catalog']['shards']}",
         f"--space-seed={version.space_seed}",
         f"--change-seed={version.change_seed}",
+        f"--distribution={context.settings['catalog']['distribution']}",
+        *["--tags"] * context.settings["catalog"]["tags"],
         *flags,
     )
 
@@ -31,9 +33,12 @@ def generate_input(context: Context, version: Version, *flags: str) -> Iterator[
 
 
 def run_build(context: Context, version: Version, directory: Path | None, *flags: str) -> None:
-    command = ["build", f"--store={STORE_URI}", f"--version={version.name}", *flags]
+    command = ["build", f"--store={context.get_store_uri()}", f"--version={version.name}", *flags]
     if directory is not None:
         command += [f"--vectors={directory / 'vectors.npy'}", f"--ids={directory / 'ids.npy'}"]
+        catalog = context.settings["catalog"]
+        command += [f"--vector-type={catalog['vector_type']}"]
+        command += [f"--tags={directory / 'tags.txt'}"] * catalog["tags"]
     print(context.run_lockstep(*command), end="")
 
 
@@ -100,7 +105,10 @@ def write_bench_inputs(context: Context) -> list[str]:
             "space": version.space,
             "shards": catalog["shards"],
             "index": catalog["index"],
+            "vector_type": catalog["vector_type"],
             "generator": {
+                "distribution": catalog["distribution"],
+                "tags": catalog["tags"],
                 "items": catalog["items"],
                 "space_seed": version.space_seed,
                 "change_seed": version.change_seed,

@@ -93,6 +93,7 @@ void NodeMonitor::RecordLatency(NodeIndex node, Duration latency, TimePoint now)
   nodes_[node].latency_seconds = estimate + (sample - estimate) * kNodeSmoothing;
   nodes_[node].latency_time = now;
   mean_latency_seconds_ += (sample - mean_latency_seconds_) * kMeanSmoothing;
+  if (!nodes_[node].is_local) remote_seconds_ += (sample - remote_seconds_) * kMeanSmoothing;
 }
 
 void NodeMonitor::StartProbation(NodeIndex node, TimePoint now) {
@@ -107,7 +108,7 @@ float NodeMonitor::EstimateLatency(NodeIndex node, TimePoint now) const {
   const float weight =
       state.latency_seconds == 0 ? 0 : kEstimateHalfLifeSeconds / (kEstimateHalfLifeSeconds + age);
   return std::max(kMinLatencySeconds,
-                  mean_latency_seconds_ + (state.latency_seconds - mean_latency_seconds_) * weight);
+                  remote_seconds_ + (state.latency_seconds - remote_seconds_) * weight);
 }
 
 void NodeMonitor::PingNode(NodeIndex node, TimePoint now) {

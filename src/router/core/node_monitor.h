@@ -57,8 +57,8 @@ class NodeMonitor {
   // Reduces the node's share of new sub-queries, which then recovers over kSlowStartDuration.
   void StartProbation(NodeIndex node, TimePoint now);
 
-  // Without new samples the estimate returns to the mean of all nodes, so that a node that was
-  // slow is tried again.
+  // Without new samples the estimate returns to the mean of the remote nodes, so that a node that
+  // was slow is tried again.
   float EstimateLatency(NodeIndex node, TimePoint now) const;
 
   // In seconds, over the last few dozen sub-queries of all nodes.
@@ -97,6 +97,8 @@ class NodeMonitor {
   std::vector<NodeState> nodes_;
   std::vector<NodeIndex> pings_;
   float mean_latency_seconds_ = 0.001F;
+  // The same without the local node.
+  float remote_seconds_ = 0.001F;
   NodeIndex newest_node_ = 0;
   NodeIndex last_pinged_node_ = 0;
   TimePoint check_time_ = TimePoint::max();

@@ -8,6 +8,8 @@ namespace {
 
 // Keeps one outstanding sub-query from doubling the price of a nearly idle node.
 constexpr uint32_t kWorkOffset = 64;
+// A local search saves both servers a frame, so it is chosen unless it is more than twice as slow.
+constexpr float kLocalPriceFactor = 0.5F;
 // Spreads the load over nodes whose prices are nearly equal.
 constexpr float kPriceJitter = 0.25F;
 // The additional price at the beginning of a slow start, as a multiple.
@@ -173,7 +175,10 @@ float ReplicaChooser::ComputeLoadPrice(const Request& request, NodeIndex node) {
   float price = 1 + kPriceJitter * 0x1p-31F * static_cast<float>(random_());
   if (policy_ == ReplicaPolicy::kRandom) return price;
   const NodeState& state = monitor_.GetState(node);
-  price *= static_cast<float>(state.outstanding_work + kWorkOffset);
+  // Each peer has work of its own clients that this thread does not see, so counting the local
+  // node's work would send queries away from equally busy servers.
+  price *= state.is_local ? kLocalPriceFactor * kWorkOffset
+                          : static_cast<float>(state.outstanding_work + kWorkOffset);
   const TimePoint end = std::max(state.slow_start_end, request.version.nodes[node].slow_start_end);
   if (end > request.now) {
     price *= 1 + kSlowStartPenalty * ToSeconds(end - request.now) / ToSeconds(kSlowStartDuration);
