@@ -7,6 +7,7 @@
 #include <map>
 #include <regex>
 
+#include "absl/synchronization/mutex.h"
 #include "cli/command.h"
 #include "cli/flag_sources.h"
 #include "common/logging.h"
@@ -42,6 +43,8 @@ void ConfigureProcess() {
   // By itself, TBB follows the affinity mask but not a CPU quota.
   static const tbb::global_control parallelism(tbb::global_control::max_allowed_parallelism,
                                                GetAvailableCoreCount());
+  // Debian builds Abseil with this check, which takes a global lock whenever a mutex is locked.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   std::signal(SIGPIPE, SIG_IGN);
   // A router holds one connection per node and thread, which passes the usual soft limit of 1,024.
   rlimit descriptor_limit{};

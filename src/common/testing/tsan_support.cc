@@ -1,0 +1,80 @@
+// Makes ThreadSanitizer work with Debian's Abseil and gRPC, which are built without it. It cannot
+// see the synchronization inside absl::Mutex, so the linker routes this program's calls through
+// the annotated wrappers below. src/common/CMakeLists.txt reads the symbols from this file.
+
+#if __has_feature(thread_sanitizer)
+
+#include <sanitizer/tsan_interface.h>
+
+#include "absl/synchronization/mutex.h"
+
+namespace {
+
+enum class Effect { kLock, kUnlock, kWait };
+
+// Brackets one call. ThreadSanitizer ignores the accesses in between, which include the evaluation
+// of other threads' conditions.
+class MutexAnnotation {
+ public:
+  MutexAnnotation(void* mutex, Effect effect) : mutex_(mutex), effect_(effect) {
+    if (effect != Effect::kLock) __tsan_mutex_pre_unlock(mutex, 0);
+    if (effect == Effect::kWait) __tsan_mutex_post_unlock(mutex, 0);
+    if (effect != Effect::kUnlock) __tsan_mutex_pre_lock(mutex, 0);
+  }
+
+  ~MutexAnnotation() {
+    if (effect_ == Effect::kUnlock) {
+      __tsan_mutex_post_unlock(mutex_, 0);
+    } else {
+      __tsan_mutex_post_lock(mutex_, 0, 0);
+    }
+  }
+
+ private:
+  void* const mutex_;
+  const Effect effect_;
+};
+
+}  // namespace
+
+// `self` is the wrapped method's object, and `mutex` is an expression of the parameters.
+#define LOCKSTEP_WRAP(symbol, Result, parameters, arguments, mutex, effect) \
+  extern "C" Result __real_##symbol parameters;                             \
+  extern "C" Result __wrap_##symbol parameters {                            \
+    const MutexAnnotation annotation(mutex, Effect::effect);                \
+    return __real_##symbol arguments;                                       \
+  }
+
+LOCKSTEP_WRAP(_ZN4absl7debian35Mutex4LockEv, void, (void* self), (self), self, kLock)
+LOCKSTEP_WRAP(_ZN4absl7debian35Mutex6UnlockEv, void, (void* self), (self), self, kUnlock)
+LOCKSTEP_WRAP(_ZN4absl7debian319ReleasableMutexLock7ReleaseEv, void, (void** self), (self), *self,
+              kUnlock)
+LOCKSTEP_WRAP(_ZN4absl7debian35Mutex8LockWhenERKNS0_9ConditionE, void,
+              (void* self, void* condition), (self, condition), self, kLock)
+LOCKSTEP_WRAP(_ZN4absl7debian35Mutex5AwaitERKNS0_9ConditionE, void, (void* self, void* condition),
+              (self, condition), self, kWait)
+LOCKSTEP_WRAP(_ZN4absl7debian35Mutex16AwaitWithTimeoutERKNS0_9ConditionENS0_8DurationE, bool,
+              (void* self, void* condition, absl::Duration timeout), (self, condition, timeout),
+              self, kWait)
+LOCKSTEP_WRAP(_ZN4absl7debian35Mutex17AwaitWithDeadlineERKNS0_9ConditionENS0_4TimeE, bool,
+              (void* self, void* condition, absl::Time deadline), (self, condition, deadline), self,
+              kWait)
+LOCKSTEP_WRAP(_ZN4absl7debian35Mutex19LockWhenWithTimeoutERKNS0_9ConditionENS0_8DurationE, bool,
+              (void* self, void* condition, absl::Duration timeout), (self, condition, timeout),
+              self, kLock)
+LOCKSTEP_WRAP(_ZN4absl7debian37CondVar4WaitEPNS0_5MutexE, void, (void* self, void* mutex),
+              (self, mutex), mutex, kWait)
+LOCKSTEP_WRAP(_ZN4absl7debian37CondVar15WaitWithTimeoutEPNS0_5MutexENS0_8DurationE, bool,
+              (void* self, void* mutex, absl::Duration timeout), (self, mutex, timeout), mutex,
+              kWait)
+
+// These libraries synchronize internally in ways that ThreadSanitizer cannot see either.
+extern "C" const char* __tsan_default_suppressions() {
+  return "called_from_lib:libgrpc.so\n"
+         "called_from_lib:libgrpc++.so\n"
+         "called_from_lib:libgpr.so\n"
+         "called_from_lib:libabsl_graphcycles_internal.so\n"
+         "called_from_lib:libabsl_synchronization.so\n";
+}
+
+#endif
