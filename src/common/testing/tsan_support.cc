@@ -70,11 +70,15 @@ LOCKSTEP_WRAP(_ZN4absl7debian37CondVar15WaitWithTimeoutEPNS0_5MutexENS0_8Duratio
 
 // These libraries synchronize internally in ways that ThreadSanitizer cannot see either.
 extern "C" const char* __tsan_default_suppressions() {
-  return "called_from_lib:libgrpc.so\n"
-         "called_from_lib:libgrpc++.so\n"
+  return "race:libgrpc.so\n"
+         "race:libgpr.so\n"
+         "race:grpc::internal::\n"
+         "called_from_lib:libgrpc.so\n"
          "called_from_lib:libgpr.so\n"
          "called_from_lib:libabsl_graphcycles_internal.so\n"
-         "called_from_lib:libabsl_synchronization.so\n";
+         "called_from_lib:libabsl_status.so\n"
+         "called_from_lib:libabsl_strings.so\n"
+         "called_from_lib:libabsl_time.so\n";
 }
 
 #endif

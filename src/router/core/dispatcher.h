@@ -54,7 +54,7 @@ class Dispatcher {
 
  private:
   HedgeDelay& SelectHedgeDelay(NodeIndex node) {
-    return monitor_.GetState(node).is_local ? local_delay_ : remote_delay_;
+    return node == monitor_.GetLocalNode() ? local_delay_ : remote_delay_;
   }
   const ReplicaChoice& ChooseReplicas(const Query& query, AttemptIndex leaf, TimePoint now);
   // Returns the number of shards sent.

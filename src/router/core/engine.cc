@@ -181,7 +181,7 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
   monitor_.RecordFrame(node, frame, now);
   runner_.SetNewestTableNumber(GetNewestTableNumber());
   runner_.HandleReplies(node, frame, now);
-  if (monitor_.GetState(node).is_local && routes_->table->nodes_size() > 1) {
+  if (node == monitor_.GetLocalNode() && routes_->table->nodes_size() > 1) {
     // The local node shares this router's table, so only a peer can confirm it or announce a newer
     // one. A server that holds every shard would otherwise never hear from a peer.
     if (now - last_frame_time_ > kPeerContactInterval) monitor_.PingSomeNodes(now);

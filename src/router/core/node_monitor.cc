@@ -21,6 +21,7 @@ std::vector<NodeIndex> NodeMonitor::SetRoutes(RoutesPointer routes, TimePoint no
   const RoutesPointer old_routes = std::exchange(routes_, std::move(routes));
   const size_t old_count = nodes_.size();
   nodes_.resize(routes_->nodes.size());
+  local_node_.reset();
   std::vector<NodeIndex> moved_nodes;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     NodeState& state = nodes_[node];
@@ -35,7 +36,7 @@ std::vector<NodeIndex> NodeMonitor::SetRoutes(RoutesPointer routes, TimePoint no
       moved_nodes.push_back(node);
       state = {.outstanding_work = state.outstanding_work};
     }
-    state.is_local = routes_->nodes[node].query_address == local_address_;
+    if (routes_->nodes[node].query_address == local_address_) local_node_ = node;
     if (!IsListed(node)) {
       SetReachability(node, Reachability::kDown, now);
     } else if (is_new || has_moved || may_have_returned) {
@@ -93,7 +94,7 @@ void NodeMonitor::RecordLatency(NodeIndex node, Duration latency, TimePoint now)
   nodes_[node].latency_seconds = estimate + (sample - estimate) * kNodeSmoothing;
   nodes_[node].latency_time = now;
   mean_latency_seconds_ += (sample - mean_latency_seconds_) * kMeanSmoothing;
-  if (!nodes_[node].is_local) remote_seconds_ += (sample - remote_seconds_) * kMeanSmoothing;
+  if (node != local_node_) remote_seconds_ += (sample - remote_seconds_) * kMeanSmoothing;
 }
 
 void NodeMonitor::StartProbation(NodeIndex node, TimePoint now) {
@@ -122,9 +123,8 @@ void NodeMonitor::PingSomeNodes(TimePoint now) {
   constexpr size_t kPingCount = 3;
   for (size_t step = 0; step < nodes_.size() && pings_.size() < kPingCount; ++step) {
     last_pinged_node_ = (last_pinged_node_ + 1) % nodes_.size();
-    const NodeState& state = nodes_[last_pinged_node_];
-    if (state.is_local && routes_->table->nodes_size() > 1) continue;
-    if (state.reachability != Reachability::kDown) {
+    if (last_pinged_node_ == local_node_ && routes_->table->nodes_size() > 1) continue;
+    if (nodes_[last_pinged_node_].reachability != Reachability::kDown) {
       PingNode(last_pinged_node_, now);
     }
   }

@@ -23,8 +23,6 @@ enum class Reachability : uint8_t {
 
 struct NodeState {
   Reachability reachability = Reachability::kUnknown;
-  // The node is in the router's own process.
-  bool is_local = false;
   bool stopping = false;
   // The sum of EstimateWork over the sub-queries in flight.
   uint32_t outstanding_work = 0;
@@ -46,6 +44,8 @@ class NodeMonitor {
 
   // Must precede SetRoutes.
   void SetLocalAddress(std::string query_address) { local_address_ = std::move(query_address); }
+  // The node in the router's own process, while the table lists it.
+  std::optional<NodeIndex> GetLocalNode() const { return local_node_; }
   // Resets the nodes whose address changed, and returns them.
   std::vector<NodeIndex> SetRoutes(RoutesPointer routes, TimePoint now);
 
@@ -94,6 +94,7 @@ class NodeMonitor {
 
   RoutesPointer routes_;
   std::optional<std::string> local_address_;
+  std::optional<NodeIndex> local_node_;
   std::vector<NodeState> nodes_;
   std::vector<NodeIndex> pings_;
   float mean_latency_seconds_ = 0.001F;

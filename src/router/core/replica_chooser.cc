@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kWorkOffset = 64;
 // A local search saves both servers a frame, so it is chosen unless it is more than twice as slow.
 constexpr float kLocalPriceFactor = 0.5F;
+// Favors a node that completes the cover over one that leaves a few shards for a further node.
+constexpr float kCompletionFactor = 0.4F;
 // Spreads the load over nodes whose prices are nearly equal.
 constexpr float kPriceJitter = 0.25F;
 // The additional price at the beginning of a slow start, as a multiple.
@@ -72,16 +74,29 @@ void ReplicaChooser::ResetCover(const Request& request, ReplicaChoice& choice) {
   for (const uint32_t shard : request.shards) is_uncovered_[shard] = 1;
 }
 
+// Beginning with the local node's shards shows which peer can complete the cover.
+size_t ReplicaChooser::ChooseFirstPosition(const Request& request) {
+  if (const std::optional<NodeIndex> local_node = monitor_.GetLocalNode();
+      local_node && *local_node < request.version.nodes.size()) {
+    const auto held =
+        std::ranges::find_first_of(request.shards, request.version.nodes[*local_node].shards);
+    if (held != request.shards.end()) return held - request.shards.begin();
+  }
+  return random_() % std::max<size_t>(1, request.shards.size());
+}
+
 float ReplicaChooser::BuildCover(const Request& request, ReplicaChoice& choice) {
   const std::span<const uint32_t> shards = request.shards;
   ResetCover(request, choice);
   chosen_nodes_.clear();
   size_t held_count = 0;
-  size_t position = random_() % std::max<size_t>(1, shards.size());
+  size_t position = ChooseFirstPosition(request);
   for (size_t step = 0; step < shards.size(); ++step) {
     const uint32_t shard = shards[position];
     if (++position == shards.size()) position = 0;
-    const NodeIndex node = is_uncovered_[shard] != 0 ? ChooseNode(request, shard) : kNoNode;
+    const NodeIndex node = is_uncovered_[shard] != 0
+                               ? ChooseNode(request, shard, shards.size() - choice.shards.size())
+                               : kNoNode;
     if (node == kNoNode) continue;
     chosen_nodes_.push_back(node);
     held_count += request.version.nodes[node].shards.size();
@@ -127,7 +142,7 @@ void ReplicaChooser::SpreadShards(const Request& request) {
   for (const uint32_t shard : request.shards) {
     // New prices for each shard, so that their random part spreads the shards.
     ++request_number_;
-    replicas.emplace_back(ChooseNode(request, shard), shard);
+    replicas.emplace_back(ChooseNode(request, shard, /*uncovered_count=*/0), shard);
   }
   std::ranges::sort(replicas);
   choice_.groups.clear();
@@ -141,7 +156,8 @@ void ReplicaChooser::SpreadShards(const Request& request) {
   }
 }
 
-NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard) {
+NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard,
+                                     size_t uncovered_count) {
   NodeIndex best_node = kNoNode;
   float best_cost = kInfinity;
   for (const NodeIndex node : request.version.replicas[shard]) {
@@ -150,8 +166,9 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard) {
     for (const uint32_t held : request.version.nodes[node].shards) {
       covered_count += is_uncovered_[held];
     }
-    const float cost = GetPrice(request, node) * static_cast<float>(EstimateWork(covered_count)) /
-                       static_cast<float>(std::max(1U, covered_count));
+    float cost = GetPrice(request, node) * static_cast<float>(EstimateWork(covered_count)) /
+                 static_cast<float>(std::max(1U, covered_count));
+    if (covered_count == uncovered_count && !chosen_nodes_.empty()) cost *= kCompletionFactor;
     if (cost < best_cost) {
       best_node = node;
       best_cost = cost;
@@ -177,8 +194,9 @@ float ReplicaChooser::ComputeLoadPrice(const Request& request, NodeIndex node) {
   const NodeState& state = monitor_.GetState(node);
   // Each peer has work of its own clients that this thread does not see, so counting the local
   // node's work would send queries away from equally busy servers.
-  price *= state.is_local ? kLocalPriceFactor * kWorkOffset
-                          : static_cast<float>(state.outstanding_work + kWorkOffset);
+  price *= node == monitor_.GetLocalNode()
+               ? kLocalPriceFactor * kWorkOffset
+               : static_cast<float>(state.outstanding_work + kWorkOffset);
   const TimePoint end = std::max(state.slow_start_end, request.version.nodes[node].slow_start_end);
   if (end > request.now) {
     price *= 1 + kSlowStartPenalty * ToSeconds(end - request.now) / ToSeconds(kSlowStartDuration);

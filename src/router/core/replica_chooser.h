@@ -78,7 +78,9 @@ class ReplicaChooser {
   float GetPrice(const Request& request, NodeIndex node);
   float ComputeLoadPrice(const Request& request, NodeIndex node);
   // Returns the replica of `shard` with the lowest cost per uncovered shard, or kNoNode.
-  NodeIndex ChooseNode(const Request& request, uint32_t shard);
+  NodeIndex ChooseNode(const Request& request, uint32_t shard, size_t uncovered_count);
+  // Returns the index into Request::shards at which a cover begins.
+  size_t ChooseFirstPosition(const Request& request);
   // Adds a group for the node's uncovered shards, if it has any.
   void TakeShards(const Request& request, NodeIndex node, ReplicaChoice& choice);
   void ResetCover(const Request& request, ReplicaChoice& choice);
