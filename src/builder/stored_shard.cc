@@ -1,19 +1,12 @@
 #include "builder/stored_shard.h"
 
-#include <cstring>
-
 namespace lockstep::builder {
 namespace {
 
 absl::StatusOr<PageBuffer> ReadAlignedBlob(store::Store& store,
                                            const internal::BlobReference& blob) {
   LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(blob.size_bytes()));
-  std::byte* output = buffer.GetBytes().data();
-  LOCKSTEP_RETURN_IF_ERROR(store::StreamBlob(store, blob, [&](std::string_view chunk) {
-    std::memcpy(output, chunk.data(), chunk.size());
-    output += chunk.size();
-    return absl::OkStatus();
-  }));
+  LOCKSTEP_RETURN_IF_ERROR(store::ReadBlobInto(store, blob, buffer.GetBytes()));
   return buffer;
 }
 

@@ -3,7 +3,7 @@
 #include <oneapi/tbb/parallel_sort.h>
 
 #include <algorithm>
-#include <cstring>
+#include <iterator>
 #include <numeric>
 
 #include "common/parallel.h"
@@ -21,10 +21,32 @@ absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
     return absl::DataLossError(fmt::format("blob {} has {} ids, expected {}", blob.digest(),
                                            blob.size_bytes() / sizeof(uint64_t), id_count));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
   std::vector<uint64_t> ids(id_count);
-  if (!ids.empty()) std::memcpy(ids.data(), bytes.data(), bytes.size());
+  LOCKSTEP_RETURN_IF_ERROR(
+      store::ReadBlobInto(store, blob, std::as_writable_bytes(std::span(ids))));
   return ids;
+}
+
+// Returns those of the ascending `ids` that are live in the shard.
+absl::StatusOr<std::vector<uint64_t>> SelectLiveIds(store::Store& store,
+                                                    const internal::SegmentReference& segment,
+                                                    std::span<const uint64_t> ids) {
+  const auto intersect = [&](std::span<const uint64_t> stored_ids) {
+    std::vector<uint64_t> common_ids;
+    std::ranges::set_intersection(stored_ids, ids, std::back_inserter(common_ids));
+    return common_ids;
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> base_ids, ReadSegmentIds(store, segment));
+  std::vector<uint64_t> live_ids = intersect(base_ids);
+  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::vector<uint64_t> delta_ids,
+        ReadIds(store, delta.ids(), delta.row_count() + delta.deleted_id_count()));
+    const auto row_count = std::min<uint64_t>(delta.row_count(), delta_ids.size());
+    live_ids = UniteIds(SubtractIds(live_ids, std::span(delta_ids).subspan(row_count)),
+                        intersect(std::span(delta_ids).first(row_count)));
+  }
+  return live_ids;
 }
 
 }  // namespace
@@ -50,44 +72,26 @@ std::vector<uint32_t> SelectSample(std::span<const uint64_t> ids, size_t count) 
 
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
                                                      const internal::SegmentReference& segment) {
-  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint64_t> base_ids,
-                            ReadIds(store, segment.ids(), segment.row_count()));
-  if (!segment.has_changes()) return base_ids;
-  std::vector<uint64_t> written_ids;
-  std::vector<uint64_t> deleted_ids;
-  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const std::vector<uint64_t> ids,
-        ReadIds(store, delta.ids(), delta.row_count() + delta.deleted_id_count()));
-    const auto row_count = std::min<uint64_t>(delta.row_count(), ids.size());
-    const auto deleted = std::span(ids).subspan(row_count);
-    written_ids = UniteIds(SubtractIds(written_ids, deleted), std::span(ids).first(row_count));
-    deleted_ids = UniteIds(deleted_ids, deleted);
-  }
-  std::vector<uint64_t> ids = UniteIds(SubtractIds(base_ids, deleted_ids), written_ids);
-  if (ids.size() == segment.changes().live_row_count()) return ids;
-  return absl::DataLossError(fmt::format("segment {} and its deltas have {} ids, expected {}",
-                                         segment.blob().digest(), ids.size(),
-                                         segment.changes().live_row_count()));
+  return ReadIds(store, segment.ids(), segment.row_count());
 }
 
 absl::StatusOr<std::vector<std::optional<uint16_t>>> FindShards(store::Store& store,
                                                                 const internal::Manifest& manifest,
                                                                 std::span<const uint64_t> ids) {
   const std::vector<IdPosition> sorted = SortIds(ids);
-  std::vector<std::vector<uint32_t>> positions(manifest.segments_size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(positions.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto live_ids, ReadSegmentIds(store, manifest.segments(shard)));
-    auto next = sorted.begin();
-    for (const uint64_t id : live_ids) {
-      while (next != sorted.end() && next->id < id) ++next;
-      if (next != sorted.end() && next->id == id) positions[shard].push_back(next->position);
-    }
+  std::vector<uint64_t> sorted_ids(sorted.size());
+  std::ranges::transform(sorted, sorted_ids.begin(), &IdPosition::id);
+  std::vector<std::vector<uint64_t>> live_ids(manifest.segments_size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(live_ids.size(), [&](size_t shard) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(live_ids[shard],
+                              SelectLiveIds(store, manifest.segments(shard), sorted_ids));
     return absl::OkStatus();
   }));
   std::vector<std::optional<uint16_t>> shards(ids.size());
-  for (size_t shard = 0; shard < positions.size(); ++shard) {
-    for (const uint32_t position : positions[shard]) shards[position] = shard;
+  for (size_t shard = 0; shard < live_ids.size(); ++shard) {
+    for (const uint64_t id : live_ids[shard]) {
+      shards[std::ranges::lower_bound(sorted, id, {}, &IdPosition::id)->position] = shard;
+    }
   }
   return shards;
 }

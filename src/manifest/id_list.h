@@ -26,7 +26,7 @@ std::vector<IdPosition> SortIds(std::span<const uint64_t> ids);
 // lists with many common ids have similar samples, whatever their order.
 std::vector<uint32_t> SelectSample(std::span<const uint64_t> ids, size_t count);
 
-// Returns the live ids of a shard, ascending.
+// Returns the ids of a shard's base segment, ascending.
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
                                                      const internal::SegmentReference& segment);
 

@@ -1,5 +1,7 @@
 #include "store/store.h"
 
+#include <algorithm>
+
 #include "common/digest.h"
 #include "store/directory_store.h"
 #include "store/s3/s3_store.h"
@@ -89,6 +91,16 @@ absl::StatusOr<std::string> ReadBlob(Store& store, const internal::BlobReference
     return absl::OkStatus();
   }));
   return bytes;
+}
+
+absl::Status ReadBlobInto(Store& store, const internal::BlobReference& blob,
+                          std::span<std::byte> output) {
+  LOCKSTEP_CHECK(output.size() == blob.size_bytes());
+  return StreamBlob(store, blob, [&](std::string_view chunk) {
+    std::ranges::copy(std::as_bytes(std::span(chunk)), output.begin());
+    output = output.subspan(chunk.size());
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace lockstep::store

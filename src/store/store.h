@@ -7,6 +7,7 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -102,5 +103,9 @@ absl::Status StreamBlob(Store& store, const internal::BlobReference& blob,
 
 // Fails like StreamBlob.
 absl::StatusOr<std::string> ReadBlob(Store& store, const internal::BlobReference& blob);
+
+// `output` has the size of the blob. Fails like StreamBlob.
+absl::Status ReadBlobInto(Store& store, const internal::BlobReference& blob,
+                          std::span<std::byte> output);
 
 }  // namespace lockstep::store

@@ -1,11 +1,11 @@
 """The versions and queries of a run, all determined by a DatasetOptions."""
 
-import json
 import shutil
 from dataclasses import dataclass, replace
 
 import numpy as np
 from harness import Catalog, Store
+from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
 
 from faults.workload import (
     CORRUPT_VERSION,
@@ -19,6 +19,11 @@ QUERY_COUNT = 1000
 CALIBRATION_QUERY_COUNT = 2000
 ITEMS_PER_CLUSTER = 200
 REFRESHED_SHARDS = [0, 1, 2]
+# The number of each upsert, by that of its base.
+UPSERT_NUMBERS = {1: 3, 3: 4}
+# Two upserts of this fraction of the items exceed the threshold for merging.
+UPSERT_FRACTION = 0.09
+MERGED_SHARD_COUNT = 1
 BLOCKLIST_CANDIDATE_COUNT = 24
 
 
@@ -33,7 +38,10 @@ class DatasetOptions:
 
 
 class Dataset:
-    """Each space s has the version s1 and its refresh s2. Both spaces hold the same ids."""
+    """Each space s has the version s1, its refresh s2, its upsert s3, and s4, an upsert of s3.
+
+    The versions s1 of both spaces hold the same ids.
+    """
 
     def __init__(self, options):
         self.options = options
@@ -58,6 +66,10 @@ class Dataset:
         )
         # Ids that many answers hold unless they are blocked.
         self.blocklist_candidates = sorted(set(ids[best_rows].tolist()))
+        self._changes = {}
+        for space in SPACES:
+            for base, name in UPSERT_NUMBERS.items():
+                self._draw_upsert(f"{space}{name}", self.catalogs[f"{space}{base}"])
 
     def write_files(self, directory):
         """Writes queries-SPACE.npy and store/, and returns the size of the largest segment."""
@@ -66,6 +78,18 @@ class Dataset:
             np.save(directory / f"queries-{space}.npy", self.queries[space])
             base = self._build_version(store, f"{space}1", self.catalogs[f"{space}1"])
             store.build_refresh(f"{space}2", base, self.catalogs[f"{space}2"], REFRESHED_SHARDS)
+            for number in UPSERT_NUMBERS.values():
+                rows, deleted_ids = self._changes[f"{space}{number}"]
+                base = build_upsert(
+                    store,
+                    f"{space}{number}",
+                    base,
+                    rows,
+                    deleted_ids,
+                    shard_assignment=rows.shards,
+                    max_merged_shards=MERGED_SHARD_COUNT,
+                )
+            assert read_manifest(store, base.name)["upsert"]["merged_shards"]
         self._build_bad_versions(store, Store(directory / "other-store"))
         manifests = [read_manifest(store, name) for name in self.catalogs]
         assert {manifest["index_type"] for manifest in manifests} == {self.options.index}
@@ -121,6 +145,14 @@ class Dataset:
         keys = vectors[:, 0] if self.options.index == "exact" else self._random.random(len(vectors))
         return np.argsort(np.argsort(keys)) * self.options.shard_count // len(vectors)
 
+    def _draw_upsert(self, name, base):
+        """Replaces, adds and deletes items, and moves those that it replaces to random shards."""
+        count = int(UPSERT_FRACTION * len(base.ids) / 4)
+        rows, deleted_ids = draw_changes(base, self._random, count, count, count)
+        shards = self._random.integers(base.shard_count, size=len(rows.ids))
+        self._changes[name] = (replace(rows, shards=shards), deleted_ids)
+        self.catalogs[name] = apply_upsert(base, *self._changes[name])
+
     def _refresh_catalog(self, base):
         """Changes the vectors of REFRESHED_SHARDS, moves items among them, and replaces ids."""
         rows = np.flatnonzero(np.isin(base.shards, REFRESHED_SHARDS))
@@ -151,7 +183,3 @@ def damage_catalog(catalog, damage):
 def rotate_rows(rows, rotation):
     # Unlike BLAS, einsum gives the same bits on every machine and thread count.
     return np.einsum("ij,jk->ik", rows, rotation).astype(np.float32)
-
-
-def read_manifest(store, name):
-    return json.loads((store.path / "versions" / f"{name}.json").read_text())

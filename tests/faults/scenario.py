@@ -57,7 +57,8 @@ class Scenario:
             word_count = 3 * text.count("+") + 2
             fault, words = " ".join(text.split()[:word_count]), text.split()[word_count:]
             settings = dict(zip(words[::2], words[1::2], strict=True))
-            phases = [settings["in"]] if "in" in settings else random.sample(PHASES, len(PHASES))
+            choices = ROLLOUT_PHASES if "of" in settings else PHASES
+            phases = [settings["in"]] if "in" in settings else random.sample(choices, len(choices))
             for phase in phases if every_phase else phases[:1]:
                 episodes.append(draw_episode(fault, phase, settings, random))
         return random.sample(episodes, len(episodes))

@@ -5,8 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries
-
-from faults.dataset import read_manifest
+from harness.upserts import read_manifest
 
 SPACES = ["model-a", "model-b"]
 DIMENSION = 128

@@ -20,6 +20,8 @@ PHASES_BY_CHANGE = {
     "none": ["steady"],
     "new_space": ROLLOUT_PHASES,
     "refresh": ROLLOUT_PHASES,
+    "upsert": ROLLOUT_PHASES,
+    "upsert_rollback": ["activating", "retained", "retiring"],
     "rollback": ["activating", "retained", "retiring"],
     "rollback_from_disk": ["staging"],
     "abort": ["staged", "retiring"],
@@ -67,10 +69,44 @@ class Operator:
         yield from self._retire()
 
     def _apply_refresh(self):
-        if self._active_version.endswith("2"):
-            self._run_steps(self._apply_new_space())
-        yield from self._roll_out(f"{self._active_version[0]}2")
+        space = self._activate_base()
+        yield from self._roll_out(f"{space}2")
         yield from self._retire()
+
+    def _apply_upsert(self):
+        yield from self._roll_out_upserts(self._activate_base())
+        yield from self._retire()
+
+    def _apply_upsert_rollback(self):
+        self._run_steps(self._roll_out_upserts(self._activate_base()))
+        yield "activating"
+        self._activate(self._rollback_target, "rollback", "--from", self._active_version)
+        yield from self._retire()
+
+    def _apply_upserts_beside_rollout(self):
+        """Needs more memory than two versions, so it is not drawn; a fault has to name it."""
+        space, held_version = self._activate_base(), self._get_other_space_version()
+        self._run_command("rollout", held_version, "--hold", "--retain=0s")
+        yield from self._roll_out_upserts(space)
+        self._activate(held_version, "activate", held_version)
+        self._run_steps(self._retire())
+        last_upsert = self._rollback_target
+        self._run_steps(self._roll_out_upserts(held_version[0]))
+        self._activate(last_upsert, "rollback", "--past-upserts", "--from", self._active_version)
+        yield from self._retire()
+
+    def _activate_base(self):
+        """Makes the first version of a space the active one, and returns that space."""
+        if not self._active_version.endswith("1"):
+            self._run_steps(self._apply_new_space())
+        return self._active_version[0]
+
+    def _roll_out_upserts(self, space):
+        """The first upsert has only deltas, and the second also merges shards."""
+        is_merging = self._random.random() < 0.5
+        if is_merging:
+            self._activate(f"{space}3", "rollout", f"{space}3")
+        yield from self._roll_out(f"{space}{4 if is_merging else 3}")
 
     def _apply_rollback(self):
         self._run_steps(self._roll_out(self._get_other_space_version()))

@@ -19,7 +19,9 @@ def apply_upsert(catalog, rows, deleted_ids=()):
         catalog,
         vectors=np.concatenate([kept.vectors, rows.vectors]),
         ids=np.concatenate([kept.ids, rows.ids]),
-        shards=None,
+        shards=None
+        if rows.shards is None or kept.shards is None
+        else np.concatenate([kept.shards, rows.shards]),
         tags=None if kept.tags is None else kept.tags + rows.tags,
     )
 
@@ -59,7 +61,7 @@ def draw_changes(catalog, seed, replaced_count, added_count=0, deleted_count=0):
     """Returns the rows and the deleted ids of a random upsert, in the catalog's distribution."""
     random = np.random.default_rng(seed)
     chosen = random.choice(len(catalog.ids), replaced_count + deleted_count, replace=False)
-    added_ids = catalog.ids.max() + np.arange(1, added_count + 1, dtype=catalog.ids.dtype)
+    added_ids = random.integers(2**62, 2**63, added_count, dtype=catalog.ids.dtype)
     rows = catalog.select_rows(random.choice(len(catalog.ids), replaced_count + added_count))
     noise = random.standard_normal(rows.vectors.shape, dtype=np.float32)
     ids = np.concatenate([catalog.ids[chosen[:replaced_count]], added_ids])
