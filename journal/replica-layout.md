@@ -42,3 +42,30 @@ tie-breaking changed between the last two rows as well; the two gains were not s
 
 Repair after 30 s evicts staged replicas to restore the active floor. In the model it raises capacity
 from 0.78 to 0.83, at the price of fetching those staged replicas again.
+
+## Groups
+
+On separate machines the tail follows the number of hosts per query, and the peak hour needed `--mirrored-layout`.
+Even that doubled the fan-out while staging: each half of the catalog is on three hosts, each host keeps a different
+two thirds of it, and a query needs four of six.
+
+With two replicas and equal load, no layout does better than half of the nodes. The question was how to get there
+without moving a replica of the old version.
+
+| Option | Outcome |
+|---|---|
+| Empty whole nodes of the old version | Not built. It keeps two hosts per query while staging, but two of six hosts then hold most of the new version, and do three times their share of searches after the activation. |
+| Groups for the new version only, from a mirrored steady state | Not built. A third of the catalog straddles the halves, so the next rollout could not evict down to the groups. |
+| Two copies in N/2 groups, each on a pair of nodes; the third copy completes each zone | Chosen. A zone still covers the catalog with N/3 nodes, and a rollout evicts exactly the third copy, so the layout reproduces itself. |
+
+In the model, on 6 nodes, a staged query needs 3.0 nodes against 4.0, and 3.0 against 4.0 to 4.6 with a node down.
+It costs two things. The router's greedy cover sometimes mixes zones in the steady state (2.1 nodes against 2.0; 4.3
+against 4.0 on 12). And a group's node takes all the searches of its failed partner: a capacity of 0.51 against 0.77
+until the repair, if searches are the whole cost. So the controller spreads instead once nodes measure over 250 us to
+search a group, which is about ten times the cost of the messages. That threshold is reasoned, not measured.
+
+Preferring the group inside the greedy ranking could not work: the ranking equalizes loads after each shard, which
+overrides any preference. Groups are placed first, and the greedy solver completes the rest or replaces the attempt.
+
+A node that returned empty used to load all its old replicas, a third of which the next wave evicted. The planner now
+solves the next wave as if those loads had finished, and cancels the ones that the solution lacks.

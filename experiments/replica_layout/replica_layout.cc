@@ -1,4 +1,4 @@
-// Compares the spread and the mirrored layout on 12 nodes and 48 shards. The real planner places
+// Compares the layouts on 6 and on 12 nodes, with 48 shards. The real planner places
 // the replicas and the router's real replica choice sends queries to a queueing model of the nodes.
 //
 //   cmake --build --preset release --target replica_layout && build/release/replica_layout
@@ -17,7 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 using controller::TestCluster;
 
-constexpr uint32_t kNodeCount = 12;
 constexpr uint32_t kShardCount = 48;
 // A node is one server. These are the times of a search of 45M items divided among 6 threads.
 constexpr Duration kShardTime = 2us;
@@ -25,8 +24,11 @@ constexpr Duration kSubQueryTime = 3us;
 constexpr Duration kNetworkTime = 1ms;
 constexpr Duration kMaxMeanLatency = 3ms;
 constexpr int kQueryCount = 40'000;
-// Each node serves one sub-query of 12 shards for every third query.
-constexpr double kIdealQps = 3.0s / (12 * kShardTime + kSubQueryTime);
+
+// Each node serves one sub-query of all its shards for every third query.
+double GetIdealQps(const TestCluster& cluster) {
+  return 3.0s / ((3 * kShardCount / cluster.nodes.size() * kShardTime) + kSubQueryTime);
+}
 
 struct Measurement {
   double fan_out = 0;
@@ -40,7 +42,7 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   const TimePoint start_time = TimePoint() + 1min;
   router::NodeMonitor monitor;
   monitor.SetRoutes(routes, TimePoint());
-  for (router::NodeIndex node = 0; node < kNodeCount; ++node) {
+  for (router::NodeIndex node = 0; node < cluster.nodes.size(); ++node) {
     monitor.RecordFrame(node, {}, TimePoint());
     if (routes->nodes[node].suspect) monitor.RecordDisconnect(node, TimePoint());
   }
@@ -50,8 +52,8 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
 
   using Reply = std::tuple<TimePoint, router::NodeIndex, Duration, uint32_t>;
   std::priority_queue<Reply, std::vector<Reply>, std::greater<>> replies;
-  std::vector<TimePoint> idle_times(kNodeCount);
-  std::vector<Duration> busy_times(kNodeCount);
+  std::vector<TimePoint> idle_times(cluster.nodes.size());
+  std::vector<Duration> busy_times(cluster.nodes.size());
   std::mt19937_64 random(1);
   Measurement result;
   TimePoint now = start_time;
@@ -80,13 +82,15 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   return result;
 }
 
-// Returns the highest load within kMaxMeanLatency, as a fraction of kIdealQps.
+// Returns the highest load within kMaxMeanLatency, as a fraction of the ideal one.
 double MeasureCapacity(const TestCluster& cluster) {
   double low = 0;
   double high = 1.05;
   while (high - low > 0.005) {
     const double middle = (low + high) / 2;
-    (SendQueries(cluster, middle * kIdealQps).mean_latency < kMaxMeanLatency ? low : high) = middle;
+    (SendQueries(cluster, middle * GetIdealQps(cluster)).mean_latency < kMaxMeanLatency ? low
+                                                                                        : high) =
+        middle;
   }
   return low;
 }
@@ -94,7 +98,7 @@ double MeasureCapacity(const TestCluster& cluster) {
 // Returns `cluster` without the node whose loss costs the most capacity.
 TestCluster KillWorstNode(const TestCluster& cluster) {
   std::map<double, TestCluster> outcomes;
-  for (uint32_t node = 0; node < kNodeCount; ++node) {
+  for (uint32_t node = 0; node < cluster.nodes.size(); ++node) {
     TestCluster damaged = cluster;
     damaged.GetNode(node).live = false;
     damaged.GetNode(node).warm_digests.clear();
@@ -105,13 +109,13 @@ TestCluster KillWorstNode(const TestCluster& cluster) {
 }
 
 void PrintState(std::string_view layout, std::string_view state, const TestCluster& cluster) {
-  const Measurement half = SendQueries(cluster, kIdealQps / 2);
-  fmt::print("| {} | {} | {:.1f} | {:.2f} | {:.2f} |\n", state, layout, half.fan_out,
-             half.busiest_utilization, MeasureCapacity(cluster));
+  const Measurement half = SendQueries(cluster, GetIdealQps(cluster) / 2);
+  fmt::print("| {} | {} | {} | {:.1f} | {:.2f} | {:.2f} |\n", cluster.nodes.size(), state, layout,
+             half.fan_out, half.busiest_utilization, MeasureCapacity(cluster));
 }
 
-void CompareStates(std::string_view name, controller::Layout layout) {
-  TestCluster cluster(kNodeCount, {.placement = {.layout = layout}});
+void CompareStates(uint32_t node_count, std::string_view name, controller::Layout layout) {
+  TestCluster cluster(node_count, {.placement = {.layout = layout}});
   const auto print_with_failed_node = [&](std::string_view state) {
     PrintState(name, state, cluster);
     TestCluster damaged = KillWorstNode(cluster);
@@ -153,7 +157,12 @@ void CompareStates(std::string_view name, controller::Layout layout) {
 }  // namespace lockstep
 
 int main() {
-  fmt::print("| State | Layout | Nodes per query | Busiest node at half load | Capacity |\n");
-  lockstep::CompareStates("spread", lockstep::controller::Layout::kSpread);
-  lockstep::CompareStates("mirrored", lockstep::controller::Layout::kMirrored);
+  fmt::print(
+      "| Nodes | State | Layout | Nodes per query | Busiest node at half load | Capacity |\n");
+  using lockstep::controller::Layout;
+  for (const uint32_t node_count : {6, 12}) {
+    lockstep::CompareStates(node_count, "grouped", Layout::kGrouped);
+    lockstep::CompareStates(node_count, "spread", Layout::kSpread);
+    lockstep::CompareStates(node_count, "mirrored", Layout::kMirrored);
+  }
 }

@@ -76,7 +76,8 @@ void AddNodeFlags(CLI::App& command, node::NodeOptions& options) {
       ->group(kComparisonGroup);
   AddSizeFlag(command, "--staging-rate", options.staging_bytes_per_second,
               "Bytes per second to load under query load; 8 times that when idle, and down to a "
-              "quarter while query latency is raised");
+              "quarter while query latency is raised")
+      ->default_str("32MiB per thread, at least 128MiB");
   command
       .add_option("--staging-cpu-share", options.staging_cpu_share,
                   "The fraction of --threads cores that a rollout's loads may use under query load")

@@ -23,7 +23,7 @@ struct NodeOptions {
   // journal/node-threading.md.
   Duration inline_time_slice = kDefaultInlineTimeSlice;
   // See StagingPacer.
-  uint64_t staging_bytes_per_second = 128 << 20;
+  uint64_t staging_bytes_per_second = StagingPacer::kRateByThreadCount;
   double staging_cpu_share = 0.1;
   // See PagePool.
   uint64_t release_bytes_per_second = kDefaultReleaseRate;

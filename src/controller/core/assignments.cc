@@ -1,11 +1,14 @@
 #include "controller/core/assignments.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "cluster/table.h"
+#include "common/median.h"
 #include "controller/core/format_check.h"
+#include "controller/core/membership.h"
 #include "controller/core/upserts.h"
 #include "controller/core/versions.h"
 
@@ -21,9 +24,15 @@ struct SegmentList {
   }
 
   void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role) {
+    uint32_t shard = 0;
     for (const internal::SegmentEntry& entry : version.segments()) {
       const SegmentIndex segment = FindOrAddSegment(entry.digest(), entry.size_bytes());
       segments[segment].*role = true;
+      if (segments[segment].shard_count == 0) {
+        segments[segment].shard = shard;
+        segments[segment].shard_count = version.segments_size();
+      }
+      ++shard;
     }
   }
 
@@ -92,6 +101,32 @@ void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
       }
     }
   }
+}
+
+// A group's node takes the whole load of its partner when that fails during a rollout. That is
+// worth the lower fan-out only while a sub-query's search costs little more than its messages.
+PlacementPolicy ChoosePolicy(const Draft& draft) {
+  constexpr double kMaxGroupSearchSeconds = 250e-6;
+  PlacementPolicy policy = draft.options.placement;
+  const internal::VersionEntry& version = draft.table.active();
+  std::vector<double> shard_costs;
+  for (const auto& [name, report] : draft.reports.nodes) {
+    const internal::ManifestReport* manifest = FindManifestReport(*report, version);
+    if (manifest != nullptr && manifest->cpu_seconds_per_shard_query() > 0) {
+      shard_costs.push_back(manifest->cpu_seconds_per_shard_query());
+    }
+  }
+  // Nodes that hold every shard share the load of a failed one under any layout.
+  if (policy.layout != Layout::kGrouped || shard_costs.empty() ||
+      std::cmp_less_equal(draft.table.nodes_size(), policy.replicas)) {
+    return policy;
+  }
+  const double group_shard_count =
+      static_cast<double>(version.segments_size()) * policy.min_replicas / draft.table.nodes_size();
+  if (ComputeMedian(std::move(shard_costs)) * group_shard_count > kMaxGroupSearchSeconds) {
+    policy.layout = Layout::kSpread;
+  }
+  return policy;
 }
 
 void AddCacheHints(const internal::RoutingTable& table, const internal::CachedVersion& cached,
@@ -171,7 +206,7 @@ Placement ReadPlacement(const Draft& draft) {
                   assignment.leaving()});
     }
   }
-  Placement placement(draft.options.placement, ReadNodes(draft), std::move(list.segments));
+  Placement placement(ChoosePolicy(draft), ReadNodes(draft), std::move(list.segments));
   for (const auto& [segment, replica] : replicas) placement.AddReplica(segment, replica);
   return placement;
 }

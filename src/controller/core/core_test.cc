@@ -378,7 +378,7 @@ TEST(TableSizeTest, TheMostShardsOfEachFormatFitOnTheDocumentedNodeCount) {
   for (const auto& [format_version, shard_count] :
        {std::pair(1U, 1500U), {2U, manifest::kMaxShardCount}}) {
     TestCluster cluster(1500);
-    for (const std::string name : {"v1", "v2", "v3"}) {
+    for (const std::string name : {"v1", "v2"}) {
       Candidate candidate = MakeCandidate(name, "a", MakeEvenSizes(shard_count));
       candidate.version.set_format_version(format_version);
       for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
@@ -388,10 +388,11 @@ TEST(TableSizeTest, TheMostShardsOfEachFormatFitOnTheDocumentedNodeCount) {
       cluster.RunUntilStable();
       ASSERT_EQ(cluster.GetTable().active().name(), name);
     }
-    if (format_version == 1) EXPECT_LT(cluster.largest_table_bytes, cluster::kMaxEncodedTableBytes);
-    // Both versions have all their replicas; the margin is for a third version's entry.
-    EXPECT_LT(cluster::EncodeTable(cluster.GetTable()).value.size(),
-              cluster::kMaxEncodedTableBytes - (shard_count * 90));
+    // Both versions have all their replicas, and one of them is the rollback target too.
+    const internal::RoutingTable& table = cluster.GetTable();
+    const size_t size_bytes =
+        format_version == 1 ? table.ByteSizeLong() : cluster::EncodeTable(table).value.size();
+    EXPECT_LT(size_bytes + table.active().ByteSizeLong(), cluster::kMaxEncodedTableBytes);
   }
 }
 

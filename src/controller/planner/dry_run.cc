@@ -12,19 +12,6 @@ namespace {
 
 constexpr int kMaxStepCount = 200;
 
-// Returns `placement` with other nodes and segments, and with every load finished.
-Placement RebuildPlacement(const Placement& placement, std::vector<PlacementNode> nodes,
-                           std::vector<PlacementSegment> segments) {
-  Placement result(placement.GetPolicy(), std::move(nodes), std::move(segments));
-  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
-    for (Replica replica : placement.GetReplicas(segment)) {
-      if (replica.status == ReplicaStatus::kLoading) replica.status = ReplicaStatus::kWarm;
-      result.AddReplica(segment, replica);
-    }
-  }
-  return result;
-}
-
 class Prediction {
  public:
   Prediction(const Placement& placement, NodeHealth suspect_outcome) : placement_(placement) {
@@ -38,7 +25,7 @@ class Prediction {
       planned.set_peak_index_bytes(placement.GetUsedBytes(node));
       planned.set_final_index_bytes(placement.GetUsedBytes(node));
     }
-    placement_ = RebuildPlacement(placement, std::move(nodes), placement.GetSegments());
+    placement_ = FinishLoads(placement, std::move(nodes), placement.GetSegments());
   }
 
   const Placement& GetPlacement() const { return placement_; }
@@ -51,7 +38,7 @@ class Prediction {
       const PlanResult result = PlanNextWave(placement_, {});
       RecordWave(before);
       if (result.settled) return result.shortfall;
-      placement_ = RebuildPlacement(placement_, placement_.GetNodes(), placement_.GetSegments());
+      placement_ = FinishLoads(placement_, placement_.GetNodes(), placement_.GetSegments());
     }
     return MeasureShortfall(placement_, placement_.GetPolicy().min_replicas);
   }
@@ -64,7 +51,7 @@ class Prediction {
       segment.in_previous = activating && segment.in_active;
       if (activating) segment.in_active = std::exchange(segment.in_next, false);
     }
-    placement_ = RebuildPlacement(placement_, placement_.GetNodes(), std::move(segments));
+    placement_ = FinishLoads(placement_, placement_.GetNodes(), std::move(segments));
   }
 
  private:

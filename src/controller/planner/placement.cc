@@ -89,8 +89,8 @@ uint32_t Placement::GetZoneCap(uint32_t replica_count) const {
   return zone_caps_[std::clamp<size_t>(replica_count, 1, zone_caps_.size()) - 1];
 }
 
-Layout Placement::GetLayout() const {
-  return zone_count_ == policy_.replicas ? policy_.layout : Layout::kMirrored;
+bool Placement::SpreadsReplicas() const {
+  return zone_count_ == policy_.replicas && policy_.layout != Layout::kMirrored;
 }
 
 uint32_t Placement::GetProtectedCount(SegmentIndex segment, Priority priority) const {
@@ -116,6 +116,18 @@ bool Placement::IsEvictable(SegmentIndex segment, NodeIndex node, Priority prior
   });
   const uint32_t protected_count = GetProtectedCount(segment, priority);
   return protected_count <= policy_.min_replicas && remaining_count >= protected_count;
+}
+
+Placement FinishLoads(const Placement& placement, std::vector<PlacementNode> nodes,
+                      std::vector<PlacementSegment> segments) {
+  Placement result(placement.GetPolicy(), std::move(nodes), std::move(segments));
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    for (Replica replica : placement.GetReplicas(segment)) {
+      if (replica.status == ReplicaStatus::kLoading) replica.status = ReplicaStatus::kWarm;
+      result.AddReplica(segment, replica);
+    }
+  }
+  return result;
 }
 
 }  // namespace lockstep::controller

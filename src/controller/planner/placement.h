@@ -16,19 +16,23 @@ using SegmentIndex = uint32_t;
 
 // How the shards of one node are distributed over the nodes of the other zones.
 enum class Layout : uint8_t {
-  // Over as many nodes as possible, so that they share the load of a failed node.
+  // In groups that stay whole through a rollout (ShardGroups), where the cluster allows it, and
+  // otherwise like kSpread.
+  kGrouped,
+  // Over as many nodes as possible, so that they share the load of a failed node. Applies when
+  // there
+  // is one zone per replica; otherwise only kMirrored keeps the fan-out low.
   kSpread,
-  // Over one node per zone.
+  // Over one node per zone. A hedge or a failover then needs one node, but a rationed rollout
+  // doubles the fan-out. Choose it only with memory for two whole versions
+  // (journal/replica-layout.md).
   kMirrored,
 };
 
 struct PlacementPolicy {
   uint32_t replicas = 3;
   uint32_t min_replicas = 2;
-  // Applies when there is one zone per replica; otherwise only kMirrored keeps the fan-out low.
-  // kMirrored lowers the fan-out of hedges and failovers, but a failed node then raises the load of
-  // its mirrors by half. Choose it if nodes have that headroom (journal/replica-layout.md).
-  Layout layout = Layout::kSpread;
+  Layout layout = Layout::kGrouped;
 
   bool operator==(const PlacementPolicy&) const = default;
 };
@@ -55,6 +59,9 @@ struct PlacementNode {
 struct PlacementSegment {
   std::string digest;
   uint64_t size_bytes = 0;
+  // In the first version that lists the segment. The count is 0 for an obsolete one.
+  uint32_t shard = 0;
+  uint32_t shard_count = 0;
   bool in_active = false;
   bool in_previous = false;
   bool in_next = false;
@@ -153,7 +160,8 @@ class Placement {
   uint32_t GetTargetCount() const { return static_cast<uint32_t>(zone_caps_.size()); }
   // The most replicas that one zone may have when a segment has `replica_count` of them.
   uint32_t GetZoneCap(uint32_t replica_count) const;
-  Layout GetLayout() const;
+  // Returns whether nodes should share few segments rather than many.
+  bool SpreadsReplicas() const;
 
   // Returns how many replicas of `segment` have a claim of `priority` or higher.
   uint32_t GetProtectedCount(SegmentIndex segment, Priority priority) const;
@@ -175,5 +183,9 @@ class Placement {
   std::vector<uint64_t> used_bytes_;
   std::vector<uint64_t> goal_bytes_;
 };
+
+// Returns `placement` with other nodes and segments, and with every load finished.
+Placement FinishLoads(const Placement& placement, std::vector<PlacementNode> nodes,
+                      std::vector<PlacementSegment> segments);
 
 }  // namespace lockstep::controller

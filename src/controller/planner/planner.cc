@@ -87,6 +87,7 @@ void RepairSegments(Placement& placement, Priority priority, bool frozen) {
 // Raises `segments` towards the target count. Returns whether all reached it.
 bool PlaceExtras(Solver& solver, const std::vector<SegmentIndex>& segments, Priority priority,
                  SearchDepth depth) {
+  solver.PlaceOnPreferredNodes(segments, solver.GetTarget().GetTargetCount(), priority);
   bool complete = true;
   for (const SegmentIndex segment : segments) {
     while (solver.GetTarget().CountHeld(segment) < solver.GetTarget().GetTargetCount()) {
@@ -123,10 +124,23 @@ StagingTarget SolveStaging(const Placement& placement) {
   std::vector<SegmentIndex> changed = SelectSegments(placement, [&](SegmentIndex segment) {
     return placement.IsGoal(segment) && !placement.IsInUse(segment);
   });
+  const uint32_t min_replicas = placement.GetPolicy().min_replicas;
   if (Solver solver(placement);
       PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict) &&
       PlaceStagedFloor(solver, SearchDepth::kEvict).replica_count == 0) {
     return {solver.GetTarget(), {}};
+  }
+  if (Solver solver(placement); solver.HasGroups()) {
+    solver.PlaceOnPreferredNodes(changed, min_replicas, Priority::kStagedFloor);
+    if (PlaceStagedFloor(solver, SearchDepth::kRevise).replica_count == 0) {
+      solver.RestoreEvictedReplicas();
+      // An extra replica that is loaded before the group's would take its place in the next
+      // solution.
+      if (MeasureShortfall(placement, min_replicas).replica_count == 0) {
+        PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict);
+      }
+      return {solver.GetTarget(), {}};
+    }
   }
   const uint64_t problem_size = placement.GetNodes().size() * placement.GetSegments().size();
   const uint64_t attempt_count = std::clamp<uint64_t>(
@@ -173,12 +187,43 @@ bool StartStagingWave(Placement& placement, const Placement& target) {
   return StartWave(placement, target, Priority::kStagedFloor, WaveScope::kAll) > 0;
 }
 
-bool RestoreReplicaCount(Placement& placement, bool may_move) {
+Placement SolveRestoration(const Placement& placement, bool may_move) {
   Solver solver(placement);
   PlaceExtras(solver, SelectGoalSegments(placement), Priority::kActiveExtra,
               may_move ? SearchDepth::kMove : SearchDepth::kRevise);
   solver.RestoreEvictedReplicas();
-  return StartWave(placement, solver.GetTarget(), Priority::kActiveExtra, WaveScope::kAll) > 0;
+  return solver.GetTarget();
+}
+
+bool RestoreReplicaCount(Placement& placement, bool may_move) {
+  return StartWave(placement, SolveRestoration(placement, may_move), Priority::kActiveExtra,
+                   WaveScope::kAll) > 0;
+}
+
+// A node that returns empty during a rollout would load replicas of the outgoing version that the
+// next wave evicts. Removes those.
+void CancelSupersededLoads(Placement& placement) {
+  const Priority priority =
+      placement.HasNextVersion() ? Priority::kStagedFloor : Priority::kActiveExtra;
+  std::optional<Placement> target;
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    if (placement.IsGoal(segment) || !placement.IsInUse(segment)) continue;
+    for (const Replica& replica : std::vector(placement.GetReplicas(segment))) {
+      if (replica.status != ReplicaStatus::kLoading || !placement.IsEligible(replica.node) ||
+          !placement.IsEvictable(segment, replica.node, priority)) {
+        continue;
+      }
+      if (!target) {
+        const Placement loaded =
+            FinishLoads(placement, placement.GetNodes(), placement.GetSegments());
+        target = placement.HasNextVersion() ? SolveStaging(loaded).placement.value_or(loaded)
+                                            : SolveRestoration(loaded, /*may_move=*/false);
+      }
+      if (target->FindReplica(segment, replica.node) == nullptr) {
+        placement.RemoveReplica(segment, replica.node);
+      }
+    }
+  }
 }
 
 bool RebalanceNodes(Placement& placement) {
@@ -203,7 +248,12 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
        {Priority::kLastReplica, Priority::kActiveFloor, Priority::kPreviousFloor}) {
     RepairSegments(placement, priority, conditions.frozen);
   }
-  if (conditions.frozen || conditions.unloading || released || IsLoading(placement)) return {};
+  if (conditions.frozen) return {};
+  if (IsLoading(placement)) {
+    CancelSupersededLoads(placement);
+    return {};
+  }
+  if (conditions.unloading || released) return {};
 
   Shortfall shortfall;
   if (placement.HasNextVersion()) {

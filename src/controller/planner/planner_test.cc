@@ -70,11 +70,12 @@ TEST(PlannerTest, PlacesBalancedReplicasInDistinctZones) {
   TestCluster cluster = StartCluster(12, 2);
   ExpectReplicasInDistinctZones(cluster);
   EXPECT_LT(MeasureImbalance(cluster), 1.01);
-  EXPECT_EQ(MeasureFanOut(cluster), 4);
 }
 
 TEST(PlannerTest, SpreadsTheShardsOfANodeOverAllNodesOfTheOtherZones) {
-  TestCluster cluster = StartCluster(12, 2);
+  TestCluster cluster(12, {.placement = {.layout = Layout::kSpread}});
+  ASSERT_OK(cluster.CompleteRollout(MakeEvenVersion("v1")));
+  EXPECT_EQ(MeasureFanOut(cluster), 4);
   std::map<std::string, int> shared_counts;
   for (const auto& holders : cluster.ListHolders(cluster.GetTable().active())) {
     if (std::ranges::count(holders, "node-0") == 0) continue;

@@ -38,7 +38,11 @@ std::vector<uint32_t> ListFullZones(const Placement& placement, SegmentIndex seg
 }  // namespace
 
 Solver::Solver(const Placement& current, uint64_t seed)
-    : current_(current), seed_(seed), target_(current), remaining_work_(kSearchWorkLimit) {}
+    : current_(current),
+      seed_(seed),
+      groups_(current),
+      target_(current),
+      remaining_work_(kSearchWorkLimit) {}
 
 bool Solver::PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth max_depth) {
   priority_ = priority;
@@ -50,6 +54,24 @@ bool Solver::PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth m
     if (SearchNode(segment, std::nullopt)) return true;
   }
   return false;
+}
+
+void Solver::PlaceOnPreferredNodes(const std::vector<SegmentIndex>& segments,
+                                   uint32_t replica_count, Priority priority) {
+  priority_ = priority;
+  const bool needs_group_node = replica_count <= target_.GetPolicy().min_replicas;
+  for (const SegmentIndex segment : segments) {
+    const std::vector<NodeIndex>& cached_nodes = target_.GetSegments()[segment].cached_nodes;
+    const auto add_replica = [&](NodeIndex node) {
+      changes_.clear();
+      return (!needs_group_node || groups_.IsGroupNode(segment, node)) &&
+             (cached_nodes.empty() || std::ranges::count(cached_nodes, node) > 0) &&
+             IsAllowed(segment, node) && AddWithEvictions(segment, node);
+    };
+    while (target_.CountHeld(segment) < replica_count &&
+           std::ranges::any_of(groups_.GetPreferredNodes(segment), add_replica)) {
+    }
+  }
 }
 
 bool Solver::SearchNode(SegmentIndex segment, const std::optional<Displaced>& displaced) {
@@ -113,8 +135,8 @@ bool Solver::EvictUntilFits(NodeIndex node, SegmentIndex added_segment) {
   return true;
 }
 
-// Prefers the lowest claim; then the smallest replica that frees enough, or else the largest; then
-// the one whose removal does the layout most good.
+// Prefers a replica outside its group; then the lowest claim; then the smallest replica that frees
+// enough, or else the largest; then the one whose removal does the layout most good.
 SegmentIndex Solver::ChooseEviction(NodeIndex node,
                                     const std::vector<SegmentIndex>& eviction_candidates) const {
   const uint64_t excess_bytes = target_.GetUsedBytes(node) - target_.GetNodes()[node].limit_bytes;
@@ -127,9 +149,10 @@ SegmentIndex Solver::ChooseEviction(NodeIndex node,
     int32_t layout_cost = 0;
     for (const Replica& replica : target_.GetReplicas(segment))
       layout_cost += shared_counts[replica.node];
-    return std::tuple(target_.GetSegments()[segment].in_active, target_.IsGoal(segment),
-                      -int64_t{target_.CountServing(segment)}, GetTieBreaker(segment, node) % 2,
-                      !suffices, suffices ? size_class : -size_class, -layout_cost, segment);
+    return std::tuple(groups_.IsGroupNode(segment, node), target_.GetSegments()[segment].in_active,
+                      target_.IsGoal(segment), -int64_t{target_.CountServing(segment)},
+                      GetTieBreaker(segment, node) % 2, !suffices,
+                      suffices ? size_class : -size_class, -layout_cost, segment);
   });
 }
 
@@ -172,6 +195,9 @@ bool Solver::MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& node
   for (const NodeIndex destination : nodes_by_load) {
     if (target_.GetGoalBytes(destination) + tolerance_bytes >= source_bytes) break;
     const uint64_t gap_bytes = source_bytes - target_.GetGoalBytes(destination);
+    std::ranges::stable_partition(segments, [&](SegmentIndex segment) {
+      return std::ranges::count(groups_.GetPreferredNodes(segment), destination) > 0;
+    });
     for (const SegmentIndex segment : segments) {
       // A move must gain half a segment, or segments of nearly equal size would trade nodes.
       const uint64_t size_bytes = target_.GetSize(segment);
@@ -236,7 +262,7 @@ bool Solver::Displaced::CanMoveTo(NodeIndex node, const Replica* resident) const
 }
 
 void Solver::AddSharedCounts(NodeIndex node, bool of_goal, std::vector<int32_t>& counts) const {
-  const int32_t cost = target_.GetLayout() == Layout::kSpread ? 1 : -1;
+  const int32_t cost = target_.SpreadsReplicas() && !groups_.IsEnabled() ? 1 : -1;
   for (const SegmentIndex segment : target_.GetNodeSegments(node)) {
     if (target_.IsGoal(segment) != of_goal) continue;
     for (const Replica& replica : target_.GetReplicas(segment)) counts[replica.node] += cost;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "controller/planner/placement.h"
+#include "controller/planner/shard_groups.h"
 
 namespace lockstep::controller {
 
@@ -29,6 +30,13 @@ class Solver {
 
   // Adds one replica of `segment`, with a claim of `priority`. Changes nothing if it fails.
   bool PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth max_depth);
+
+  // Adds replicas on the nodes that ShardGroups prefers, as far as evictions for `priority` make
+  // room, until each of `segments` has `replica_count` held ones. Up to min_replicas, it uses only
+  // the nodes of the segment's group.
+  void PlaceOnPreferredNodes(const std::vector<SegmentIndex>& segments, uint32_t replica_count,
+                             Priority priority);
+  bool HasGroups() const { return groups_.IsEnabled(); }
 
   // Takes back the evictions that later choices made unnecessary.
   void RestoreEvictedReplicas();
@@ -77,7 +85,7 @@ class Solver {
   SegmentIndex ChooseEviction(NodeIndex node,
                               const std::vector<SegmentIndex>& eviction_candidates) const;
   // Adds, for each other node, the segments that it shares with `node`, inside or outside the goal
-  // version. The mirrored layout counts them negatively.
+  // version. A layout that does not spread replicas counts them negatively.
   void AddSharedCounts(NodeIndex node, bool of_goal, std::vector<int32_t>& counts) const;
   uint64_t GetTieBreaker(SegmentIndex segment, NodeIndex node) const;
 
@@ -87,6 +95,7 @@ class Solver {
 
   const Placement& current_;
   const uint64_t seed_;
+  const ShardGroups groups_;
   Placement target_;
   std::vector<Change> changes_;
   // Bounds the time of the displacement searches, in nodes ranked.

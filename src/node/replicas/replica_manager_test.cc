@@ -69,7 +69,7 @@ class ReplicaManagerTest : public testing::Test {
   const std::filesystem::path store_path_ = directory_.GetPath() / "store";
   const std::unique_ptr<store::Store> store_ = store::OpenStore(store_path_).value();
   cluster::BlobCache blob_cache_{directory_.GetPath() / "cache", *store_, {}};
-  StagingPacer pacer_{1e9, 1, 1};
+  StagingPacer pacer_{1'000'000'000, 1, 1};
   FaultInjector faults_;
   CatalogHolder catalog_;
   TestVersion version_{"a"};

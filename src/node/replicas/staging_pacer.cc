@@ -6,6 +6,8 @@
 namespace lockstep::node {
 namespace {
 
+constexpr uint64_t kRatePerThread = 32 << 20;
+constexpr uint32_t kMinRateThreadCount = 4;
 constexpr double kMinRateFactor = 0.25;
 constexpr double kLoadBytesPerCpuSecond = 1e9;
 constexpr double kRecoveryFactor = 1.25;
@@ -36,11 +38,13 @@ Duration TakeTokens(TimePoint& refill_time, Duration duration, TimePoint now) {
 
 }  // namespace
 
-StagingPacer::StagingPacer(double bytes_per_second, double cpu_share, uint32_t thread_count)
-    : configured_rate_(bytes_per_second),
+StagingPacer::StagingPacer(uint64_t bytes_per_second, double cpu_share, uint32_t thread_count)
+    : configured_rate_(bytes_per_second == kRateByThreadCount
+                           ? kRatePerThread * std::max(thread_count, kMinRateThreadCount)
+                           : bytes_per_second),
       cpu_share_(cpu_share),
       thread_count_(thread_count),
-      rate_(kIdleRateFactor * bytes_per_second) {}
+      rate_(kIdleRateFactor * configured_rate_) {}
 
 void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
   const absl::MutexLock lock(&mutex_);

@@ -21,9 +21,11 @@ namespace lockstep::node {
 class StagingPacer {
  public:
   static constexpr double kIdleRateFactor = 8;
+  // As `bytes_per_second`: 32 MiB per thread, and at least 128 MiB.
+  static constexpr uint64_t kRateByThreadCount = UINT64_MAX;
 
   // `cpu_share` is a fraction of `thread_count` cores.
-  StagingPacer(double bytes_per_second, double cpu_share, uint32_t thread_count);
+  StagingPacer(uint64_t bytes_per_second, double cpu_share, uint32_t thread_count);
 
   // Call a few times a second.
   void ObserveQueries(const QueryTotals& totals, TimePoint now);

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kRate = 1e6;
+constexpr uint64_t kRate = 1'000'000;
 
 class StagingPacerTest : public testing::Test {
  protected:

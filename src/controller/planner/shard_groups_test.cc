@@ -1,0 +1,150 @@
+// The fan-out of the grouped layout through a rollout and a failure.
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+#include <set>
+
+#include "common/testing/assertions.h"
+#include "controller/testing/test_cluster.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::Each;
+using ::testing::SizeIs;
+
+Candidate MakeVersion(uint64_t number) {
+  const std::string name = fmt::format("v{}", number);
+  return MakeCandidate(name, name, MakeEvenSizes(48, number));
+}
+
+v1::RolloutOptions MakeHoldOptions() {
+  v1::RolloutOptions options;
+  options.set_hold(true);
+  return options;
+}
+
+// Returns the fewest live nodes that have every shard of `version` between them.
+int FindSmallestCover(const TestCluster& cluster, const internal::VersionEntry& version) {
+  std::vector<uint32_t> holder_masks;
+  for (const std::vector<std::string>& holders : cluster.ListHolders(version)) {
+    uint32_t& mask = holder_masks.emplace_back();
+    for (const std::string& name : holders) {
+      mask |= 1U << std::distance(cluster.nodes.begin(), cluster.nodes.find(name));
+    }
+  }
+  int smallest = INT_MAX;
+  for (uint32_t cover = 1; cover < 1U << cluster.nodes.size(); ++cover) {
+    if (std::ranges::all_of(holder_masks, [&](uint32_t mask) { return (mask & cover) != 0; })) {
+      smallest = std::min(smallest, std::popcount(cover));
+    }
+  }
+  return smallest;
+}
+
+void KillNode(TestCluster& cluster, uint32_t index) {
+  cluster.GetNode(index).live = false;
+  cluster.GetNode(index).warm_digests.clear();
+  cluster.RunUntilStable();
+}
+
+struct Shape {
+  uint32_t node_count;
+  uint32_t zone_count;
+  uint32_t replicas;
+  int steady_cover;
+  int rationed_cover;
+};
+
+class ShardGroupsTest : public testing::TestWithParam<Shape> {
+ protected:
+  ShardGroupsTest() {
+    EXPECT_OK(cluster_.CompleteRollout(MakeVersion(1)));
+    cluster_.RationMemory(1.4);
+  }
+
+  int FindActiveCover() const { return FindSmallestCover(cluster_, cluster_.GetTable().active()); }
+
+  TestCluster cluster_{GetParam().node_count,
+                       {.placement = {.replicas = GetParam().replicas}},
+                       GetParam().zone_count};
+};
+
+TEST_P(ShardGroupsTest, GroupsStayWholeThroughRolloutsAndAnyFailure) {
+  for (uint64_t number = 2; number <= 4; ++number) {
+    EXPECT_EQ(FindActiveCover(), GetParam().steady_cover);
+    ASSERT_OK(cluster_.BeginRollout(MakeVersion(number), MakeHoldOptions()));
+    cluster_.RunUntilStable();
+    for (uint32_t index = 0; index < GetParam().node_count; ++index) {
+      TestCluster damaged = cluster_;
+      KillNode(damaged, index);
+      EXPECT_LE(FindSmallestCover(damaged, damaged.GetTable().active()), GetParam().rationed_cover);
+      EXPECT_LE(FindSmallestCover(damaged, damaged.GetTable().next()), GetParam().rationed_cover);
+    }
+    ASSERT_OK(cluster_.ApplyCommand(ReleaseHold));
+    cluster_.AdvanceTime(1h);
+    ASSERT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
+  }
+  EXPECT_EQ(cluster_.CountLoads(), 3 * 48 * GetParam().replicas);
+}
+
+TEST_P(ShardGroupsTest, GroupsAreWholeAgainAfterANodeReturnsDuringStaging) {
+  for (int step_count = 0; step_count < 10; ++step_count) {
+    SCOPED_TRACE(step_count);
+    TestCluster cluster = cluster_;
+    ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+    for (int step = 0; step < step_count; ++step) cluster.RunStep();
+    const uint32_t index = step_count % GetParam().node_count;
+    KillNode(cluster, index);
+    cluster.AdvanceTime(1min);
+    cluster.GetNode(index).live = true;
+    cluster.RunUntilStable();
+    EXPECT_LE(FindSmallestCover(cluster, cluster.GetTable().active()), GetParam().rationed_cover);
+    EXPECT_LE(FindSmallestCover(cluster, cluster.GetTable().next()), GetParam().rationed_cover);
+    ASSERT_OK(cluster.ApplyCommand(ReleaseHold));
+    cluster.AdvanceTime(1h);
+    EXPECT_EQ(FindSmallestCover(cluster, cluster.GetTable().active()), GetParam().steady_cover);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, ShardGroupsTest,
+                         testing::Values(Shape{3, 3, 3, 1, 2}, Shape{4, 4, 4, 1, 2},
+                                         Shape{6, 3, 6, 1, 3}, Shape{6, 3, 3, 2, 3},
+                                         Shape{6, 1, 3, 2, 3}, Shape{12, 3, 3, 4, 6}));
+
+TEST(ReturningNodeTest, LoadsOnlyTheOldReplicasThatTheRolloutKeeps) {
+  TestCluster cluster(6);
+  ASSERT_OK(cluster.CompleteRollout(MakeVersion(1)));
+  cluster.RationMemory(1.4);
+  cluster.GetNode(0).live = false;
+  cluster.GetNode(0).warm_digests.clear();
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster.RunUntilStable();
+  cluster.GetNode(0).live = true;
+  cluster.GetNode(0).stalled = true;
+  cluster.RunUntilStable();
+  cluster.GetNode(0).stalled = false;
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_STAGED);
+  EXPECT_EQ(cluster.GetNode(0).load_count, cluster.GetNode(0).warm_digests.size());
+}
+
+TEST(LayoutChoiceTest, ExpensiveSearchesSpreadTheLoadOfAFailedNode) {
+  TestCluster cluster(12);
+  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1e-3}};
+  ASSERT_OK(cluster.CompleteRollout(MakeVersion(1)));
+  cluster.RationMemory(1.4);
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster.RunUntilStable();
+  std::set<std::string> partners;
+  for (const auto& holders : cluster.ListHolders(cluster.GetTable().next())) {
+    if (std::ranges::count(holders, "node-0") > 0) partners.insert(holders.begin(), holders.end());
+  }
+  EXPECT_GE(partners.size(), 5);
+  EXPECT_THAT(cluster.ListHolders(cluster.GetTable().next()), Each(SizeIs(testing::Ge(2))));
+}
+
+}  // namespace
+}  // namespace lockstep::controller
