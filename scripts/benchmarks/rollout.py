@@ -234,6 +234,7 @@ def measure_under_load(
 ) -> dict[str, Any]:
     command = [str(BINARY), "bench", "--json", f"--qps={qps}", "--duration=1h"]
     command += [f"--cluster={cluster.cluster_file}", *list_query_flags(store)]
+    rollout_seconds = 0.0
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
         try:
             time.sleep(WINDOW_SECONDS)
@@ -244,7 +245,11 @@ def measure_under_load(
                 "node_us_per_query": 1e6 * cpu_seconds / qps / (arguments.steady_seconds + 1)
             }
             if arguments.stop_after != "steady":
+                start_time = time.monotonic()
                 figures |= run_rollout(cluster, arguments.cold_seconds)
+                rollout_seconds = time.monotonic() - start_time
+                # The control: as long a period without a rollout.
+                time.sleep(rollout_seconds + WINDOW_SECONDS)
         finally:
             bench.send_signal(signal.SIGINT)
             report = json.loads(bench.communicate()[0])
@@ -253,14 +258,17 @@ def measure_under_load(
     windows = report["windows"][1:-1]
     steady_p99s_ms = [window["p99_ms"] for window in windows[:steady_count]]
     steady_p99_ms = statistics.median(steady_p99s_ms)
-    worst_p99_ms = max(window["p99_ms"] for window in windows[steady_count:] or windows)
+    later_p99s_ms = [window["p99_ms"] for window in windows[steady_count:] or windows]
+    rollout_count = int(rollout_seconds // WINDOW_SECONDS) or len(later_p99s_ms)
+    worst_p99_ms = max(later_p99s_ms[:rollout_count])
+    control_p99_ms = max(later_p99s_ms[-rollout_count:])
     return figures | {
         "error_count": report["error_count"],
         "p50_ms": report["p50_ms"],
         "steady_p99_ms": steady_p99_ms,
         "worst_p99_ms": worst_p99_ms,
-        "p99_ratio": worst_p99_ms / steady_p99_ms,
-        "steady_p99_ratio": max(steady_p99s_ms) / steady_p99_ms,
+        "control_p99_ms": control_p99_ms,
+        "p99_ratio": worst_p99_ms / control_p99_ms,
         "window_p99_ms": " ".join(f"{window['p99_ms']:.3g}" for window in windows),
     }
 

@@ -5,15 +5,16 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "cluster/blocklist.h"
 #include "cluster/loaded_manifest.h"
 #include "common/time.h"
+#include "index/canary.h"
 #include "index/query_planner.h"
 #include "index/segment/segment.h"
 
@@ -49,8 +50,8 @@ struct Replica {
 // A manifest with its sample queries. Immutable, apart from the atomic members.
 struct LoadedVersion : cluster::LoadedManifest {
   internal::SampleSet samples;
-  // Exhaustive plans of the sample queries that have expected answers.
-  std::vector<index::QueryPlan> canary_plans;
+  // Of the sample queries that have expected answers.
+  index::Canary canary;
   // The plans of the first sample queries, at kWarmUpK.
   std::vector<index::QueryPlan> warm_up_plans;
   size_t max_warm_up_plan_bytes = 0;
@@ -103,18 +104,18 @@ class CatalogHolder {
  public:
   // Never null.
   std::shared_ptr<const Catalog> GetCatalog() const {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     return catalog_;
   }
 
   void PublishCatalog(std::shared_ptr<const Catalog> catalog) {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     catalog_.swap(catalog);
   }
 
  private:
-  mutable std::mutex mutex_;
-  std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
+  mutable absl::Mutex mutex_;
+  std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_) = std::make_shared<Catalog>();
 };
 
 }  // namespace lockstep::node

@@ -28,7 +28,7 @@ absl::Status FaultInjector::ApplySettings(const internal::FaultSettings& setting
   LOCKSTEP_RETURN_IF_ERROR(CheckRange("cold_slowdown", settings.cold_slowdown(), kMaxSlowdown));
   LOCKSTEP_RETURN_IF_ERROR(
       CheckRange("cold_duration_ms", settings.cold_duration_ms(), kMaxMilliseconds));
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (settings_.cold_slowdown() <= 1) cold_start_time_ = now;
   settings_ = settings;
   has_faults_ = settings.ByteSizeLong() > 0;
@@ -38,7 +38,7 @@ absl::Status FaultInjector::ApplySettings(const internal::FaultSettings& setting
 Duration FaultInjector::DrawReplyDelay() const {
   if (!HasFaults()) return {};
   thread_local absl::InsecureBitGen random;
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (!absl::Bernoulli(random, settings_.delay_probability())) return {};
   return FromSeconds(settings_.delay_ms() / 1000);
 }
@@ -46,7 +46,7 @@ Duration FaultInjector::DrawReplyDelay() const {
 double FaultInjector::ChargeReplica(const Replica& replica, uint64_t query_count,
                                     TimePoint now) const {
   if (!HasFaults()) return 1;
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (settings_.cold_slowdown() <= 1 || replica.load_time < cold_start_time_) return 1;
   const double earlier_query_count = replica.query_count.fetch_add(query_count);
   double progress = 0;
@@ -62,7 +62,7 @@ double FaultInjector::ChargeReplica(const Replica& replica, uint64_t query_count
 
 double FaultInjector::GetNodeSlowdown() const {
   if (!HasFaults()) return 1;
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return std::max(1.0, settings_.slowdown());
 }
 

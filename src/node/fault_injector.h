@@ -1,9 +1,9 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 #include <span>
 
+#include "absl/synchronization/mutex.h"
 #include "common/status.h"
 #include "common/time.h"
 #include "lockstep/internal/faults.pb.h"
@@ -28,10 +28,10 @@ class FaultInjector {
 
  private:
   std::atomic<bool> has_faults_ = false;
-  mutable std::mutex mutex_;
-  internal::FaultSettings settings_;
+  mutable absl::Mutex mutex_;
+  internal::FaultSettings settings_ ABSL_GUARDED_BY(mutex_);
   // Replicas that were loaded before this time are not cold.
-  TimePoint cold_start_time_;
+  TimePoint cold_start_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Consumes CPU time on destruction, so that its scope takes `slowdown` times as long.

@@ -32,20 +32,20 @@ absl::StatusOr<PageBuffer> PagePool::AllocateBuffer(size_t size_bytes) {
 
 void PagePool::RecycleBuffer(PageBuffer buffer) {
   madvise(buffer.GetBytes().data(), buffer.GetBytes().size(), MADV_FREE);
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   while (buffer.GetBytes().size() >= kHugePageBytes) pages_.push_back(buffer.TakeFirstHugePage());
   spare_gauge_.Set(pages_.size() * kHugePageBytes);
-  pages_available_.notify_one();
+  pages_available_.NotifyAll();
 }
 
 uint64_t PagePool::GetSpareBytes() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return pages_.size() * kHugePageBytes;
 }
 
 // Pages leave in the order of their addresses, so that the kernel merges their mappings again.
 PageBuffer PagePool::TakePage() {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (pages_.empty()) return {};
   PageBuffer page = std::move(pages_.front());
   pages_.pop_front();
@@ -59,8 +59,10 @@ void PagePool::RunReleaseThread(uint64_t bytes_per_second, const std::stop_token
   const Duration interval = FromSeconds(static_cast<double>(kHugePageBytes) / bytes_per_second);
   while (SleepFor(interval, stop_token)) {
     TakePage();
-    std::unique_lock lock(mutex_);
-    pages_available_.wait(lock, stop_token, [this] { return !pages_.empty(); });
+    const absl::MutexLock lock(&mutex_);
+    pages_available_.WaitUntil(mutex_, stop_token, TimePoint::max(),
+                               [this]()
+                                   ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !pages_.empty(); });
   }
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <thread>
 
 #include "common/metrics.h"
 #include "common/page_buffer.h"
+#include "common/stoppable_condition.h"
 
 namespace lockstep::node {
 
@@ -37,10 +36,10 @@ class PagePool {
 
   prometheus::Gauge& spare_gauge_ = GetGauge(
       "lockstep_node_spare_bytes", "Memory of unloaded replicas that awaits reuse or release.");
-  mutable std::mutex mutex_;
-  std::condition_variable_any pages_available_;
+  mutable absl::Mutex mutex_;
+  StoppableCondition pages_available_;
   // One huge page each.
-  std::deque<PageBuffer> pages_;
+  std::deque<PageBuffer> pages_ ABSL_GUARDED_BY(mutex_);
   std::jthread release_thread_;
 };
 

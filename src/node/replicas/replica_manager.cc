@@ -66,21 +66,24 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
 
 ReplicaManager::~ReplicaManager() {
   catalog_.PublishCatalog(std::make_shared<Catalog>());
-  std::unique_lock lock(mutex_);
-  for (auto& [digest, thread] : staging_threads_) thread.request_stop();
-  changed_condition_.wait(lock, [this] { return staging_threads_.empty(); });
-  warm_replicas_.clear();
-  shard_joiner_ = {};
-  lock.unlock();
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (auto& [digest, thread] : staging_threads_) thread.request_stop();
+    changed_condition_.WaitUntil(
+        mutex_, {}, TimePoint::max(),
+        [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return staging_threads_.empty(); });
+    warm_replicas_.clear();
+    shard_joiner_ = {};
+  }
   unmapper_.join();
 }
 
 void ReplicaManager::SetTable(cluster::TablePointer table) {
-  ApplyChange([&] {
+  ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     table_.swap(table);
     ScheduleNextVersion();
   });
-  table_condition_.notify_all();
+  table_condition_.NotifyAll();
 }
 
 void ReplicaManager::ScheduleNextVersion() {
@@ -96,40 +99,42 @@ void ReplicaManager::ScheduleNextVersion() {
 bool ReplicaManager::WaitForStartTime(const internal::BlobReference& manifest,
                                       const std::stop_token& stop_token,
                                       const internal::RoutingTable* expected_table) {
-  std::unique_lock lock(mutex_);
-  const auto is_cancelled = [&] {
+  const absl::MutexLock lock(&mutex_);
+  const auto is_cancelled = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return stop_token.stop_requested() ||
            (expected_table != nullptr && expected_table != table_.get());
   };
-  const auto may_start = [&] {
+  const auto may_start = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return manifest.digest() != next_manifest_digest_ || Clock::now() >= next_start_time_;
   };
   const TimePoint deadline = next_start_time_;
-  table_condition_.wait_until(lock, stop_token, deadline,
-                              [&] { return may_start() || is_cancelled(); });
+  table_condition_.WaitUntil(
+      mutex_, stop_token, deadline,
+      [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return may_start() || is_cancelled(); });
   return may_start() || !is_cancelled();
 }
 
 cluster::TablePointer ReplicaManager::GetTable() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return table_;
 }
 
 void ReplicaManager::SetBlocklist(std::shared_ptr<const cluster::Blocklist> blocklist) {
-  ApplyChange([&] { blocklist_.swap(blocklist); });
+  ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { blocklist_.swap(blocklist); });
 }
 
 bool ReplicaManager::HasCaughtUp() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return caught_up_;
 }
 
 internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
                                              const std::stop_token& stop_token) {
   std::vector<std::jthread> ended_threads;
-  std::unique_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   deadline = std::min(deadline, reconciler_.GetNextRetryTime(Clock::now()).value_or(deadline));
-  changed_condition_.wait_until(lock, stop_token, deadline, [this] { return changed_; });
+  changed_condition_.WaitUntil(mutex_, stop_token, deadline,
+                               [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return changed_; });
   changed_ = false;
   ended_threads.swap(ended_threads_);
 
@@ -174,10 +179,10 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
 }
 
 void ReplicaManager::ApplyChange(const std::function<void()>& change) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   change();
   changed_ = true;
-  changed_condition_.notify_one();
+  changed_condition_.NotifyAll();
 }
 
 void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_token& stop_token) {
@@ -188,13 +193,15 @@ void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_
     GetCounter("lockstep_node_segment_reads_total", "Verified segments by their source.",
                {{"source", fetched ? "remote" : "disk_cache"}})
         .Increment();
-    ApplyChange([&] {
+    ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
       reconciler_.SetState(digest, internal::REPLICA_STATE_LOADING);
       fetched_segment_count_ += fetched;
     });
   };
   const auto on_warming = [&] {
-    ApplyChange([&] { reconciler_.SetState(digest, internal::REPLICA_STATE_WARMING); });
+    ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      reconciler_.SetState(digest, internal::REPLICA_STATE_WARMING);
+    });
   };
   auto staged = WaitForStartTime(action.manifest, stop_token)
                     ? StageReplica(environment_, action, {on_loading, on_warming}, stop_token)
@@ -206,7 +213,7 @@ void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_
     CountLoad(absl::IsDataLoss(status) ? "failed" : "retried");
     spdlog::warn("cannot load {}", status);
   }
-  ApplyChange([&] {
+  ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     ended_threads_.push_back(std::move(staging_threads_.extract(digest).mapped()));
     if (!status.ok()) return reconciler_.ReleaseReplica(digest, status, Clock::now());
     std::shared_ptr<const Replica> replica = ShareReplica(digest, *std::move(staged));
@@ -220,15 +227,16 @@ void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_
 std::shared_ptr<const Replica> ReplicaManager::ShareReplica(const std::string& digest,
                                                             std::unique_ptr<OwnedReplica> owned) {
   const Replica* replica = &owned->replica;
-  return {
-      replica, [this, digest, owned = std::move(owned)](const Replica*) mutable {
-        boost::asio::post(unmapper_, [this, digest, owned = std::move(owned)]() mutable {
-          owned->segment.reset();
-          owned->offer.reset();
-          page_pool_.RecycleBuffer(std::move(owned->buffer));
-          ApplyChange([&] { reconciler_.ReleaseReplica(digest, absl::OkStatus(), Clock::now()); });
-        });
-      }};
+  return {replica, [this, digest, owned = std::move(owned)](const Replica*) mutable {
+            boost::asio::post(unmapper_, [this, digest, owned = std::move(owned)]() mutable {
+              owned->segment.reset();
+              owned->offer.reset();
+              page_pool_.RecycleBuffer(std::move(owned->buffer));
+              ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+                reconciler_.ReleaseReplica(digest, absl::OkStatus(), Clock::now());
+              });
+            });
+          }};
 }
 
 void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
@@ -243,9 +251,10 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
         retained && loaded && table == GetTable()) {
       environment_.blob_cache.TrimCache(retained->digests, retained->spare_bytes);
     }
-    std::unique_lock lock(mutex_);
-    table_condition_.wait_for(lock, stop_token, loaded ? kTrimInterval : kManifestRetryDelay,
-                              [&] { return table_ != table; });
+    const absl::MutexLock lock(&mutex_);
+    table_condition_.WaitUntil(
+        mutex_, stop_token, Clock::now() + (loaded ? kTrimInterval : kManifestRetryDelay),
+        [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return table_ != table; });
   }
 }
 

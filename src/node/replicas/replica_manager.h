@@ -1,12 +1,11 @@
 #pragma once
 
 #include <boost/asio/thread_pool.hpp>
-#include <condition_variable>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <thread>
 
+#include "common/stoppable_condition.h"
 #include "node/core/disk_retention.h"
 #include "node/replicas/replica_stager.h"
 #include "node/shard_joiner.h"
@@ -54,8 +53,7 @@ class ReplicaManager {
   // Returns whether all manifests that the node needs are loaded.
   bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention,
                             const std::stop_token& stop_token);
-  // Requires `mutex_`.
-  void ScheduleNextVersion();
+  void ScheduleNextVersion() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Delays only the next version. Returns false if a stop request ends the wait, or the replacement
   // of `expected_table`.
   bool WaitForStartTime(const internal::BlobReference& manifest, const std::stop_token& stop_token,
@@ -66,23 +64,23 @@ class ReplicaManager {
   VersionCache versions_;
   const ReplicaEnvironment environment_;
 
-  mutable std::mutex mutex_;
-  std::condition_variable_any changed_condition_;
-  std::condition_variable_any table_condition_;
-  bool changed_ = true;
-  bool caught_up_ = false;
+  mutable absl::Mutex mutex_;
+  StoppableCondition changed_condition_;
+  StoppableCondition table_condition_;
+  bool changed_ ABSL_GUARDED_BY(mutex_) = true;
+  bool caught_up_ ABSL_GUARDED_BY(mutex_) = false;
   // Empty unless the table's next version lists a segment that is assigned to this node.
-  std::string next_manifest_digest_;
-  TimePoint next_start_time_;
-  cluster::TablePointer table_ = std::make_shared<internal::RoutingTable>();
-  std::shared_ptr<const cluster::Blocklist> blocklist_;
-  Reconciler reconciler_;
-  ReplicaMap warm_replicas_;
-  ShardJoiner shard_joiner_;
-  uint64_t fetched_segment_count_ = 0;
-  std::map<std::string, std::jthread> staging_threads_;
+  std::string next_manifest_digest_ ABSL_GUARDED_BY(mutex_);
+  TimePoint next_start_time_ ABSL_GUARDED_BY(mutex_);
+  cluster::TablePointer table_ ABSL_GUARDED_BY(mutex_) = std::make_shared<internal::RoutingTable>();
+  std::shared_ptr<const cluster::Blocklist> blocklist_ ABSL_GUARDED_BY(mutex_);
+  Reconciler reconciler_ ABSL_GUARDED_BY(mutex_);
+  ReplicaMap warm_replicas_ ABSL_GUARDED_BY(mutex_);
+  ShardJoiner shard_joiner_ ABSL_GUARDED_BY(mutex_);
+  uint64_t fetched_segment_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::map<std::string, std::jthread> staging_threads_ ABSL_GUARDED_BY(mutex_);
   // Joined by the next step.
-  std::vector<std::jthread> ended_threads_;
+  std::vector<std::jthread> ended_threads_ ABSL_GUARDED_BY(mutex_);
   boost::asio::thread_pool unmapper_{1};
   std::jthread cache_thread_;
 };

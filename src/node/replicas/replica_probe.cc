@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/process.h"
-#include "index/kernels/score.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::node {
@@ -98,12 +97,6 @@ double CountAverageShards(const CostSample& sample) {
   return shard_count;
 }
 
-bool IsTrueHit(const index::Segment& segment, std::span<const float> query, const index::Hit& hit) {
-  const std::optional<size_t> row = segment.FindRow(hit.id);
-  return row && index::ComputeScore(segment.GetSchema().metric, query, segment.GetVector(*row)) ==
-                    hit.score;
-}
-
 }  // namespace
 
 ReplicaProbe::ReplicaProbe(const LoadedVersion& version, const Replica& replica,
@@ -114,51 +107,14 @@ ReplicaProbe::ReplicaProbe(const LoadedVersion& version, const Replica& replica,
       warm_bytes_(std::min(replica.bytes.size(), 2 * kScanWindowBytes)) {}
 
 absl::Status ReplicaProbe::CheckExpectedAnswers(const internal::SegmentAnswers& expected) {
-  const index::Segment& segment = *replica_.segment;
-  const auto& answers = expected.answers();
-  if (answers.size() > std::ssize(version_.canary_plans)) {
-    return absl::DataLossError("an expected answer has no sample query");
+  std::vector<std::vector<index::Hit>> answers;
+  for (const internal::ExpectedAnswer& answer : expected.answers()) {
+    std::vector<index::Hit>& hits = answers.emplace_back(answer.ids_size());
+    for (int rank = 0; rank < answer.ids_size(); ++rank)
+      hits[rank] = {answer.ids(rank), answer.scores(rank)};
   }
-  std::vector<index::SearchQuery> queries;
-  queries.reserve(answers.size());
-  for (int i = 0; i < answers.size(); ++i) {
-    queries.push_back({.segments = {&replica_.segment, 1},
-                       .vector = version_.GetSampleQueries().GetRow(i),
-                       .plan = version_.canary_plans[i].bytes,
-                       .limit = version_.samples.answer_k()});
-  }
-  const auto results = searcher_.Search(queries, version_.quantizer.get());
-  size_t expected_count = 0;
-  size_t reproduced_count = 0;
-  for (int i = 0; i < answers.size(); ++i) {
-    if (!results[i].ok()) {
-      return absl::DataLossError(fmt::format("sample query {}: {}", i, results[i].status()));
-    }
-    std::vector<index::Hit> expected_hits(answers[i].ids_size());
-    for (size_t rank = 0; rank < expected_hits.size(); ++rank) {
-      expected_hits[rank] = {answers[i].ids(rank), answers[i].scores(rank)};
-    }
-    const std::vector<index::Hit>& hits = results[i]->hits;
-    const auto is_true = std::bind_front(IsTrueHit, std::cref(segment), queries[i].vector);
-    if (version_.schema.type == index::IndexType::kExact
-            ? hits != expected_hits
-            : !std::ranges::all_of(expected_hits, is_true)) {
-      return absl::DataLossError(
-          fmt::format("sample query {} does not reproduce the manifest's expected answer", i));
-    }
-    expected_count += expected_hits.size();
-    // By score, because an ivf search may choose other ids among ties.
-    reproduced_count += std::ranges::count_if(hits, [&](const index::Hit& hit) {
-      return !expected_hits.empty() && hit.score >= expected_hits.back().score;
-    });
-  }
-  // The compact codes of an ivf index lose some hits even under an exhaustive plan.
-  if (reproduced_count < expected_count / 2) {
-    return absl::DataLossError(
-        fmt::format("the sample queries reproduce only {} of the {} hits of the expected answers",
-                    reproduced_count, expected_count));
-  }
-  return absl::OkStatus();
+  return version_.canary.CheckSegment(searcher_, *replica_.segment, version_.quantizer.get(),
+                                      answers);
 }
 
 WarmRound ReplicaProbe::MeasureRound(const Catalog& catalog) {

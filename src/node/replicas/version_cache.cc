@@ -9,8 +9,6 @@ namespace lockstep::node {
 namespace {
 
 constexpr size_t kMaxWarmUpQueryCount = 256;
-constexpr uint64_t kEffortStep = 1 << 10;
-constexpr uint64_t kMaxEffort = 1 << 30;
 
 // Returns the number of sample queries that have an expected answer for some shard.
 absl::StatusOr<size_t> ValidateSamples(const LoadedVersion& version) {
@@ -44,26 +42,13 @@ absl::StatusOr<size_t> ValidateSamples(const LoadedVersion& version) {
   return answered_count;
 }
 
-std::vector<index::QueryPlan> PlanSamples(const index::QueryPlanner& planner,
-                                          index::MatrixView queries, size_t query_count, uint32_t k,
-                                          float effort_multiplier = 1) {
-  std::vector<index::PlanRequest> requests(std::min(query_count, queries.GetRowCount()));
+std::vector<index::QueryPlan> PlanWarmUp(const index::QueryPlanner& planner,
+                                         index::MatrixView queries) {
+  std::vector<index::PlanRequest> requests(std::min(kMaxWarmUpQueryCount, queries.GetRowCount()));
   for (size_t i = 0; i < requests.size(); ++i) {
-    requests[i] = {.vector = queries.GetRow(i), .k = k, .effort_multiplier = effort_multiplier};
+    requests[i] = {.vector = queries.GetRow(i), .k = LoadedVersion::kWarmUpK};
   }
   return planner.PlanQueries(requests);
-}
-
-// An expected answer is the true top of one segment, which may lie outside the cells that matter
-// for the whole version.
-std::vector<index::QueryPlan> PlanExhaustively(const index::QueryPlanner& planner,
-                                               index::MatrixView queries, size_t query_count,
-                                               uint32_t k) {
-  for (uint64_t effort = kEffortStep;; effort *= kEffortStep) {
-    std::vector<index::QueryPlan> plans = PlanSamples(planner, queries, query_count, k, effort);
-    if (effort >= kMaxEffort || std::ranges::all_of(plans, &index::QueryPlan::exhaustive))
-      return plans;
-  }
 }
 
 }  // namespace
@@ -81,10 +66,10 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
                                                    manifest.manifest.calibration());
   if (!planner.ok()) return absl::DataLossError(planner.status().message());
   const index::MatrixView queries = version->GetSampleQueries();
-  version->canary_plans =
-      PlanExhaustively(**planner, queries, answered_count, version->samples.answer_k());
-  version->warm_up_plans =
-      PlanSamples(**planner, queries, kMaxWarmUpQueryCount, LoadedVersion::kWarmUpK);
+  version->canary = index::Canary(
+      **planner, {queries.values.first(answered_count * queries.dimension), queries.dimension},
+      version->samples.answer_k());
+  version->warm_up_plans = PlanWarmUp(**planner, queries);
   for (const index::QueryPlan& plan : version->warm_up_plans) {
     version->max_warm_up_plan_bytes = std::max(version->max_warm_up_plan_bytes, plan.bytes.size());
   }
@@ -96,11 +81,14 @@ VersionCache::VersionCache(cluster::BlobCache& blob_cache, std::string node_name
 
 absl::StatusOr<std::shared_ptr<const LoadedVersion>> VersionCache::LoadVersion(
     const internal::BlobReference& manifest_blob, const internal::RoutingTable& table) {
-  std::unique_lock lock(mutex_);
-  slots_[manifest_blob.digest()].last_listed_time = Clock::now();
-  const std::shared_ptr<std::mutex> load_mutex = slots_[manifest_blob.digest()].load_mutex;
-  lock.unlock();
-  const std::lock_guard load_lock(*load_mutex);
+  std::shared_ptr<absl::Mutex> load_mutex;
+  {
+    const absl::MutexLock lock(&mutex_);
+    Slot& slot = slots_[manifest_blob.digest()];
+    slot.last_listed_time = Clock::now();
+    load_mutex = slot.load_mutex;
+  }
+  const absl::MutexLock load_lock(load_mutex.get());
   if (auto version = FindVersion(manifest_blob.digest())) return version;
 
   const std::vector<std::string> peers = cluster::ChoosePeers(table, node_name_);
@@ -113,14 +101,14 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> VersionCache::LoadVersion(
       blob_cache_.LoadBlob({.blob = manifest.manifest.samples(), .peer_addresses = peers}));
   LOCKSTEP_ASSIGN_OR_RETURN(auto version,
                             MakeLoadedVersion(manifest, samples.buffer.GetStringView()));
-  lock.lock();
+  const absl::MutexLock lock(&mutex_);
   slots_[manifest_blob.digest()].version = version;
   return version;
 }
 
 // A refresh has its base's quantizer, whose copy is already in the processor's caches.
 void VersionCache::ShareQuantizer(cluster::LoadedManifest& manifest) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   for (const auto& [digest, slot] : slots_) {
     if (slot.version && slot.version->schema == manifest.schema &&
         slot.version->manifest.quantizer().digest() == manifest.manifest.quantizer().digest()) {
@@ -131,10 +119,11 @@ void VersionCache::ShareQuantizer(cluster::LoadedManifest& manifest) const {
 
 std::vector<std::shared_ptr<const LoadedVersion>> VersionCache::RetainVersions(
     const internal::RoutingTable& table, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   std::vector<std::shared_ptr<const LoadedVersion>> versions;
   auto remaining_slots = std::exchange(slots_, {});
-  const auto retain = [&](const std::string& digest) -> Slot& {
+  const auto retain = [&](const std::string& digest)
+                          ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) -> Slot& {
     Slot& slot = slots_.insert(remaining_slots.extract(digest)).position->second;
     if (slot.version) versions.push_back(slot.version);
     return slot;
@@ -154,7 +143,7 @@ std::vector<std::shared_ptr<const LoadedVersion>> VersionCache::RetainVersions(
 
 std::shared_ptr<const LoadedVersion> VersionCache::FindVersion(
     const std::string& manifest_digest) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   const auto found = slots_.find(manifest_digest);
   return found == slots_.end() ? nullptr : found->second.version;
 }

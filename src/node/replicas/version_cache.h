@@ -2,10 +2,10 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "cluster/blob_cache.h"
 #include "node/catalog.h"
 
@@ -39,7 +39,7 @@ class VersionCache {
  private:
   struct Slot {
     // Held during the load, so that concurrent callers load once.
-    std::shared_ptr<std::mutex> load_mutex = std::make_shared<std::mutex>();
+    std::shared_ptr<absl::Mutex> load_mutex = std::make_shared<absl::Mutex>();
     std::shared_ptr<const LoadedVersion> version;
     TimePoint last_listed_time;
   };
@@ -48,8 +48,8 @@ class VersionCache {
 
   cluster::BlobCache& blob_cache_;
   const std::string node_name_;
-  mutable std::mutex mutex_;
-  std::map<std::string, Slot> slots_;
+  mutable absl::Mutex mutex_;
+  std::map<std::string, Slot> slots_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::node
