@@ -7,12 +7,14 @@ namespace lockstep::cluster {
 void ResidentBlob::SetReadableSize(uint64_t size_bytes) {
   const absl::MutexLock lock(&mutex_);
   readable_bytes_ = size_bytes;
+  changed_.NotifyAll();
 }
 
 void ResidentBlob::Withdraw() {
   const absl::MutexLock lock(&mutex_);
   readable_bytes_ = 0;
   withdrawn_ = true;
+  changed_.NotifyAll();
 }
 
 bool ResidentBlob::HasReadableBytes() const {
@@ -26,7 +28,7 @@ absl::Status ResidentBlob::ReadChunk(uint64_t offset, uint64_t max_size_bytes, D
     return withdrawn_ || readable_bytes_ > offset;
   };
   const absl::MutexLock lock(&mutex_);
-  mutex_.AwaitWithTimeout(absl::Condition(&is_decided), absl::FromChrono(timeout));
+  changed_.WaitUntil(mutex_, {}, Clock::now() + timeout, is_decided);
   if (readable_bytes_ <= offset) {
     return absl::UnavailableError(fmt::format("the peer does not have byte {}", offset));
   }

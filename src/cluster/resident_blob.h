@@ -5,8 +5,8 @@
 #include <span>
 #include <string>
 
-#include "absl/synchronization/mutex.h"
 #include "common/status.h"
+#include "common/stoppable_condition.h"
 #include "common/time.h"
 
 namespace lockstep::cluster {
@@ -33,6 +33,7 @@ class ResidentBlob {
  private:
   const std::span<const std::byte> bytes_;
   mutable absl::Mutex mutex_;
+  mutable StoppableCondition changed_;
   uint64_t readable_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   bool withdrawn_ ABSL_GUARDED_BY(mutex_) = false;
 };

@@ -8,7 +8,8 @@
 
 namespace lockstep {
 
-// A condition variable for absl::Mutex whose waits also end on a stop request. Thread-safe.
+// A condition variable for absl::Mutex whose waits also end on a stop request. Unlike Abseil's own
+// timed waits, they use the monotonic clock. Thread-safe.
 class StoppableCondition {
  public:
   void NotifyAll() { condition_.notify_all(); }
