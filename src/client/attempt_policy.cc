@@ -43,8 +43,8 @@ AttemptPolicy::AttemptPolicy(size_t router_count, const HedgingOptions& options)
       hedge_delay_seconds_(
           ToSeconds(std::clamp(kInitialHedgeDelay, options.min_delay, options.max_delay))) {}
 
-size_t AttemptPolicy::ChooseFirstRouter(TimePoint now) {
-  budget_ = std::min(kMaxBudget, budget_ + options_.budget_ratio);
+size_t AttemptPolicy::ChooseFirstRouter(TimePoint now, size_t call_count) {
+  budget_ = std::min(kMaxBudget, budget_ + options_.budget_ratio * static_cast<double>(call_count));
   rotation_ = (rotation_ + 1) % routers_.size();
   return *FindBestRouter({}, now);
 }

@@ -36,7 +36,7 @@ class AttemptPolicy {
   AttemptPolicy(size_t router_count, const HedgingOptions& options);
 
   // Returns the router for a call's first attempt, and adds to the budget.
-  size_t ChooseFirstRouter(TimePoint now);
+  size_t ChooseFirstRouter(TimePoint now, size_t call_count = 1);
   // Returns a suspect router that is due for a copy of the current call, whose reply shows that it
   // is back. The caller does not cancel that attempt.
   std::optional<size_t> ChooseProbeRouter(size_t first_router, TimePoint now) const;

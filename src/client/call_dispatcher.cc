@@ -10,6 +10,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/synchronization/mutex.h"
 #include "client/router_channel.h"
+#include "common/pacer.h"
 #include "common/process.h"
 
 namespace lockstep::client {
@@ -17,8 +18,9 @@ namespace {
 
 namespace asio = boost::asio;
 
-// The sockets are read between turns, so that a backlog of new calls cannot starve the replies.
-constexpr size_t kMaxCallsPerTurn = 64;
+// A busy client sends its calls in groups, each to one router in one packet. See Pacer.
+constexpr double kGatherLatencyFraction = 0.125;
+constexpr Duration kMaxGatherInterval = std::chrono::milliseconds(2);
 // Over twice the longest backoff of a channel.
 constexpr Duration kMaxConnectionWait = std::chrono::seconds(2);
 
@@ -83,7 +85,7 @@ class AsioCallDispatcher final : public CallDispatcher {
   void SubmitCall(UnaryCall call) override {
     const absl::MutexLock lock(&mutex_);
     submitted_calls_.push_back(std::move(call));
-    if (submitted_calls_.size() == 1) asio::post(context_, [this] { StartSubmittedCalls(); });
+    if (submitted_calls_.size() == 1) asio::post(context_, [this] { StartNextGroup(); });
   }
 
   void ScheduleTask(TimePoint time, std::function<void()> task) override {
@@ -100,18 +102,31 @@ class AsioCallDispatcher final : public CallDispatcher {
   }
 
  private:
-  std::vector<UnaryCall> TakeSubmittedCalls() {
+  // Returns nothing, and sets `group_timer_`, if the group should gather more calls. The sockets
+  // are read between groups, so that a backlog of new calls cannot starve the replies.
+  std::vector<UnaryCall> TakeGroup(TimePoint now) {
     const absl::MutexLock lock(&mutex_);
-    const auto end = submitted_calls_.begin() + std::min(submitted_calls_.size(), kMaxCallsPerTurn);
+    if (const TimePoint time = pacer_.GetStartTime(submitted_calls_.size()); now < time) {
+      group_timer_.expires_at(time);
+      group_timer_.async_wait([this](const auto&) { StartNextGroup(); });
+      return {};
+    }
+    const auto end =
+        submitted_calls_.begin() + std::min(submitted_calls_.size(), Pacer::kMaxGroupSize);
     std::vector<UnaryCall> calls(std::make_move_iterator(submitted_calls_.begin()),
                                  std::make_move_iterator(end));
     submitted_calls_.erase(submitted_calls_.begin(), end);
-    if (!submitted_calls_.empty()) asio::post(context_, [this] { StartSubmittedCalls(); });
+    if (!submitted_calls_.empty()) asio::post(context_, [this] { StartNextGroup(); });
     return calls;
   }
 
-  void StartSubmittedCalls() {
-    for (UnaryCall& unary : TakeSubmittedCalls()) StartCall(std::move(unary));
+  void StartNextGroup() {
+    const TimePoint now = Clock::now();
+    std::vector<UnaryCall> calls = TakeGroup(now);
+    if (calls.empty()) return;
+    pacer_.RecordGroup(calls.size(), mean_latency_, now);
+    const size_t router = policy_.ChooseFirstRouter(now, calls.size());
+    for (UnaryCall& unary : calls) StartCall(std::move(unary), router, now);
     UpdateTimer();
     StopIfIdle();
   }
@@ -122,8 +137,7 @@ class AsioCallDispatcher final : public CallDispatcher {
     if (submitted_calls_.empty()) context_.stop();
   }
 
-  void StartCall(UnaryCall unary) {
-    const TimePoint now = Clock::now();
+  void StartCall(UnaryCall unary, size_t router, TimePoint now) {
     // An overloaded client spends its time on calls that can still succeed.
     if (now - unary.submit_time > (unary.deadline - unary.submit_time) / 2) {
       return unary.on_result(
@@ -134,7 +148,6 @@ class AsioCallDispatcher final : public CallDispatcher {
     call->unary = std::move(unary);
     call->info.send_time = now;
     ++unfinished_call_count_;
-    const size_t router = policy_.ChooseFirstRouter(now);
     StartAttempt(call, router, AttemptKind::kNormal, now);
     if (const std::optional<size_t> probed_router = policy_.ChooseProbeRouter(router, now)) {
       StartAttempt(call, *probed_router, AttemptKind::kProbe, now);
@@ -189,7 +202,10 @@ class AsioCallDispatcher final : public CallDispatcher {
   void FinishCall(Call& call, const absl::StatusOr<std::string>& payload, TimePoint now) {
     call.finished = true;
     --unfinished_call_count_;
-    if (payload.ok()) policy_.RecordCallLatency(now - call.info.send_time);
+    if (payload.ok()) {
+      policy_.RecordCallLatency(now - call.info.send_time);
+      mean_latency_ += (now - call.info.send_time - mean_latency_) / 64;
+    }
     std::exchange(call.unary.on_result, nullptr)(payload, call.info);
     for (const auto running_ids = call.running_attempt_ids; const uint64_t id : running_ids) {
       if (attempts_.at(id).kind == AttemptKind::kProbe) continue;
@@ -275,6 +291,9 @@ class AsioCallDispatcher final : public CallDispatcher {
   asio::io_context context_{1};
   std::deque<RouterChannel> channels_;
   AttemptPolicy policy_;
+  Pacer pacer_{kGatherLatencyFraction, kMaxGatherInterval};
+  asio::steady_timer group_timer_{context_};
+  Duration mean_latency_{};
   absl::flat_hash_map<uint64_t, Attempt> attempts_;
   // The deadline and the id of each attempt.
   absl::btree_set<std::pair<TimePoint, uint64_t>> deadlines_;
@@ -286,7 +305,7 @@ class AsioCallDispatcher final : public CallDispatcher {
   bool is_stopping_ = false;
 
   absl::Mutex mutex_;
-  // StartSubmittedCalls is scheduled while this is not empty.
+  // StartNextGroup is scheduled while this is not empty.
   std::deque<UnaryCall> submitted_calls_ ABSL_GUARDED_BY(mutex_);
   std::vector<bool> has_connected_ ABSL_GUARDED_BY(mutex_);
 

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(50);
 
+// Of the latency of a sub-query. The mean wait is half of it.
+constexpr double kGatherLatencyFraction = 0.5;
 // A loop that has not been idle for this long shares its calls, in parts of at least this size.
 constexpr Duration kMaxBusyDuration = std::chrono::milliseconds(2);
 constexpr size_t kMinSharedCallCount = 4;
@@ -37,7 +39,7 @@ Worker::Worker(const EngineOptions& engine_options, NodeConnectionOptions connec
                           has_work_ = true;
                         }}),
       engine_(engine_options, connections_),
-      pacer_(engine_options.batch_interval),
+      pacer_(kGatherLatencyFraction, engine_options.batch_interval),
       thread_([this] { RunLoop(); }) {}
 
 void Worker::RunLoop() {

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
+#include "common/pacer.h"
 #include "router/core/engine.h"
-#include "router/core/pacer.h"
 #include "router/node_connections.h"
 #include "router/routes_source.h"
 

@@ -66,8 +66,14 @@ def count_hosts(settings: Settings) -> int:
 
 
 def count_provisioned_cores(settings: Settings) -> int:
+    """A router beside a load generator is confined to as many cores as it has threads."""
     return sum(
-        group["count"] * group["cores"]
+        group["count"]
+        * (
+            group["threads"]["router"]
+            if {"router", "load"} <= {*group["roles"]}
+            else group["cores"]
+        )
         for group in settings["hosts"]
         if set(group["roles"]) & set(PROVISIONED_ROLES)
     )

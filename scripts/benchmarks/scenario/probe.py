@@ -1,4 +1,4 @@
-"""The control: bare round trips from the load generators' hosts to the routers' hosts."""
+"""The control: bare round trips from the load generators' hosts to the hosts that they send to."""
 
 import itertools
 import json
@@ -7,7 +7,7 @@ import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from scenario.config import PROBE_PORT, ROUTER_ROLES
+from scenario.config import NODE_ROLES, PROBE_PORT, ROUTER_ROLES
 from scenario.context import Context
 
 CONTROL_SECONDS = 15
@@ -19,14 +19,17 @@ def run_probe(context: Context, name: str, qps: float, start_time: float, second
     """Performs this host's part. qps is the sum over all load generators."""
     binary = str(context.probe_binary)
     server = None
-    if role := context.host.find_role(*ROUTER_ROLES):
+    # The first hop that leaves a load generator's host.
+    has_own_routers = all("router" in host.roles for host in context.list_hosts("load"))
+    target_roles = NODE_ROLES if has_own_routers else ROUTER_ROLES
+    if role := context.host.find_role(*target_roles):
         server = subprocess.Popen([binary, f"--serve={context.host.get_address(role, PROBE_PORT)}"])
     try:
         if "load" in context.host.roles:
             time.sleep(max(0, start_time - MARGIN_SECONDS - time.time()))
             command = [binary, f"--qps={qps / len(context.list_hosts('load'))}"]
             command += [f"--start-time={start_time}", f"--seconds={seconds}"]
-            command += context.list_addresses(*ROUTER_ROLES, offset=PROBE_PORT)
+            command += context.list_addresses(*target_roles, offset=PROBE_PORT)
             context.get_output_path(f"{name}.jsonl").write_bytes(subprocess.check_output(command))
         time.sleep(max(0, start_time + seconds + MARGIN_SECONDS - time.time()))
     finally:

@@ -164,6 +164,9 @@ def inject_faults(context: Context, role: str) -> None:
 
 def start_server(context: Context, role: str) -> None:
     command = make_etcd_command(context) if role == "etcd" else make_lockstep_command(context, role)
+    if role == "router" and "load" in context.host.roles:
+        # Only these cores count as provisioned.
+        command = ["taskset", "--cpu-list", f"0-{context.host.thread_counts[role] - 1}", *command]
     start_process(context, role, command)
 
 

@@ -63,10 +63,13 @@ class Timeline:
 
     def send_load(self) -> None:
         context, load = self.context, self.context.settings["load"]
+        addresses = context.join_addresses(*ROUTER_ROLES)
+        if "router" in context.host.roles:
+            addresses = context.host.get_address("router")
         command = [
             str(context.lockstep_binary),
             "bench",
-            f"--router-addresses={context.join_addresses(*ROUTER_ROLES)}",
+            f"--router-addresses={addresses}",
             f"--qps={load['qps'] / len(context.list_hosts('load'))}",
             f"--duration={self.duration_seconds}s",
             f"--k={load['k']}",

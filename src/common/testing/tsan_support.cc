@@ -68,11 +68,15 @@ LOCKSTEP_WRAP(_ZN4absl7debian37CondVar15WaitWithTimeoutEPNS0_5MutexENS0_8Duratio
               (void* self, void* mutex, absl::Duration timeout), (self, mutex, timeout), mutex,
               kWait)
 
-// These libraries synchronize internally in ways that ThreadSanitizer cannot see either.
+// Nor can it see the atomics of these libraries, or the guards of their local static variables.
 extern "C" const char* __tsan_default_suppressions() {
   return "race:libgrpc.so\n"
          "race:libgpr.so\n"
          "race:grpc::internal::\n"
+         "race:libupb.so\n"
+         "race:libabsl_strerror.so\n"
+         "race:libabsl_time_zone.so\n"
+         "race:spdlog::details::registry::registry\n"
          "called_from_lib:libgrpc.so\n"
          "called_from_lib:libgpr.so\n"
          "called_from_lib:libabsl_graphcycles_internal.so\n"

@@ -1,25 +1,25 @@
-#include "router/core/pacer.h"
+#include "common/pacer.h"
 
 #include <gtest/gtest.h>
 
-namespace lockstep::router {
+namespace lockstep {
 namespace {
 
 using namespace std::chrono_literals;
 
 // Returns the interval after many groups of one call, `arrival_gap` apart.
-Duration FindInterval(Duration max_interval, Duration arrival_gap, Duration sub_query_latency) {
-  Pacer pacer(max_interval);
+Duration FindInterval(Duration max_interval, Duration arrival_gap, Duration latency) {
+  Pacer pacer(0.5, max_interval);
   TimePoint now(1h);
   for (int group = 0; group < 500; ++group) {
     now += arrival_gap;
-    pacer.RecordGroup(1, sub_query_latency, now);
+    pacer.RecordGroup(1, latency, now);
   }
   EXPECT_LE(pacer.GetStartTime(Pacer::kMaxGroupSize), now);
-  return pacer.GetStartTime(1) - now;
+  return std::chrono::round<std::chrono::microseconds>(pacer.GetStartTime(1) - now);
 }
 
-TEST(PacerTest, IntervalFollowsSubQueryLatencyUpToMaximum) {
+TEST(PacerTest, IntervalFollowsLatencyUpToMaximum) {
   EXPECT_EQ(FindInterval(3ms, 50us, 200us), 100us);
   EXPECT_EQ(FindInterval(3ms, 50us, 4ms), 2ms);
   EXPECT_EQ(FindInterval(3ms, 50us, 40ms), 3ms);
@@ -33,4 +33,4 @@ TEST(PacerTest, DoesNotWaitUnlessAnotherCallIsExpected) {
 }
 
 }  // namespace
-}  // namespace lockstep::router
+}  // namespace lockstep
