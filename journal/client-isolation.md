@@ -12,8 +12,8 @@ In 0.1.0, one client could stop a router or delay everyone else.
 | One valid batch in flight on each router | p99 of other clients from 3 ms to 1 s, and their queries shed |
 | A cancelled batch | Ran to its end |
 
-The ordinary query must not pay for the cure: it takes no lock, atomic operation, allocation or clock reading
-for any of what follows.
+The ordinary query must stay as cheap as it was. What follows adds no lock, allocation, clock reading or thread
+hop to it, and one atomic operation when its connection's buffers cross a multiple of 64 KiB.
 
 ## Bounding a parse
 
@@ -56,11 +56,15 @@ Each batch had its own window of 128 queries, counted by admission control like 
   second, so the unsigned difference wrapped around, and 1% of ordinary calls were shed beside a batch. The unit tests
   missed it, because their calls never arrived between a frame and the next turn.
 - The connection's write buffer was at first outside the budget: up to 1 MiB for each of 8,192 connections.
+- Health watches and reflection need no token, and at first drew on the budget: a thousand connections could have left
+  busy clients 256 KiB. They now stay within a connection's uncounted 64 KiB.
 - Treating an HTTP client's half-close as a disconnect would break clients that shut down their side and wait.
   It now cancels bulk work only, and the response is still sent.
 
 ## Other findings
 
+- A stock Go client with `round_robin` and a retry policy still fails calls while one router hangs: Go has no hedging
+  and no timeout per attempt. With `pick_first` on a router beside the caller, it fails none.
 - HTTP had its own accept loop, timeouts and TLS code in Beast coroutines. It now shares the connection class with gRPC and uses
   only Beast's parser, which also removed most of its compile time.
 - Asio runs all lookups of an event loop on one thread, so one unanswered DNS name delayed every reconnection. c-ares would

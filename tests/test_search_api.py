@@ -167,5 +167,5 @@ def test_spaces_through_a_rollout(store, start_cluster):
         cluster.search(QUERY, space="a")
 
     router.terminate()
-    with pytest.raises(grpc.RpcError, match="the router is stopping"):
+    with pytest.raises(grpc.RpcError, match="the server is stopping"):
         list(updates)

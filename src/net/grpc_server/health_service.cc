@@ -22,10 +22,11 @@ const google::protobuf::ServiceDescriptor* HealthService::GetDescriptor() {
 
 void HealthService::AddMethods(MethodTable& methods) {
   methods["/grpc.health.v1.Health/Check"] = {
-      .handler = std::bind_front(&HealthService::AnswerRequest, this, false)};
+      .handler = std::bind_front(&HealthService::AnswerRequest, this, false), .is_public = true};
   methods["/grpc.health.v1.Health/Watch"] = {
       .kind = MethodKind::kServerStreaming,
-      .handler = std::bind_front(&HealthService::AnswerRequest, this, true)};
+      .handler = std::bind_front(&HealthService::AnswerRequest, this, true),
+      .is_public = true};
   HealthCheckResponse unknown;
   unknown.set_status(HealthCheckResponse::SERVICE_UNKNOWN);
   unknown_service_watchers_.SetValue(unknown);

@@ -70,7 +70,7 @@ absl::Status Call::ReserveMemory(size_t size_bytes) const {
   const auto session = session_.lock();
   Session::Stream* stream = session != nullptr ? session->FindStream(stream_id_) : nullptr;
   if (stream == nullptr) return absl::OkStatus();
-  return session->ChargeBytes(stream->request_bytes, size_bytes);
+  return session->ChargeBytes(*stream, stream->request_bytes, size_bytes);
 }
 
 absl::Status ParseRequest(const Request& request, google::protobuf::Message& message) {

@@ -104,6 +104,9 @@ struct Method {
   std::function<absl::Status(const Request&)> handler;
   // Before and after decompression. Above kMaxInlineRequestBytes, a request can be large.
   size_t max_request_bytes = 4096;
+  // Open to clients without a token. A connection's public calls together stay below one unit of
+  // the memory budget, so such clients cannot use it up.
+  bool is_public = false;
 };
 
 // Keyed by path, such as "/lockstep.v1.SearchService/Search".

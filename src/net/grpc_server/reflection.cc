@@ -12,39 +12,40 @@ using google::protobuf::ServiceDescriptor;
 using grpc::reflection::v1::ServerReflectionRequest;
 using grpc::reflection::v1::ServerReflectionResponse;
 
-// Only the files of `services` are described. They import nothing.
-void DescribeFile(const std::vector<const ServiceDescriptor*>& services, const FileDescriptor* file,
+struct Descriptions {
+  std::vector<const ServiceDescriptor*> services;
+  // The serialized files of `services`, which import nothing.
+  std::map<const FileDescriptor*, std::string> files;
+};
+
+void DescribeFile(const Descriptions& descriptions, const FileDescriptor* file,
                   ServerReflectionResponse& response) {
-  if (std::ranges::find(services, file, &ServiceDescriptor::file) == services.end()) {
+  if (!descriptions.files.contains(file)) {
     response.mutable_error_response()->set_error_code(
         static_cast<int>(absl::StatusCode::kNotFound));
     response.mutable_error_response()->set_error_message("no such file or symbol");
     return;
   }
-  google::protobuf::FileDescriptorProto description;
-  file->CopyTo(&description);
-  file->CopyJsonNameTo(&description);
   response.mutable_file_descriptor_response()->add_file_descriptor_proto(
-      description.SerializeAsString());
+      descriptions.files.at(file));
 }
 
-absl::Status AnswerRequest(const std::vector<const ServiceDescriptor*>& services,
-                           const Request& request) {
+absl::Status AnswerRequest(const Descriptions& descriptions, const Request& request) {
   ServerReflectionResponse response;
   ServerReflectionRequest& question = *response.mutable_original_request();
   LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, question));
   const auto& pool = *google::protobuf::DescriptorPool::generated_pool();
   if (question.has_list_services()) {
-    for (const ServiceDescriptor* service : services) {
+    for (const ServiceDescriptor* service : descriptions.services) {
       response.mutable_list_services_response()->add_service()->set_name(service->full_name());
     }
   } else if (question.has_all_extension_numbers_of_type()) {
     response.mutable_all_extension_numbers_response()->set_base_type_name(
         question.all_extension_numbers_of_type());
   } else if (question.has_file_by_filename()) {
-    DescribeFile(services, pool.FindFileByName(question.file_by_filename()), response);
+    DescribeFile(descriptions, pool.FindFileByName(question.file_by_filename()), response);
   } else {
-    DescribeFile(services, pool.FindFileContainingSymbol(question.file_containing_symbol()),
+    DescribeFile(descriptions, pool.FindFileContainingSymbol(question.file_containing_symbol()),
                  response);
   }
   request.call.SendMessage(response);
@@ -55,9 +56,18 @@ absl::Status AnswerRequest(const std::vector<const ServiceDescriptor*>& services
 
 void AddReflectionMethods(const std::vector<const ServiceDescriptor*>& services,
                           MethodTable& methods) {
+  Descriptions descriptions = {services};
+  for (const ServiceDescriptor* service : services) {
+    google::protobuf::FileDescriptorProto file;
+    service->file()->CopyTo(&file);
+    service->file()->CopyJsonNameTo(&file);
+    descriptions.files[service->file()] = file.SerializeAsString();
+  }
   for (const char* version : {"v1", "v1alpha"}) {
     methods[fmt::format("/grpc.reflection.{}.ServerReflection/ServerReflectionInfo", version)] = {
-        .kind = MethodKind::kBidirectional, .handler = std::bind_front(AnswerRequest, services)};
+        .kind = MethodKind::kBidirectional,
+        .handler = std::bind_front(AnswerRequest, descriptions),
+        .is_public = true};
   }
 }
 

@@ -210,12 +210,20 @@ Session::Stream* Session::FindStream(int32_t stream_id) {
   return found != streams_.end() ? &found->second : nullptr;
 }
 
-absl::Status Session::ChargeBytes(size_t& part, size_t size_bytes) {
+absl::Status Session::ChargeBytes(const Stream& stream, size_t& part, size_t size_bytes) {
+  const size_t public_bytes = public_bytes_ + (stream.method->is_public ? size_bytes - part : 0);
+  if (public_bytes >= MemoryReservation::kUnitBytes) {
+    return CountRefusal(
+        Protocol::kGrpc, RefusalReason::kMemoryLimit,
+        absl::ResourceExhaustedError(
+            "the connection has too many open or unread health and reflection calls"));
+  }
   const size_t total_bytes = charged_bytes_ - part + size_bytes;
   if (absl::Status status = memory_.Resize(total_bytes); !status.ok()) {
     return CountRefusal(Protocol::kGrpc, RefusalReason::kMemoryLimit, std::move(status));
   }
   charged_bytes_ = total_bytes;
+  public_bytes_ = public_bytes;
   part = size_bytes;
   return absl::OkStatus();
 }
@@ -233,13 +241,13 @@ void Session::SendEncodedMessage(int32_t stream_id, std::string message) {
   if (stream == nullptr || stream->is_finished) return;
   const nghttp2_extpri priority = {.urgency = NGHTTP2_EXTPRI_URGENCY_LOW};
   nghttp2_session_change_extpri_stream_priority(session_.get(), stream_id, &priority, 1);
-  ChargeBytes(stream->request_bytes, 0).IgnoreError();
+  ChargeBytes(*stream, stream->request_bytes, 0).IgnoreError();
   stream->output = std::move(message);
   SubmitOutput(stream_id, *stream, 0);
 }
 
 void Session::SubmitOutput(int32_t stream_id, Stream& stream, size_t previous_size) {
-  if (const absl::Status status = ChargeBytes(stream.output_bytes, stream.output.size());
+  if (const absl::Status status = ChargeBytes(stream, stream.output_bytes, stream.output.size());
       !status.ok()) {
     stream.output.resize(previous_size);
     stream.output.shrink_to_fit();
@@ -300,7 +308,9 @@ void Session::CloseStream(int32_t stream_id) {
   if (found == streams_.end()) return;
   const Stream& stream = found->second;
   if (stream.is_closed != nullptr) *stream.is_closed = true;
-  charged_bytes_ -= stream.fixed_bytes + stream.request_bytes + stream.output_bytes;
+  const size_t size_bytes = stream.fixed_bytes + stream.request_bytes + stream.output_bytes;
+  charged_bytes_ -= size_bytes;
+  if (size_bytes > 0 && stream.method->is_public) public_bytes_ -= size_bytes;
   memory_.Shrink(charged_bytes_);
   streams_.erase(found);
 }

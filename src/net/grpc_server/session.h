@@ -82,8 +82,8 @@ class Session final : public ProtocolSession, public std::enable_shared_from_thi
 
   // The pointer is valid until the next stream opens.
   Stream* FindStream(int32_t stream_id);
-  // Changes `part`, one of a stream's, to `size_bytes`, unless the memory budget refuses.
-  absl::Status ChargeBytes(size_t& part, size_t size_bytes);
+  // Changes `part`, one of the stream's, to `size_bytes`, unless that exceeds a limit.
+  absl::Status ChargeBytes(const Stream& stream, size_t& part, size_t size_bytes);
   void SendMessage(int32_t stream_id, const google::protobuf::MessageLite& message);
   void SendEncodedMessage(int32_t stream_id, std::string message);
   // Submits what was appended to the stream's output, or ends the call if memory is short.
@@ -100,6 +100,8 @@ class Session final : public ProtocolSession, public std::enable_shared_from_thi
   RequestHeaders headers_;
   absl::flat_hash_map<int32_t, Stream> streams_;
   size_t charged_bytes_ = 0;
+  // The part of that for public methods.
+  size_t public_bytes_ = 0;
   MemoryReservation memory_;
   int query_surplus_ = 0;
   bool has_settings_ = false;

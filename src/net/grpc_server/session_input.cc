@@ -74,7 +74,7 @@ void Session::FinishHeaders(int32_t stream_id, Stream& stream) {
              !status.ok()) {
     status = CountRefusal(Protocol::kGrpc, RefusalReason::kUnauthenticated, status);
   } else {
-    status = ChargeBytes(stream.fixed_bytes, kStreamBytes);
+    status = ChargeBytes(stream, stream.fixed_bytes, kStreamBytes);
   }
   if (!status.ok()) return FinishCall(stream_id, status, http_status);
   if (IsStreaming(stream.method)) RequestWake(stream.deadline);
@@ -98,7 +98,7 @@ absl::Status Session::ReceiveData(int32_t stream_id, Stream& stream, std::string
   if (!stream.accepts_input || chunk.empty()) return absl::OkStatus();
   // One allocation for the whole message: copying a grown buffer would stall the event loop.
   const size_t size_bytes = GetAnnouncedSize(chunk);
-  LOCKSTEP_RETURN_IF_ERROR(ChargeBytes(stream.request_bytes, size_bytes));
+  LOCKSTEP_RETURN_IF_ERROR(ChargeBytes(stream, stream.request_bytes, size_bytes));
   stream.input = chunk.size() == buffer.size() ? std::move(buffer) : std::string(chunk);
   stream.input.reserve(size_bytes);
   return absl::OkStatus();

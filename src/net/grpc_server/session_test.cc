@@ -28,7 +28,8 @@ class SessionTest : public testing::Test {
     };
     const MethodTable methods = {{"/query", {"", MethodKind::kQuery, keep_call, 64 << 20}},
                                  {"/private", {"secret", MethodKind::kUnary, keep_call}},
-                                 {"/watch", {"", MethodKind::kServerStreaming, keep_call}}};
+                                 {"/watch", {"", MethodKind::kServerStreaming, keep_call}},
+                                 {"/public", {.handler = keep_call, .is_public = true}}};
     session_ = std::make_shared<Session>(std::make_shared<MethodTable>(methods), host_, budget_);
     EXPECT_OK(session_->ReceiveBytes(MakeHttp2Preface(), {}));
     nghttp2_hd_inflate_new(&inflater_);
@@ -123,6 +124,16 @@ TEST_F(SessionTest, UnreadResponsesAreBoundedAndCloseTheConnection) {
   EXPECT_LT(budget_.GetUsedBytes(), kBudgetBytes);
   for (int tick = 0; tick < 4; ++tick) EXPECT_TRUE(session_->CheckProgress(true));
   EXPECT_FALSE(session_->CheckProgress(true));
+}
+
+TEST_F(SessionTest, PublicCallsCannotUseTheBudget) {
+  for (int index = 0; index < 50; ++index) StartCall({{":path", "/public"}});
+  EXPECT_EQ(calls_.size(), 31);
+  EXPECT_EQ(budget_.GetUsedBytes(), 0);
+  calls_.back().FinishCall(absl::OkStatus());
+  TakeHeaders();
+  EXPECT_TRUE(StartCall({{":path", "/public"}}).empty());
+  EXPECT_TRUE(StartCall({{":path", "/query"}}).empty());
 }
 
 TEST_F(SessionTest, EndsEachStreamAtItsDeadline) {
