@@ -141,7 +141,7 @@ def test_cluster_reads_a_rotated_file_when_its_key_is_refused(mock_s3, start_clu
     rotate_key("first")
     store = mock_s3.make_store(AWS_SHARED_CREDENTIALS_FILE=str(path))
     store.build_version("v1", make_catalog())
-    store.build_version("v2", make_catalog(space="model-b"))
+    store.build_version("v2", make_catalog(seed=1, space="model-b"))
     cluster = start_cluster(store=store)
     cluster.run_command("rollout", "v1")
     rotate_key("second")

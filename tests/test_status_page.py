@@ -1,39 +1,23 @@
 """The controller's status page in headless Chromium."""
 
-import os
+import re
 
-import pytest
-from harness import BackgroundLoad, find_tool, make_catalog, make_queries, wait_until
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
+from harness import BackgroundLoad, make_catalog, make_queries, wait_until
+from harness.browser import list_texts, wait_for_text
 from selenium.webdriver.common.by import By
 
-CHROMIUM_FLAGS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-dev-shm-usage",
-    "--disable-quic",
-    "--no-first-run",
-    "--no-proxy-server",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-    "--window-size=1320,1250",
-]
-
-
-@pytest.fixture
-def browser(tmp_path):
-    options = webdriver.ChromeOptions()
-    options.binary_location = find_tool("chromium")
-    options.accept_insecure_certs = True
-    # Chromium's sandbox does not start as root.
-    sandbox_flags = ["--no-sandbox"] if os.geteuid() == 0 else []
-    for flag in [*CHROMIUM_FLAGS, *sandbox_flags, f"--user-data-dir={tmp_path / 'chromium'}"]:
-        options.add_argument(flag)
-    with webdriver.Chrome(service=Service(find_tool("chromedriver")), options=options) as driver:
-        yield driver
+# The table cells and figures that span several lines, and whether the page exceeds the screen.
+LIST_LAYOUT_FAULTS = """
+const isWrapped = (element) => {
+  const range = document.createRange();
+  range.selectNodeContents(element);
+  const fontSize = parseFloat(getComputedStyle(element).fontSize);
+  return range.getBoundingClientRect().height > 1.8 * fontSize;
+};
+const cells = [...document.querySelectorAll("td, th, dd")];
+const faults = cells.filter(isWrapped).map((cell) => cell.innerText);
+return document.documentElement.scrollWidth > 390 ? [...faults, "page width"] : faults;
+"""
 
 
 def count_elements(browser, selector):
@@ -45,37 +29,58 @@ def wait_for_count(browser, selector, expected_count):
     wait_until(lambda: count_elements(browser, selector) == expected_count, description)
 
 
-def wait_for_text(browser, element_id, text):
-    wait_until(lambda: text in browser.find_element(By.ID, element_id).text, repr(text))
-
-
 def test_follows_a_rollout_and_a_node_failure(store, start_cluster, browser, tmp_path):
     store.build_version("monday", make_catalog(shard_count=48))
     store.build_version("tuesday", make_catalog(shard_count=48, seed=1, space="model-b"))
     cluster = start_cluster(nodes=6, index_memory_limit="4MiB")
     browser.get(f"http://{cluster.controllers[0].http_address}/")
-    wait_for_text(browser, "rollout", "No version")
+    wait_for_text(browser, "#rollout", "No version")
 
     cluster.run_command("rollout", "monday", "--wait-for=complete")
     wait_for_count(browser, "#grid .active.serving", 144)
     cluster.run_command("rollout", "tuesday", "--hold")
-    wait_for_text(browser, "rollout", "tuesday: staged")
+    wait_for_text(browser, "#rollout", "tuesday: staged")
     wait_for_count(browser, "#grid .next.serving", 144)
-    wait_for_text(browser, "nodes", "of 4.0 MiB")
+    wait_for_text(browser, "#nodes", "of 4.0 MiB")
 
     cluster.run_command("activate")
     wait_for_count(browser, "#grid .previous.serving", 144)
     with BackgroundLoad(cluster, {"model-b": make_queries(10)}):
         cluster.nodes[0].kill()
-        wait_for_text(browser, "summary", "5 of 6")
+        wait_for_text(browser, "#summary", "5 of 6")
         wait_until(lambda: "\n0.0 ms" not in browser.find_element(By.ID, "summary").text, "a p99")
     assert count_elements(browser, "#grid .down") == 48
     browser.save_screenshot(str(tmp_path / "status-page.png"))
     assert browser.get_log("browser") == []
 
+    metrics = {"width": 390, "height": 844, "deviceScaleFactor": 2, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    assert browser.execute_script(LIST_LAYOUT_FAULTS) == []
+    browser.save_screenshot(str(tmp_path / "phone.png"))
+    backgrounds = {
+        element.text: element.value_of_css_property("background-color")
+        for element in browser.find_elements(By.CSS_SELECTOR, "#nodes td, #nodes td span")
+    }
+    assert backgrounds["down"] != backgrounds["live"]
+
     cluster.controllers[0].kill()
-    wait_for_text(browser, "error", "Cannot read the status")
+    wait_for_text(browser, "#error", "Cannot read the status")
     assert count_elements(browser, "main.stale") == 1
+    wait_until(
+        lambda: re.search(r"is ([3-9]|\d\d) s old", list_texts(browser, "#age")[0]), "the age"
+    )
+
+
+def test_refresh_keeps_a_text_selection(store, start_cluster, browser):
+    store.build_version("monday", make_catalog())
+    cluster = start_cluster()
+    cluster.run_command("rollout", "monday", "--wait-for=complete")
+    browser.get(f"http://{cluster.controllers[0].http_address}/")
+    wait_for_text(browser, "#nodes", "node-0")
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#nodes td'))")
+    cluster.nodes[0].terminate()
+    wait_for_text(browser, "#nodes .critical", "down")
+    assert browser.execute_script("return getSelection().toString()") == "node-0"
 
 
 def test_shows_names_as_text(store, start_cluster, browser):
@@ -85,8 +90,8 @@ def test_shows_names_as_text(store, start_cluster, browser):
     cluster.run_command("rollout", name)
     browser.get(f"http://{cluster.controllers[0].http_address}/")
     for element_id in ["rollout", "versions", "history"]:
-        wait_for_text(browser, element_id, name)
-    wait_for_text(browser, "versions", "<b>space</b>")
+        wait_for_text(browser, f"#{element_id}", name)
+    wait_for_text(browser, "#versions", "<b>space</b>")
     assert count_elements(browser, "body img, body script, body b") == 0
     assert browser.title == "Lockstep"
 
@@ -99,5 +104,5 @@ def test_asks_for_the_admin_token(start_cluster, credentials, browser):
     token_field = browser.find_element(By.ID, "token")
     wait_until(token_field.is_displayed, "the token form")
     token_field.send_keys(credentials.admin_token + "\n")
-    wait_for_text(browser, "summary", "3 of 3")
+    wait_for_text(browser, "#summary", "3 of 3")
     assert not token_field.is_displayed()

@@ -23,6 +23,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Clients send vectors in a space that no resident version has
+      - alert: LockstepRequestsRejected
+        expr: |
+          sum(rate(lockstep_router_queries_total{code="INVALID_ARGUMENT"}[1m]))
+            + sum(rate(lockstep_refused_requests_total{reason!="unknown_method"}[1m]))
+            > 0.01 * sum(rate(lockstep_router_queries_total[1m]))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} requests per second are rejected for their token, size or content"
+      - alert: LockstepRecallLow
+        expr: max(lockstep_controller_problems{name="recall_low"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The recall of real queries is below the target
       - alert: LockstepLatencyHigh
         expr: histogram_quantile(0.99, sum by (le) (rate(lockstep_router_query_seconds_bucket[1m]))) > 0.03
         for: 5m
@@ -49,6 +64,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No controller is elected, so nothing is repaired or rolled out
+      - alert: LockstepNoRouter
+        expr: max(lockstep_controller_problems{name="no_routers"}) > 0 or absent(lockstep_router_epoch)
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: No router holds a lease or answers a scrape, so queries get no answer
       - alert: LockstepShardUnavailable
         expr: max(lockstep_controller_min_serving_replicas) == 0 and max(lockstep_controller_epoch) > 0
         labels: {severity: critical}
@@ -62,6 +83,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A shard of the active version has only {{ $value }} serving replicas
+      - alert: LockstepReplicasMissing
+        expr: max(lockstep_controller_problems{name="replicas_missing"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Shards of the active version lack replicas, and the repair has not restored them
+      - alert: LockstepReplicaErrors
+        expr: max(lockstep_controller_problems{name="replica_errors"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes cannot load replicas
       - alert: LockstepNodeMissing
         expr: max(lockstep_controller_nodes{state="missing"}) > 0
         for: 5m
@@ -75,8 +108,35 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is still at epoch {{ $value }}"
 
+  - name: lockstep-dependencies
+    rules:
+      - alert: LockstepStoreUnwritable
+        expr: max(lockstep_controller_problems{name="store_unwritable"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A controller cannot write the store, so takedowns fail
+      - alert: LockstepEtcdOutOfSpace
+        expr: max(lockstep_controller_problems{name="etcd_out_of_space"}) > 0
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: etcd's NOSPACE alarm is raised, so commands fail
+      - alert: LockstepEtcdMemberDown
+        expr: max(lockstep_controller_problems{name="etcd_members_down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An etcd member is unavailable
+
   - name: lockstep-rollouts
     rules:
+      - alert: LockstepRolloutRefused
+        expr: max(lockstep_controller_refused_rollouts) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A rollout was refused, and none has been accepted since
       - alert: LockstepRolloutRejected
         expr: max(lockstep_controller_rollout_phase{phase="rejected"}) == 1
         labels: {severity: warning}

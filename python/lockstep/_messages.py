@@ -109,6 +109,9 @@ def set_filter(message: Any, filter: TagFilter) -> None:
 
 def check_applied(request: Any, response: Any) -> None:
     """A router of release 0.1.0 ignores the fields that it does not know."""
+    if request.version and request.version != response.version:
+        names = f"the request names version {request.version!r}, but {response.version!r} answered"
+        raise make_error("UNIMPLEMENTED", f"{names}; upgrade the routers")
     if not response.applied_catalog_fields and (
         request.HasField("string_item_id")
         or request.exclude_string_ids

@@ -69,6 +69,7 @@ class SearchSession(Connection):
         exclude_ids: Ids | None,
         group_limit: GroupLimit | None,
         return_attributes: Sequence[str],
+        version: str | None,
         allow_partial: bool,
         timeout_s: float | None,
     ) -> Any:
@@ -80,6 +81,7 @@ class SearchSession(Connection):
             min_epoch=self._min_epoch,
             timeout_ms=math.ceil(1000 * timeout_s),
             allow_partial=allow_partial,
+            version=version,
         )
         if exclude_ids is not None:
             _messages.set_exclusions(request, exclude_ids)
@@ -115,12 +117,13 @@ def search(
     exclude_ids: Ids | None = None,
     group_limit: GroupLimit | None = None,
     return_attributes: Sequence[str] = (),
+    version: str | None = None,
     allow_partial: bool = False,
     timeout_s: float | None = None,
 ) -> Operation[Answer]:
     """Returns the top k for a vector in space, or for a mapping from space to vector."""
     request = session._make_request(
-        k, filter, exclude_ids, group_limit, return_attributes, allow_partial, timeout_s
+        k, filter, exclude_ids, group_limit, return_attributes, version, allow_partial, timeout_s
     )
     _messages.add_vectors(request, _messages.convert_vectors(vector, space, axis_count=1))
     return (yield from session._send_request(request))
@@ -135,12 +138,13 @@ def search_similar(
     exclude_ids: Ids | None = None,
     group_limit: GroupLimit | None = None,
     return_attributes: Sequence[str] = (),
+    version: str | None = None,
     allow_partial: bool = False,
     timeout_s: float | None = None,
 ) -> Operation[Answer]:
     """Returns the top k for the vector of an item in the active version, without that item."""
     request = session._make_request(
-        k, filter, exclude_ids, group_limit, return_attributes, allow_partial, timeout_s
+        k, filter, exclude_ids, group_limit, return_attributes, version, allow_partial, timeout_s
     )
     if isinstance(item_id, str) or operator.index(item_id) < 0:
         request.string_item_id = str(item_id)
@@ -159,12 +163,13 @@ def search_batch(
     exclude_ids: Ids | None = None,
     group_limit: GroupLimit | None = None,
     return_attributes: Sequence[str] = (),
+    version: str | None = None,
     allow_partial: bool = False,
     timeout_s: float | None = None,
 ) -> Operation[list[Answer]]:
     """Returns an answer for each row of a matrix, all under one epoch."""
     template = session._make_request(
-        k, filter, exclude_ids, group_limit, return_attributes, allow_partial, timeout_s
+        k, filter, exclude_ids, group_limit, return_attributes, version, allow_partial, timeout_s
     )
     matrices = _messages.convert_vectors(vectors, space, axis_count=2)
     payload = yield from session._routers.call_routers(
@@ -215,7 +220,7 @@ def encode_and_search(
     coroutine functions. The client follows an activation as soon as one answer has shown it.
     """
     request = session._make_request(
-        k, filter, exclude_ids, group_limit, return_attributes, allow_partial, timeout_s
+        k, filter, exclude_ids, group_limit, return_attributes, None, allow_partial, timeout_s
     )
 
     def search_in_epoch(epoch_info: EpochInfo) -> Operation[Answer]:

@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, cast
@@ -16,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 from lockstep import _input_files
 from lockstep._arrays import Ids, convert_ids
 from lockstep._connection import FilePath
-from lockstep.errors import BuildError
+from lockstep.errors import BuildError, IndexFallbackWarning
 
 Matrix = NDArray[np.floating[Any]]
 
@@ -62,6 +63,9 @@ def run_build(
     if process.returncode != 0:
         cause = "".join(messages[-5:]).strip()
         raise BuildError("BUILD_FAILED", f"exit status {process.returncode}: {cause}")
+    for line in summary.splitlines():
+        if line.startswith("exact in place of ivf: "):
+            warnings.warn(line, IndexFallbackWarning, stacklevel=3)
     return summary.strip()
 
 
@@ -88,6 +92,7 @@ def build_version(
     delete_ids: Ids | FilePath | None = None,
     max_merged_shards: int | None = None,
     trust_space: bool = False,
+    require_index: bool = False,
     binary: FilePath = "lockstep",
     show_progress: bool = False,
 ) -> str:
@@ -112,6 +117,7 @@ def build_version(
         "upsert": "true" if upsert else None,
         "max-merged-shards": max_merged_shards,
         "trust-space": "true" if trust_space else None,
+        "require-index": "true" if require_index else None,
     }
     with tempfile.TemporaryDirectory(prefix="lockstep-build-") as directory:
         if ids is not None:

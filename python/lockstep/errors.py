@@ -47,6 +47,10 @@ class BuildError(LockstepError):
     """`lockstep build` failed and published nothing."""
 
 
+class IndexFallbackWarning(UserWarning):
+    """`lockstep build` published an exact index although ivf was requested."""
+
+
 _ERROR_TYPES: Mapping[str, type[LockstepError]] = {
     "INVALID_ARGUMENT": InvalidArgumentError,
     "NOT_FOUND": NotFoundError,

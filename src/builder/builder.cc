@@ -24,24 +24,24 @@ absl::StatusOr<ManifestBuilder> BuildAllShards(store::Store& store, const Versio
   return builder;
 }
 
-// Returns nothing, and logs the reason, if the version needs an exact index instead.
+// Returns nothing, and sets `fallback_reason`, if the version needs an exact index instead.
 absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& store,
                                                               const BuildOptions& options,
-                                                              const BuildInput& input) {
+                                                              const BuildInput& input,
+                                                              std::string& fallback_reason) {
   const VersionOptions& version = options.version;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, OpenVectorFile(version.queries_file));
   if (queries->GetRowCount() < kMinCalibrationQueryCount) {
-    spdlog::warn(
-        "{} has {} rows, but verifying the recall of ivf needs {}; building an exact index",
-        version.queries_file, queries->GetRowCount(), kMinCalibrationQueryCount);
+    fallback_reason = fmt::format("--queries has {} rows, but verifying the recall of ivf needs {}",
+                                  queries->GetRowCount(), kMinCalibrationQueryCount);
     return std::nullopt;
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
   LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateVersion(store, builder));
   if (calibration.beats_exact) return builder;
-  spdlog::warn("ivf cannot beat exact on this catalog at recall {}; building an exact index",
-               version.target_recall);
+  fallback_reason =
+      fmt::format("ivf cannot beat exact on this catalog at recall {}", version.target_recall);
   return std::nullopt;
 }
 
@@ -65,14 +65,20 @@ absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
   VersionOptions version = options.version;
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
                             LoadBuildInput(options.files, version.shard_count));
+  std::string fallback_reason;
   if (version.index_type == index::IndexType::kIvf) {
     LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ManifestBuilder> builder,
-                              BuildIvfShards(store, options, input));
+                              BuildIvfShards(store, options, input, fallback_reason));
     if (builder.has_value()) return PublishVersion(store, *builder);
+    if (options.requires_index) {
+      return absl::FailedPreconditionError(fallback_reason + ", and --require-index is set");
+    }
+    spdlog::warn("{}; building an exact index", fallback_reason);
     version.index_type = index::IndexType::kExact;
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
+  builder.manifest.set_fallback_reason(fallback_reason);
   return PublishVersion(store, builder);
 }
 

@@ -23,6 +23,8 @@ struct BuildOptions {
   InputFiles files;
   // Bounds the vectors and segments in memory. Ids and tags take about 16 bytes per row more.
   uint64_t memory_limit_bytes = GetDefaultBuildMemoryLimit();
+  // Makes the fallback of BuildVersion an error.
+  bool requires_index = false;
 };
 
 // Builds an exact index instead of an ivf index that cannot beat it or has too few queries.

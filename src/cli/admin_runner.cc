@@ -2,13 +2,11 @@
 
 #include <memory>
 
-#include "cli/cluster_flags.h"
-
 namespace lockstep::cli {
 
 CommandRunner MakeAdminRunner(CLI::App& command,
-                              std::function<absl::Status(client::AdminClient&)> run_command) {
-  auto flags = std::make_shared<ClusterFlags>();
+                              std::function<absl::Status(client::AdminClient&)> run_command,
+                              const std::shared_ptr<ClusterFlags>& flags) {
   auto options = std::make_shared<client::AdminClientOptions>();
   AddClusterFlags(command, *flags);
   AddDurationFlag(command, "--controller-timeout", options->election_timeout,

@@ -4,14 +4,17 @@
 
 #include <functional>
 
+#include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "client/admin_client.h"
 
 namespace lockstep::cli {
 
 // Adds the cluster flags and --controller-timeout to `command`. The returned runner connects to the
-// controllers and calls `run_command`.
-CommandRunner MakeAdminRunner(CLI::App& command,
-                              std::function<absl::Status(client::AdminClient&)> run_command);
+// controllers and calls `run_command`. A command that also needs the routers passes its own
+// `flags`.
+CommandRunner MakeAdminRunner(
+    CLI::App& command, std::function<absl::Status(client::AdminClient&)> run_command,
+    const std::shared_ptr<ClusterFlags>& flags = std::make_shared<ClusterFlags>());
 
 }  // namespace lockstep::cli

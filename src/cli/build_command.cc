@@ -53,6 +53,9 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
   if (manifest.has_columns()) {
     fmt::print("the items have {}\n", manifest::DescribeColumns(manifest.columns()));
   }
+  if (!manifest.fallback_reason().empty()) {
+    fmt::print("exact in place of ivf: {}\n", manifest.fallback_reason());
+  }
   if (manifest.has_upsert()) {
     const internal::UpsertSummary& upsert = manifest.upsert();
     fmt::print("upsert of \"{}\": {} added, {} replaced, {} deleted; merged {} shards; wrote {}\n",
@@ -85,7 +88,7 @@ absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
   LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--shards", flags.shard_count, shard_count));
   LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--metric", flags.metric, base.manifest.metric()));
   // An exact base may stand in for ivf, so a pipeline can pass the same flags to all of its builds.
-  if (base.manifest.has_quantizer()) {
+  if (base.manifest.has_quantizer() || flags.options.requires_index) {
     LOCKSTEP_RETURN_IF_ERROR(
         CheckInheritedFlag("--index", flags.index_type, base.manifest.index_type()));
     LOCKSTEP_RETURN_IF_ERROR(
@@ -226,6 +229,8 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
       .add_option("--max-merged-shards", flags.upsert.merge_policy.max_merged_shard_count,
                   "The most shards that an upsert merges (default: in proportion to the change)")
       ->needs(upsert);
+  command.add_flag("--require-index", flags.options.requires_index,
+                   "Fail instead of building an exact index in place of --index ivf");
   command.add_flag("--trust-space", flags.trust_space,
                    "Accept a refresh that has no id in common with its base, or an upsert that "
                    "appears to be in another space");

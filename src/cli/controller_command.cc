@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "common/process.h"
+#include "common/units.h"
 #include "controller/server.h"
 
 namespace lockstep::cli {
@@ -35,6 +36,21 @@ CommandRunner ConfigureController(CLI::App& command) {
                   "How long a node may be missing before its replicas are rebuilt elsewhere");
   AddDurationFlag(command, "--idle-period", options->core.idle_period,
                   "How long the previous version must receive no query to count as idle");
+  AddDurationFlag(command, "--store-check-interval", options->monitor.store_check_interval,
+                  "How often to test that the store can be written")
+      ->check(CLI::Validator(
+          [](const std::string& text) {
+            return ParseDuration(text).value_or(Duration::max()) > Duration::zero()
+                       ? ""
+                       : "must be positive";
+          },
+          ""));
+  command
+      .add_option("--live-recall-cpu-share", options->monitor.live_recall_cpu_share,
+                  "The fraction of the searches' CPU time, or of one core if that is more, for "
+                  "recomputing sampled queries exactly; 0 turns that off")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
   command.add_option(
       "--recover-cluster-id", options->archive.recovered_cluster_id,
       "After the loss of etcd and of every disk, continue this cluster from the store");

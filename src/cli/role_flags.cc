@@ -102,6 +102,9 @@ void AddRouterFlags(CLI::App& command, uint16_t& peer_port, router::RouterOption
   AddDurationFlag(command, "--overload-latency", options.engine.overload_latency,
                   "Start shedding when a request has waited this long for capacity")
       ->default_str("half of the request's timeout");
+  options.engine.slow_query_threshold = std::chrono::milliseconds(100);
+  AddDurationFlag(command, "--slow-query-threshold", options.engine.slow_query_threshold,
+                  "Log the stage times of slower queries, up to 10 a second");
   AddDurationFlag(command, "--drain-delay", options.drain_delay,
                   "After SIGTERM, fail health checks and keep serving for this long, so that load "
                   "balancers can leave");

@@ -25,6 +25,7 @@ constexpr size_t kMaxPendingBatchCount = 4;
 struct SearchFlags {
   ClusterFlags cluster;
   std::string space;
+  std::string version;
   std::string query_file;
   std::optional<std::string> item_id;
   uint32_t k = 300;
@@ -66,6 +67,7 @@ absl::Status SetIds(SearchFlags& flags, client::SearchClient& client) {
 absl::Status CompleteRequest(SearchFlags& flags, client::SearchClient& client) {
   v1::SearchRequest& request = flags.request;
   request.set_k(flags.k);
+  request.set_version(flags.version);
   request.set_min_epoch(flags.min_epoch);
   request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(flags.timeout).count());
   request.set_allow_partial(flags.allow_partial);
@@ -188,6 +190,8 @@ CommandRunner ConfigureSearch(CLI::App& command) {
     std::ranges::move(ids, std::back_inserter(flags->exclude_ids));
   };
   AddRepeatableFlag(command, "--exclude-ids", add_excluded_ids, "Omit these items");
+  command.add_option("--pin-version", flags->version,
+                     "The active, previous or staged version that must answer");
   command.add_option("--min-epoch", flags->min_epoch, "Refuse answers from an older epoch");
   AddDurationFlag(command, "--timeout", flags->timeout, "The timeout of each batch of queries");
   command.add_flag("--allow-partial", flags->allow_partial, "Accept answers that lack shards");

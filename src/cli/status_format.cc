@@ -16,7 +16,6 @@ namespace {
 
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
-using Table = std::vector<std::vector<std::string>>;
 
 // Converts a singular field, or element `index` of a repeated one.
 nlohmann::ordered_json ConvertValue(const Message& message, const FieldDescriptor* field,
@@ -51,32 +50,16 @@ nlohmann::ordered_json ConvertValue(const Message& message, const FieldDescripto
   return nullptr;
 }
 
-// Aligns the columns. Every row has the same number of cells.
-std::string FormatTable(Table rows) {
-  std::vector<size_t> widths(rows.front().size());
-  for (auto& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      row[column] = EscapeControlCharacters(row[column]);
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const auto& row : rows) {
-    for (size_t column = 0; column + 1 < row.size(); ++column) {
-      text += fmt::format("{:<{}}  ", row[column], widths[column]);
-    }
-    text += row.back() + "\n";
-  }
-  return text;
-}
-
 std::string FormatVersion(const v1::VersionStatus& version) {
   std::string text = fmt::format(
       "{} (space {}, {} items x {}, {} {}, {} shards, {}, at least {} serving replicas a shard",
       version.version(), version.space(), version.item_count(), version.dimension(),
       version.index_type(), version.metric(), version.shard_count(),
       FormatSize(version.index_bytes()), version.min_serving_replica_count());
-  if (version.has_recall()) text += fmt::format(", recall {:.3f}", version.recall().mean());
+  if (version.has_recall())
+    text += fmt::format(", recall {:.3f} at build", version.recall().mean());
+  if (!version.fallback_reason().empty())
+    text += "; exact in place of ivf: " + version.fallback_reason();
   return text + ")";
 }
 
@@ -94,26 +77,54 @@ std::string SummarizeReplicas(const v1::NodeStatus& node) {
   return groups.empty() ? "none" : fmt::to_string(fmt::join(groups, ", "));
 }
 
+std::string FormatTime(int64_t time_ms) {
+  return absl::FormatTime("%FT%TZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
+}
+
+std::string FormatLoad(const v1::ClusterStatus& status) {
+  if (status.routers().empty()) return "unknown";
+  return fmt::format(
+      "{:.0f} answered, {:.0f} failed and {:.0f} rejected a second; {:.0f} on the previous version",
+      status.query_qps(), std::ceil(status.failed_qps() + status.wrong_space_qps()),
+      std::ceil(status.rejected_qps()), status.fallback_qps());
+}
+
 Table ListSummaryRows(const v1::ClusterStatus& status) {
   Table rows = {{"epoch", fmt::format("{} (controller {})", status.epoch(), status.leader())},
                 {"active", status.has_active() ? FormatVersion(status.active()) : "none"}};
   if (status.has_previous()) rows.push_back({"previous", FormatVersion(status.previous())});
   if (status.has_next()) rows.push_back({"next", FormatVersion(status.next())});
   if (status.has_rollout()) rows.push_back({"rollout", FormatRollout(status.rollout())});
-  rows.push_back({"load", fmt::format("{:.0f} QPS, {:.0f} of them on the previous version",
-                                      status.query_qps(), status.fallback_qps())});
+  for (const v1::RefusedRollout& refusal : status.refused_rollouts()) {
+    rows.push_back({"refused", fmt::format("{} at {}: {}", refusal.version(),
+                                           FormatTime(refusal.time_ms()), refusal.reason())});
+  }
+  rows.push_back({"load", FormatLoad(status)});
+  for (const v1::LiveRecall& recall : status.live_recall()) {
+    rows.push_back(
+        {"live recall", fmt::format("{:.3f} +- {:.3f} on {} {} queries", recall.mean(),
+                                    recall.standard_error(), recall.query_count(), recall.kind())});
+  }
   rows.push_back({"blocklist", fmt::format("{} ids", status.blocked_id_count())});
-  for (const std::string& warning : status.warnings()) rows.push_back({"warning", warning});
+  for (const v1::Problem& problem : status.problems()) {
+    rows.push_back({problem.critical() ? "critical" : "warning", problem.message()});
+  }
+  // A controller of release 0.1.0 sends only the messages.
+  for (int index = status.problems_size(); index < status.warnings_size(); ++index) {
+    rows.push_back({"warning", status.warnings(index)});
+  }
   return rows;
 }
 
 Table ListRouterRows(const v1::ClusterStatus& status) {
-  Table rows = {{"ROUTER", "ADDRESS", "EPOCH", "QPS", "FALLBACK QPS", "P99"}};
+  Table rows = {{"ROUTER", "ADDRESS", "EPOCH", "QPS", "FAILED", "REJECTED", "FALLBACK QPS", "P99"}};
   for (const v1::RouterStatus& router : status.routers()) {
     rows.push_back(
         {router.name(), router.grpc_address(), router.epoch_confirmed() ? "current" : "behind",
-         fmt::format("{:.0f}", router.query_qps()), fmt::format("{:.0f}", router.fallback_qps()),
-         fmt::format("{:.1f}ms", router.p99_ms())});
+         fmt::format("{:.0f}", router.query_qps()),
+         fmt::format("{:.0f}", std::ceil(router.failed_qps() + router.wrong_space_qps())),
+         fmt::format("{:.0f}", std::ceil(router.rejected_qps())),
+         fmt::format("{:.0f}", router.fallback_qps()), fmt::format("{:.1f}ms", router.p99_ms())});
   }
   return rows;
 }
@@ -131,6 +142,24 @@ Table ListNodeRows(const v1::ClusterStatus& status) {
 }
 
 }  // namespace
+
+std::string FormatTable(Table rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (auto& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      row[column] = EscapeControlCharacters(row[column]);
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:<{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
 
 nlohmann::ordered_json ConvertToJson(const Message& message) {
   const auto& reflection = *message.GetReflection();
@@ -170,9 +199,7 @@ std::string FormatClusterStatus(const v1::ClusterStatus& status) {
 std::string FormatHistory(const v1::ClusterStatus& status) {
   Table rows = {{"EPOCH", "TIME", "CAUSE", "VERSION", "SPACE"}};
   for (const v1::Activation& activation : status.history()) {
-    rows.push_back({std::to_string(activation.epoch()),
-                    absl::FormatTime("%FT%TZ", absl::FromUnixMillis(activation.time_ms()),
-                                     absl::UTCTimeZone()),
+    rows.push_back({std::to_string(activation.epoch()), FormatTime(activation.time_ms()),
                     activation.rollback() ? "rollback" : "rollout", activation.version(),
                     activation.space()});
   }

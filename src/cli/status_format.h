@@ -4,10 +4,16 @@
 
 #include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 #include "lockstep/v1/admin.pb.h"
 
 namespace lockstep::cli {
+
+using Table = std::vector<std::vector<std::string>>;
+
+// Aligns the columns and escapes the cells. Every row has the same number of cells.
+std::string FormatTable(Table rows);
 
 // Unlike protobuf's JSON mapping, writes 64-bit integers as numbers, an absent field as null, and
 // an enum value as its lowercase name without the prefix.

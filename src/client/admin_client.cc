@@ -250,4 +250,17 @@ absl::StatusOr<v1::ListReferencesResponse> AdminClient::ListReferences() {
   return SendCommand(&Stub::ListReferences, v1::ListReferencesRequest());
 }
 
+absl::StatusOr<v1::BatchSearchRequest> AdminClient::ListQueries(const std::string& version,
+                                                                uint32_t max_count) {
+  v1::ListQueriesRequest request;
+  request.set_version(version);
+  request.set_max_count(max_count);
+  return SendCommand(&Stub::ListQueries, request);
+}
+
+absl::StatusOr<v1::BatchSearchResponse> AdminClient::SearchExactly(
+    const v1::BatchSearchRequest& batch) {
+  return SendCommand(&Stub::SearchExactly, batch);
+}
+
 }  // namespace lockstep::client

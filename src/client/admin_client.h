@@ -61,6 +61,9 @@ class AdminClient {
   absl::StatusOr<v1::UpdateBlocklistResponse> UpdateBlocklist(v1::UpdateBlocklistRequest request);
   absl::StatusOr<v1::ListBlocklistResponse> ListBlocklist();
   absl::StatusOr<v1::ListReferencesResponse> ListReferences();
+  absl::StatusOr<v1::BatchSearchRequest> ListQueries(const std::string& version,
+                                                     uint32_t max_count);
+  absl::StatusOr<v1::BatchSearchResponse> SearchExactly(const v1::BatchSearchRequest& batch);
 
  private:
   using Stub = v1::AdminService::Stub;

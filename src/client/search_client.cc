@@ -50,6 +50,40 @@ absl::StatusOr<Response> ParseResponse(const absl::StatusOr<std::string>& payloa
   return absl::InternalError(fmt::format("the response is not a valid {}", response.GetTypeName()));
 }
 
+// Empty unless a request names a version.
+std::vector<std::string> ListNamedVersions(const v1::SearchRequest& request) {
+  return request.version().empty() ? std::vector<std::string>() : std::vector{request.version()};
+}
+
+std::vector<std::string> ListNamedVersions(const v1::BatchSearchRequest& batch) {
+  std::vector<std::string> names;
+  for (int index = 0; index < batch.requests_size(); ++index) {
+    if (batch.requests(index).version().empty()) continue;
+    names.resize(batch.requests_size());
+    names[index] = batch.requests(index).version();
+  }
+  return names;
+}
+
+std::vector<std::string> ListNamedVersions(const v1::GetEpochRequest& /*request*/) { return {}; }
+
+template <typename Response>
+absl::Status CheckNamedVersions(const std::vector<std::string>& names, const Response& response) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    std::string_view answered;
+    if constexpr (std::is_same_v<Response, v1::SearchResponse>) answered = response.version();
+    if constexpr (std::is_same_v<Response, v1::BatchSearchResponse>) {
+      if (std::cmp_less(index, response.responses_size()))
+        answered = response.responses(index).version();
+    }
+    if (names[index].empty() || names[index] == answered) continue;
+    return absl::UnimplementedError(
+        fmt::format("the request names version {:?}, but {:?} answered; upgrade the routers",
+                    names[index], answered));
+  }
+  return absl::OkStatus();
+}
+
 template <typename Response, typename Starter>
 absl::StatusOr<Response> WaitForResponse(Starter start_call) {
   const auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
@@ -73,14 +107,19 @@ void SearchClient::StartCall(std::string_view method, const Request& request, Du
   UnaryCall call{.method = method, .submit_time = now, .deadline = now + timeout + kReplyMargin};
   rpc::AppendMessage(request, call.body);
   call.on_result = [this, min_epoch, catalog_request_count = CountCatalogRequests(request),
-                    callback = std::move(callback)](const absl::StatusOr<std::string>& payload,
-                                                    const CallInfo& info) {
+                    names = ListNamedVersions(request), callback = std::move(callback)](
+                       const absl::StatusOr<std::string>& payload, const CallInfo& info) {
     Reply<Response> reply{ParseResponse<Response>(payload), info, min_epoch};
     if (reply.response.ok() && CountCatalogResponses(*reply.response) < catalog_request_count) {
       reply.response = absl::UnimplementedError("the router is too old for a field of the request");
     }
     if (reply.response.ok() && GetResponseEpoch(*reply.response) > highest_epoch_) {
       highest_epoch_ = GetResponseEpoch(*reply.response);
+    }
+    if (reply.response.ok()) {
+      if (absl::Status status = CheckNamedVersions(names, *reply.response); !status.ok()) {
+        reply.response = std::move(status);
+      }
     }
     callback(std::move(reply));
   };

@@ -21,9 +21,11 @@ absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(RuntimeOptions options) {
   const ServerOptions& server = runtime->GetServerOptions();
   LOCKSTEP_ASSIGN_OR_RETURN(
       runtime->peer_server_,
-      StartGrpcServer(
-          server.GetListenAddress(runtime->options_.peer_port), server.security, Audience::kCluster,
-          [&](grpc::ServerBuilder& builder) { builder.RegisterService(&runtime->peer_service_); }));
+      StartGrpcServer(server.GetListenAddress(runtime->options_.peer_port), server.security,
+                      Audience::kCluster, [&](grpc::ServerBuilder& builder) {
+                        builder.RegisterService(&runtime->peer_service_);
+                        builder.RegisterService(&runtime->diagnostic_service_);
+                      }));
   return runtime;
 }
 
@@ -108,6 +110,11 @@ void Runtime::PaceUpload(size_t chunk_bytes) {
 absl::Status Runtime::CheckReadiness() const {
   for (const Role* role : roles_) LOCKSTEP_RETURN_IF_ERROR(role->CheckReadiness());
   return absl::OkStatus();
+}
+
+std::vector<DiagnosticHandler*> Runtime::ListDiagnosticHandlers() const {
+  if (!has_joined_) return {};
+  return {roles_.begin(), roles_.end()};
 }
 
 void Runtime::StopPeerService() {

@@ -10,6 +10,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/blob_cache.h"
+#include "cluster/diagnostic_service.h"
 #include "cluster/member.h"
 #include "cluster/peer_service.h"
 #include "net/grpc.h"
@@ -20,10 +21,8 @@ namespace lockstep::cluster {
 
 // A router or a node. Runtime::RunRoles calls the first five methods once each, in this order, and
 // StopServing also after a failed start. The others are thread-safe.
-class Role {
+class Role : public DiagnosticHandler {
  public:
-  virtual ~Role() = default;
-
   // The runtime has a member by now, and AdoptTable has had the first table if there is one.
   virtual absl::Status StartServing() = 0;
   virtual std::vector<HttpRoute> ListHttpRoutes() = 0;
@@ -78,6 +77,7 @@ class Runtime {
   TablePointer GetTable() const;
   void PaceUpload(size_t chunk_bytes);
   absl::Status CheckReadiness() const;
+  std::vector<DiagnosticHandler*> ListDiagnosticHandlers() const;
   void StopPeerService();
 
   const RuntimeOptions options_;
@@ -91,6 +91,7 @@ class Runtime {
   // Publishes `roles_` and `member_` to the threads that started before them.
   std::atomic<bool> has_joined_ = false;
   PeerService peer_service_;
+  DiagnosticService diagnostic_service_{std::bind_front(&Runtime::ListDiagnosticHandlers, this)};
   GrpcServer peer_server_;
   std::unique_ptr<HttpServer> http_server_;
 };

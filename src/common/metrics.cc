@@ -1,27 +1,19 @@
 #include "common/metrics.h"
 
-#include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include "common/metric_families.h"
+
 namespace lockstep {
-namespace {
-
-prometheus::Registry& GetRegistry() {
-  // Never destroyed, because threads may update metrics while the process exits.
-  static auto* const registry = new prometheus::Registry();
-  return *registry;
-}
-
-}  // namespace
 
 prometheus::Counter& GetCounter(const std::string& name, const std::string& help,
                                 const prometheus::Labels& labels) {
-  return prometheus::BuildCounter().Name(name).Help(help).Register(GetRegistry()).Add(labels);
+  return prometheus::BuildCounter().Name(name).Help(help).Register(GetMetricRegistry()).Add(labels);
 }
 
 prometheus::Gauge& GetGauge(const std::string& name, const std::string& help,
                             const prometheus::Labels& labels) {
-  return prometheus::BuildGauge().Name(name).Help(help).Register(GetRegistry()).Add(labels);
+  return prometheus::BuildGauge().Name(name).Help(help).Register(GetMetricRegistry()).Add(labels);
 }
 
 const prometheus::Histogram::BucketBoundaries& GetLatencyBuckets() {
@@ -36,12 +28,12 @@ prometheus::Histogram& GetLatencyHistogram(const std::string& name, const std::s
   return prometheus::BuildHistogram()
       .Name(name)
       .Help(help)
-      .Register(GetRegistry())
+      .Register(GetMetricRegistry())
       .Add(labels, GetLatencyBuckets());
 }
 
 std::string SerializeMetrics() {
-  return prometheus::TextSerializer().Serialize(GetRegistry().Collect());
+  return prometheus::TextSerializer().Serialize(GetMetricRegistry().Collect());
 }
 
 }  // namespace lockstep

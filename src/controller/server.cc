@@ -24,28 +24,39 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(server.store_uri));
   Leader leader(server, options.core);
   Archive archive(leader, *store, options.archive);
-  AdminService admin(server, options.core, leader, archive, *store);
+  Monitor monitor(server, options.monitor, leader, *store);
+  DependencyMonitor& dependencies = monitor.GetDependencies();
+  AdminService admin(server, options.core, leader, archive, *store, monitor);
 
   LOCKSTEP_ASSIGN_OR_RETURN(
       const GrpcServer grpc,
       StartGrpcServer(server.GetListenAddress(server.grpc_port), server.security,
-                      Audience::kClients,
-                      [&](grpc::ServerBuilder& builder) { builder.RegisterService(&admin); }));
+                      Audience::kClients, [&](grpc::ServerBuilder& builder) {
+                        builder.RegisterService(&admin);
+                        monitor.GetCommandLog().InterceptCalls(builder);
+                      }));
   const auto get_status = [&] { return admin.DescribeStatus(false); };
+  const auto get_leader = [&] { return dependencies.GetLeaderPage(); };
   const auto check_readiness = [&] {
     return leader.IsInitialized() ? absl::OkStatus()
                                   : absl::UnavailableError("etcd has not been reached");
   };
   LOCKSTEP_ASSIGN_OR_RETURN(
-      const auto http,
-      HttpServer::Start({.address = server.GetListenAddress(server.http_port),
-                         .security = server.security,
-                         .routes = status_page::MakeRoutes(server.security.admin_token, get_status),
-                         .check_readiness = check_readiness}));
+      const auto http, HttpServer::Start({.address = server.GetListenAddress(server.http_port),
+                                          .security = server.security,
+                                          .routes = status_page::MakeRoutes(
+                                              server.security.admin_token, get_status, get_leader),
+                                          .check_readiness = check_readiness}));
   spdlog::info("controller {} serves gRPC on port {} and HTTP on port {}", server.name, grpc.port,
                http->GetPort());
+  dependencies.SetPageUrl(fmt::format("{}://{}/",
+                                      server.security.certificate.empty() ? "http" : "https",
+                                      server.GetAdvertisedAddress(http->GetPort())));
   do {
-    ExportStatus(admin.DescribeStatus(true).value_or(v1::ClusterStatus()));
+    // The problems of etcd must raise alerts while they keep every controller from leading.
+    v1::ClusterStatus standby_status;
+    dependencies.AddProblems(standby_status);
+    ExportStatus(admin.DescribeStatus(true).value_or(standby_status));
   } while (SleepFor(kMetricsInterval, stop_token));
   StopGrpcServer(*grpc.server, kShutdownGracePeriod);
   return absl::OkStatus();

@@ -5,6 +5,7 @@
 #include "common/status.h"
 #include "controller/core/snapshot.h"
 #include "controller/leader/archive.h"
+#include "controller/monitoring/monitor.h"
 #include "net/server_options.h"
 
 namespace lockstep::controller {
@@ -13,6 +14,7 @@ struct ControllerOptions {
   ServerOptions server;
   CoreOptions core;
   ArchiveOptions archive;
+  MonitorOptions monitor;
 };
 
 // Runs a controller until `stop_token` is stopped.

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "cluster/table.h"
-#include "common/metrics.h"
+#include "common/metric_families.h"
 #include "net/enum_names.h"
 
 namespace lockstep::controller {
@@ -50,6 +50,37 @@ void SetGauge(const std::string& name, const std::string& help, double value,
   GetGauge("lockstep_controller_" + name, help, labels).Set(value);
 }
 
+void ExportProblems(const v1::ClusterStatus& status) {
+  // The series without a name is always present, so that absent() means that no controller runs.
+  std::map<prometheus::Labels, double> problems = {{{{"name", ""}}, 0}};
+  for (const v1::Problem& problem : status.problems()) problems[{{"name", problem.name()}}] = 1;
+  ReplaceGauges("lockstep_controller_problems", "1 for each problem in the status.", problems);
+  SetGauge("refused_rollouts", "Rollouts refused since the last accepted one, up to 8.",
+           status.refused_rollouts_size());
+}
+
+void ExportVersions(const v1::ClusterStatus& status) {
+  std::map<prometheus::Labels, double> item_counts;
+  for (const auto& [role, version] :
+       {std::pair("active", &status.active()), std::pair("previous", &status.previous()),
+        std::pair("next", &status.next())}) {
+    if (version->version().empty()) continue;
+    const prometheus::Labels labels = {{"role", role},
+                                       {"version", version->version()},
+                                       {"space", version->space()},
+                                       {"index", version->index_type()}};
+    item_counts[labels] = static_cast<double>(version->item_count());
+  }
+  ReplaceGauges("lockstep_controller_version_items", "Items of each resident version.",
+                item_counts);
+  std::map<prometheus::Labels, double> recalls;
+  for (const v1::LiveRecall& recall : status.live_recall()) {
+    const prometheus::Labels labels = {{"kind", recall.kind()}, {"space", status.active().space()}};
+    recalls[labels] = recall.mean();
+  }
+  ReplaceGauges("lockstep_controller_live_recall", "Mean recall of recent real queries.", recalls);
+}
+
 }  // namespace
 
 void RecordTableChange(const internal::RoutingTable& before, const internal::RoutingTable& after) {
@@ -79,6 +110,8 @@ void ExportStatus(const v1::ClusterStatus& status) {
   SetGauge("fallback_qps", "Queries answered by the previous version.", status.fallback_qps());
   SetGauge("peak_qps", "The highest query rate of the last 24 hours.", status.peak_qps());
   SetGauge("blocked_ids", "The size of the blocklist.", status.blocked_id_count());
+  ExportProblems(status);
+  ExportVersions(status);
   SetGauge("warnings", "Warnings in the cluster status.", status.warnings_size());
   for (int number = v1::ROLLOUT_PHASE_VALIDATING; number <= v1::RolloutPhase_MAX; ++number) {
     const auto phase = static_cast<v1::RolloutPhase>(number);

@@ -9,6 +9,7 @@
 #include "net/json.h"
 #include "node/node_reporter.h"
 #include "node/replicas/replica_manager.h"
+#include "node/serving/exact_search.h"
 
 namespace lockstep::node {
 namespace {
@@ -92,6 +93,12 @@ class NodeRole final : public Node {
                respond(status.ok() ? HttpResponse{.body = FormatJson(settings)}
                                    : MakeErrorResponse(status));
              }}};
+  }
+
+  absl::Status SearchExactly(const internal::ExactSearchRequest& request,
+                             const std::function<bool()>& is_cancelled,
+                             internal::ExactSearchResponse& response) override {
+    return node::SearchExactly(request, catalog_, is_cancelled, response);
   }
 
   absl::Status CheckReadiness() const override {

@@ -1,9 +1,6 @@
 #include "router/metrics.h"
 
-#include <algorithm>
-#include <numeric>
-
-#include "common/metrics.h"
+#include "common/metric_families.h"
 #include "common/status.h"
 
 namespace lockstep::router {
@@ -53,18 +50,6 @@ std::vector<prometheus::Counter*> BindQueryCounters() {
   return counters;
 }
 
-void ExportLatencies(const std::vector<float>& latency_seconds) {
-  static prometheus::Histogram& histogram =
-      GetLatencyHistogram("lockstep_router_query_seconds", "Latency of successful queries.");
-  const prometheus::Histogram::BucketBoundaries& boundaries = GetLatencyBuckets();
-  std::vector<double> increments(boundaries.size() + 1);
-  for (const float seconds : latency_seconds) {
-    ++increments[std::ranges::lower_bound(boundaries, seconds) - boundaries.begin()];
-  }
-  histogram.ObserveMultiple(increments,
-                            std::reduce(latency_seconds.begin(), latency_seconds.end(), 0.0));
-}
-
 // The counters of StageSums for one set of queries.
 class StageCounters {
  public:
@@ -106,7 +91,9 @@ void ExportStatistics(const Statistics& statistics, Duration hedge_delay) {
     const uint64_t count = statistics.query_counts[code];
     if (count > 0) query_counters[code]->Increment(count);
   }
-  ExportLatencies(statistics.latency_seconds);
+  static prometheus::Histogram& histogram =
+      GetLatencyHistogram("lockstep_router_query_seconds", "Latency of successful queries.");
+  ObserveLatencies(histogram, statistics.latency_seconds);
   static const StageCounters all_counters("all");
   static const StageCounters tail_counters("slowest");
   all_counters.AddSums(statistics.all_stages);

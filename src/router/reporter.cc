@@ -2,6 +2,7 @@
 
 #include "cluster/keys.h"
 #include "common/metrics.h"
+#include "net/listener/refusals.h"
 #include "router/metrics.h"
 
 namespace lockstep::router {
@@ -15,7 +16,7 @@ WorkerObserver Reporter::MakeObserver(size_t worker_index) {
   return {.on_status =
               [this, worker_index](const EngineStatus& status) {
                 {
-                  const std::scoped_lock lock(mutex_);
+                  const absl::MutexLock lock(&mutex_);
                   builder_.SetStatus(worker_index, status);
                 }
                 NotifyChange();
@@ -23,15 +24,16 @@ WorkerObserver Reporter::MakeObserver(size_t worker_index) {
           .on_statistics =
               [this](const Statistics& statistics, Duration hedge_delay) {
                 ExportStatistics(statistics, hedge_delay);
-                const std::scoped_lock lock(mutex_);
+                query_monitor_.AddObservations(statistics.observations, Clock::now());
+                slow_query_log_.LogQueries(statistics.slow_queries, Clock::now());
+                const absl::MutexLock lock(&mutex_);
                 builder_.AddStatistics(statistics, Clock::now());
               }};
 }
 
 void Reporter::NotifyChange() {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   has_changed_ = true;
-  changed_.notify_one();
 }
 
 void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSource& routes_source,
@@ -39,10 +41,14 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
   prometheus::Gauge& epoch_gauge = GetGauge("lockstep_router_epoch", "The router's epoch.");
   prometheus::Gauge& table_gauge =
       GetGauge("lockstep_router_table_number", "The number of the router's routing table.");
+  const std::stop_callback wake_on_stop(stop_token, [this] { NotifyChange(); });
+  uint64_t refused_count = 0;
   while (!stop_token.stop_requested()) {
     if (member.IsInitialized()) routes_source.FollowEmptyTable();
     const RoutesSource::Snapshot snapshot = routes_source.GetSnapshot();
-    std::unique_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
+    const uint64_t earlier_count = std::exchange(refused_count, GetRefusedRequestCount());
+    builder_.AddRefusals(refused_count - earlier_count);
     if (snapshot.routes != nullptr) {
       const internal::RoutingTable& table = *snapshot.routes->table;
       internal::RouterReport report = identity;
@@ -51,8 +57,8 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
       epoch_gauge.Set(table.epoch());
       table_gauge.Set(table.number());
     }
-    changed_.wait_for(lock, stop_token, kPollInterval,
-                      [this] { return std::exchange(has_changed_, false); });
+    mutex_.AwaitWithTimeout(absl::Condition(&has_changed_), absl::FromChrono(kPollInterval));
+    has_changed_ = false;
   }
 }
 

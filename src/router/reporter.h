@@ -1,12 +1,13 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
 #include <stop_token>
 
+#include "absl/synchronization/mutex.h"
 #include "cluster/member.h"
 #include "router/core/report_builder.h"
+#include "router/query_monitor.h"
 #include "router/routes_source.h"
+#include "router/slow_query_log.h"
 #include "router/worker.h"
 
 namespace lockstep::router {
@@ -19,16 +20,18 @@ class Reporter {
   // The reporter must outlive the worker's thread.
   WorkerObserver MakeObserver(size_t worker_index);
   void NotifyChange();
+  QueryMonitor& GetQueryMonitor() { return query_monitor_; }
 
   // `identity` has the name and the addresses. Returns when `stop_token` is stopped.
   void PublishReports(const internal::RouterReport& identity, RoutesSource& routes_source,
                       cluster::Member& member, const std::stop_token& stop_token);
 
  private:
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  bool has_changed_ = false;
-  ReportBuilder builder_;
+  QueryMonitor query_monitor_;
+  SlowQueryLog slow_query_log_;
+  absl::Mutex mutex_;
+  bool has_changed_ ABSL_GUARDED_BY(mutex_) = false;
+  ReportBuilder builder_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::router

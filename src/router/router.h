@@ -45,6 +45,11 @@ class Router final : public cluster::Role {
   void StopServing() override;
   void AdoptTable(const cluster::TablePointer& table) override;
   absl::Status CheckReadiness() const override;
+  absl::Status ListQuerySamples(const internal::ListQuerySamplesRequest& request,
+                                internal::ListQuerySamplesResponse& response) override {
+    reporter_.GetQueryMonitor().ListSamples(request, response);
+    return absl::OkStatus();
+  }
 
  private:
   void StartReports();

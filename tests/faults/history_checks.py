@@ -133,12 +133,17 @@ def find_barrier_time(record, command, router):
     )
 
 
+def get_last_state(replica):
+    """A node without a lease may only have lost etcd, so its routable replicas count as serving."""
+    return "serving" if replica["state"] == "down" and replica["routable"] else replica["state"]
+
+
 def list_replicas(status, state=None):
     return {
         (node["name"], replica["version"], replica["shard"])
         for node in status["nodes"]
         for replica in node["replicas"]
-        if state in (None, replica["state"])
+        if state in (None, get_last_state(replica))
     }
 
 

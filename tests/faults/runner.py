@@ -66,6 +66,16 @@ def list_server_flags(scenario, steady_bytes):
     }
 
 
+def list_cluster_warnings(status):
+    """Omits the warnings about requests that the workload sends to be refused."""
+    request_messages = {
+        problem["message"]
+        for problem in status["problems"]
+        if problem["name"] in ("wrong_space", "requests_rejected")
+    }
+    return [message for message in status["warnings"] if message not in request_messages]
+
+
 class ScenarioRun:
     def __init__(self, scenario, seed, directory, deployment, dataset):
         self._scenario = scenario
@@ -174,7 +184,7 @@ class ScenarioRun:
             status
             and self._has_every_member(status)
             and all(router["epoch_confirmed"] for router in status["routers"])
-            and not status["warnings"]
+            and not list_cluster_warnings(status)
         )
 
     def _is_steady(self, status):

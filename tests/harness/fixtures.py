@@ -68,6 +68,15 @@ def mock_s3():
         yield server
 
 
+@pytest.fixture
+def browser(tmp_path):
+    # The Python that tests only the client has no Selenium.
+    from harness.browser import run_browser
+
+    with run_browser(tmp_path) as driver:
+        yield driver
+
+
 @pytest.fixture(scope="session")
 def credentials(tmp_path_factory):
     """start_cluster(credentials=credentials) runs a cluster with TLS and tokens."""

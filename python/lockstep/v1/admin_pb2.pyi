@@ -60,6 +60,15 @@ class _ReplicaStateEnumTypeWrapper(google.protobuf.internal.enum_type_wrapper._E
     """Warm and routable."""
 
     REPLICA_STATE_DRAINING: _ReplicaState.ValueType  # 5
+    REPLICA_STATE_WARM: _ReplicaState.ValueType  # 80
+    """Warm, and routable once the rest of its wave is warm."""
+
+    REPLICA_STATE_FAILED: _ReplicaState.ValueType  # 81
+    """Its content failed a check."""
+
+    REPLICA_STATE_DOWN: _ReplicaState.ValueType  # 82
+    """Its node holds no lease."""
+
 class ReplicaState(_ReplicaState, metaclass=_ReplicaStateEnumTypeWrapper):
     pass
 
@@ -71,6 +80,15 @@ REPLICA_STATE_SERVING: ReplicaState.ValueType  # 4
 """Warm and routable."""
 
 REPLICA_STATE_DRAINING: ReplicaState.ValueType  # 5
+REPLICA_STATE_WARM: ReplicaState.ValueType  # 80
+"""Warm, and routable once the rest of its wave is warm."""
+
+REPLICA_STATE_FAILED: ReplicaState.ValueType  # 81
+"""Its content failed a check."""
+
+REPLICA_STATE_DOWN: ReplicaState.ValueType  # 82
+"""Its node holds no lease."""
+
 global___ReplicaState = ReplicaState
 
 
@@ -516,6 +534,26 @@ class ListReferencesResponse(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["blob_digests",b"blob_digests","validating_versions",b"validating_versions","versions",b"versions"]) -> None: ...
 global___ListReferencesResponse = ListReferencesResponse
 
+class ListQueriesRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    VERSION_FIELD_NUMBER: builtins.int
+    MAX_COUNT_FIELD_NUMBER: builtins.int
+    version: typing.Text
+    """A resident version, for the sample queries of its build, which have no `k`. Empty for requests
+    that routers have recently answered.
+    """
+
+    max_count: builtins.int
+    """At most 500 are returned."""
+
+    def __init__(self,
+        *,
+        version: typing.Text = ...,
+        max_count: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["max_count",b"max_count","version",b"version"]) -> None: ...
+global___ListQueriesRequest = ListQueriesRequest
+
 class GetStatusRequest(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     OMIT_REPLICAS_FIELD_NUMBER: builtins.int
@@ -577,6 +615,8 @@ class VersionStatus(google.protobuf.message.Message):
     MIN_SERVING_REPLICA_COUNT_FIELD_NUMBER: builtins.int
     ID_TYPE_FIELD_NUMBER: builtins.int
     ATTRIBUTES_FIELD_NUMBER: builtins.int
+    CPU_SECONDS_PER_QUERY_FIELD_NUMBER: builtins.int
+    FALLBACK_REASON_FIELD_NUMBER: builtins.int
     DELTA_BYTES_FIELD_NUMBER: builtins.int
     version: typing.Text
     space: typing.Text
@@ -609,6 +649,12 @@ class VersionStatus(google.protobuf.message.Message):
     def attributes(self) -> google.protobuf.internal.containers.ScalarMap[typing.Text, typing.Text]:
         """The type of each attribute, by name."""
         pass
+    cpu_seconds_per_query: builtins.float
+    """The nodes' CPU time for one of the build's sample queries; 0 until they have measured it."""
+
+    fallback_reason: typing.Text
+    """Why the builder made an exact index although ivf was requested; otherwise empty."""
+
     delta_bytes: builtins.int
     """The part of `index_bytes` that upserts added and that has not been merged."""
 
@@ -627,10 +673,12 @@ class VersionStatus(google.protobuf.message.Message):
         min_serving_replica_count: builtins.int = ...,
         id_type: typing.Text = ...,
         attributes: typing.Optional[typing.Mapping[typing.Text, typing.Text]] = ...,
+        cpu_seconds_per_query: builtins.float = ...,
+        fallback_reason: typing.Text = ...,
         delta_bytes: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["recall",b"recall"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","attributes",b"attributes","delta_bytes",b"delta_bytes","dimension",b"dimension","id_type",b"id_type","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","attributes",b"attributes","cpu_seconds_per_query",b"cpu_seconds_per_query","delta_bytes",b"delta_bytes","dimension",b"dimension","fallback_reason",b"fallback_reason","id_type",b"id_type","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
 global___VersionStatus = VersionStatus
 
 class ReplicaStatus(google.protobuf.message.Message):
@@ -640,11 +688,15 @@ class ReplicaStatus(google.protobuf.message.Message):
     SHARD_FIELD_NUMBER: builtins.int
     STATE_FIELD_NUMBER: builtins.int
     ERROR_FIELD_NUMBER: builtins.int
+    ROUTABLE_FIELD_NUMBER: builtins.int
     version: typing.Text
     shard: builtins.int
     state: global___ReplicaState.ValueType
     error: typing.Text
     """The error that the node is retrying, if any."""
+
+    routable: builtins.bool
+    """Routers may use it. A node that is down may only have lost etcd, and then still answers."""
 
     def __init__(self,
         *,
@@ -652,8 +704,9 @@ class ReplicaStatus(google.protobuf.message.Message):
         shard: builtins.int = ...,
         state: global___ReplicaState.ValueType = ...,
         error: typing.Text = ...,
+        routable: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["error",b"error","shard",b"shard","state",b"state","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["error",b"error","routable",b"routable","shard",b"shard","state",b"state","version",b"version"]) -> None: ...
 global___ReplicaStatus = ReplicaStatus
 
 class NodeStatus(google.protobuf.message.Message):
@@ -711,6 +764,9 @@ class RouterStatus(google.protobuf.message.Message):
     QUERY_QPS_FIELD_NUMBER: builtins.int
     FALLBACK_QPS_FIELD_NUMBER: builtins.int
     P99_MS_FIELD_NUMBER: builtins.int
+    FAILED_QPS_FIELD_NUMBER: builtins.int
+    WRONG_SPACE_QPS_FIELD_NUMBER: builtins.int
+    REJECTED_QPS_FIELD_NUMBER: builtins.int
     name: typing.Text
     grpc_address: typing.Text
     epoch_confirmed: builtins.bool
@@ -722,6 +778,11 @@ class RouterStatus(google.protobuf.message.Message):
     query_qps: builtins.float
     fallback_qps: builtins.float
     p99_ms: builtins.float
+    failed_qps: builtins.float
+    """As in ClusterStatus."""
+
+    wrong_space_qps: builtins.float
+    rejected_qps: builtins.float
     def __init__(self,
         *,
         name: typing.Text = ...,
@@ -731,8 +792,11 @@ class RouterStatus(google.protobuf.message.Message):
         query_qps: builtins.float = ...,
         fallback_qps: builtins.float = ...,
         p99_ms: builtins.float = ...,
+        failed_qps: builtins.float = ...,
+        wrong_space_qps: builtins.float = ...,
+        rejected_qps: builtins.float = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["blocklist_confirmed",b"blocklist_confirmed","epoch_confirmed",b"epoch_confirmed","fallback_qps",b"fallback_qps","grpc_address",b"grpc_address","name",b"name","p99_ms",b"p99_ms","query_qps",b"query_qps"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["blocklist_confirmed",b"blocklist_confirmed","epoch_confirmed",b"epoch_confirmed","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","grpc_address",b"grpc_address","name",b"name","p99_ms",b"p99_ms","query_qps",b"query_qps","rejected_qps",b"rejected_qps","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
 global___RouterStatus = RouterStatus
 
 class Activation(google.protobuf.message.Message):
@@ -765,6 +829,71 @@ class Activation(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","rollback",b"rollback","space",b"space","time_ms",b"time_ms","upsert",b"upsert","version",b"version"]) -> None: ...
 global___Activation = Activation
 
+class Problem(google.protobuf.message.Message):
+    """A condition that needs an operator's attention. docs/monitoring.md lists the names."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    NAME_FIELD_NUMBER: builtins.int
+    CRITICAL_FIELD_NUMBER: builtins.int
+    MESSAGE_FIELD_NUMBER: builtins.int
+    name: typing.Text
+    critical: builtins.bool
+    """Queries or takedowns fail, or one more fault would make them fail."""
+
+    message: typing.Text
+    def __init__(self,
+        *,
+        name: typing.Text = ...,
+        critical: builtins.bool = ...,
+        message: typing.Text = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["critical",b"critical","message",b"message","name",b"name"]) -> None: ...
+global___Problem = Problem
+
+class LiveRecall(google.protobuf.message.Message):
+    """The recall of recent real queries against the active version."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    KIND_FIELD_NUMBER: builtins.int
+    QUERY_COUNT_FIELD_NUMBER: builtins.int
+    MEAN_FIELD_NUMBER: builtins.int
+    STANDARD_ERROR_FIELD_NUMBER: builtins.int
+    BELOW_TARGET_FIELD_NUMBER: builtins.int
+    kind: typing.Text
+    """"plain", "filtered" or "item"."""
+
+    query_count: builtins.int
+    mean: builtins.float
+    standard_error: builtins.float
+    below_target: builtins.bool
+    """By more than sampling explains."""
+
+    def __init__(self,
+        *,
+        kind: typing.Text = ...,
+        query_count: builtins.int = ...,
+        mean: builtins.float = ...,
+        standard_error: builtins.float = ...,
+        below_target: builtins.bool = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["below_target",b"below_target","kind",b"kind","mean",b"mean","query_count",b"query_count","standard_error",b"standard_error"]) -> None: ...
+global___LiveRecall = LiveRecall
+
+class RefusedRollout(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    VERSION_FIELD_NUMBER: builtins.int
+    TIME_MS_FIELD_NUMBER: builtins.int
+    REASON_FIELD_NUMBER: builtins.int
+    version: typing.Text
+    time_ms: builtins.int
+    reason: typing.Text
+    def __init__(self,
+        *,
+        version: typing.Text = ...,
+        time_ms: builtins.int = ...,
+        reason: typing.Text = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["reason",b"reason","time_ms",b"time_ms","version",b"version"]) -> None: ...
+global___RefusedRollout = RefusedRollout
+
 class ClusterStatus(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     EPOCH_FIELD_NUMBER: builtins.int
@@ -785,6 +914,12 @@ class ClusterStatus(google.protobuf.message.Message):
     REPLICAS_FIELD_NUMBER: builtins.int
     MIN_REPLICAS_FIELD_NUMBER: builtins.int
     WARNINGS_FIELD_NUMBER: builtins.int
+    PROBLEMS_FIELD_NUMBER: builtins.int
+    FAILED_QPS_FIELD_NUMBER: builtins.int
+    WRONG_SPACE_QPS_FIELD_NUMBER: builtins.int
+    REJECTED_QPS_FIELD_NUMBER: builtins.int
+    LIVE_RECALL_FIELD_NUMBER: builtins.int
+    REFUSED_ROLLOUTS_FIELD_NUMBER: builtins.int
     PREVIOUS_UPSERT_FIELD_NUMBER: builtins.int
     NEXT_UPSERT_FIELD_NUMBER: builtins.int
     UPSERT_ROLLOUT_FIELD_NUMBER: builtins.int
@@ -826,7 +961,26 @@ class ClusterStatus(google.protobuf.message.Message):
     min_replicas: builtins.int
     @property
     def warnings(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
-        """Conditions that need an operator's attention."""
+        """The messages of `problems`."""
+        pass
+    @property
+    def problems(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___Problem]:
+        """The critical ones come first."""
+        pass
+    failed_qps: builtins.float
+    """Beside `query_qps`, which counts answers: queries that the cluster failed or shed, that named a
+    space or a version that is not resident, and that were invalid or lacked the token.
+    """
+
+    wrong_space_qps: builtins.float
+    rejected_qps: builtins.float
+    @property
+    def live_recall(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___LiveRecall]:
+        """Empty for an exact index."""
+        pass
+    @property
+    def refused_rollouts(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___RefusedRollout]:
+        """The last 8 that this controller refused since it last accepted one, oldest first."""
         pass
     @property
     def previous_upsert(self) -> global___VersionStatus:
@@ -862,10 +1016,16 @@ class ClusterStatus(google.protobuf.message.Message):
         replicas: builtins.int = ...,
         min_replicas: builtins.int = ...,
         warnings: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        problems: typing.Optional[typing.Iterable[global___Problem]] = ...,
+        failed_qps: builtins.float = ...,
+        wrong_space_qps: builtins.float = ...,
+        rejected_qps: builtins.float = ...,
+        live_recall: typing.Optional[typing.Iterable[global___LiveRecall]] = ...,
+        refused_rollouts: typing.Optional[typing.Iterable[global___RefusedRollout]] = ...,
         previous_upsert: typing.Optional[global___VersionStatus] = ...,
         next_upsert: typing.Optional[global___VersionStatus] = ...,
         upsert_rollout: typing.Optional[global___Rollout] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["active",b"active","next",b"next","next_upsert",b"next_upsert","previous",b"previous","previous_upsert",b"previous_upsert","rollout",b"rollout","upsert_rollout",b"upsert_rollout"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","epoch",b"epoch","fallback_qps",b"fallback_qps","history",b"history","leader",b"leader","min_replicas",b"min_replicas","next",b"next","next_upsert",b"next_upsert","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","previous_upsert",b"previous_upsert","query_qps",b"query_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","table_number",b"table_number","upsert_rollout",b"upsert_rollout","warnings",b"warnings"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","history",b"history","leader",b"leader","live_recall",b"live_recall","min_replicas",b"min_replicas","next",b"next","next_upsert",b"next_upsert","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","previous_upsert",b"previous_upsert","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","table_number",b"table_number","upsert_rollout",b"upsert_rollout","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
 global___ClusterStatus = ClusterStatus

@@ -154,6 +154,7 @@ class SearchRequest(google.protobuf.message.Message):
     EXCLUDE_STRING_IDS_FIELD_NUMBER: builtins.int
     GROUP_LIMIT_FIELD_NUMBER: builtins.int
     RETURN_ATTRIBUTES_FIELD_NUMBER: builtins.int
+    VERSION_FIELD_NUMBER: builtins.int
     @property
     def vectors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___QueryVector]:
         """The same query in one or more spaces. The router uses the vector in the active version's
@@ -192,6 +193,11 @@ class SearchRequest(google.protobuf.message.Message):
     def return_attributes(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
         """The attributes whose values the response gives for each hit."""
         pass
+    version: typing.Text
+    """Names the active, the previous or a staged version, which then answers or the request fails.
+    A router of release 0.1.0 ignores it, so compare it with SearchResponse.version.
+    """
+
     def __init__(self,
         *,
         vectors: typing.Optional[typing.Iterable[global___QueryVector]] = ...,
@@ -206,9 +212,10 @@ class SearchRequest(google.protobuf.message.Message):
         exclude_string_ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
         group_limit: typing.Optional[global___GroupLimit] = ...,
         return_attributes: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        version: typing.Text = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","string_item_id",b"string_item_id"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","allow_partial",b"allow_partial","exclude_ids",b"exclude_ids","exclude_string_ids",b"exclude_string_ids","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","k",b"k","min_epoch",b"min_epoch","return_attributes",b"return_attributes","string_item_id",b"string_item_id","timeout_ms",b"timeout_ms","vectors",b"vectors"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","allow_partial",b"allow_partial","exclude_ids",b"exclude_ids","exclude_string_ids",b"exclude_string_ids","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","k",b"k","min_epoch",b"min_epoch","return_attributes",b"return_attributes","string_item_id",b"string_item_id","timeout_ms",b"timeout_ms","vectors",b"vectors","version",b"version"]) -> None: ...
     @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_item_id",b"_item_id"]) -> typing.Optional[typing_extensions.Literal["item_id"]]: ...
     @typing.overload

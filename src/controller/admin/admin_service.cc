@@ -7,6 +7,7 @@
 #include "absl/random/random.h"
 #include "controller/admin/blocklist_confirmation.h"
 #include "controller/admin/validation.h"
+#include "controller/core/problems.h"
 #include "controller/core/status.h"
 #include "manifest/names.h"
 #include "net/grpc.h"
@@ -39,13 +40,16 @@ v1::CommandHeader MakeInternalHeader(std::string_view purpose) {
 }  // namespace
 
 absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replicas) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const absl::StatusOr<LeaderStatePointer> leader_state = leader_.GetState();
+  if (!leader_state.ok()) return monitor_.ExplainError(leader_state.status());
+  const LeaderStatePointer& state = *leader_state;
   v1::ClusterStatus status =
       DescribeCluster(state->snapshot, options_, state->progress, omit_replicas);
   status.set_leader(server_.name);
   if (const absl::Status store_status = archive_.GetStoreStatus(); !store_status.ok()) {
-    status.add_warnings(std::string(store_status.message()));
+    AddProblem(status, "store_error", Severity::kWarning, std::string(store_status.message()));
   }
+  monitor_.AddToStatus(*state->snapshot.table, status);
   const std::scoped_lock lock(mutex_);
   const bool is_pending =
       status.has_rollout() && status.rollout().phase() < v1::ROLLOUT_PHASE_ACTIVE;

@@ -8,6 +8,7 @@
 #include "controller/core/commands.h"
 #include "controller/leader/archive.h"
 #include "controller/leader/leader.h"
+#include "controller/monitoring/monitor.h"
 #include "lockstep/v1/admin.grpc.pb.h"
 
 namespace lockstep::controller {
@@ -17,8 +18,13 @@ class AdminService final : public v1::AdminService::Service {
  public:
   // All arguments must outlive the service.
   AdminService(const ServerOptions& server, const CoreOptions& options, Leader& leader,
-               Archive& archive, store::Store& store)
-      : server_(server), options_(options), leader_(leader), archive_(archive), store_(store) {}
+               Archive& archive, store::Store& store, Monitor& monitor)
+      : server_(server),
+        options_(options),
+        leader_(leader),
+        archive_(archive),
+        store_(store),
+        monitor_(monitor) {}
 
   // Does not block. Fails with UNAVAILABLE on a standby.
   absl::StatusOr<v1::ClusterStatus> DescribeStatus(bool omit_replicas) const;
@@ -62,6 +68,15 @@ class AdminService final : public v1::AdminService::Service {
   grpc::Status ListReferences(grpc::ServerContext* context,
                               const v1::ListReferencesRequest* request,
                               v1::ListReferencesResponse* response) override;
+  grpc::Status ListQueries(grpc::ServerContext* context, const v1::ListQueriesRequest* request,
+                           v1::BatchSearchRequest* response) override {
+    return HandleCall(*context, [&] { return monitor_.ListQueries(*request, *response); });
+  }
+  grpc::Status SearchExactly(grpc::ServerContext* context, const v1::BatchSearchRequest* request,
+                             v1::BatchSearchResponse* response) override {
+    return HandleCall(*context,
+                      [&] { return monitor_.SearchExactly(*context, *request, *response); });
+  }
 
  private:
   // Checks the admin token, then runs `handler`.
@@ -79,6 +94,7 @@ class AdminService final : public v1::AdminService::Service {
   Leader& leader_;
   Archive& archive_;
   store::Store& store_;
+  Monitor& monitor_;
 
   mutable std::mutex mutex_;
   // The versions of the StartRollout calls in progress. Nothing is durable before a call returns.

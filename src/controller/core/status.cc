@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "cluster/blocklist.h"
+#include "common/median.h"
 #include "common/status.h"
 #include "controller/core/capacity_gate.h"
 #include "controller/core/membership.h"
+#include "controller/core/problems.h"
 #include "controller/core/versions.h"
 #include "manifest/column_schema.h"
 
@@ -38,6 +40,8 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
     recall.set_first_percentile(version.recall().first_percentile());
     recall.set_worst_shard(version.recall().worst_shard());
   }
+  status.set_fallback_reason(version.fallback_reason());
+  status.set_cpu_seconds_per_query(EstimateCpuSecondsPerQuery(snapshot.reports, version));
   status.set_activation_epoch(version.activation_epoch());
   status.set_min_serving_replica_count(
       std::ranges::min(CountServingReplicas(*snapshot.table, snapshot.reports, version)));
@@ -71,15 +75,17 @@ void DescribeRollouts(const internal::ControllerState& state, const Progress& pr
 
 v1::ReplicaState GetReplicaState(const internal::Assignment& assignment, bool live,
                                  const internal::ReplicaReport* replica) {
+  if (!live) return v1::REPLICA_STATE_DOWN;
   if (assignment.draining()) return v1::REPLICA_STATE_DRAINING;
-  if (!live && assignment.routable()) return v1::REPLICA_STATE_SERVING;
   switch (replica == nullptr ? internal::REPLICA_STATE_FETCHING : replica->state()) {
     case internal::REPLICA_STATE_LOADING:
       return v1::REPLICA_STATE_LOADING;
     case internal::REPLICA_STATE_WARMING:
       return v1::REPLICA_STATE_WARMING;
     case internal::REPLICA_STATE_WARM:
-      return assignment.routable() ? v1::REPLICA_STATE_SERVING : v1::REPLICA_STATE_WARMING;
+      return assignment.routable() ? v1::REPLICA_STATE_SERVING : v1::REPLICA_STATE_WARM;
+    case internal::REPLICA_STATE_FAILED:
+      return v1::REPLICA_STATE_FAILED;
     default:
       return v1::REPLICA_STATE_FETCHING;
   }
@@ -99,6 +105,7 @@ void DescribeReplicas(const internal::NodeEntry& node, const internal::NodeRepor
       entry.set_version(version_name);
       entry.set_shard(shard->second);
       entry.set_state(GetReplicaState(assignment, report != nullptr, replica));
+      entry.set_routable(assignment.routable() && !assignment.draining());
       if (replica != nullptr) entry.set_error(replica->error());
     }
   }
@@ -135,29 +142,28 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     router.set_query_qps(report->query_qps());
     router.set_fallback_qps(report->fallback_qps());
     router.set_p99_ms(report->p99_seconds() * 1e3);
+    router.set_failed_qps(report->failed_qps());
+    router.set_wrong_space_qps(report->wrong_space_qps());
+    router.set_rejected_qps(report->rejected_qps());
+    status.set_failed_qps(status.failed_qps() + report->failed_qps());
+    status.set_wrong_space_qps(status.wrong_space_qps() + report->wrong_space_qps());
+    status.set_rejected_qps(status.rejected_qps() + report->rejected_qps());
     status.set_query_qps(status.query_qps() + report->query_qps());
     status.set_fallback_qps(status.fallback_qps() + report->fallback_qps());
   }
 }
 
-void AddWarnings(const internal::RoutingTable& table, v1::ClusterStatus& status) {
-  if (IsFrozen(table)) {
-    status.add_warnings(
-        "nodes are missing in more than one zone, so nothing is unloaded or activated; restart "
-        "them or remove them");
-  }
-  for (const v1::VersionStatus* version : {&status.active(), &status.previous()}) {
-    if (version->shard_count() > 0 &&
-        version->min_serving_replica_count() < status.min_replicas()) {
-      status.add_warnings(fmt::format(
-          "a shard of version {} has {} serving replicas, fewer than "
-          "min_replicas={}",
-          version->version(), version->min_serving_replica_count(), status.min_replicas()));
-    }
-  }
-}
-
 }  // namespace
+
+double EstimateCpuSecondsPerQuery(const Reports& reports, const internal::VersionEntry& version) {
+  std::vector<double> costs;
+  for (const auto& [name, report] : reports.nodes) {
+    const internal::ManifestReport* manifest = FindManifestReport(*report, version);
+    if (manifest == nullptr || manifest->cpu_seconds_per_shard_query() == 0) continue;
+    costs.push_back(manifest->cpu_seconds_per_shard_query() * version.segments_size());
+  }
+  return costs.empty() ? 0 : ComputeMedian(std::move(costs));
+}
 
 v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& options,
                                   const Progress& progress, bool omit_replicas) {
@@ -186,7 +192,7 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   status.set_table_number(table.number());
   status.set_replicas(options.placement.replicas);
   status.set_min_replicas(options.placement.min_replicas);
-  AddWarnings(table, status);
+  AddClusterProblems(snapshot, status);
   return status;
 }
 

@@ -14,6 +14,9 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
 // Returns a stored rollout with its progress fields filled.
 v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& all_progress);
 
+// The median of the nodes' measurements, for all shards; 0 if none has measured the version.
+double EstimateCpuSecondsPerQuery(const Reports& reports, const internal::VersionEntry& version);
+
 v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& table);
 
 }  // namespace lockstep::controller

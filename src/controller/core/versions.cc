@@ -76,6 +76,7 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   version.set_metric(manifest.metric());
   version.set_index_type(manifest.index_type());
   if (manifest.has_columns()) *version.mutable_columns() = manifest.columns();
+  version.set_fallback_reason(manifest.fallback_reason());
   if (manifest.has_recall()) *version.mutable_recall() = manifest.recall();
   for (const internal::SegmentReference& segment : manifest.segments()) {
     internal::SegmentEntry& entry = *version.add_segments();

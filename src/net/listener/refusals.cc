@@ -56,4 +56,15 @@ void CountDisconnect(DisconnectReason reason) {
   GetCounters().connections[static_cast<size_t>(reason)]->Increment();
 }
 
+uint64_t GetRefusedRequestCount() {
+  double count = 0;
+  for (const std::vector<prometheus::Counter*>& counters : GetCounters().requests) {
+    for (size_t reason = 0; reason < counters.size(); ++reason) {
+      if (RefusalReason(reason) != RefusalReason::kUnknownMethod)
+        count += counters[reason]->Value();
+    }
+  }
+  return static_cast<uint64_t>(count);
+}
+
 }  // namespace lockstep

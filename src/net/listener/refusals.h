@@ -29,4 +29,7 @@ absl::Status CountRefusal(Protocol protocol, RefusalReason reason, absl::Status 
 absl::Status CountBadRequest(Protocol protocol, absl::Status status);
 void CountDisconnect(DisconnectReason reason);
 
+// The requests that this process has refused, except those of an unknown method or path.
+uint64_t GetRefusedRequestCount();
+
 }  // namespace lockstep

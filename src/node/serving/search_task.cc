@@ -121,6 +121,7 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
                             .exclude_ids = MakeSpan(query.exclude_ids()),
                             .blocked_ids = task.catalog->blocklist->ids};
   if (const auto& id_set = task.catalog->blocklist->id_set) search.blocked_id_set = &*id_set;
+  search.is_brute_force = task.is_brute_force;
   if (query.has_minimum_score()) search.minimum_score = query.minimum_score();
   return search;
 }

@@ -36,6 +36,8 @@ struct SearchTask {
   const ServedVersion* version = nullptr;
   index::TagFilter filter;
   TimePoint deadline;
+  // See index::SearchQuery. No router can set it.
+  bool is_brute_force = false;
 
   // UNSPECIFIED until the outcome is known.
   internal::SubReplyCode code = internal::SUB_REPLY_CODE_UNSPECIFIED;

@@ -283,8 +283,17 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
   statistics_.query_counts[static_cast<size_t>(status.code())] += request_count;
   for (int index = 0; status.ok() && index < request_count; ++index) {
     statistics_.latency_seconds.push_back(ToSeconds(now - pinned.call.arrival_time));
-    if (pinned.choices[index].version != &*pinned.routes->active) ++statistics_.fallback_count;
+    const VersionRoutes& version = *pinned.choices[index].version;
+    if (pinned.routes->previous && &version == &*pinned.routes->previous)
+      ++statistics_.fallback_count;
+    statistics_.observations.RecordAnswer(*version.entry, pinned.call.batch.requests(index),
+                                          pinned.responses.responses(index),
+                                          statistics_.latency_seconds.back());
     if (!pinned.responses.responses(index).missing_shards().empty()) ++statistics_.partial_count;
+  }
+  for (int index = 0; !status.ok() && index < request_count; ++index) {
+    statistics_.observations.RecordError(
+        pinned.routes != nullptr ? pinned.choices[index].version->entry : nullptr, status);
   }
   UnpinCall(pinned, now);
   if (pinned.call.finished_batch != nullptr) pinned.call.finished_batch->Swap(&pinned.call.batch);

@@ -5,7 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "index/columns/hit_record.h"
 #include "manifest/column_schema.h"
-#include "router/core/attribute_query.h"
+#include "router/core/attribute_values.h"
 
 namespace lockstep::router {
 namespace {

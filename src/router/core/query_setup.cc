@@ -1,11 +1,11 @@
 #include "router/core/query_setup.h"
 
+#include "cluster/attribute_query.h"
 #include "cluster/query_filter.h"
 #include "common/text.h"
 #include "index/columns/string_ids.h"
 #include "manifest/column_schema.h"
 #include "net/catalog_fields.h"
-#include "router/core/attribute_query.h"
 
 namespace lockstep::router {
 namespace {
@@ -40,7 +40,8 @@ absl::Status ResolveExclusions(Query& query, v1::IdType id_type,
 absl::Status CreateSelector(Query& query, const internal::ColumnSchema& schema) {
   const QueryTask& task = query.task;
   HitSelector::Options options = {*task.request, schema};
-  LOCKSTEP_ASSIGN_OR_RETURN(options.attribute_query, MakeAttributeQuery(*task.request, schema));
+  LOCKSTEP_ASSIGN_OR_RETURN(options.attribute_query,
+                            cluster::MakeAttributeQuery(*task.request, schema));
   if (task.request->has_string_item_id()) {
     LOCKSTEP_RETURN_IF_ERROR(AddContext(ResolveItem(query, schema.id_type()), "item id"));
   }

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "common/logging.h"
 #include "manifest/format_version.h"
 
 namespace lockstep::router {
 namespace {
 
 constexpr Duration kWindow = std::chrono::seconds(1);
+constexpr size_t kMaxFailureBytes = 300;
 
 }  // namespace
 
@@ -23,6 +25,14 @@ void ReportBuilder::SetStatus(size_t engine_index, EngineStatus status) {
 void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
   window_latency_seconds_.insert(window_latency_seconds_.end(), statistics.latency_seconds.begin(),
                                  statistics.latency_seconds.end());
+  for (size_t index = 0; index < statistics.query_counts.size(); ++index) {
+    const auto code = static_cast<absl::StatusCode>(index);
+    const uint64_t count = statistics.query_counts[index];
+    if (IsServiceFailure(code)) window_errors_.failed_count += count;
+    if (code == absl::StatusCode::kFailedPrecondition) window_errors_.wrong_space_count += count;
+    if (code == absl::StatusCode::kInvalidArgument) window_errors_.rejected_count += count;
+  }
+  window_errors_.last_failure.Update(statistics.observations.last_failure);
   if (statistics.fallback_count == 0) return;
   window_fallback_count_ += statistics.fallback_count;
   fallback_time_ = now;
@@ -58,6 +68,14 @@ void ReportBuilder::FinishWindow(TimePoint now) {
   std::vector<float>& latencies = window_latency_seconds_;
   report_.set_query_qps(static_cast<double>(latencies.size()) / seconds);
   report_.set_fallback_qps(static_cast<double>(std::exchange(window_fallback_count_, 0)) / seconds);
+  const ErrorCounts errors = std::exchange(window_errors_, {});
+  report_.set_failed_qps(static_cast<double>(errors.failed_count) / seconds);
+  report_.set_wrong_space_qps(static_cast<double>(errors.wrong_space_count) / seconds);
+  report_.set_rejected_qps(static_cast<double>(errors.rejected_count) / seconds);
+  report_.set_last_failure(
+      errors.last_failure.ok()
+          ? ""
+          : EscapeControlCharacters(errors.last_failure.ToString().substr(0, kMaxFailureBytes)));
   const auto p99 = latencies.begin() + std::ssize(latencies) * 99 / 100;
   std::ranges::nth_element(latencies, p99);
   report_.set_p99_seconds(latencies.empty() ? 0 : *p99);

@@ -16,6 +16,8 @@ class ReportBuilder {
 
   void SetStatus(size_t engine_index, EngineStatus status);
   void AddStatistics(const Statistics& statistics, TimePoint now);
+  // For requests that were refused before they reached an engine.
+  void AddRefusals(uint64_t count) { window_errors_.rejected_count += count; }
 
   // `table` routes every query that starts from now on. The rates and the idle time change once a
   // second, so equal states give equal reports in between.
@@ -23,6 +25,13 @@ class ReportBuilder {
                                             const std::string& blocklist_digest, TimePoint now);
 
  private:
+  struct ErrorCounts {
+    uint64_t failed_count = 0;
+    uint64_t wrong_space_count = 0;
+    uint64_t rejected_count = 0;
+    absl::Status last_failure;
+  };
+
   void FinishWindow(TimePoint now);
 
   internal::RouterReport report_;
@@ -31,6 +40,7 @@ class ReportBuilder {
   TimePoint fallback_time_;
   TimePoint window_start_;
   uint64_t window_fallback_count_ = 0;
+  ErrorCounts window_errors_;
   std::vector<float> window_latency_seconds_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "common/text.h"
 #include "index/kernels/score.h"
+#include "manifest/names.h"
 #include "router/core/call_cost.h"
 
 namespace lockstep::router {
@@ -109,6 +110,38 @@ absl::Status MakeUnservedSpaceError(const Routes& routes, const v1::SearchReques
       fmt::join(requested, R"(" or ")"), routes.table->epoch(), fmt::join(served, R"(" and ")")));
 }
 
+absl::StatusOr<VersionChoice> MakeChoice(const VersionRoutes& version,
+                                         const v1::QueryVector& vector) {
+  const internal::VersionEntry& entry = *version.entry;
+  if (GetValues(vector).size() != entry.dimension()) {
+    return MakeInvalid(R"(the vector in space "{}" has dimension {}; version "{}" has {})",
+                       entry.space(), vector.values_size(), entry.name(), entry.dimension());
+  }
+  return VersionChoice{&version, GetValues(vector)};
+}
+
+absl::StatusOr<VersionChoice> ChooseNamedVersion(const Routes& routes,
+                                                 const v1::SearchRequest& request) {
+  std::vector<std::string_view> names;
+  for (const auto* version : {&routes.active, &routes.previous, &routes.previous_upsert,
+                              &routes.next_upsert, &routes.next}) {
+    if (!*version) continue;
+    const internal::VersionEntry& entry = *(*version)->entry;
+    names.emplace_back(entry.name());
+    if (entry.name() != request.version()) continue;
+    if (request.vectors().empty()) return VersionChoice{&**version};
+    if (const v1::QueryVector* vector = FindVector(request, *version)) {
+      return MakeChoice(**version, *vector);
+    }
+    return absl::FailedPreconditionError(
+        fmt::format(R"(version "{}" is in space "{}", in which the request has no vector)",
+                    entry.name(), entry.space()));
+  }
+  return absl::FailedPreconditionError(
+      fmt::format(R"(version "{}" is not resident; epoch {} has "{}")", request.version(),
+                  routes.table->epoch(), fmt::join(names, R"(", ")")));
+}
+
 }  // namespace
 
 absl::Status ValidateRequest(const v1::SearchRequest& request) {
@@ -120,6 +153,10 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
       1) {
     return MakeInvalid(
         "the request must have exactly one of vectors and item_id (or string_item_id)");
+  }
+  if (request.version().size() > manifest::kMaxNameBytes) {
+    return MakeInvalid("version has {} bytes; the limit is {}", request.version().size(),
+                       manifest::kMaxNameBytes);
   }
   if (request.vectors_size() > kMaxVectorCount) {
     return MakeInvalid("vectors has {} entries; the limit is {}", request.vectors_size(),
@@ -166,16 +203,12 @@ absl::StatusOr<VersionChoice> ChooseVersion(const Routes& routes,
     return absl::UnavailableError(fmt::format("the router is at epoch {}, behind min_epoch {}",
                                               routes.table->epoch(), request.min_epoch()));
   }
+  if (!request.version().empty()) return ChooseNamedVersion(routes, request);
   if (request.has_item_id() && routes.active) return VersionChoice{&*routes.active};
   for (const auto* version : {&routes.active, &routes.previous}) {
-    const v1::QueryVector* vector = FindVector(request, *version);
-    if (vector == nullptr) continue;
-    const internal::VersionEntry& entry = *(*version)->entry;
-    if (GetValues(*vector).size() != entry.dimension()) {
-      return MakeInvalid(R"(the vector in space "{}" has dimension {}; version "{}" has {})",
-                         entry.space(), vector->values_size(), entry.name(), entry.dimension());
+    if (const v1::QueryVector* vector = FindVector(request, *version)) {
+      return MakeChoice(**version, *vector);
     }
-    return VersionChoice{&**version, GetValues(*vector)};
   }
   if (FindVector(request, routes.next) != nullptr) {
     return absl::UnavailableError(

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "router/core/query_observations.h"
 #include "router/core/query_trace.h"
 
 namespace lockstep::router {
@@ -22,6 +23,7 @@ struct Statistics {
   StageSums tail_stages;
   // The first few only.
   std::vector<QueryTrace> slow_queries;
+  QueryObservations observations;
   uint64_t fallback_count = 0;
   uint64_t partial_count = 0;
   uint64_t restart_count = 0;

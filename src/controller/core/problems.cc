@@ -1,0 +1,129 @@
+#include "controller/core/problems.h"
+
+#include <algorithm>
+
+#include "common/status.h"
+#include "controller/core/format_check.h"
+#include "controller/core/membership.h"
+#include "controller/core/rollout.h"
+
+namespace lockstep::controller {
+namespace {
+
+// The thresholds of LockstepQueriesFailing and LockstepRequestsRejected.
+constexpr double kMaxFailedFraction = 0.001;
+constexpr double kMaxRejectedFraction = 0.01;
+
+// Returns, for example, "shards 1, 4", or an empty string if no count is in [lowest, limit).
+std::string ListShards(const std::vector<uint32_t>& counts, uint32_t lowest, uint32_t limit) {
+  std::vector<std::string> shards;
+  for (size_t shard = 0; shard < counts.size(); ++shard) {
+    if (counts[shard] >= lowest && counts[shard] < limit) shards.push_back(std::to_string(shard));
+  }
+  if (shards.empty()) return "";
+  return fmt::format("{} {}", shards.size() == 1 ? "shard" : "shards", FormatNames(shards));
+}
+
+void AddReplicaProblems(const Snapshot& snapshot, const internal::VersionEntry& version,
+                        bool is_active, v1::ClusterStatus& status) {
+  const std::vector<uint32_t> counts =
+      CountServingReplicas(*snapshot.table, snapshot.reports, version);
+  const auto add_problem = [&](const char* name, Severity severity, uint32_t lowest, uint32_t limit,
+                               const std::string& condition) {
+    const std::string shards = ListShards(counts, lowest, limit);
+    if (shards.empty()) return;
+    AddProblem(status, name, is_active ? severity : Severity::kWarning,
+               fmt::format("version {} has {} for {}", version.name(), condition, shards));
+  };
+  add_problem("shards_unavailable", Severity::kCritical, 0, 1, "no serving replica");
+  add_problem("below_min_replicas", Severity::kCritical, 1, status.min_replicas(),
+              fmt::format("fewer than min_replicas={} serving replicas", status.min_replicas()));
+  // A rollout lowers the count on purpose, unless it is an upsert.
+  const bool is_rolling_out = snapshot.table->has_next() || snapshot.table->has_previous() ||
+                              (!status.rollout().upsert() && !HasEnded(status.rollout()));
+  if (!is_active || is_rolling_out) return;
+  add_problem("replicas_missing", Severity::kWarning, status.min_replicas(), status.replicas(),
+              fmt::format("fewer than replicas={} serving replicas", status.replicas()));
+}
+
+void AddQueryProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
+  if (status.epoch() > 0 && status.routers().empty()) {
+    AddProblem(status, "no_routers", Severity::kCritical,
+               "no router holds a lease, so queries probably get no answer");
+  }
+  const double total_qps =
+      status.query_qps() + status.failed_qps() + status.wrong_space_qps() + status.rejected_qps();
+  const auto format_rate = [&](double qps) {
+    return fmt::format("{:.0f} of {:.0f} queries a second", std::ceil(qps), std::ceil(total_qps));
+  };
+  if (status.failed_qps() > kMaxFailedFraction * total_qps) {
+    const v1::RouterStatus& router =
+        *std::ranges::max_element(status.routers(), {}, &v1::RouterStatus::failed_qps);
+    AddProblem(status, "queries_failing", Severity::kCritical,
+               fmt::format("{} fail; on {}: {}", format_rate(status.failed_qps()), router.name(),
+                           snapshot.reports.routers.at(router.name())->last_failure()));
+  }
+  if (status.wrong_space_qps() > 0) {
+    AddProblem(status, "wrong_space", Severity::kCritical,
+               format_rate(status.wrong_space_qps()) +
+                   " fail because they name a space or a version that is not resident");
+  }
+  if (status.rejected_qps() > kMaxRejectedFraction * total_qps) {
+    AddProblem(status, "requests_rejected", Severity::kWarning,
+               format_rate(status.rejected_qps()) +
+                   " are rejected for their token, their size or their content");
+  }
+}
+
+void AddNodeProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
+  if (const auto names = ListMissingNodes(*snapshot.table); !names.empty()) {
+    AddProblem(status, "nodes_down", Severity::kWarning,
+               fmt::format("{} of {} nodes are down: {}", names.size(), status.nodes_size(),
+                           FormatNames(names)));
+  }
+  if (IsFrozen(*snapshot.table)) {
+    AddProblem(status, "zones_down", Severity::kCritical,
+               "nodes are missing in more than one zone, so nothing is unloaded or activated; "
+               "restart them or remove them");
+  }
+  std::vector<std::string> names;
+  std::string error;
+  for (const auto& [name, report] : snapshot.reports.nodes) {
+    const auto replica = std::ranges::find_if(
+        report->replicas(), [](const auto& candidate) { return !candidate.error().empty(); });
+    if (replica == report->replicas().end()) continue;
+    if (names.empty()) error = replica->error();
+    names.push_back(name);
+  }
+  if (names.empty()) return;
+  AddProblem(status, "replica_errors", Severity::kWarning,
+             fmt::format("{} cannot load a replica: {}", FormatNames(names), error));
+}
+
+}  // namespace
+
+void AddProblem(v1::ClusterStatus& status, const std::string& name, Severity severity,
+                const std::string& message) {
+  status.add_warnings(message);
+  v1::Problem& problem = *status.add_problems();
+  problem.set_name(name);
+  problem.set_critical(severity == Severity::kCritical);
+  problem.set_message(message);
+  std::stable_partition(status.mutable_problems()->pointer_begin(),
+                        status.mutable_problems()->pointer_end(),
+                        [](const v1::Problem* entry) { return entry->critical(); });
+}
+
+void AddClusterProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
+  const internal::RoutingTable& table = *snapshot.table;
+  AddQueryProblems(snapshot, status);
+  AddReplicaProblems(snapshot, table.active(), /*is_active=*/true, status);
+  AddReplicaProblems(snapshot, table.previous(), /*is_active=*/false, status);
+  AddNodeProblems(snapshot, status);
+  if (const absl::Status support = CheckFormatSupport(snapshot.reports, table.active());
+      !support.ok()) {
+    AddProblem(status, "old_release", Severity::kWarning, std::string(support.message()));
+  }
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,126 @@
+#include "controller/monitoring/dependency_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "absl/strings/match.h"
+#include "cluster/keys.h"
+#include "common/process.h"
+#include "common/units.h"
+#include "controller/core/problems.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kProbeKey = "write-probe";
+// Followed by a controller's name: the URL of its status page.
+constexpr const char* kPageKeyPrefix = "/lockstep/pages/";
+constexpr Duration kEtcdCheckInterval = 1s;
+constexpr Duration kFailedStoreCheckInterval = 2s;
+constexpr Duration kStoreWriteTimeout = 15s;
+
+}  // namespace
+
+DependencyMonitor::DependencyMonitor(const ServerOptions& server, store::Store& store,
+                                     Duration store_check_interval)
+    : name_(server.name),
+      store_(store),
+      store_check_interval_(store_check_interval),
+      etcd_(server.etcd_endpoints, server.security),
+      store_thread_(std::bind_front(&DependencyMonitor::CheckStore, this)),
+      etcd_thread_(std::bind_front(&DependencyMonitor::CheckEtcd, this)) {}
+
+void DependencyMonitor::SetPageUrl(std::string url) {
+  const absl::MutexLock lock(&mutex_);
+  page_url_ = std::move(url);
+}
+
+absl::StatusOr<LeaderPage> DependencyMonitor::GetLeaderPage() const {
+  const absl::MutexLock lock(&mutex_);
+  return leader_page_;
+}
+
+void DependencyMonitor::AddProblems(v1::ClusterStatus& status) const {
+  const absl::MutexLock lock(&mutex_);
+  const bool is_stalled =
+      store_write_time_ && Clock::now() - *store_write_time_ > kStoreWriteTimeout;
+  if (is_stalled || !store_status_.ok()) {
+    AddProblem(status, "store_unwritable", Severity::kCritical,
+               fmt::format("the store cannot be written, so takedowns fail: {}",
+                           is_stalled ? "no response for " + FormatDuration(kStoreWriteTimeout)
+                                      : std::string(store_status_.message())));
+  }
+  std::vector<std::string> faulty_members;
+  bool is_out_of_space = false;
+  for (const cluster::EtcdMemberStatus& member : members_) {
+    if (absl::StrContains(member.error, "NOSPACE")) {
+      is_out_of_space = true;
+    } else if (!member.error.empty()) {
+      faulty_members.push_back(fmt::format("{} ({})", member.address, member.error));
+    }
+  }
+  if (is_out_of_space) {
+    AddProblem(status, "etcd_out_of_space", Severity::kCritical,
+               "etcd's NOSPACE alarm is raised (database space exceeded), so commands fail and no "
+               "process can register");
+  }
+  if (faulty_members.empty()) return;
+  AddProblem(status, "etcd_members_down",
+             2 * faulty_members.size() < members_.size() ? Severity::kWarning : Severity::kCritical,
+             fmt::format("{} of {} etcd members are unavailable: {}", faulty_members.size(),
+                         members_.size(), fmt::join(faulty_members, ", ")));
+}
+
+void DependencyMonitor::CheckStore(const std::stop_token& stop_token) {
+  SetThreadName("store-check");
+  absl::Status status;
+  do {
+    {
+      const absl::MutexLock lock(&mutex_);
+      store_write_time_ = Clock::now();
+    }
+    status = store_.PutObject(kProbeKey, "", store::PutMode::kReplace);
+    const absl::MutexLock lock(&mutex_);
+    if (store_status_.ok() && !status.ok()) spdlog::error("cannot write the store: {}", status);
+    if (!store_status_.ok() && status.ok()) spdlog::info("the store can be written again");
+    store_status_ = status;
+    store_write_time_.reset();
+  } while (SleepFor(status.ok() ? store_check_interval_ : kFailedStoreCheckInterval, stop_token));
+}
+
+void DependencyMonitor::CheckEtcd(const std::stop_token& stop_token) {
+  SetThreadName("etcd-check");
+  do {
+    std::vector<cluster::EtcdMemberStatus> members = etcd_.CheckMembers();
+    if (stop_token.stop_requested()) return;
+    absl::StatusOr<LeaderPage> leader_page = ExchangePages();
+    const absl::MutexLock lock(&mutex_);
+    members_ = std::move(members);
+    leader_page_ = std::move(leader_page);
+  } while (SleepFor(kEtcdCheckInterval, stop_token));
+}
+
+absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::EtcdListing leader,
+                            etcd_.ListPrefix(cluster::kLeaderKey));
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::EtcdListing pages, etcd_.ListPrefix(kPageKeyPrefix));
+  const auto find_url = [&](const std::string& name) {
+    const auto page =
+        std::ranges::find(pages.entries, kPageKeyPrefix + name, &cluster::EtcdEntry::key);
+    return page == pages.entries.end() ? "" : page->value;
+  };
+  absl::ReleasableMutexLock lock(&mutex_);
+  const std::string own_url = page_url_;
+  lock.Release();
+  if (leader.entries.empty()) return absl::UnavailableError("no controller is elected");
+  const cluster::EtcdEntry& elected = leader.entries.front();
+  // The key ends with the leader's lease. After a failure, the next check writes it again.
+  if (elected.value == name_ && find_url(name_) != own_url) {
+    etcd_.PutIf({}, {.key = kPageKeyPrefix + name_, .value = own_url, .lease_id = elected.lease_id})
+        .IgnoreError();
+  }
+  return LeaderPage{elected.value, find_url(elected.value)};
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "absl/synchronization/mutex.h"
+#include "cluster/etcd/etcd_client.h"
+#include "lockstep/v1/admin.pb.h"
+#include "net/server_options.h"
+#include "status_page/status_page.h"
+#include "store/store.h"
+
+namespace lockstep::controller {
+
+using status_page::LeaderPage;
+
+// Tests etcd and the store periodically, so that a fault shows before a command needs them. It runs
+// on standbys too. Thread-safe.
+class DependencyMonitor {
+ public:
+  // `store` must outlive the monitor.
+  DependencyMonitor(const ServerOptions& server, store::Store& store,
+                    Duration store_check_interval);
+
+  // The URL is published in etcd, so that standbys can link to this controller's page.
+  void SetPageUrl(std::string url);
+  // Fails with UNAVAILABLE if etcd has no quorum or no controller is elected.
+  absl::StatusOr<LeaderPage> GetLeaderPage() const;
+
+  void AddProblems(v1::ClusterStatus& status) const;
+
+ private:
+  void CheckStore(const std::stop_token& stop_token);
+  void CheckEtcd(const std::stop_token& stop_token);
+  absl::StatusOr<LeaderPage> ExchangePages();
+
+  const std::string name_;
+  store::Store& store_;
+  const Duration store_check_interval_;
+  cluster::EtcdClient etcd_;
+
+  mutable absl::Mutex mutex_;
+  std::string page_url_ ABSL_GUARDED_BY(mutex_);
+  absl::Status store_status_ ABSL_GUARDED_BY(mutex_);
+  // Set while a write is in progress, which on a network file system may never return.
+  std::optional<TimePoint> store_write_time_ ABSL_GUARDED_BY(mutex_);
+  std::vector<cluster::EtcdMemberStatus> members_ ABSL_GUARDED_BY(mutex_);
+  absl::StatusOr<LeaderPage> leader_page_ ABSL_GUARDED_BY(mutex_) =
+      absl::UnavailableError("etcd has not been reached");
+
+  std::jthread store_thread_;
+  std::jthread etcd_thread_;
+};
+
+}  // namespace lockstep::controller

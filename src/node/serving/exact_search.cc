@@ -1,0 +1,87 @@
+#include "node/serving/exact_search.h"
+
+#include <future>
+
+#include "common/process.h"
+#include "node/serving/search_task.h"
+
+namespace lockstep::node {
+namespace {
+
+absl::Status CheckOutcome(const SearchTask& task) {
+  if (task.code == internal::SUB_REPLY_CODE_OK) return absl::OkStatus();
+  if (task.code == internal::SUB_REPLY_CODE_NOT_RESIDENT) {
+    return absl::UnavailableError(fmt::format("shard {} is not resident", task.query.shards(0)));
+  }
+  return absl::InvalidArgumentError("the query is not valid for the version");
+}
+
+// Adds the hits or the item vector that `shard` has for each query to the query's reply.
+absl::Status SearchShard(const internal::ExactSearchRequest& request, uint32_t shard,
+                         const std::shared_ptr<const Catalog>& catalog, TaskSearcher& searcher,
+                         internal::ExactSearchResponse& response) {
+  std::vector<TaskPointer> searches;
+  std::vector<internal::SubReply*> replies;
+  for (int position = 0; position < request.queries_size(); ++position) {
+    auto task = std::make_unique<SearchTask>();
+    task->query = request.queries(position);
+    task->query.set_manifest_digest(request.queries(0).manifest_digest());
+    task->query.clear_shards();
+    task->query.add_shards(shard);
+    PrepareTask(*task, catalog, Clock::now());
+    task->is_brute_force = true;
+    if (task->IsFinished()) {
+      LOCKSTEP_RETURN_IF_ERROR(CheckOutcome(*task));
+      internal::SubReply lookup;
+      FillReply(*task, lookup);
+      response.mutable_replies(position)->mutable_item_vector()->MergeFrom(lookup.item_vector());
+    } else {
+      searches.push_back(std::move(task));
+      replies.push_back(response.mutable_replies(position));
+    }
+  }
+  if (searches.empty()) return absl::OkStatus();
+  auto results = searcher.SearchTasks(searches);
+  for (size_t position = 0; position < searches.size(); ++position) {
+    SearchTask& task = *searches[position];
+    internal::SubReply& reply = *replies[position];
+    index::SearchResult earlier;
+    for (int rank = 0; rank < reply.ids_size(); ++rank) {
+      earlier.hits.push_back({reply.ids(rank), reply.scores(rank)});
+    }
+    MergeResult(std::move(earlier), task);
+    MergeResult(std::move(results[position]), task);
+    LOCKSTEP_RETURN_IF_ERROR(CheckOutcome(task));
+    reply.Clear();
+    for (const index::Hit& hit : task.result.hits) {
+      reply.add_ids(hit.id);
+      reply.add_scores(hit.score);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status SearchExactly(const internal::ExactSearchRequest& request,
+                           const CatalogHolder& catalog, const std::function<bool()>& is_cancelled,
+                           internal::ExactSearchResponse& response) {
+  if (request.queries().empty()) return absl::OkStatus();
+  for (int count = 0; count < request.queries_size(); ++count) response.add_replies();
+  const auto search_shards = [&]() -> absl::Status {
+    SetThreadName("exact-search");
+    SetIdleThreadPriority();
+    const FaultInjector no_faults;
+    TaskSearcher searcher(no_faults);
+    for (const uint32_t shard : request.queries(0).shards()) {
+      if (is_cancelled()) return absl::CancelledError("the exact search was cancelled");
+      LOCKSTEP_RETURN_IF_ERROR(
+          SearchShard(request, shard, catalog.GetCatalog(), searcher, response));
+    }
+    response.set_cpu_seconds(ToSeconds(GetThreadCpuTime()));
+    return absl::OkStatus();
+  };
+  return std::async(std::launch::async, search_shards).get();
+}
+
+}  // namespace lockstep::node

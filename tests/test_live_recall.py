@@ -1,0 +1,143 @@
+"""The recall of real queries, and the fallback from ivf to exact, as operators see them."""
+
+import json
+from dataclasses import replace
+
+import lockstep
+import numpy as np
+import pytest
+from harness import BackgroundLoad, make_catalog, make_queries, measure_recall, run_lockstep
+from harness.binary import BINARY
+from harness.browser import wait_for_text
+from harness.operator_view import watch_cluster
+from harness.search import make_request
+from harness.shop import make_shop
+from lockstep.v1 import search_pb2
+
+K = 300
+ITEM_COUNT = 100_000
+DIMENSION = 128
+
+
+def build_ivf_version(store, name, directory):
+    """Returns the Version, and queries like those that calibrated it."""
+    flags = [f"--items={ITEM_COUNT}", f"--dimension={DIMENSION}", "--query-count=100"]
+    run_lockstep("generate", f"--output={directory}", *flags)
+    tags = [["even" if row % 2 == 0 else "odd"] for row in range(ITEM_COUNT)]
+    catalog = replace(
+        make_catalog(ITEM_COUNT, 1, tags=tags), vectors=np.load(directory / "vectors.npy")
+    )
+    queries = np.load(directory / "calibration_queries.npy")[:500]
+    version = store.build_version(name, catalog, queries, index="ivf", require_index=True)
+    return version, np.load(directory / "queries.npy")
+
+
+def get_live_recall(status, kind):
+    return next((entry for entry in status["live_recall"] if entry["kind"] == kind), None)
+
+
+def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, browser, tmp_path):
+    version, queries = build_ivf_version(store, "v1", tmp_path / "data")
+    cluster = start_cluster(servers=3, controller_flag=["--live-recall-cpu-share=1"])
+    cluster.run_command("rollout", "v1")
+    query, tag_filter = queries[0], {"all_of": ["even"]}
+    # The arguments of the search, and the query and the conditions of the reference.
+    cases = {
+        "plain": ({"query": query}, query, {}),
+        "filtered": ({"query": query, "filter": tag_filter}, query, {"filter": tag_filter}),
+        "item": ({"item_id": 7}, version.catalog.vectors[7], {"exclude_ids": [7]}),
+    }
+
+    def are_all_kinds_measured(status):
+        for router in cluster.routers:
+            for arguments, _, _ in cases.values():
+                cluster.search(k=K, router=router, **arguments)
+        return len(status["live_recall"]) == len(cases)
+
+    status = cluster.wait_for_status(are_all_kinds_measured)
+    for kind, (arguments, vector, conditions) in cases.items():
+        expected = measure_recall(
+            cluster.search(k=K, **arguments), version, vector, K, **conditions
+        )
+        assert get_live_recall(status, kind)["mean"] == pytest.approx(expected, abs=0.01), kind
+        metric = cluster.controllers[0].get_metric("lockstep_controller_live_recall", kind=kind)
+        assert metric in (0, pytest.approx(expected, abs=0.01))
+
+    np.save(tmp_path / "queries.npy", queries[:16])
+    arguments = ["compare", "v1", "--json", f"--queries={tmp_path}/queries.npy"]
+    recalls = [measure_recall(cluster.search(row, K), version, row, K) for row in queries[:16]]
+    result = json.loads(cluster.run_command(*arguments).stdout)["candidate"]
+    assert result["recall_query_count"] == 16
+    assert result["recall"] == pytest.approx(np.mean(recalls), abs=0.01)
+
+    # Queries of another distribution than the one that calibrated the index.
+    drifted = make_queries(50, DIMENSION)
+    drifted_recalls = [measure_recall(cluster.search(row, K), version, row, K) for row in drifted]
+    print(np.mean(recalls), np.mean(drifted_recalls))
+    worst = drifted[np.argsort(drifted_recalls)[:3]]
+    assert np.sort(drifted_recalls)[2] < 0.9
+    with (
+        watch_cluster(cluster, browser, tmp_path) as view,
+        BackgroundLoad(cluster, {"model-a": worst}, K),
+    ):
+        view.expect_problem("warning", r"plain queries have recall 0\.[0-8]", "RecallLow")
+        wait_for_text(browser, "#recall .warning", "0.")
+        assert "live recall  0." in view.read_status()
+        assert view.prometheus.evaluate_query('lockstep_controller_live_recall{kind="plain"} < 0.9')
+
+
+def test_exact_search_applies_every_condition_of_a_request(store, start_cluster):
+    shop = make_shop(2000)
+    shop.build_version(store, "v1", shard_count=5)
+    cluster = start_cluster(nodes=6)
+    cluster.run_command("rollout", "v1")
+    query = make_queries(1, 16)[0]
+    best_ids = shop.search_ids(query, 3)
+    requests = [
+        make_request(query, 50, version="v1", **fields)
+        for fields in [
+            {},
+            {"exclude_string_ids": best_ids[1:]},
+            {
+                "filter": {
+                    "ranges": [{"attribute": "price", "max": 20}],
+                    "none_of": shop.tags[0][:1],
+                }
+            },
+        ]
+    ]
+    requests.append(make_request(None, 50, version="v1", string_item_id=best_ids[1]))
+    batch = search_pb2.BatchSearchRequest(requests=requests)
+
+    def call_method(process, method):
+        serializers = (batch.__class__.SerializeToString, search_pb2.BatchSearchResponse.FromString)
+        return process.get_channel().unary_unary(f"/lockstep.v1.{method}", *serializers)(batch)
+
+    # The version is exact, so the router's answers are the true ones.
+    expected = call_method(cluster.routers[0], "SearchService/BatchSearch").responses
+    actual = call_method(cluster.get_leader(), "AdminService/SearchExactly").responses
+    assert len({tuple(response.ids) for response in expected}) == len(requests)
+    assert [(row.ids, row.scores) for row in actual] == [(row.ids, row.scores) for row in expected]
+
+
+def test_fallback_to_exact_is_visible_or_an_error(store, start_cluster, browser):
+    catalog, queries = make_catalog(), make_queries(99)
+    refused = store.run_build("v1", catalog, queries, 1, index="ivf", require_index=True)
+    assert "needs 100, and --require-index is set" in refused.stderr
+    assert not list(store.path.glob("versions/*"))
+    options = {"index": "ivf", "queries": queries, "binary": BINARY}
+    with pytest.warns(lockstep.IndexFallbackWarning, match="has 99 rows"):
+        lockstep.build_version(store.uri, "python", "a", catalog.vectors, **options)
+    with pytest.raises(lockstep.BuildError, match="--require-index"):
+        lockstep.build_version(store.uri, "b", "a", catalog.vectors, require_index=True, **options)
+    base = store.build_version("v1", catalog, queries, index="ivf")
+    store.build_refresh("v2", base, catalog.perturb_shards([0]), [0], index="ivf")
+    with pytest.raises(AssertionError, match="--index is ivf"):
+        store.build_refresh("v3", base, catalog, [0], index="ivf", require_index=True)
+    cluster = start_cluster()
+    for name in ("v1", "v2"):
+        cluster.run_command("rollout", name)
+        assert "has 99 rows" in cluster.get_status()["active"]["fallback_reason"]
+    assert "exact in place of ivf: --queries has 99 rows" in cluster.run_command("status").stdout
+    browser.get(f"http://{cluster.controllers[0].http_address}/")
+    wait_for_text(browser, "#versions .warning", "exact in place of ivf")
