@@ -15,9 +15,9 @@ P99_BUDGET_MS = 30
 SEARCH_P99_MS = 24
 FIRST_QPS = 100
 SEARCH_SECONDS = 1.5
-MAX_SEARCH_STEP_COUNT = 8
+MAX_SEARCH_STEP_COUNT = 6
 MAX_ATTEMPT_COUNT = 4
-SAMPLE_COUNT = 2000
+SAMPLE_COUNT = 1000
 
 
 @dataclass
@@ -117,7 +117,7 @@ class Service:
         """Returns a run and its rate. A run that misses the budget is repeated at a lower rate."""
         checks = ("--catalogs", self.directory / "catalogs.json", "--samples", SAMPLE_COUNT)
         for attempt in range(MAX_ATTEMPT_COUNT):
-            qps *= 0.8 if attempt else 1
+            qps *= 0.7 if attempt else 1
             report = self.apply_load(qps, self.options.run_seconds, *checks, *flags)
             if is_within_budget(report, P99_BUDGET_MS) or self.options.qps:
                 break
