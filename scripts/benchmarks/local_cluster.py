@@ -35,9 +35,10 @@ class LocalCluster:
     binary: Path = BINARY
 
     def list_processes(self, role: str | None = None) -> list[dict[str, Any]]:
-        """Returns entries of cluster.json."""
+        """Returns entries of cluster.json. A server is also a node and a router."""
         processes = json.loads(self.cluster_file.read_text())["processes"]
-        return [process for process in processes if role in (None, process["role"])]
+        roles = (role, "server") if role in ("node", "router") else (role,)
+        return [process for process in processes if role is None or process["role"] in roles]
 
     def run_command(self, *arguments: object, check: bool = True) -> str:
         return run_lockstep(

@@ -21,7 +21,15 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from local_cluster import BINARY, LocalCluster, request_http, run_lockstep, start_cluster
+from local_cluster import (
+    BINARY,
+    LocalCluster,
+    get_cpu_seconds,
+    read_metric,
+    request_http,
+    run_lockstep,
+    start_cluster,
+)
 
 Figures = dict[str, float]
 SHARD_COUNT = 48
@@ -38,14 +46,18 @@ class Testbed:
         self.children: dict[str, subprocess.Popen[bytes]] = {}
         self.faults: dict[str, float] = {}
 
-    def restart_process(self, name: str, *flags: str, binary: Path = BINARY) -> None:
+    def list_running(self, role: str) -> list[dict[str, Any]]:
+        names = [entry["name"] for entry in self.cluster.list_processes(role)]
+        return [self.processes[name] for name in names if name in self.processes]
+
+    def restart_process(self, name: str, *flags: str, binary: Path | None = None) -> None:
         process = self.processes[name]
         with contextlib.suppress(ProcessLookupError):
             os.kill(process["pid"], signal.SIGKILL)
         if name in self.children:
             self.children[name].wait()
         time.sleep(0.3)
-        command = [binary, *process["argv"][1:], *flags]
+        command = [binary or self.cluster.binary, *process["argv"][1:], *flags]
         self.children[name] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
         process["pid"] = self.children[name].pid
         for _ in range(600):
@@ -55,9 +67,10 @@ class Testbed:
             time.sleep(0.05)
         raise TimeoutError(f"{name} did not become ready")
 
-    def restart_routers(self, *flags: str, binary: Path = BINARY) -> None:
+    def restart_routers(self, *flags: str, binary: Path | None = None) -> None:
         for router in self.cluster.list_processes("router"):
             self.restart_process(router["name"], *flags, binary=binary)
+        self.inject_faults(**self.faults)
 
     def inject_faults(self, **faults: float) -> None:
         self.faults = faults
@@ -65,22 +78,23 @@ class Testbed:
             request_http(node, "/v1/faults", faults)
 
     def run_bench(self, qps: float, seconds: float, *flags: str) -> dict[str, Any]:
-        # Without the client's own hedging, the figures are those of the router alone.
+        # Without the client's own hedging, the figures are those of the router alone. A server that
+        # fails is also a router, which only the client can avoid.
+        flags += () if self.arguments.servers else ("--disable-hedging",)
         return self.cluster.run_bench(
             *("--space=a", "--queries", self.arguments.directory / "data/queries.npy"),
-            *(f"--qps={qps}", f"--duration={seconds}s", "--disable-hedging"),
+            *(f"--qps={qps}", f"--duration={seconds}s"),
             *(f"--clients={self.arguments.clients}", *flags),
         )
 
     def read_counters(self) -> Figures:
-        sum_metric = self.cluster.sum_metric
+        routers = self.list_running("router")
         counters = {
-            name: sum_metric("router", f"lockstep_router_{name}_total") for name in COUNTERS
+            name: sum(read_metric(router, f"lockstep_router_{name}_total") for router in routers)
+            for name in COUNTERS
         }
-        counters["router_cpu"] = sum_metric("router", "lockstep_process_cpu_seconds")
-        with contextlib.suppress(OSError):
-            counters["node_cpu"] = sum_metric("node", "lockstep_process_cpu_seconds")
-        return counters
+        pids = {entry["pid"] for entry in routers + self.list_running("node")}
+        return counters | {"cpu": sum(map(get_cpu_seconds, pids))}
 
     def measure_load(self, qps: float, *flags: str) -> Figures:
         self.run_bench(qps, 1)
@@ -94,13 +108,11 @@ class Testbed:
             "extra_work_percent": 100 * hedged_count / (used["shard_searches"] - hedged_count),
             "sub_queries": used["sub_queries"] / query_count,
             "second_round_percent": 100 * used["second_rounds"] / query_count,
-            "router_us": 1e6 * used["router_cpu"] / query_count,
-            "node_us": 1e6 * used["node_cpu"] / query_count,
+            "cpu_us": 1e6 * used["cpu"] / query_count,
         }
 
     def find_capacity(self, figure: str, limit_ms: float, *flags: str) -> float:
         """Returns the highest rate, within 3%, with no error and a figure of at most limit_ms."""
-        self.restart_routers()
         low, high = 0.0, self.arguments.max_qps
         while high - low > 0.03 * high:
             qps = (low + high) / 2
@@ -138,11 +150,17 @@ def format_runs(values: list[float]) -> str:
 
 @contextlib.contextmanager
 def start_testbed(arguments: argparse.Namespace, node_count: int = 12) -> Iterator[Testbed]:
-    flags = [f"--nodes={node_count}", "--node-flag=--threads=1", "--enable-fault-injection"]
-    flags += [f"--router-flag=--threads={arguments.router_threads}", "--controllers=1"]
+    flags = [f"--nodes={node_count}", "--node-flag=--threads=1"]
+    flags += [f"--router-flag=--threads={arguments.router_threads}"]
+    if arguments.servers:
+        thread_count = (node_count + 2 * arguments.router_threads) // arguments.servers
+        flags = [f"--servers={arguments.servers}", f"--server-flag=--threads={thread_count}"]
+    flags += ["--enable-fault-injection", "--controllers=1"]
     with (
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
-        start_cluster(Path(directory), arguments.directory / "store", *flags) as cluster,
+        start_cluster(
+            Path(directory), arguments.directory / "store", *flags, binary=arguments.binary
+        ) as cluster,
     ):
         testbed = Testbed(cluster, arguments)
         try:
@@ -161,8 +179,8 @@ def measure_stragglers(arguments: argparse.Namespace, node_count: int) -> None:
         testbed.compare_flags(qps, "--hedging=off", "--hedging=adaptive", "--hedging=tied")
 
 
-def measure_failure(testbed: Testbed, qps: float, fault: str, policy: str) -> Figures:
-    node = testbed.processes["node-0"]
+def measure_failure(testbed: Testbed, qps: float, fault: str) -> Figures:
+    node = testbed.list_running("node")[0]
     slow_faults = {"slowdown": 5 * testbed.faults["slowdown"]}
     injectors: dict[str, Callable[[], object]] = {
         "none": lambda: None,
@@ -170,12 +188,11 @@ def measure_failure(testbed: Testbed, qps: float, fault: str, policy: str) -> Fi
         "pause": partial(os.kill, node["pid"], signal.SIGSTOP),
         "slow": partial(request_http, node, "/v1/faults", slow_faults),
     }
-    testbed.restart_routers(f"--replica-policy={policy}")
     testbed.run_bench(qps, 1)
     threading.Timer(2, injectors[fault]).start()
     report = testbed.run_bench(qps, 10)
     if fault in ("kill", "pause"):
-        testbed.restart_process("node-0")
+        testbed.restart_process(node["name"])
         while any(
             replica["state"] != "serving" or not entry["live"]
             for entry in testbed.cluster.get_status()["nodes"]
@@ -187,9 +204,8 @@ def measure_failure(testbed: Testbed, qps: float, fault: str, policy: str) -> Fi
     return {name: report[name] for name in names}
 
 
-def measure_overload(testbed: Testbed, capacity: float, router_flags: list[str]) -> Figures:
+def measure_overload(testbed: Testbed, capacity: float) -> Figures:
     """Offers 60% of capacity throughout, and another 140% from the third to the ninth second."""
-    testbed.restart_routers(*router_flags)
     flags = ("--burst-factor=1", "--window=250ms")
     with ThreadPoolExecutor() as pool:
         start_time = time.time() + 1
@@ -208,9 +224,12 @@ def measure_overload(testbed: Testbed, capacity: float, router_flags: list[str])
     # The first second of the surge fills the queues, which would overstate the goodput.
     overloaded = windows[12:32] + surge["windows"][4:24]
     last_bad_index = max(
-        index
-        for index, window in enumerate(windows)
-        if window["error_count"] or window["p99_ms"] > 30
+        (
+            index
+            for index, window in enumerate(windows)
+            if window["error_count"] or window["p99_ms"] > 30
+        ),
+        default=0,
     )
     return {
         "goodput_percent": 100
@@ -220,10 +239,9 @@ def measure_overload(testbed: Testbed, capacity: float, router_flags: list[str])
         "p50_ms": surge["p50_ms"],
         "p99_ms": surge["p99_ms"],
         "timeout_count": surge["errors_by_code"].get("DEADLINE_EXCEEDED", 0),
-        "recovery_seconds": (last_bad_index + 1) / 4 - 8,
+        "recovery_seconds": max(0, (last_bad_index + 1) / 4 - 8),
         "sub_queries": used["sub_queries"] / used["shard_searches"] * SHARD_COUNT,
-        "router_cores": used["router_cpu"] / 4,
-        "node_cores": used["node_cpu"] / 4,
+        "busy_cores": used["cpu"] / 4,
     }
 
 
@@ -234,14 +252,28 @@ def measure_near_capacity(arguments: argparse.Namespace, scenario: str) -> None:
         if scenario == "overload":
             # The rate at which queues begin to grow, so that twice as much is a real overload.
             capacity = testbed.find_capacity("p50_ms", 20, "--burst-factor=1")
-            for name, flags in (("default", []), ("20ms", ["--overload-latency=20ms"])):
-                variants[name] = partial(measure_overload, testbed, capacity, flags)
+            variants["all nodes"] = partial(measure_overload, testbed, capacity)
+            testbed.compare_variants(variants)
+            os.kill(
+                testbed.processes.pop(testbed.list_running("node")[0]["name"])["pid"],
+                signal.SIGKILL,
+            )
+            capacity = testbed.find_capacity("p50_ms", 20, "--burst-factor=1")
+            variants = {"one down": partial(measure_overload, testbed, capacity)}
         else:
             capacity = testbed.find_capacity("p99_ms", 30)
-            cases = [(fault, "latency") for fault in ("none", "kill", "pause", "slow")]
-            for case in [*cases, ("slow", "outstanding"), ("slow", "random")]:
-                variants[" ".join(case)] = partial(measure_failure, testbed, 0.6 * capacity, *case)
+            for fault in ("none", "kill", "pause", "slow"):
+                variants[fault] = partial(measure_failure, testbed, 0.6 * capacity, fault)
         testbed.compare_variants(variants)
+
+
+def measure_steady_load(arguments: argparse.Namespace) -> None:
+    with start_testbed(arguments) as testbed:
+        testbed.inject_faults(delay_probability=0.01, delay_ms=100)
+        rates = (200, arguments.qps, 3 * arguments.qps)
+        testbed.compare_variants(
+            {f"{qps:.0f} QPS": partial(testbed.measure_load, qps) for qps in rates}
+        )
 
 
 def measure_flags(arguments: argparse.Namespace, flags: list[str]) -> None:
@@ -255,7 +287,7 @@ def measure_frontends(arguments: argparse.Namespace) -> None:
     def measure(binary: Path, qps: float) -> Figures:
         testbed.restart_routers(binary=binary)
         figures = testbed.measure_load(qps)
-        return {name: figures[name] for name in ("p50_ms", "p99_ms", "router_us", "node_us")}
+        return {name: figures[name] for name in ("p50_ms", "p99_ms", "cpu_us")}
 
     with start_testbed(arguments) as testbed:
         testbed.compare_variants(
@@ -271,6 +303,7 @@ def measure_frontends(arguments: argparse.Namespace) -> None:
 SCENARIOS: dict[str, Callable[[argparse.Namespace], None]] = {
     "stragglers-144": partial(measure_stragglers, node_count=144),
     "stragglers-12": partial(measure_stragglers, node_count=12),
+    "steady": measure_steady_load,
     "failures": partial(measure_near_capacity, scenario="failures"),
     "overload": partial(measure_near_capacity, scenario="overload"),
     "fan-out": partial(measure_flags, flags=["--fan-out=fewest", "--fan-out=widest"]),
@@ -279,19 +312,13 @@ SCENARIOS: dict[str, Callable[[argparse.Namespace], None]] = {
     ),
     "batching": partial(
         measure_flags,
-        flags=[
-            "--batch-interval=0s --shared-choice-count=1",
-            "--batch-interval=0s",
-            "--shared-choice-count=1",
-            "--batch-interval=1ms",
-            "--batch-interval=2ms",
-        ],
+        flags=["--batch-interval=0s", "--shared-choice-count=1", "--batch-interval=3ms"],
     ),
     "frontends": measure_frontends,
 }
 
 
-def build_version(directory: Path, item_count: int) -> None:
+def build_version(directory: Path, item_count: int, binary: Path) -> None:
     if (directory / "store/versions/v1.json").exists():
         return
     data = directory / "data"
@@ -299,6 +326,7 @@ def build_version(directory: Path, item_count: int) -> None:
     run_lockstep(
         *("build", "--store", directory / "store", "--version=v1", "--space=a", "--index=ivf"),
         *("--vectors", data / "vectors.npy", "--queries", data / "calibration_queries.npy"),
+        binary=binary,
     )
     (data / "vectors.npy").unlink()
 
@@ -313,6 +341,10 @@ def main() -> None:
     parser.add_argument("--qps", type=float, default=12_000, help="the rate of a steady run")
     parser.add_argument("--max-qps", type=float, default=40_000, help="above the capacity")
     parser.add_argument("--router-threads", type=int, default=2, help="in each of two routers")
+    parser.add_argument(
+        "--servers", type=int, help="in place of nodes and routers, with their threads"
+    )
+    parser.add_argument("--binary", type=Path, default=BINARY, help="the release to measure")
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument(
         "--slowdown",
@@ -322,7 +354,7 @@ def main() -> None:
         "saturate before the load generator on the same machine does",
     )
     arguments = parser.parse_args()
-    build_version(arguments.directory, arguments.items)
+    build_version(arguments.directory, arguments.items, arguments.binary)
     for name in arguments.scenarios:
         print(f"# {name}", flush=True)
         SCENARIOS[name](arguments)

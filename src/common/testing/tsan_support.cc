@@ -73,6 +73,7 @@ extern "C" const char* __tsan_default_suppressions() {
   return "race:libgrpc.so\n"
          "race:libgpr.so\n"
          "race:grpc::internal::\n"
+         "race:peer_blob_reader.h\n"  // Shares the reference count of a channel with gRPC.
          "race:libupb.so\n"
          "race:libabsl_strerror.so\n"
          "race:libabsl_time_zone.so\n"

@@ -16,7 +16,8 @@ constexpr double kThroughputSmoothingSeconds = 0.1;
 // Enough to keep every node busy although their queues differ.
 constexpr Duration kTargetDelay = 15ms;
 constexpr Duration kLimitHoldTime = 200ms;
-constexpr Duration kOverloadHoldTime = 500ms;
+// Short, so that the next burst may queue again if the load is only near the capacity.
+constexpr Duration kOverloadHoldTime = 100ms;
 // Added to the limit. It keeps the measurements current, and moves threads that share nodes toward
 // equal shares.
 constexpr double kSpareInFlightCount = 4;
@@ -33,7 +34,8 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint n
   interval_.queue_delay_sum += query.queue_delay;
   // Nodes that refuse keep the queries in flight below the limit, although few of them succeed.
   if (query.code == absl::StatusCode::kResourceExhausted) {
-    limit_end_ = overload_end_ = now + kOverloadHoldTime;
+    limit_end_ = now + kLimitHoldTime;
+    overload_end_ = now + kOverloadHoldTime;
   }
   if (query.code == absl::StatusCode::kOk) {
     ++interval_.success_count;
