@@ -54,8 +54,8 @@ run_asan() {
 }
 
 run_tsan() {
-  build_preset tsan net_test node_test router_test server_test
-  run_ctest tsan -R '^(net|node|router|server)$'
+  build_preset tsan net_test node_test router_test server_test controller_test
+  run_ctest tsan -R '^(net|node|router|server|controller)$'
 }
 
 (($# > 0)) || set -- unit cluster

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "cluster/etcd/etcd_client.h"
 #include "cluster/keys.h"
 #include "cluster/member.h"
 #include "common/digest.h"
@@ -169,12 +170,14 @@ void PrintTimes(std::string_view label, std::vector<Duration> times) {
 void MeasureActivations(Flags flags) {
   flags.server.name = "controller";
   // With a leader, each join would send a table to every node, which takes minutes on a few cores.
-  cluster::EtcdClient etcd(flags.server.etcd_endpoints, flags.server.security);
+  cluster::EtcdClient etcd(flags.server.etcd_endpoints, flags.server.security,
+                           flags.server.reserves_etcd_member ? cluster::EtcdPriority::kHigh
+                                                             : cluster::EtcdPriority::kNone);
   while (etcd.ListPrefix(cluster::kNodeKeyPrefix).value_or(cluster::EtcdListing()).entries.size() <
          flags.node_count) {
     std::this_thread::sleep_for(200ms);
   }
-  controller::Leader leader(flags.server, {});
+  controller::Leader leader(etcd, flags.server.name, {});
   std::deque<StubMember> routers;
   for (uint32_t index = 0; index < flags.router_count; ++index)
     routers.emplace_back(flags, true, index);

@@ -182,7 +182,7 @@ TEST_F(BlobCacheTest, BlocklistFollowerRetriesUntilTheBlobExists) {
   auto table = std::make_shared<internal::RoutingTable>();
   *table->mutable_blocklist() = store::MakeBlobReference(SerializeBlockedIds(ids));
   std::atomic<bool> has_ids = false;
-  BlocklistFollower follower(cache_, BlocklistFollower::Role::kNode, "node",
+  BlocklistFollower follower(MakeBlocklistSources(cache_, "node"), BlocklistFollower::Role::kNode,
                              [&](const auto& blocklist) { has_ids = blocklist->ids == ids; });
   follower.FollowTable(table);
   std::this_thread::sleep_for(std::chrono::milliseconds(50));

@@ -5,7 +5,6 @@
 #include "cluster/loaded_manifest.h"
 #include "cluster/record_log.h"
 #include "common/metrics.h"
-#include "common/process.h"
 
 namespace lockstep::cluster {
 namespace {
@@ -20,35 +19,56 @@ constexpr Duration kStoreTimeout = 5s;
 
 }  // namespace
 
-BlocklistFollower::BlocklistFollower(BlobCache& cache, Role role, std::string own_name,
-                                     Callback on_blocklist)
-    : cache_(cache),
+BlocklistSources MakeBlocklistSources(BlobCache& cache, std::string own_name) {
+  auto load_blob = [&cache, own_name = std::move(own_name)](
+                       const internal::BlobReference& blob,
+                       const internal::RoutingTable& table) -> absl::StatusOr<std::string> {
+    // Peers learn of a change at the same time, and one that is paused would delay a takedown,
+    // so they are asked only when the store fails.
+    BlobRequest request{.blob = blob};
+    absl::StatusOr<LoadedBlob> loaded = cache.LoadBlob(request);
+    if (!loaded.ok()) {
+      request.peer_addresses = ChoosePeers(table, own_name);
+      loaded = cache.LoadBlob(request);
+    }
+    LOCKSTEP_RETURN_IF_ERROR(loaded.status());
+    return std::string(loaded->buffer.GetStringView());
+  };
+  return {GetThreadScheduler(), cache.GetStore(), std::move(load_blob)};
+}
+
+BlocklistFollower::BlocklistFollower(BlocklistSources sources, Role role, Callback on_blocklist)
+    : sources_(std::move(sources)),
       role_(role),
-      own_name_(std::move(own_name)),
       on_blocklist_(std::move(on_blocklist)),
-      list_loader_([this](const TablePointer& table, const std::stop_token& stop_token) {
-        if (stop_token.stop_requested()) return;
-        const absl::Status status = ApplyTable(*table);
-        if (status.ok()) return;
-        spdlog::warn("cannot load the blocklist: {}", status);
-        GetCounter("lockstep_failed_blocklist_loads_total", "Blocklist loads that will be retried.")
-            .Increment();
-        if (SleepFor(kRetryDelay, stop_token)) list_loader_.RetryValue(table);
-      }),
-      store_reader_([this](const TablePointer& table, const std::stop_token& stop_token) {
-        if (stop_token.stop_requested()) return;
-        const absl::Status status = ReadStoredRecord(*table);
-        if (status.ok()) return;
-        spdlog::warn("cannot compare the blocklist with the one in the store: {}", status);
-        if (SleepFor(kStoreRetryDelay, stop_token)) store_reader_.RetryValue(table);
-      }) {}
+      list_loader_(
+          [this](const TablePointer& table, const std::stop_token& stop_token) {
+            if (stop_token.stop_requested()) return;
+            const absl::Status status = ApplyTable(*table, stop_token);
+            if (status.ok()) return;
+            spdlog::warn("cannot load the blocklist: {}", status);
+            GetCounter("lockstep_failed_blocklist_loads_total",
+                       "Blocklist loads that will be retried.")
+                .Increment();
+            if (scheduler_.SleepFor(kRetryDelay, stop_token)) list_loader_.RetryValue(table);
+          },
+          scheduler_),
+      store_reader_(
+          [this](const TablePointer& table, const std::stop_token& stop_token) {
+            if (stop_token.stop_requested()) return;
+            const absl::Status status = ReadStoredRecord(*table);
+            if (status.ok()) return;
+            spdlog::warn("cannot compare the blocklist with the one in the store: {}", status);
+            if (scheduler_.SleepFor(kStoreRetryDelay, stop_token)) store_reader_.RetryValue(table);
+          },
+          scheduler_) {}
 
 void BlocklistFollower::FollowTable(TablePointer table) {
   const absl::MutexLock lock(&mutex_);
   if (role_ == Role::kRouter &&
       (table_ == nullptr || table_->cluster_id() != table->cluster_id())) {
     stored_record_.reset();
-    store_deadline_ = Clock::now() + kStoreTimeout;
+    store_deadline_ = scheduler_.GetTime() + kStoreTimeout;
     store_reader_.SubmitValue(table);
   }
   if (role_ == Role::kNode && applied_record_ &&
@@ -60,7 +80,8 @@ void BlocklistFollower::FollowTable(TablePointer table) {
   list_loader_.SubmitValue(std::move(table));
 }
 
-absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table) {
+absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table,
+                                           const std::stop_token& stop_token) {
   auto blocklist = std::make_shared<Blocklist>();
   internal::BlocklistRecord& record = blocklist->record = GetBlocklistRecord(table);
   {
@@ -68,8 +89,8 @@ absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table) 
     const auto is_store_read = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
       return store_deadline_ == TimePoint();
     };
-    mutex_.AwaitWithTimeout(absl::Condition(&is_store_read),
-                            absl::FromChrono(store_deadline_ - Clock::now()));
+    store_read_->WaitUntil(mutex_, store_deadline_, stop_token, is_store_read);
+    if (stop_token.stop_requested()) return absl::OkStatus();
     if (stored_record_ && stored_record_->sequence() > record.sequence()) record = *stored_record_;
     if (applied_record_ && applied_record_->SerializeAsString() == record.SerializeAsString()) {
       return absl::OkStatus();
@@ -94,13 +115,14 @@ absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table) 
 absl::Status BlocklistFollower::ReadStoredRecord(const internal::RoutingTable& table) {
   internal::BlocklistRecord record;
   absl::Status status =
-      RecordLog::OpenBlocklistLog(cache_.GetStore(), table.cluster_id()).ReadLatest(record);
+      RecordLog::OpenBlocklistLog(sources_.store, table.cluster_id()).ReadLatest(record);
   if (status.ok() && record.sequence() > table.controller().blocklist_sequence()) {
     status = LoadBlobs(record, table).status();
   }
   const absl::MutexLock lock(&mutex_);
   if (table_->cluster_id() != table.cluster_id()) return absl::OkStatus();
   store_deadline_ = TimePoint();
+  store_read_->NotifyAll();
   // The leader decides about a record that cannot be read.
   if (!status.ok()) return absl::IsDataLoss(status) ? absl::OkStatus() : status;
   stored_record_ = std::move(record);
@@ -113,16 +135,7 @@ absl::StatusOr<BlockedItems> BlocklistFollower::LoadBlobs(const internal::Blockl
   return ReadBlocklistBlobs(
       record, [&](const internal::BlobReference& blob) -> absl::StatusOr<std::string> {
         if (std::optional<std::string> content = FindInlineBlob(table, blob)) return *content;
-        // Peers learn of a change at the same time, and one that is paused would delay a takedown,
-        // so they are asked only when the store fails.
-        BlobRequest request{.blob = blob};
-        absl::StatusOr<LoadedBlob> loaded = cache_.LoadBlob(request);
-        if (!loaded.ok()) {
-          request.peer_addresses = ChoosePeers(table, own_name_);
-          loaded = cache_.LoadBlob(request);
-        }
-        LOCKSTEP_RETURN_IF_ERROR(loaded.status());
-        return std::string(loaded->buffer.GetStringView());
+        return sources_.load_blob(blob, table);
       });
 }
 

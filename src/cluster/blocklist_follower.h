@@ -13,7 +13,19 @@
 
 namespace lockstep::cluster {
 
-// Loads the blocklist that the newest table names, on its own thread, and retries until it has it.
+struct BlocklistSources {
+  TaskScheduler& scheduler;
+  store::Store& store;
+  // Returns the verified content of a blob that `table` or a later record names.
+  std::function<absl::StatusOr<std::string>(const internal::BlobReference&,
+                                            const internal::RoutingTable& table)>
+      load_blob;
+};
+
+// Loads blobs through `cache`, from the store or else from nodes other than `own_name`.
+BlocklistSources MakeBlocklistSources(BlobCache& cache, std::string own_name);
+
+// Loads the blocklist that the newest table names, in its own task, and retries until it has it.
 // Thread-safe.
 class BlocklistFollower {
  public:
@@ -30,24 +42,26 @@ class BlocklistFollower {
 
   // `on_blocklist` is called for the first table, even if that has no blocklist, and after each
   // change. Calls do not overlap. A process must not answer queries before the first call.
-  BlocklistFollower(BlobCache& cache, Role role, std::string own_name, Callback on_blocklist);
+  BlocklistFollower(BlocklistSources sources, Role role, Callback on_blocklist);
 
   // Does no I/O.
   void FollowTable(TablePointer table) ABSL_LOCKS_EXCLUDED(mutex_);
 
  private:
-  absl::Status ApplyTable(const internal::RoutingTable& table) ABSL_LOCKS_EXCLUDED(mutex_);
+  absl::Status ApplyTable(const internal::RoutingTable& table, const std::stop_token& stop_token)
+      ABSL_LOCKS_EXCLUDED(mutex_);
   absl::Status ReadStoredRecord(const internal::RoutingTable& table) ABSL_LOCKS_EXCLUDED(mutex_);
   absl::StatusOr<BlockedItems> LoadBlobs(const internal::BlocklistRecord& record,
                                          const internal::RoutingTable& table);
 
-  BlobCache& cache_;
+  const BlocklistSources sources_;
+  TaskScheduler& scheduler_ = sources_.scheduler;
   const Role role_;
-  const std::string own_name_;
   const Callback on_blocklist_;
 
   // Held during `on_blocklist_`.
   absl::Mutex mutex_;
+  const std::unique_ptr<TaskCondition> store_read_ = scheduler_.CreateCondition();
   TablePointer table_ ABSL_GUARDED_BY(mutex_);
   // What the last call of `on_blocklist_` applied, unless that was a node's interim empty list.
   std::optional<internal::BlocklistRecord> applied_record_ ABSL_GUARDED_BY(mutex_);

@@ -4,20 +4,18 @@
 
 #include <atomic>
 
-#include "absl/random/random.h"
 #include "absl/synchronization/mutex.h"
 #include "cluster/blocklist.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/keys.h"
 #include "cluster/latest_value_worker.h"
-#include "cluster/peer_service.h"
 #include "cluster/report_key.h"
 #include "cluster/report_publisher.h"
 #include "cluster/table_codec.h"
 #include "cluster/table_file.h"
 #include "cluster/table_watcher.h"
+#include "common/file.h"
 #include "common/metrics.h"
-#include "common/process.h"
 
 namespace lockstep::cluster {
 namespace {
@@ -32,33 +30,36 @@ EtcdPriority GetEtcdPriority(const MemberOptions& options) {
   return options.is_router ? EtcdPriority::kHigh : EtcdPriority::kLow;
 }
 
-class EtcdMember final : public Member {
+class CoordinatedMember final : public Member {
  public:
-  explicit EtcdMember(MemberOptions options)
+  CoordinatedMember(std::shared_ptr<Coordinator> coordinator, TableStorage storage,
+                    MemberOptions options)
       : options_(std::move(options)),
-        etcd_(options_.server.etcd_endpoints, options_.server.security, GetEtcdPriority(options_)),
-        saver_([this](const TablePointer& table, const std::stop_token& stop_token) {
-          const double phase = absl::Uniform(absl::BitGen(), 0.0, 1.0);
-          SleepFor(FromSeconds(phase * ToSeconds(GetSpreadPeriod(*table))), stop_token);
-          SaveIfNewer(GetTable());
-          SleepFor(kSaveInterval, stop_token);
-        }),
-        peer_fetcher_([this](const std::string& address, const std::stop_token& stop_token) {
-          if (!stop_token.stop_requested()) FetchFromPeer(address);
-          SleepFor(kPeerFetchInterval, stop_token);
-        }),
-        publisher_(etcd_, std::bind_front(&EtcdMember::PrepareRegistration, this)) {
+        coordinator_(std::move(coordinator)),
+        scheduler_(coordinator_->GetScheduler()),
+        storage_(std::move(storage)),
+        saver_(
+            [this](const TablePointer& table, const std::stop_token& stop_token) {
+              scheduler_.SleepFor(DrawDelay(scheduler_, GetSpreadPeriod(*table)), stop_token);
+              SaveIfNewer(GetTable());
+              scheduler_.SleepFor(kSaveInterval, stop_token);
+            },
+            scheduler_),
+        peer_fetcher_(
+            [this](const std::string& address, const std::stop_token& stop_token) {
+              if (!stop_token.stop_requested()) FetchFromPeer(address);
+              scheduler_.SleepFor(kPeerFetchInterval, stop_token);
+            },
+            scheduler_),
+        publisher_(*coordinator_, std::bind_front(&CoordinatedMember::PrepareRegistration, this)) {
     AdoptInitialTable();
-    watcher_ = std::jthread([this](const std::stop_token& stop_token) {
-      WatchTable(etcd_,
-                 {.on_value = [this](const std::string& value) { AdoptValue(value); },
-                  .on_listing =
-                      [this] {
-                        has_read_etcd_ = true;
-                        publisher_.RepublishReports();
-                      }},
-                 stop_token);
-    });
+    const TableCallbacks callbacks{
+        .on_value = std::bind_front(&CoordinatedMember::AdoptValue, this), .on_listing = [this] {
+          has_read_etcd_ = true;
+          publisher_.RepublishReports();
+        }};
+    watcher_ = scheduler_.StartTask(
+        "table-watch", std::bind_front(WatchTable, std::ref(*coordinator_), callbacks));
   }
 
   TablePointer GetTable() const override {
@@ -79,12 +80,13 @@ class EtcdMember final : public Member {
  private:
   // Prefers etcd's table to the saved one, so that a process with an old disk does not act on it.
   void AdoptInitialTable() {
-    absl::StatusOr<internal::RoutingTable> saved = LoadSavedTable(options_.server.data_directory);
+    absl::StatusOr<internal::RoutingTable> saved = storage_.load_table();
     if (!saved.ok() && !absl::IsNotFound(saved.status())) {
       spdlog::warn("ignoring the saved routing table: {}", saved.status());
     }
     internal::RoutingTable table = std::move(saved).value_or(internal::RoutingTable());
-    if (const absl::StatusOr<EtcdListing> listing = etcd_.ListPrefix(kTableKey); listing.ok()) {
+    if (const absl::StatusOr<EtcdListing> listing = coordinator_->ListPrefix(kTableKey);
+        listing.ok()) {
       for (const EtcdEntry& entry : listing->entries) {
         internal::RoutingTable current = ParseEntry(entry);
         if (SupersedesTable(current, table)) table = std::move(current);
@@ -99,7 +101,7 @@ class EtcdMember final : public Member {
   absl::StatusOr<std::optional<Registration>> PrepareRegistration(const std::string& key,
                                                                   const std::string& report,
                                                                   int64_t lease_id) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing holders, etcd_.ListPrefix(key));
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing holders, coordinator_->ListPrefix(key));
     const EtcdEntry entry = ChooseReportKey(key, report, lease_id, holders.entries);
     if (entry.key.empty()) {
       if (!std::exchange(has_name_conflict_, true)) {
@@ -116,7 +118,7 @@ class EtcdMember final : public Member {
     // A router's key appears only while etcd's table is still the one that the router has loaded,
     // so an activation or a takedown either precedes the registration and is applied, or sees the
     // router.
-    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, etcd_.ListPrefix(kTableKey));
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, coordinator_->ListPrefix(kTableKey));
     AdoptListing(listing);
     internal::RouterReport router;
     if (entry.lease_id != lease_id && router.ParseFromString(report) &&
@@ -130,8 +132,7 @@ class EtcdMember final : public Member {
   }
 
   void FetchFromPeer(const std::string& address) {
-    absl::StatusOr<internal::RoutingTable> table =
-        FetchPeerTable(address, options_.server.security);
+    absl::StatusOr<internal::RoutingTable> table = coordinator_->FetchPeerTable(address);
     if (table.ok() && AdoptTable(*std::move(table))) {
       GetCounter("lockstep_peer_tables_total", "Routing tables adopted from a peer.").Increment();
     }
@@ -166,7 +167,7 @@ class EtcdMember final : public Member {
       table_ = table;
     }
     if (!saves_first) saver_.SubmitValue(table);
-    etcd_.SetSpreadPeriod(GetSpreadPeriod(*table));
+    coordinator_->SetSpreadPeriod(GetSpreadPeriod(*table));
     options_.on_table(table);
     return true;
   }
@@ -176,15 +177,16 @@ class EtcdMember final : public Member {
     const absl::MutexLock lock(&save_mutex_);
     if (!SupersedesTable(*table, *saved_table_)) return;
     saved_table_ = table;
-    if (const absl::Status status = SaveTable(options_.server.data_directory, *table);
-        !status.ok()) {
+    if (const absl::Status status = storage_.save_table(*table); !status.ok()) {
       spdlog::warn("cannot save routing table {}: {}", table->number(), status);
       GetCounter("lockstep_failed_table_saves_total", "Routing tables not saved.").Increment();
     }
   }
 
   const MemberOptions options_;
-  EtcdClient etcd_;
+  const std::shared_ptr<Coordinator> coordinator_;
+  TaskScheduler& scheduler_;
+  const TableStorage storage_;
   std::atomic<bool> has_read_etcd_ = false;
   // Used by `publisher_` only.
   bool has_name_conflict_ = false;
@@ -198,11 +200,11 @@ class EtcdMember final : public Member {
   TablePointer saved_table_ ABSL_GUARDED_BY(save_mutex_) =
       std::make_shared<const internal::RoutingTable>();
 
-  // Each thread uses only the members declared before it.
+  // Each task uses only the members declared before it.
   LatestValueWorker<TablePointer> saver_;
   LatestValueWorker<std::string> peer_fetcher_;
   ReportPublisher publisher_;
-  std::jthread watcher_;
+  std::unique_ptr<Task> watcher_;
 };
 
 }  // namespace
@@ -210,7 +212,18 @@ class EtcdMember final : public Member {
 absl::StatusOr<std::unique_ptr<Member>> Member::Start(MemberOptions options) {
   LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(options.server.data_directory));
   RemoveTemporaryFiles(options.server.data_directory);
-  return std::make_unique<EtcdMember>(std::move(options));
+  const ServerOptions& server = options.server;
+  auto etcd = std::make_shared<EtcdClient>(server.etcd_endpoints, server.security,
+                                           GetEtcdPriority(options));
+  TableStorage storage{.load_table = std::bind_front(LoadSavedTable, server.data_directory),
+                       .save_table = std::bind_front(SaveTable, server.data_directory)};
+  return StartOn(std::move(etcd), std::move(storage), std::move(options));
+}
+
+std::unique_ptr<Member> Member::StartOn(std::shared_ptr<Coordinator> coordinator,
+                                        TableStorage storage, MemberOptions options) {
+  return std::make_unique<CoordinatedMember>(std::move(coordinator), std::move(storage),
+                                             std::move(options));
 }
 
 }  // namespace lockstep::cluster

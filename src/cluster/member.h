@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "cluster/coordinator.h"
 #include "cluster/table.h"
 #include "common/status.h"
 #include "net/server_options.h"
@@ -21,6 +22,12 @@ struct MemberOptions {
   std::function<void(TablePointer)> on_table;
 };
 
+// Where a member keeps the table between restarts. The errors are those of cluster/table_file.h.
+struct TableStorage {
+  std::function<absl::StatusOr<internal::RoutingTable>()> load_table;
+  std::function<absl::Status(const internal::RoutingTable&)> save_table;
+};
+
 // The membership of a process: it follows the routing table, saves it in the data
 // directory, and publishes reports under a lease. It works from the saved table while etcd is
 // unreachable. Destruction revokes the lease. Thread-safe.
@@ -28,6 +35,9 @@ class Member {
  public:
   // Asks each etcd member once, for at most 1 s, before it falls back to the saved table.
   static absl::StatusOr<std::unique_ptr<Member>> Start(MemberOptions options);
+  // Like Start, with `coordinator` and `storage` in place of those that `options.server` names.
+  static std::unique_ptr<Member> StartOn(std::shared_ptr<Coordinator> coordinator,
+                                         TableStorage storage, MemberOptions options);
   virtual ~Member() = default;
 
   // Never null. The table's number is 0 until one is known.

@@ -3,7 +3,7 @@
 #include <span>
 #include <string>
 
-#include "cluster/etcd/etcd_client.h"
+#include "cluster/coordinator.h"
 
 namespace lockstep::cluster {
 

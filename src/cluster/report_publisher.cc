@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
-#include "common/process.h"
 
 namespace lockstep::cluster {
 namespace {
@@ -17,41 +16,43 @@ constexpr Duration kDeferralDelay = 250ms;
 
 }  // namespace
 
-ReportPublisher::ReportPublisher(EtcdClient& etcd, PrepareRegistration prepare_registration)
-    : etcd_(etcd),
+ReportPublisher::ReportPublisher(Coordinator& coordinator, PrepareRegistration prepare_registration)
+    : coordinator_(coordinator),
+      scheduler_(coordinator.GetScheduler()),
       prepare_registration_(std::move(prepare_registration)),
-      thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
+      task_(scheduler_.StartTask("report", std::bind_front(&ReportPublisher::RunLoop, this))) {}
 
 void ReportPublisher::PublishReport(const std::string& key, std::string report) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   const auto [entry, is_new] = reports_.try_emplace(key);
   if (!is_new && entry->second == report) return;
   entry->second = report;
   unwritten_reports_[key] = std::move(report);
-  changed_.notify_one();
+  changed_->NotifyAll();
 }
 
 void ReportPublisher::RepublishReports() {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   unwritten_reports_ = reports_;
-  changed_.notify_one();
+  changed_->NotifyAll();
 }
 
 void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
-  SetThreadName("report");
-  TimePoint renewal_time = Clock::now();
+  TimePoint renewal_time = scheduler_.GetTime();
   // Writes wait after a failure, but renewals do not: they are cheaper than a new registration.
   TimePoint write_time;
-  Backoff backoff = EtcdClient::MakeBackoff();
-  while (SleepFor(std::min(write_time, renewal_time) - Clock::now(), stop_token)) {
+  Backoff backoff = Coordinator::MakeBackoff();
+  while (
+      scheduler_.SleepFor(std::min(write_time, renewal_time) - scheduler_.GetTime(), stop_token)) {
     std::map<std::string, std::string> reports;
-    if (Clock::now() >= write_time) {
-      std::unique_lock lock(mutex_);
-      changed_.wait_until(lock, stop_token,
-                          deferred_keys_.empty()
-                              ? renewal_time
-                              : std::min(renewal_time, Clock::now() + kDeferralDelay),
-                          [this] { return !unwritten_reports_.empty(); });
+    if (scheduler_.GetTime() >= write_time) {
+      const TimePoint deadline =
+          deferred_keys_.empty() ? renewal_time
+                                 : std::min(renewal_time, scheduler_.GetTime() + kDeferralDelay);
+      const absl::MutexLock lock(&mutex_);
+      changed_->WaitUntil(
+          mutex_, deadline, stop_token,
+          [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !unwritten_reports_.empty(); });
       for (const std::string& key : std::exchange(deferred_keys_, {})) {
         unwritten_reports_[key] = reports_[key];
       }
@@ -60,9 +61,9 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
     if (stop_token.stop_requested()) break;
 
     absl::Status status;
-    if (Clock::now() >= renewal_time) {
-      renewal_time = Clock::now() + kRenewalInterval;
-      if (lease_id_ != 0) status = etcd_.RenewLease(lease_id_);
+    if (scheduler_.GetTime() >= renewal_time) {
+      renewal_time = scheduler_.GetTime() + kRenewalInterval;
+      if (lease_id_ != 0) status = coordinator_.RenewLease(lease_id_);
     }
     for (const auto& [key, report] : reports) {
       if (status.ok()) status = WriteReport(key, report);
@@ -78,16 +79,16 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
     written_keys_.clear();
     RepublishReports();
     if (!absl::IsFailedPrecondition(status)) {
-      write_time = Clock::now() + etcd_.ChooseRetryDelay(backoff);
+      write_time = scheduler_.GetTime() + coordinator_.ChooseRetryDelay(backoff);
     }
   }
   // An unrevoked lease expires by itself.
-  if (lease_id_ != 0) etcd_.RevokeLease(lease_id_).IgnoreError();
+  if (lease_id_ != 0) coordinator_.RevokeLease(lease_id_).IgnoreError();
 }
 
 absl::Status ReportPublisher::WriteReport(const std::string& key, const std::string& report) {
   if (lease_id_ == 0) {
-    LOCKSTEP_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTimeToLive));
+    LOCKSTEP_ASSIGN_OR_RETURN(lease_id_, coordinator_.GrantLease(kLeaseTimeToLive));
   }
   std::vector<EtcdCondition> conditions;
   if (!written_keys_.contains(key)) {
@@ -105,7 +106,7 @@ absl::Status ReportPublisher::WriteReport(const std::string& key, const std::str
   conditions.push_back(written);
   LOCKSTEP_ASSIGN_OR_RETURN(
       written.revision,
-      etcd_.PutIf(conditions, {.key = written.key, .value = report, .lease_id = lease_id_}));
+      coordinator_.PutIf(conditions, {.key = written.key, .value = report, .lease_id = lease_id_}));
   return absl::OkStatus();
 }
 

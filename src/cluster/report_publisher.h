@@ -1,16 +1,13 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
-#include <thread>
 #include <vector>
 
-#include "cluster/etcd/etcd_client.h"
+#include "cluster/coordinator.h"
 
 namespace lockstep::cluster {
 
@@ -28,8 +25,8 @@ class ReportPublisher {
   using PrepareRegistration = std::function<absl::StatusOr<std::optional<Registration>>(
       const std::string& key, const std::string& report, int64_t lease_id)>;
 
-  // `etcd` must outlive the publisher.
-  ReportPublisher(EtcdClient& etcd, PrepareRegistration prepare_registration);
+  // `coordinator` must outlive the publisher.
+  ReportPublisher(Coordinator& coordinator, PrepareRegistration prepare_registration);
 
   void PublishReport(const std::string& key, std::string report);
   // Writes the reports again, because etcd may have been restored to an older state.
@@ -39,22 +36,23 @@ class ReportPublisher {
   void RunLoop(const std::stop_token& stop_token);
   absl::Status WriteReport(const std::string& key, const std::string& report);
 
-  EtcdClient& etcd_;
+  Coordinator& coordinator_;
+  TaskScheduler& scheduler_;
   const PrepareRegistration prepare_registration_;
 
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
+  absl::Mutex mutex_;
+  const std::unique_ptr<TaskCondition> changed_ = scheduler_.CreateCondition();
   // Both are keyed by etcd key.
-  std::map<std::string, std::string> reports_;
-  std::map<std::string, std::string> unwritten_reports_;
+  std::map<std::string, std::string> reports_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::string> unwritten_reports_ ABSL_GUARDED_BY(mutex_);
 
-  // Used by `thread_` only.
+  // Used by `task_` only.
   int64_t lease_id_ = 0;
   // By published key: the last write, if that is known to have succeeded.
   std::map<std::string, EtcdCondition> written_keys_;
   std::set<std::string> deferred_keys_;
 
-  std::jthread thread_;
+  const std::unique_ptr<Task> task_;
 };
 
 }  // namespace lockstep::cluster

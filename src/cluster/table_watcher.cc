@@ -1,16 +1,12 @@
 #include "cluster/table_watcher.h"
 
-#include <thread>
-
 #include "cluster/keys.h"
-#include "common/process.h"
 
 namespace lockstep::cluster {
 namespace {
 
-void WatchTableKey(EtcdClient& etcd, const TableCallbacks& callbacks,
+void WatchTableKey(Coordinator& coordinator, const TableCallbacks& callbacks,
                    const std::stop_token& stop_token) {
-  SetThreadName("table-watch");
   const auto on_change = [&](const EtcdEntry& entry) {
     if (entry.key == kTableKey) callbacks.on_value(entry.value);
   };
@@ -18,19 +14,18 @@ void WatchTableKey(EtcdClient& etcd, const TableCallbacks& callbacks,
     std::ranges::for_each(listing.entries, on_change);
     callbacks.on_listing();
   };
-  etcd.WatchPrefix(kTableKey, stop_token, on_listing, on_change);
+  coordinator.WatchPrefix(kTableKey, stop_token, on_listing, on_change);
 }
 
 }  // namespace
 
-void WatchTable(EtcdClient& etcd, const TableCallbacks& callbacks,
+void WatchTable(Coordinator& coordinator, const TableCallbacks& callbacks,
                 const std::stop_token& stop_token) {
-  SetThreadName("table-watch");
   // Of the last leader that was seen, whose tables the copy may lack even after it has gone.
   int64_t leader_revision = 0;
   // 0 while the copy is absent or empty.
   int64_t copy_revision = 0;
-  std::jthread table_key_watcher;
+  std::unique_ptr<Task> table_key_watcher;
   const auto apply_entry = [&](const EtcdEntry& entry) {
     if (entry.key == kLeaderKey && !entry.deleted) leader_revision = entry.revision;
     if (entry.key != kTableCopyKey) return;
@@ -39,18 +34,19 @@ void WatchTable(EtcdClient& etcd, const TableCallbacks& callbacks,
   };
   const auto choose_source = [&] {
     if (copy_revision != 0 && copy_revision >= leader_revision) {
-      table_key_watcher = {};
-    } else if (!table_key_watcher.joinable()) {
-      table_key_watcher = std::jthread(std::bind_front(WatchTableKey, std::ref(etcd), callbacks));
+      table_key_watcher.reset();
+    } else if (table_key_watcher == nullptr) {
+      table_key_watcher = coordinator.GetScheduler().StartTask(
+          "table-watch", std::bind_front(WatchTableKey, std::ref(coordinator), callbacks));
     }
   };
   const auto on_listing = [&](const EtcdListing& listing) {
     copy_revision = 0;
     std::ranges::for_each(listing.entries, apply_entry);
     choose_source();
-    if (!table_key_watcher.joinable()) callbacks.on_listing();
+    if (table_key_watcher == nullptr) callbacks.on_listing();
   };
-  etcd.WatchPrefix(kLeaderKey, stop_token, on_listing, [&](const EtcdEntry& entry) {
+  coordinator.WatchPrefix(kLeaderKey, stop_token, on_listing, [&](const EtcdEntry& entry) {
     apply_entry(entry);
     choose_source();
   });

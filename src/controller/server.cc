@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/etcd/etcd_client.h"
 #include "common/process.h"
 #include "controller/admin/admin_service.h"
 #include "controller/telemetry.h"
@@ -22,7 +23,10 @@ constexpr Duration kShutdownGracePeriod = 200ms;
 absl::Status RunController(const ControllerOptions& options, const std::stop_token& stop_token) {
   const ServerOptions& server = options.server;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(server.store_uri));
-  Leader leader(server, options.core);
+  cluster::EtcdClient etcd(
+      server.etcd_endpoints, server.security,
+      server.reserves_etcd_member ? cluster::EtcdPriority::kHigh : cluster::EtcdPriority::kNone);
+  Leader leader(etcd, server.name, options.core);
   Archive archive(leader, *store, options.archive);
   Monitor monitor(server, options.monitor, leader, *store);
   DependencyMonitor& dependencies = monitor.GetDependencies();

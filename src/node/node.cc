@@ -32,8 +32,8 @@ class NodeRole final : public Node {
                   .release_bytes_per_second = options.release_bytes_per_second,
                   .warm_up = options.warm_up},
                  runtime.GetBlobCache(), pacer_, faults_, catalog_),
-        blocklist_follower_(runtime.GetBlobCache(), cluster::BlocklistFollower::Role::kNode,
-                            server_.name,
+        blocklist_follower_(cluster::MakeBlocklistSources(runtime.GetBlobCache(), server_.name),
+                            cluster::BlocklistFollower::Role::kNode,
                             std::bind_front(&ReplicaManager::SetBlocklist, &manager_)) {}
 
   absl::StatusOr<QueryServer*> StartQueryServer(

@@ -22,7 +22,8 @@ RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
     : cache_(cache),
       trims_cache_(trims_cache),
       on_change_(std::move(on_change)),
-      blocklist_follower_(cache, cluster::BlocklistFollower::Role::kRouter, "",
+      blocklist_follower_(cluster::MakeBlocklistSources(cache, ""),
+                          cluster::BlocklistFollower::Role::kRouter,
                           [this](const auto& blocklist) { ApplyBlocklist(blocklist); }),
       version_loader_(
           [this](const cluster::TablePointer& table, const std::stop_token& stop_token) {

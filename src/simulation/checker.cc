@@ -92,24 +92,25 @@ void Checker::CheckCommit(const internal::RoutingTable& before,
 
 void Checker::CheckUnload(const SimulatedNode& node, const std::string& digest) {
   for (const auto& router : routers_) {
-    if (router->IsAlive() && etcd_.HasLease(*router) && router->IsRegistered() &&
-        IsRoutable(*router->GetTable(), node.GetName(), digest)) {
+    if (router->IsRegistered() && IsRoutable(*router->GetTable(), node.GetName(), digest)) {
       RecordViolation(fmt::format("P8: {} unloaded {} while {} routes to it", node.GetName(),
                                   digest, router->GetName()));
     }
   }
 }
 
-void Checker::CheckQueryStart(const SimulatedRouter& router) {
-  if (etcd_.HasLease(router) && router.IsRegistered() &&
-      router.GetTable()->epoch() < confirmed_epoch_) {
+Takedowns Checker::CheckQueryStart(const SimulatedRouter& router) {
+  if (!router.IsRegistered()) return {};
+  if (router.GetTable()->epoch() < confirmed_epoch_) {
     RecordViolation(
         fmt::format("P5: {} starts a query at epoch {} after epoch {} was reported active",
                     router.GetName(), router.GetTable()->epoch(), confirmed_epoch_));
   }
+  return takedowns_;
 }
 
-void Checker::CheckAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response) {
+void Checker::CheckAnswer(const v1::SearchRequest& request, const Takedowns& takedowns_at_start,
+                          const v1::SearchResponse& response) {
   const internal::VersionEntry& version = store_.GetVersion(response.version()).version;
   if (std::ranges::count(request.vectors(), version.space(), &v1::QueryVector::space) == 0 ||
       response.space() != version.space()) {
@@ -124,6 +125,16 @@ void Checker::CheckAnswer(const v1::SearchRequest& request, const v1::SearchResp
   std::vector<uint32_t> shards(version.segments_size());
   std::iota(shards.begin(), shards.end(), 0);
   std::vector<index::Hit> expected = store_.SearchShards(version.name(), shards);
+  for (const auto& [id, time] : takedowns_at_start) {
+    const auto current = takedowns_.find(id);
+    if (current != takedowns_.end() && current->second == time &&
+        std::ranges::count(response.ids(), id) > 0) {
+      RecordViolation(fmt::format("P12: a router with a lease returned the blocked id {}", id));
+    }
+  }
+  std::erase_if(expected, [&](const index::Hit& hit) {
+    return omissible_ids_.contains(hit.id) && std::ranges::count(response.ids(), hit.id) == 0;
+  });
   expected.resize(std::min<size_t>(expected.size(), request.k()));
   if (!std::ranges::equal(response.ids(), expected, {}, {}, &index::Hit::id)) {
     RecordViolation(

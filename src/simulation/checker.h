@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,29 +12,35 @@
 namespace lockstep::simulation {
 
 using RouterList = std::vector<std::unique_ptr<SimulatedRouter>>;
+// By item id: when its takedown was acknowledged.
+using Takedowns = std::map<uint64_t, TimePoint>;
 
 // Compares what happens with the promises of docs/guarantees.md, using the true state of every
 // process. It keeps the first violation.
 class Checker {
  public:
   // All arguments must outlive the checker.
-  Checker(const Scheduler& scheduler, const ModelEtcd& etcd, const ModelStore& store,
-          const NodeMap& nodes, const RouterList& routers,
-          const controller::PlacementPolicy& policy)
-      : scheduler_(scheduler),
-        etcd_(etcd),
-        store_(store),
-        nodes_(nodes),
-        routers_(routers),
-        policy_(policy) {}
+  Checker(const Scheduler& scheduler, const ModelStore& store, const NodeMap& nodes,
+          const RouterList& routers, const controller::PlacementPolicy& policy)
+      : scheduler_(scheduler), store_(store), nodes_(nodes), routers_(routers), policy_(policy) {}
 
   const absl::Status& GetViolation() const { return violation_; }
   void RecordViolation(const std::string& description);
 
   void CheckCommit(const internal::RoutingTable& before, const internal::RoutingTable& after);
   void CheckUnload(const SimulatedNode& node, const std::string& digest);
-  void CheckQueryStart(const SimulatedRouter& router);
-  void CheckAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response);
+  // Returns the ids that the answer must omit unless their removal starts first.
+  Takedowns CheckQueryStart(const SimulatedRouter& router);
+  void CheckAnswer(const v1::SearchRequest& request, const Takedowns& takedowns_at_start,
+                   const v1::SearchResponse& response);
+
+  // From the start of its takedown, an answer may omit an id. After the acknowledgement it must.
+  void RecordTakedownStart(uint64_t id) { omissible_ids_.insert(id); }
+  void RecordTakedown(uint64_t id) { takedowns_.try_emplace(id, scheduler_.GetTime()); }
+  void RecordRemovalStart(uint64_t id) { takedowns_.erase(id); }
+  // Every process has had the time to apply the last change, so answers must hold all other ids.
+  void RecordSettledBlocklist(std::set<uint64_t> ids) { omissible_ids_ = std::move(ids); }
+
   // A router that registers with a restored etcd may be behind until the leader has recovered.
   void RecordRestore() { confirmed_epoch_ = 0; }
 
@@ -48,7 +55,6 @@ class Checker {
   void CheckDrain(const internal::RoutingTable& after, const std::string& digest);
 
   const Scheduler& scheduler_;
-  const ModelEtcd& etcd_;
   const ModelStore& store_;
   const NodeMap& nodes_;
   const RouterList& routers_;
@@ -58,6 +64,8 @@ class Checker {
   std::map<uint64_t, std::string> versions_by_epoch_;
   // The highest epoch of a rollout that has been reported as active.
   uint64_t confirmed_epoch_ = 0;
+  Takedowns takedowns_;
+  std::set<uint64_t> omissible_ids_;
 };
 
 }  // namespace lockstep::simulation

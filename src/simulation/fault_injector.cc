@@ -22,19 +22,23 @@ void HealProcess(Process& process) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(World& world, FaultMode mode)
-    : world_(world), mode_(mode), backup_(world.etcd.GetView()) {
+FaultInjector::FaultInjector(SimulatedCluster& cluster, FaultMode mode)
+    : cluster_(cluster),
+      mode_(mode),
+      etcd_backup_(cluster.etcd.GetKeys().SaveBackup()),
+      store_backup_(cluster.bucket) {
   ScheduleFault();
 }
 
-void FaultInjector::HealWorld() {
+void FaultInjector::HealCluster() {
   mode_ = FaultMode::kNone;
-  world_.etcd.SetAvailable(true);
-  for (Process* process : world_.ListProcesses()) HealProcess(*process);
+  cluster_.etcd.SetAvailable(true);
+  cluster_.bucket.is_available = true;
+  for (Process* process : cluster_.ListProcesses()) HealProcess(*process);
 }
 
 void FaultInjector::ScheduleFault() {
-  world_.scheduler.ScheduleEvent(world_.scheduler.DrawDuration(200ms, 10s), [this] {
+  cluster_.scheduler.ScheduleEvent(cluster_.scheduler.DrawDuration(200ms, 10s), [this] {
     if (mode_ == FaultMode::kNone) return;
     if (mode_ == FaultMode::kOverlapping || HasRecovered()) InjectFault();
     ScheduleFault();
@@ -42,16 +46,23 @@ void FaultInjector::ScheduleFault() {
 }
 
 void FaultInjector::InjectFault() {
-  Scheduler& scheduler = world_.scheduler;
+  Scheduler& scheduler = cluster_.scheduler;
   const Duration duration = scheduler.DrawDuration(100ms, 25s);
   ++fault_count_;
-  if (scheduler.DrawChance(0.1)) backup_ = world_.etcd.GetView();
+  if (scheduler.DrawChance(0.1)) etcd_backup_ = cluster_.etcd.GetKeys().SaveBackup();
+  if (scheduler.DrawChance(0.1)) store_backup_ = cluster_.bucket;
   if (scheduler.DrawChance(0.15) && HasRecovered()) {
     RestoreEtcd();
+  } else if (scheduler.DrawChance(0.07) && HasRecovered()) {
+    RestoreStore();
+  } else if (scheduler.DrawChance(0.05)) {
+    scheduler.TraceEvent("the store is down for {:.1f} s", ToSeconds(duration));
+    cluster_.bucket.is_available = false;
+    scheduler.ScheduleEvent(duration, [this] { cluster_.bucket.is_available = true; });
   } else if (scheduler.DrawChance(0.1)) {
     scheduler.TraceEvent("etcd is down for {:.1f} s", ToSeconds(duration));
-    world_.etcd.SetAvailable(false);
-    scheduler.ScheduleEvent(duration, [this] { world_.etcd.SetAvailable(true); });
+    cluster_.etcd.SetAvailable(false);
+    scheduler.ScheduleEvent(duration, [this] { cluster_.etcd.SetAvailable(true); });
   } else {
     InjectProcessFault(DrawTargets(), duration);
   }
@@ -59,21 +70,21 @@ void FaultInjector::InjectFault() {
 }
 
 std::vector<Process*> FaultInjector::DrawTargets() {
-  Scheduler& scheduler = world_.scheduler;
-  if (scheduler.DrawChance(0.25)) return {world_.routers[scheduler.DrawIndex(2)].get()};
-  if (scheduler.DrawChance(0.25)) return {world_.controllers[scheduler.DrawIndex(2)].get()};
-  const ClusterShape& shape = world_.shape;
+  Scheduler& scheduler = cluster_.scheduler;
+  if (scheduler.DrawChance(0.25)) return {cluster_.routers[scheduler.DrawIndex(2)].get()};
+  if (scheduler.DrawChance(0.25)) return {cluster_.controllers[scheduler.DrawIndex(2)].get()};
+  const ClusterShape& shape = cluster_.shape;
   const bool whole_zone = shape.zone_count > 1 && scheduler.DrawChance(0.2);
   std::vector<Process*> targets;
   for (size_t index = scheduler.DrawIndex(whole_zone ? shape.zone_count : shape.node_count);
        index < shape.node_count; index += whole_zone ? shape.zone_count : shape.node_count) {
-    targets.push_back(world_.nodes.at(fmt::format("node-{}", index)).get());
+    targets.push_back(cluster_.nodes.at(fmt::format("node-{}", index)).get());
   }
   return targets;
 }
 
 void FaultInjector::InjectProcessFault(const std::vector<Process*>& targets, Duration duration) {
-  Scheduler& scheduler = world_.scheduler;
+  Scheduler& scheduler = cluster_.scheduler;
   const size_t fault = scheduler.DrawIndex(static_cast<size_t>(ProcessFault::kCount));
   for (Process* process : targets) {
     scheduler.TraceEvent("{} has ProcessFault {} for {:.1f} s", process->GetName(), fault,
@@ -97,28 +108,43 @@ void FaultInjector::InjectProcessFault(const std::vector<Process*>& targets, Dur
 
 // A write that no process has received cannot be recovered, so the restore waits for none.
 void FaultInjector::RestoreEtcd() {
-  const bool all_current = std::ranges::all_of(world_.members, [&](const auto& entry) {
-    return entry.second->GetTable()->number() == world_.GetTable().number();
+  const bool all_current = std::ranges::all_of(cluster_.members, [&](const auto& entry) {
+    return entry.second->GetTable()->number() == cluster_.GetTable().number();
   });
   if (!all_current) return;
-  const bool has_backup = world_.scheduler.DrawChance(0.5);
-  world_.scheduler.TraceEvent("etcd is restored to table {}",
-                              has_backup ? backup_.table->number() : 0);
-  world_.checker.RecordRestore();
-  world_.etcd.RestoreBackup(has_backup ? backup_ : controller::EtcdView());
+  const bool has_backup = cluster_.scheduler.DrawChance(0.5);
+  cluster_.checker.RecordRestore();
+  cluster_.etcd.RestoreBackup(has_backup ? etcd_backup_ : cluster::MemoryEtcd::State());
+  cluster_.scheduler.TraceEvent("etcd is restored to table {}", cluster_.GetTable().number());
+}
+
+// Only the control state and the blocklist's blobs are restored; versions cannot be recovered.
+void FaultInjector::RestoreStore() {
+  cluster_.scheduler.TraceEvent("the store is restored");
+  auto& objects = cluster_.bucket.objects;
+  for (const auto& blob :
+       cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(cluster_.GetTable()))) {
+    objects.erase(store::GetBlobKey(blob.digest()));
+  }
+  const auto is_control_state = [](const auto& entry) {
+    return entry.first.starts_with(store::kControlPrefix);
+  };
+  std::erase_if(objects, is_control_state);
+  std::ranges::copy_if(store_backup_.objects, std::inserter(objects, objects.end()),
+                       is_control_state);
 }
 
 bool FaultInjector::HasRecovered() const {
-  const internal::RoutingTable& table = world_.GetTable();
+  const internal::RoutingTable& table = cluster_.GetTable();
   const auto has_floor = [&](const internal::VersionEntry& version) {
-    return world_.checker.CountAnsweringReplicas(table, version) >=
-           world_.shape.core.placement.min_replicas;
+    return cluster_.checker.CountAnsweringReplicas(table, version) >=
+           cluster_.shape.core.placement.min_replicas;
   };
   const auto is_warm = [&](const internal::NodeEntry& node) {
     return !node.suspect() &&
            std::ranges::none_of(node.assignments(), &internal::Assignment::repair);
   };
-  return world_.scheduler.GetTime() >= recovery_time_ && table.has_active() &&
+  return cluster_.scheduler.GetTime() >= recovery_time_ && table.has_active() &&
          has_floor(table.active()) && has_floor(table.previous()) &&
          std::ranges::all_of(table.nodes(), is_warm);
 }

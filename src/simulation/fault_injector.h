@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "simulation/world.h"
+#include "simulation/simulated_cluster.h"
 
 namespace lockstep::simulation {
 
@@ -15,13 +15,14 @@ enum class FaultMode : uint8_t {
   kOverlapping,
 };
 
-// Crashes, pauses, cuts off and delays processes at random times, and stops and restores etcd.
+// Crashes, pauses, cuts off and delays processes at random times, and stops and restores etcd and
+// the store.
 class FaultInjector {
  public:
-  FaultInjector(World& world, FaultMode mode);
+  FaultInjector(SimulatedCluster& cluster, FaultMode mode);
 
   // Ends all faults and injects no more.
-  void HealWorld();
+  void HealCluster();
   uint64_t GetFaultCount() const { return fault_count_; }
 
  private:
@@ -30,14 +31,16 @@ class FaultInjector {
   std::vector<Process*> DrawTargets();
   void InjectProcessFault(const std::vector<Process*>& targets, Duration duration);
   void RestoreEtcd();
+  void RestoreStore();
   bool HasRecovered() const;
 
-  World& world_;
+  SimulatedCluster& cluster_;
   FaultMode mode_;
   uint64_t fault_count_ = 0;
   // When the last fault ends and every process has noticed.
   TimePoint recovery_time_;
-  controller::EtcdView backup_;
+  cluster::MemoryEtcd::State etcd_backup_;
+  Bucket store_backup_;
 };
 
 }  // namespace lockstep::simulation

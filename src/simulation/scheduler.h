@@ -1,4 +1,4 @@
-// Simulated time, randomness and processes. Nothing in this module is thread-safe.
+// Simulated time and randomness. Nothing in this module is thread-safe.
 
 #pragma once
 
@@ -23,8 +23,14 @@ class Scheduler {
   TimePoint GetTime() const { return now_; }
   double GetElapsedSeconds() const { return ToSeconds(now_ - kStartTime); }
   void ScheduleEvent(Duration delay, Event event) {
-    events_.emplace(now_ + delay, std::move(event));
+    if (!is_finishing_) events_.emplace(now_ + delay, Entry{std::move(event), false});
   }
+  // For an event that resumes a task, and that FinishTasks therefore still runs.
+  void ScheduleTaskEvent(Duration delay, Event event) {
+    events_.emplace(now_ + delay, Entry{std::move(event), true});
+  }
+  // Drops all other events, and returns when no task is left. Every process must have crashed.
+  void FinishTasks();
   // Returns false if `condition` does not hold within `timeout`.
   bool RunUntil(const std::function<bool()>& condition, Duration timeout);
 
@@ -41,50 +47,18 @@ class Scheduler {
   }
 
  private:
+  struct Entry {
+    Event event;
+    bool resumes_task = false;
+  };
+
   static constexpr TimePoint kStartTime{std::chrono::hours(1)};
 
   std::mt19937_64 random_;
   bool traces_;
   TimePoint now_ = kStartTime;
-  std::multimap<TimePoint, Event> events_;
-};
-
-// Something that can crash, pause, and lose its connection to etcd.
-class Process {
- public:
-  Process(Scheduler& scheduler, std::string name) : scheduler_(scheduler), name_(std::move(name)) {}
-  Process(const Process&) = delete;
-  Process& operator=(const Process&) = delete;
-  virtual ~Process() = default;
-
-  const std::string& GetName() const { return name_; }
-  bool IsAlive() const { return alive_; }
-  bool IsRunning() const { return alive_ && !paused_; }
-
-  void StartProcess();
-  void CrashProcess(bool loses_disk);
-  void SetPaused(bool paused);
-  // The event is dropped if the process crashes first, and deferred while it is paused.
-  void PostEvent(Duration delay, Event event);
-  // Runs `event` now and then after each `interval`, until the process crashes.
-  void RepeatEvent(Duration interval, const Event& event);
-
-  bool is_cut_off = false;
-  // Added to the delay of the watch events from etcd.
-  Duration watch_lag{};
-
- protected:
-  virtual void HandleStart() = 0;
-  virtual void HandleCrash(bool loses_disk) = 0;
-  Scheduler& GetScheduler() const { return scheduler_; }
-
- private:
-  Scheduler& scheduler_;
-  const std::string name_;
-  bool alive_ = false;
-  bool paused_ = false;
-  uint64_t incarnation_ = 0;
-  std::vector<Event> deferred_events_;
+  std::multimap<TimePoint, Entry> events_;
+  bool is_finishing_ = false;
 };
 
 }  // namespace lockstep::simulation

@@ -1,54 +1,46 @@
 #pragma once
 
-#include <deque>
 #include <functional>
-#include <map>
-#include <optional>
 #include <string>
 
-#include "controller/core/core.h"
-#include "simulation/model_member.h"
+#include "controller/leader/archive.h"
+#include "simulation/simulated_member.h"
 
 namespace lockstep::simulation {
 
-struct AdminCall {
-  v1::CommandHeader header;
-  controller::CommandFunction command;
-  // Not called if the controller is a standby, crashes, or cannot commit.
-  std::function<void(const absl::StatusOr<uint64_t>&)> on_response;
-};
-
-// The real controller::Core, driven like controller::Leader drives it, on a delayed view of etcd.
+// The real controller::Leader and controller::Archive.
 class SimulatedController final : public Process {
  public:
-  // `members` are the nodes and the routers, by address.
-  SimulatedController(Scheduler& scheduler, ModelEtcd& etcd, const controller::CoreOptions& options,
-                      const std::map<std::string, ModelMember*>& members, std::string name);
+  // Runs in a task of its own, like a call of the admin service.
+  using Handler =
+      std::function<absl::StatusOr<uint64_t>(controller::Leader&, controller::Archive&)>;
+  // Not called if the controller crashes or the handler fails with UNAVAILABLE.
+  using ResponseHandler = std::function<void(const absl::StatusOr<uint64_t>&)>;
 
-  void SubmitCall(const AdminCall& call);
-  const std::string& GetWaitingFor() const { return waiting_for_; }
+  SimulatedController(const Services& services, std::string name,
+                      controller::CoreOptions core_options,
+                      controller::ArchiveOptions archive_options)
+      : Process(services.scheduler, std::move(name)),
+        services_(services),
+        core_options_(core_options),
+        archive_options_(std::move(archive_options)) {}
+
+  void SubmitCall(Handler handler, ResponseHandler on_response);
+  // Returns what the rollout waits for, or why this controller does not lead.
+  std::string DescribeProgress() const;
 
  private:
-  void HandleStart() override;
-  void HandleCrash(bool loses_disk) override;
-  void MaintainLease();
-  void AdoptView(ViewPointer view);
-  void RunStep();
-  // Returns whether the step must end, because a process holds a newer table than etcd.
-  bool RecoverFromPeers();
-  void ApplyDecision(controller::Decision decision, const Event& on_commit);
+  struct Instance;
 
-  ModelEtcd& etcd_;
-  const controller::CoreOptions options_;
-  const std::map<std::string, ModelMember*>& members_;
-  ViewPointer view_;
-  std::optional<controller::Core> core_;
-  int64_t term_ = 0;
-  bool has_asked_peers_ = false;
-  bool is_writing_ = false;
-  int64_t written_revision_ = 0;
-  std::deque<AdminCall> calls_;
-  std::string waiting_for_;
+  void HandleStart() override {}
+  void RunMainTask(Incarnation& incarnation, const std::stop_token& stop_token) override;
+  void HandleCrash(bool /*loses_disk*/) override { instance_ = nullptr; }
+
+  const Services services_;
+  const controller::CoreOptions core_options_;
+  const controller::ArchiveOptions archive_options_;
+  // Belongs to the main task.
+  Instance* instance_ = nullptr;
 };
 
 }  // namespace lockstep::simulation

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/format_version.h"
+
 namespace lockstep::simulation {
 namespace {
 
@@ -11,9 +13,10 @@ constexpr double kFetchErrorProbability = 0.03;
 
 }  // namespace
 
-SimulatedNode::SimulatedNode(Scheduler& scheduler, ModelEtcd& etcd, const ModelStore& store,
-                             Options options)
-    : ModelMember(scheduler, etcd, options.name), store_(store), options_(std::move(options)) {}
+SimulatedNode::SimulatedNode(const Services& services, const ModelStore& store, Options options)
+    : SimulatedMember(services, options.name, /*is_router=*/false),
+      store_(store),
+      options_(std::move(options)) {}
 
 internal::ReplyFrame SimulatedNode::AnswerFrame(const internal::RequestFrame& frame) {
   internal::ReplyFrame reply;
@@ -70,7 +73,7 @@ void SimulatedNode::ApplyTable() {
   PublishReport();
 }
 
-void SimulatedNode::WriteReport(ModelEtcd& etcd) {
+std::string SimulatedNode::SerializeReport() {
   internal::NodeReport report;
   reconciler_->FillReport(report);
   report.set_zone(options_.zone);
@@ -83,7 +86,8 @@ void SimulatedNode::WriteReport(ModelEtcd& etcd) {
     manifest.set_manifest_digest(version->name());
     manifest.set_idle_seconds(ToSeconds(GetScheduler().GetTime() - query_time->second));
   }
-  etcd.PutReport(*this, report);
+  report.set_max_format_version(manifest::kMaxFormatVersion);
+  return report.SerializeAsString();
 }
 
 void SimulatedNode::ContinueLoad(const std::string& digest, internal::ReplicaState next_state) {
@@ -120,7 +124,7 @@ internal::SubReply SimulatedNode::AnswerQuery(const internal::SubQuery& query) c
   reply.set_request_id(query.request_id());
   const std::string& name = query.manifest_digest();
   for (const uint32_t shard : query.shards()) {
-    if (!manifests_.contains(name) ||
+    if (GetBlocklist() == nullptr || !manifests_.contains(name) ||
         !IsWarm(store_.GetVersion(name).version.segments(shard).digest())) {
       reply.add_absent_shards(shard);
     }
@@ -131,10 +135,15 @@ internal::SubReply SimulatedNode::AnswerQuery(const internal::SubQuery& query) c
   }
   reply.set_code(internal::SUB_REPLY_CODE_OK);
   reply.set_manifest_digest(name);
+  reply.set_blocklist_fingerprint(cluster::GetBlocklistFingerprint(GetBlocklist()->digest));
   *reply.mutable_shards() = query.shards();
   for (const index::Hit& hit :
        store_.SearchShards(name, std::vector(query.shards().begin(), query.shards().end()))) {
     if (query.has_minimum_score() && hit.score < query.minimum_score()) break;
+    if (std::ranges::binary_search(GetBlocklist()->ids, hit.id) ||
+        std::ranges::binary_search(query.exclude_ids(), hit.id)) {
+      continue;
+    }
     reply.set_truncated(static_cast<uint32_t>(reply.ids_size()) == query.limit());
     if (reply.truncated()) break;
     reply.add_ids(hit.id);

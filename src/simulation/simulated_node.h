@@ -8,13 +8,13 @@
 
 #include "lockstep/internal/frames.pb.h"
 #include "node/core/reconciler.h"
-#include "simulation/model_member.h"
 #include "simulation/model_store.h"
+#include "simulation/simulated_member.h"
 
 namespace lockstep::simulation {
 
 // The real node::Reconciler, with loads that take random times and searches of the model store.
-class SimulatedNode final : public ModelMember {
+class SimulatedNode final : public SimulatedMember {
  public:
   struct Options {
     std::string name;
@@ -25,7 +25,7 @@ class SimulatedNode final : public ModelMember {
     std::function<void(const SimulatedNode&)> on_crash;
   };
 
-  SimulatedNode(Scheduler& scheduler, ModelEtcd& etcd, const ModelStore& store, Options options);
+  SimulatedNode(const Services& services, const ModelStore& store, Options options);
 
   internal::ReplyFrame AnswerFrame(const internal::RequestFrame& frame);
 
@@ -39,7 +39,7 @@ class SimulatedNode final : public ModelMember {
   void StartRole() override;
   void StopRole() override;
   void ApplyTable() override;
-  void WriteReport(ModelEtcd& etcd) override;
+  std::string SerializeReport() override;
   void ContinueLoad(const std::string& digest, internal::ReplicaState next_state);
   void ReleaseReplica(const std::string& digest, const absl::Status& cause);
   internal::SubReply AnswerQuery(const internal::SubQuery& query) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/format_version.h"
+
 namespace lockstep::simulation {
 namespace {
 
@@ -11,9 +13,8 @@ constexpr double kStragglerProbability = 0.01;
 
 }  // namespace
 
-SimulatedRouter::SimulatedRouter(Scheduler& scheduler, ModelEtcd& etcd, const NodeMap& nodes,
-                                 std::string name)
-    : ModelMember(scheduler, etcd, std::move(name)), nodes_(nodes) {}
+SimulatedRouter::SimulatedRouter(const Services& services, const NodeMap& nodes, std::string name)
+    : SimulatedMember(services, std::move(name), /*is_router=*/true), nodes_(nodes) {}
 
 void SimulatedRouter::StartSearch(const v1::SearchRequest& request,
                                   const AnswerHandler& on_answer) {
@@ -61,18 +62,29 @@ void SimulatedRouter::ApplyTable() {
     });
   }
   const TimePoint now = GetScheduler().GetTime();
-  routes_ = router::BuildRoutes(GetTable(), prepared_versions_, nullptr, routes_.get(), now);
+  const std::shared_ptr<const cluster::Blocklist>& blocklist = GetBlocklist();
+  if (blocklist == nullptr) {
+    routes_ = router::BuildRoutes(GetTable(), {}, nullptr, routes_.get(), now);
+  } else {
+    routes_ = router::BuildRoutes(
+        cluster::WithNewerBlocklist(GetTable(), blocklist->record), prepared_versions_,
+        std::make_shared<router::BlockedIds>(blocklist->ids.begin(), blocklist->ids.end()),
+        routes_.get(), now);
+  }
   engine_->SetRoutes(routes_, now);
   RunEngine();
 }
 
-void SimulatedRouter::WriteReport(ModelEtcd& etcd) {
+std::string SimulatedRouter::SerializeReport() {
   const TimePoint now = GetScheduler().GetTime();
   report_builder_->SetStatus(0, engine_->GetStatus());
   report_builder_->AddStatistics(engine_->TakeStatistics(), now);
-  internal::RouterReport report = report_builder_->BuildReport(*GetTable(), "", now);
+  internal::RouterReport report = report_builder_->BuildReport(
+      *GetTable(), GetBlocklist() == nullptr ? "" : GetBlocklist()->digest, now);
+  report.set_grpc_address(GetName());
   report.set_peer_address(GetName());
-  etcd.PutReport(*this, report);
+  report.set_max_format_version(manifest::kMaxFormatVersion);
+  return report.SerializeAsString();
 }
 
 void SimulatedRouter::SendFrame(router::NodeIndex node, const internal::RequestFrame& frame) {

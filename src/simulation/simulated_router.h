@@ -15,11 +15,11 @@ namespace lockstep::simulation {
 using NodeMap = std::map<std::string, std::unique_ptr<SimulatedNode>>;
 
 // The real router::Engine and router::ReportBuilder, on connections that delay and reorder frames.
-class SimulatedRouter final : public ModelMember, private router::NodeTransport {
+class SimulatedRouter final : public SimulatedMember, private router::NodeTransport {
  public:
   using AnswerHandler = std::function<void(const absl::StatusOr<v1::SearchResponse>&)>;
 
-  SimulatedRouter(Scheduler& scheduler, ModelEtcd& etcd, const NodeMap& nodes, std::string name);
+  SimulatedRouter(const Services& services, const NodeMap& nodes, std::string name);
 
   // Must run as an event of this process. A crash drops `on_answer`.
   void StartSearch(const v1::SearchRequest& request, const AnswerHandler& on_answer);
@@ -29,7 +29,7 @@ class SimulatedRouter final : public ModelMember, private router::NodeTransport 
   void StartRole() override;
   void StopRole() override;
   void ApplyTable() override;
-  void WriteReport(ModelEtcd& etcd) override;
+  std::string SerializeReport() override;
   void SendFrame(router::NodeIndex node, const internal::RequestFrame& frame) override;
   void FetchTable(router::NodeIndex node) override;
   void RunEngine();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "simulation/takedown_client.h"
 #include "simulation/workload.h"
 
 namespace lockstep::simulation {
@@ -13,55 +14,78 @@ using namespace std::chrono_literals;
 constexpr Duration kProgressTimeout = 5min;
 
 // Returns the first violation, or a new one if `condition` does not hold in time.
-absl::Status RequireProgress(World& world, const std::string& description,
+absl::Status RequireProgress(SimulatedCluster& cluster, const std::string& description,
                              const std::function<bool()>& condition) {
-  const auto has_failed = [&] { return !world.checker.GetViolation().ok(); };
+  const auto has_failed = [&] { return !cluster.checker.GetViolation().ok(); };
   for (Duration waited{}; !has_failed() && !condition(); waited += 1s) {
     if (waited >= kProgressTimeout) {
-      world.checker.RecordViolation(fmt::format(
+      cluster.checker.RecordViolation(fmt::format(
           "P9: timeout of {}; the controllers wait for {:?}, {:?}", description,
-          world.controllers[0]->GetWaitingFor(), world.controllers[1]->GetWaitingFor()));
+          cluster.controllers[0]->DescribeProgress(), cluster.controllers[1]->DescribeProgress()));
     }
-    world.scheduler.RunUntil(has_failed, 1s);
+    cluster.scheduler.RunUntil(has_failed, 1s);
   }
-  return world.checker.GetViolation();
+  return cluster.checker.GetViolation();
 }
 
-bool IsSteady(const World& world) {
-  const internal::RoutingTable& table = world.GetTable();
+bool IsSteady(const SimulatedCluster& cluster) {
+  const internal::RoutingTable& table = cluster.GetTable();
   size_t assignment_count = 0;
   for (const internal::NodeEntry& node : table.nodes()) assignment_count += node.assignments_size();
-  const uint32_t replicas = world.shape.core.placement.replicas;
+  const uint32_t replicas = cluster.shape.core.placement.replicas;
   return table.has_active() &&
          std::ranges::all_of(table.controller().rollouts(), controller::HasEnded) &&
-         assignment_count == size_t{replicas} * world.shape.shard_count &&
-         world.checker.CountAnsweringReplicas(table, table.active()) == replicas;
+         assignment_count == size_t{replicas} * cluster.shape.shard_count &&
+         cluster.checker.CountAnsweringReplicas(table, table.active()) == replicas;
 }
 
-absl::Status CompleteRollout(World& world, Operator& user) {
-  const uint64_t epoch = world.GetTable().epoch();
+absl::Status CompleteRollout(SimulatedCluster& cluster, Operator& user) {
+  const uint64_t epoch = cluster.GetTable().epoch();
   LOCKSTEP_RETURN_IF_ERROR(user.RollOutNewVersion().status());
-  return RequireProgress(world, "a rollout",
-                         [&] { return world.GetTable().epoch() > epoch && IsSteady(world); });
+  return RequireProgress(cluster, "a rollout",
+                         [&] { return cluster.GetTable().epoch() > epoch && IsSteady(cluster); });
 }
 
 // Undoes what the random commands left pending. The rollout in progress must resume by itself.
-absl::Status ReturnToSteadyState(World& world, Operator& user) {
-  world.scheduler.RunUntil([] { return false; }, 10s);
-  for (const auto& [name, node] : world.nodes) {
+absl::Status ReturnToSteadyState(SimulatedCluster& cluster, Operator& user) {
+  cluster.scheduler.RunUntil([] { return false; }, 10s);
+  for (const auto& [name, node] : cluster.nodes) {
     const auto undrain = [name](controller::Draft& draft) {
       return controller::SetNodeDraining(draft, name, false);
     };
     LOCKSTEP_RETURN_IF_ERROR(user.RunCommand("undrain " + name, undrain).status());
   }
-  user.RunCommand("activate", controller::ReleaseHold).IgnoreError();
-  LOCKSTEP_RETURN_IF_ERROR(RequireProgress(world, "the interrupted rollout", [&] {
+  const std::string held = cluster.GetTable().has_next() ? cluster.GetTable().next().name()
+                                                         : cluster.GetTable().previous().name();
+  user.RunCommand("activate " + held,
+                  [=](controller::Draft& draft) { return controller::ReleaseHoldOf(draft, held); })
+      .IgnoreError();
+  LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "the interrupted rollout", [&] {
     return std::ranges::all_of(
-        world.GetTable().controller().rollouts(),
+        cluster.GetTable().controller().rollouts(),
         [](const v1::Rollout& rollout) { return rollout.phase() >= v1::ROLLOUT_PHASE_ACTIVE; });
   }));
   LOCKSTEP_RETURN_IF_ERROR(user.RunCommand("retire", controller::RetireNow).status());
-  return RequireProgress(world, "the replica count", [&] { return IsSteady(world); });
+  return RequireProgress(cluster, "the replica count", [&] { return IsSteady(cluster); });
+}
+
+// Requires that the leader lists the acknowledged ids, and from then on that answers omit no
+// others.
+absl::Status SettleBlocklist(SimulatedCluster& cluster, Operator& user, TakedownClient& takedowns) {
+  takedowns.Stop();
+  LOCKSTEP_RETURN_IF_ERROR(
+      RequireProgress(cluster, "a takedown", [&] { return takedowns.IsIdle(); }));
+  const auto compare_ids = [ids = takedowns.GetBlockedIds()](
+                               controller::Leader&,
+                               controller::Archive& archive) -> absl::StatusOr<uint64_t> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, archive.ReconcileBlocklist());
+    if (std::ranges::equal(items.ids, ids)) return 0;
+    return absl::InternalError("P12: the blocklist is not the acknowledged one");
+  };
+  cluster.scheduler.RunUntil([] { return false; }, 10s);
+  LOCKSTEP_RETURN_IF_ERROR(user.CallLeader("blocklist list", compare_ids).status());
+  cluster.checker.RecordSettledBlocklist(takedowns.GetBlockedIds());
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -77,6 +101,8 @@ Scenario DrawScenario(uint64_t seed) {
   shape.memory_factor = std::array{1.45, 1.45, 1.7, 2.5}[random.DrawIndex(4)];
   shape.core.repair_grace_period = random.DrawDuration(1s, 30s);
   shape.core.idle_period = 2s;
+  // The blocklist is always a blob, a blob with a delta, or in the table.
+  shape.archive.max_inline_blocklist_bytes = std::array{0, 20, 1000}[random.DrawIndex(3)];
   return {.seed = seed,
           .shape = shape,
           .fault_mode = random.DrawChance(0.5) ? FaultMode::kTolerated : FaultMode::kOverlapping,
@@ -84,28 +110,33 @@ Scenario DrawScenario(uint64_t seed) {
 }
 
 absl::StatusOr<Outcome> RunSimulation(const Scenario& scenario) {
-  World world(scenario.shape, scenario.seed, scenario.traces);
-  Operator user(world);
-  LOCKSTEP_RETURN_IF_ERROR(RequireProgress(world, "the start", [&] {
-    return world.GetTable().nodes_size() == std::ssize(world.nodes);
+  SimulatedCluster cluster(scenario.shape, scenario.seed, scenario.traces);
+  Operator user(cluster);
+  LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "the start", [&] {
+    return cluster.GetTable().nodes_size() == std::ssize(cluster.nodes);
   }));
-  LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(world, user));
+  LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(cluster, user));
 
-  const SearchClient client(world, scenario.fault_mode != FaultMode::kOverlapping);
-  FaultInjector faults(world, scenario.fault_mode);
-  const auto has_failed = [&] { return !world.checker.GetViolation().ok(); };
-  for (const TimePoint end = world.scheduler.GetTime() + scenario.duration;
-       world.scheduler.GetTime() < end;) {
+  const SearchClient client(cluster, scenario.fault_mode != FaultMode::kOverlapping);
+  TakedownClient takedowns(cluster);
+  FaultInjector faults(cluster, scenario.fault_mode);
+  const auto has_failed = [&] { return !cluster.checker.GetViolation().ok(); };
+  for (const TimePoint end = cluster.scheduler.GetTime() + scenario.duration;
+       cluster.scheduler.GetTime() < end;) {
     user.RunRandomCommand();
-    world.scheduler.RunUntil(has_failed, world.scheduler.DrawDuration(100ms, 10s));
-    LOCKSTEP_RETURN_IF_ERROR(world.checker.GetViolation());
+    cluster.scheduler.RunUntil(has_failed, cluster.scheduler.DrawDuration(100ms, 10s));
+    LOCKSTEP_RETURN_IF_ERROR(cluster.checker.GetViolation());
   }
 
-  faults.HealWorld();
-  LOCKSTEP_RETURN_IF_ERROR(ReturnToSteadyState(world, user));
-  LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(world, user));
-  return Outcome{world.GetTable().epoch(), client.GetAnswerCount(), faults.GetFaultCount(),
-                 world.scheduler.GetElapsedSeconds()};
+  faults.HealCluster();
+  LOCKSTEP_RETURN_IF_ERROR(SettleBlocklist(cluster, user, takedowns));
+  LOCKSTEP_RETURN_IF_ERROR(ReturnToSteadyState(cluster, user));
+  LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(cluster, user));
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t collected_blob_count, user.CollectGarbage());
+  LOCKSTEP_RETURN_IF_ERROR(cluster.checker.GetViolation());
+  return Outcome{cluster.GetTable().epoch(), client.GetAnswerCount(),
+                 faults.GetFaultCount(),     takedowns.GetChangeCount(),
+                 collected_blob_count,       cluster.scheduler.GetElapsedSeconds()};
 }
 
 }  // namespace lockstep::simulation

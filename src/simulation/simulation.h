@@ -1,11 +1,12 @@
-// A seeded simulation of a cluster that runs the real decision logic of all three roles.
+// A seeded simulation of a cluster that runs the real control plane, and the real decision logic of
+// nodes and routers.
 
 #pragma once
 
 #include <cstdint>
 
 #include "simulation/fault_injector.h"
-#include "simulation/world.h"
+#include "simulation/simulated_cluster.h"
 
 namespace lockstep::simulation {
 
@@ -23,6 +24,9 @@ struct Outcome {
   uint64_t epoch = 0;
   uint64_t answer_count = 0;
   uint64_t fault_count = 0;
+  uint64_t blocklist_change_count = 0;
+  // By the last garbage collection.
+  uint64_t collected_blob_count = 0;
   double simulated_seconds = 0;
 };
 

@@ -4,6 +4,8 @@
 
 #include "simulation/simulation.h"
 
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 
 #include "common/testing/assertions.h"
@@ -31,12 +33,18 @@ TEST(SimulationTest, KeepsThePromises) {
     total.epoch += outcome->epoch;
     total.answer_count += outcome->answer_count;
     total.fault_count += outcome->fault_count;
+    total.blocklist_change_count += outcome->blocklist_change_count;
+    total.collected_blob_count += outcome->collected_blob_count;
     total.simulated_seconds += outcome->simulated_seconds;
   }
-  fmt::print("{:.1f} simulated hours, {} activations, {} faults, {} answers\n",
-             total.simulated_seconds / 3600, total.epoch, total.fault_count, total.answer_count);
+  fmt::print(
+      "{:.1f} simulated hours, {} activations, {} faults, {} blocklist changes, {} answers\n",
+      total.simulated_seconds / 3600, total.epoch, total.fault_count, total.blocklist_change_count,
+      total.answer_count);
   EXPECT_GT(total.answer_count, 0);
   EXPECT_GT(total.fault_count, 0);
+  EXPECT_GT(total.blocklist_change_count, 0);
+  EXPECT_GT(total.collected_blob_count, 0);
 }
 
 // In these scenarios, staging evicts an extra replica of the next version to reach the floor.
@@ -77,5 +85,6 @@ int main(int argc, char** argv) {
   command.add_flag("--trace", flags.traces, "Print every fault, command and table");
   command.add_flag("--large", flags.runs_large_cluster, "Also run 1,000 nodes and 480 shards");
   CLI11_PARSE(command, argc, argv);
+  spdlog::set_level(flags.traces ? spdlog::level::info : spdlog::level::off);
   return RUN_ALL_TESTS();
 }

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "controller/testing/test_versions.h"
+#include "simulation/garbage_collection.h"
 
 namespace lockstep::simulation {
 namespace {
@@ -17,13 +18,13 @@ constexpr int kCommandAttemptCount = 20;
 
 }  // namespace
 
-SearchClient::SearchClient(World& world, bool must_succeed)
-    : world_(world), must_succeed_(must_succeed) {
+SearchClient::SearchClient(SimulatedCluster& cluster, bool must_succeed)
+    : cluster_(cluster), must_succeed_(must_succeed) {
   StartQuery();
 }
 
 void SearchClient::StartQuery() {
-  Scheduler& scheduler = world_.scheduler;
+  Scheduler& scheduler = cluster_.scheduler;
   const auto query = std::make_shared<Query>();
   // A client of one space is rare enough for the previous version to become idle.
   query->has_all_spaces = scheduler.DrawChance(0.98);
@@ -35,17 +36,17 @@ void SearchClient::StartQuery() {
     vector.add_values(1);
   }
   query->request.set_k(
-      1 + scheduler.DrawIndex(world_.shape.shard_count * (ModelStore::kRowsPerSegment + 1)));
+      1 + scheduler.DrawIndex(cluster_.shape.shard_count * (ModelStore::kRowsPerSegment + 1)));
   if (scheduler.DrawChance(0.5)) query->request.set_min_epoch(highest_epoch_);
 
   const size_t first_router = scheduler.DrawIndex(2);
-  SendQuery(query, *world_.routers[first_router]);
+  SendQuery(query, *cluster_.routers[first_router]);
   scheduler.ScheduleEvent(kClientHedgeDelay, [this, query, first_router] {
-    if (!query->answered) SendQuery(query, *world_.routers[1 - first_router]);
+    if (!query->answered) SendQuery(query, *cluster_.routers[1 - first_router]);
   });
   scheduler.ScheduleEvent(kClientTimeout, [this, query] {
     if (must_succeed_ && query->has_all_spaces && !query->answered) {
-      world_.checker.RecordViolation("P8: a query failed on both routers" + query->errors);
+      cluster_.checker.RecordViolation("P8: a query failed on both routers" + query->errors);
     }
   });
   scheduler.ScheduleEvent(scheduler.DrawDuration(5ms, 300ms), [this] { StartQuery(); });
@@ -53,14 +54,14 @@ void SearchClient::StartQuery() {
 
 void SearchClient::SendQuery(const std::shared_ptr<Query>& query, SimulatedRouter& router) {
   router.PostEvent(1ms, [this, query, &router] {
-    world_.checker.CheckQueryStart(router);
+    const Takedowns takedowns = cluster_.checker.CheckQueryStart(router);
     router.StartSearch(query->request,
-                       [this, query](const absl::StatusOr<v1::SearchResponse>& answer) {
+                       [this, query, takedowns](const absl::StatusOr<v1::SearchResponse>& answer) {
                          if (!answer.ok()) {
                            query->errors += fmt::format("; {}", answer.status());
                            return;
                          }
-                         world_.checker.CheckAnswer(query->request, *answer);
+                         cluster_.checker.CheckAnswer(query->request, takedowns, *answer);
                          highest_epoch_ = std::max(highest_epoch_, answer->epoch());
                          query->answered = true;
                          ++answer_count_;
@@ -70,40 +71,49 @@ void SearchClient::SendQuery(const std::shared_ptr<Query>& query, SimulatedRoute
 
 absl::StatusOr<uint64_t> Operator::RunCommand(const std::string& label,
                                               const controller::CommandFunction& command) {
+  v1::CommandHeader header;
+  header.set_request_id(std::to_string(++request_count_));
+  return CallLeader(label, [=](controller::Leader& leader, controller::Archive&) {
+    return leader.RunCommand(header, command);
+  });
+}
+
+absl::StatusOr<uint64_t> Operator::CallLeader(const std::string& label,
+                                              const SimulatedController::Handler& handler) {
   const auto response = std::make_shared<std::optional<absl::StatusOr<uint64_t>>>();
-  AdminCall call{.command = command};
-  call.header.set_request_id(std::to_string(++request_count_));
-  call.on_response = [this, response, label](const absl::StatusOr<uint64_t>& result) {
+  const auto on_response = [this, response, label](const absl::StatusOr<uint64_t>& result) {
     if (!response->has_value()) *response = result;
     if ((*response)->ok() && result.ok() && **response != result) {
-      world_.checker.RecordViolation(fmt::format("P9: the retry of {} acted again", label));
+      cluster_.checker.RecordViolation(fmt::format("P9: the retry of {} acted again", label));
     }
   };
   const auto send_call = [&] {
-    for (const auto& controller : world_.controllers) controller->SubmitCall(call);
+    for (const auto& controller : cluster_.controllers)
+      controller->SubmitCall(handler, on_response);
   };
   for (int attempt = 0; attempt < kCommandAttemptCount && !response->has_value(); ++attempt) {
     send_call();
-    world_.scheduler.RunUntil([&] { return response->has_value(); }, 1s);
+    cluster_.scheduler.RunUntil([&] { return response->has_value(); }, 1s);
   }
   const absl::StatusOr<uint64_t> result =
       response->value_or(absl::DeadlineExceededError("no leader"));
   if (result.ok()) send_call();
-  world_.scheduler.TraceEvent("{}: {}", label, result.ok() ? "OK" : result.status().ToString());
+  cluster_.scheduler.TraceEvent("{}: {}", label, result.ok() ? "OK" : result.status().ToString());
   return result;
 }
 
 absl::StatusOr<uint64_t> Operator::RollOutNewVersion() {
   const controller::Candidate candidate = controller::MakeCandidate(
-      fmt::format("v{}", ++version_count_), kSpaces[0], world_.DrawSegmentSizes());
+      fmt::format("v{}", ++version_count_), kSpaces[0], cluster_.DrawSegmentSizes());
   v1::RolloutOptions options;
   options.set_max_retain_ms(0);
   return RollOutVersion(candidate, options);
 }
 
 void Operator::RunRandomCommand() {
-  Scheduler& scheduler = world_.scheduler;
-  const std::string node = fmt::format("node-{}", scheduler.DrawIndex(world_.shape.node_count));
+  Scheduler& scheduler = cluster_.scheduler;
+  const std::string node = fmt::format("node-{}", scheduler.DrawIndex(cluster_.shape.node_count));
+  const std::string active = cluster_.GetTable().active().name();
   v1::RolloutOptions options;
   options.set_hold(scheduler.DrawChance(0.2));
   options.set_retain_ms(scheduler.DrawIndex(10'000));
@@ -115,7 +125,14 @@ void Operator::RunRandomCommand() {
   };
   const std::vector<std::pair<double, std::function<absl::StatusOr<uint64_t>()>>> commands = {
       {0.45, [&] { return RollOutVersion(DrawVersion(), options); }},
-      {0.25, [&] { return RunCommand("rollback", controller::StartRollback); }},
+      {0.15, [&] { return RunCommand("rollback", controller::StartRollback); }},
+      {0.15,
+       [&] {
+         return RunCommand("rollback --from " + active, [=](controller::Draft& draft) {
+           return controller::StartRollbackFrom(draft, active);
+         });
+       }},
+      {0.15, [&] { return CollectGarbage(); }},
       {0.30, [&] { return RunCommand("activate", controller::ReleaseHold); }},
       {0.30, [&] { return RunCommand("retire", controller::RetireNow); }},
       {0.25, [&] { return RunCommand("abort", controller::AbortRollout); }},
@@ -127,22 +144,41 @@ void Operator::RunRandomCommand() {
   }
 }
 
+absl::StatusOr<uint64_t> Operator::CollectGarbage() {
+  const auto get_references = [&]() -> absl::StatusOr<builder::ClusterReferences> {
+    const auto references = std::make_shared<builder::ClusterReferences>();
+    const auto handler = [references](controller::Leader& leader,
+                                      controller::Archive& archive) -> absl::StatusOr<uint64_t> {
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto response, archive.ListReferences());
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto state, leader.GetState());
+      *references = {state->snapshot.table->cluster_id(),
+                     {response.versions().begin(), response.versions().end()},
+                     {response.blob_digests().begin(), response.blob_digests().end()}};
+      return 0;
+    };
+    LOCKSTEP_RETURN_IF_ERROR(CallLeader("list references", handler).status());
+    return *references;
+  };
+  return RunCollector(cluster_, get_references);
+}
+
 controller::Candidate Operator::DrawVersion() {
-  Scheduler& scheduler = world_.scheduler;
+  Scheduler& scheduler = cluster_.scheduler;
   const std::string name = fmt::format("v{}", ++version_count_);
-  const auto shard = static_cast<uint32_t>(scheduler.DrawIndex(world_.shape.shard_count));
-  if (scheduler.DrawChance(0.15)) world_.store.CorruptSegment(fmt::format("{}/{}", name, shard));
-  if (world_.GetTable().has_active() && scheduler.DrawChance(0.4)) {
-    return controller::MakeRefresh(name, world_.store.GetVersion(world_.GetTable().active().name()),
-                                   {0, shard});
+  const auto shard = static_cast<uint32_t>(scheduler.DrawIndex(cluster_.shape.shard_count));
+  if (scheduler.DrawChance(0.15)) cluster_.store.CorruptSegment(fmt::format("{}/{}", name, shard));
+  if (cluster_.GetTable().has_active() && scheduler.DrawChance(0.4)) {
+    return controller::MakeRefresh(
+        name, cluster_.store.GetVersion(cluster_.GetTable().active().name()), {0, shard});
   }
   return controller::MakeCandidate(name, kSpaces[scheduler.DrawIndex(kSpaces.size())],
-                                   world_.DrawSegmentSizes());
+                                   cluster_.DrawSegmentSizes());
 }
 
 absl::StatusOr<uint64_t> Operator::RollOutVersion(const controller::Candidate& candidate,
                                                   const v1::RolloutOptions& options) {
-  world_.store.PublishVersion(candidate);
+  cluster_.store.PublishVersion(candidate);
+  PublishManifest(cluster_, candidate.version);
   return RunCommand("rollout " + candidate.version.name(), [=](controller::Draft& draft) {
     controller::Candidate checked = candidate;
     checked.checked_epoch = draft.table.epoch();

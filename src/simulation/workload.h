@@ -5,14 +5,14 @@
 #include <memory>
 #include <string>
 
-#include "simulation/world.h"
+#include "simulation/simulated_cluster.h"
 
 namespace lockstep::simulation {
 
 // Sends queries for as long as the scheduler runs, and fails over between the routers.
 class SearchClient {
  public:
-  SearchClient(World& world, bool must_succeed);
+  SearchClient(SimulatedCluster& cluster, bool must_succeed);
 
   uint64_t GetAnswerCount() const { return answer_count_; }
 
@@ -28,7 +28,7 @@ class SearchClient {
   void StartQuery();
   void SendQuery(const std::shared_ptr<Query>& query, SimulatedRouter& router);
 
-  World& world_;
+  SimulatedCluster& cluster_;
   const bool must_succeed_;
   uint64_t highest_epoch_ = 0;
   uint64_t answer_count_ = 0;
@@ -37,12 +37,16 @@ class SearchClient {
 // Publishes versions and sends admin commands. It repeats each command, even after a response.
 class Operator {
  public:
-  explicit Operator(World& world) : world_(world) {}
+  explicit Operator(SimulatedCluster& cluster) : cluster_(cluster) {}
 
   // Returns the response, or DEADLINE_EXCEEDED. Runs the scheduler.
   absl::StatusOr<uint64_t> RunCommand(const std::string& label,
                                       const controller::CommandFunction& command);
+  absl::StatusOr<uint64_t> CallLeader(const std::string& label,
+                                      const SimulatedController::Handler& handler);
   absl::StatusOr<uint64_t> RollOutNewVersion();
+  // Returns the number of deleted blobs.
+  absl::StatusOr<uint64_t> CollectGarbage();
   void RunRandomCommand();
 
  private:
@@ -50,7 +54,7 @@ class Operator {
   absl::StatusOr<uint64_t> RollOutVersion(const controller::Candidate& candidate,
                                           const v1::RolloutOptions& options);
 
-  World& world_;
+  SimulatedCluster& cluster_;
   uint64_t version_count_ = 0;
   uint64_t request_count_ = 0;
 };

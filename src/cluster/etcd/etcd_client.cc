@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "absl/random/random.h"
+#include "cluster/peer_service.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "etcd/rpc.grpc.pb.h"
@@ -20,7 +21,6 @@ using namespace std::chrono_literals;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kProgressInterval = 500ms;
 constexpr Duration kWatchSilenceTimeout = 2s;
-constexpr Duration kMinRetryDelay = 100ms;
 // A watch that lasts this long resets the backoff.
 constexpr Duration kStableWatchDuration = 10s;
 constexpr Duration kFailbackInterval = 10s;
@@ -115,7 +115,8 @@ struct EtcdClient::Endpoint {
 
 EtcdClient::EtcdClient(const std::vector<std::string>& endpoints, const Security& security,
                        EtcdPriority priority)
-    : priority_(priority),
+    : security_(security),
+      priority_(priority),
       preferred_index_(ChooseMember(priority, endpoints.size())),
       current_index_(preferred_index_) {
   LOCKSTEP_CHECK(!endpoints.empty());
@@ -158,11 +159,6 @@ absl::StatusOr<EtcdListing> EtcdClient::ListPrefix(const std::string& prefix) {
   EtcdListing listing{.revision = response.header().revision()};
   for (etcd::KeyValue& pair : *response.mutable_kvs()) listing.entries.push_back(TakeEntry(pair));
   return listing;
-}
-
-absl::StatusOr<int64_t> EtcdClient::PutIf(const std::vector<EtcdCondition>& conditions,
-                                          const EtcdEntry& entry) {
-  return PutAllIf(conditions, {&entry, 1});
 }
 
 absl::StatusOr<int64_t> EtcdClient::PutAllIf(const std::vector<EtcdCondition>& conditions,
@@ -255,11 +251,22 @@ bool EtcdClient::IsPreferredMemberAvailable() {
   return endpoints_[preferred_index_]->keys.Range(&context, request, &response).ok();
 }
 
-Backoff EtcdClient::MakeBackoff() { return {2s, 16s}; }
+absl::StatusOr<internal::RoutingTable> EtcdClient::FetchPeerTable(const std::string& peer_address) {
+  return cluster::FetchPeerTable(peer_address, security_);
+}
 
-Duration EtcdClient::ChooseRetryDelay(Backoff& backoff) const {
-  const Duration bound = std::min(backoff.TakeDelay(), 2 * spread_period_.load());
-  return kMinRetryDelay + FromSeconds(ToSeconds(bound) * absl::Uniform(absl::BitGen(), 0.0, 1.0));
+absl::StatusOr<std::string> EtcdClient::FetchPeerBlob(const std::string& peer_address,
+                                                      const internal::BlobReference& blob) {
+  std::string content;
+  const auto consume = [&](std::string_view chunk) {
+    content += chunk;
+    if (content.size() <= blob.size_bytes()) return absl::OkStatus();
+    return absl::DataLossError(
+        fmt::format("blob {} exceeds {} bytes", blob.digest(), blob.size_bytes()));
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      PeerBlobReader(security_).ReadBlob(peer_address, blob.digest(), /*offset=*/0, consume));
+  return content;
 }
 
 void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& stop_token,

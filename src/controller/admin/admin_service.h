@@ -10,6 +10,7 @@
 #include "controller/leader/leader.h"
 #include "controller/monitoring/monitor.h"
 #include "lockstep/v1/admin.grpc.pb.h"
+#include "net/server_options.h"
 
 namespace lockstep::controller {
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/record_log.h"
-#include "common/process.h"
+#include "controller/core/status.h"
 
 namespace lockstep::controller {
 namespace {
@@ -27,10 +27,10 @@ Archive::Archive(Leader& leader, store::Store& store, ArchiveOptions options)
       store_(store),
       options_(std::move(options)),
       blocklist_(leader, store, options_.max_inline_blocklist_bytes),
-      thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
+      task_(scheduler_.StartTask("archive", std::bind_front(&Archive::RunLoop, this))) {}
 
 absl::Status Archive::RecoverState() {
-  const absl::MutexLock lock(&update_mutex_);
+  const TaskMutexLock lock(&update_mutex_);
   LOCKSTEP_RETURN_IF_ERROR(RecoverTable());
   if (!has_reconciled_blocklist_) LOCKSTEP_RETURN_IF_ERROR(blocklist_.ReconcileList().status());
   has_reconciled_blocklist_ = true;
@@ -67,15 +67,27 @@ absl::Status Archive::RecoverTable() {
 }
 
 absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request) {
-  const absl::MutexLock lock(&update_mutex_);
+  const TaskMutexLock lock(&update_mutex_);
   LOCKSTEP_RETURN_IF_ERROR(RecoverTable());
   return blocklist_.UpdateList(request);
 }
 
 absl::StatusOr<cluster::BlockedItems> Archive::ReconcileBlocklist() {
-  const absl::MutexLock lock(&update_mutex_);
+  const TaskMutexLock lock(&update_mutex_);
   LOCKSTEP_RETURN_IF_ERROR(RecoverTable());
   return blocklist_.ReconcileList();
+}
+
+absl::StatusOr<v1::ListReferencesResponse> Archive::ListReferences() {
+  // An interrupted update's blob is referenced only once its record is in the table.
+  LOCKSTEP_RETURN_IF_ERROR(ReconcileBlocklist().status());
+  v1::ListReferencesResponse response;
+  // The write proves leadership, and makes any earlier write whose outcome is unknown fail.
+  LOCKSTEP_RETURN_IF_ERROR(leader_.RunInternalCommand("references", [&](const Draft& draft) {
+    response = ListStoreReferences(draft.table);
+    return 0;
+  }));
+  return response;
 }
 
 absl::Status Archive::CheckOtherBlocklists() {
@@ -101,7 +113,6 @@ absl::Status Archive::GetStoreStatus() const {
 }
 
 void Archive::RunLoop(const std::stop_token& stop_token) {
-  SetThreadName("archive");
   uint64_t saved_epoch = 0;
   TimePoint reconcile_time;
   const auto has_new_epoch = [&](const LeaderState& state) {
@@ -111,7 +122,7 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
     const absl::StatusOr<LeaderStatePointer> state =
         leader_.WaitForState(kPollInterval, has_new_epoch);
     if (!state.ok() || !CheckClusterExists(*(*state)->snapshot.table).ok()) {
-      SleepFor(kPollInterval, stop_token);
+      scheduler_.SleepFor(kPollInterval, stop_token);
       continue;
     }
     const internal::RoutingTable& table = *(*state)->snapshot.table;
@@ -119,16 +130,16 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
     if (status.ok()) saved_epoch = table.epoch();
     status.Update(RecoverState());
     if (status.ok() &&
-        (Clock::now() >= reconcile_time || NeedsWholeBlocklist((*state)->snapshot))) {
+        (scheduler_.GetTime() >= reconcile_time || NeedsWholeBlocklist((*state)->snapshot))) {
       status = ReconcileBlocklist().status();
-      if (status.ok()) reconcile_time = Clock::now() + kReconcileInterval;
+      if (status.ok()) reconcile_time = scheduler_.GetTime() + kReconcileInterval;
     }
     {
       const absl::MutexLock lock(&status_mutex_);
       if (!status.ok() && status != store_status_) spdlog::warn("control state: {}", status);
       store_status_ = status;
     }
-    if (!status.ok()) SleepFor(kRetryDelay, stop_token);
+    if (!status.ok()) scheduler_.SleepFor(kRetryDelay, stop_token);
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string>
-#include <thread>
 
 #include "absl/synchronization/mutex.h"
 #include "controller/leader/blocklist_archive.h"
@@ -36,6 +35,9 @@ class Archive {
   absl::Status UpdateBlocklist(const v1::UpdateBlocklistRequest& request);
   absl::StatusOr<cluster::BlockedItems> ReconcileBlocklist();
 
+  // Returns what garbage collection must keep, except for the versions that are being validated.
+  absl::StatusOr<v1::ListReferencesResponse> ListReferences();
+
   // Fails if this is a new cluster on a store in which another one has blocked items, because that
   // is what a cluster looks like after it has lost every disk. Passes if the options say what to do
   // with those items.
@@ -50,11 +52,12 @@ class Archive {
   absl::Status RecoverTable() ABSL_EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
 
   Leader& leader_;
+  TaskScheduler& scheduler_ = leader_.GetScheduler();
   store::Store& store_;
   const ArchiveOptions options_;
 
   // Held during store I/O.
-  absl::Mutex update_mutex_;
+  TaskMutex update_mutex_{scheduler_};
   BlocklistArchive blocklist_ ABSL_GUARDED_BY(update_mutex_);
   std::pair<int64_t, std::string> recovered_term_and_cluster_ ABSL_GUARDED_BY(update_mutex_);
   bool has_reconciled_blocklist_ ABSL_GUARDED_BY(update_mutex_) = false;
@@ -62,7 +65,7 @@ class Archive {
   mutable absl::Mutex status_mutex_;
   absl::Status store_status_ ABSL_GUARDED_BY(status_mutex_);
 
-  std::jthread thread_;
+  const std::unique_ptr<Task> task_;
 };
 
 }  // namespace lockstep::controller

@@ -2,7 +2,6 @@
 
 #include "cluster/keys.h"
 #include "cluster/table_codec.h"
-#include "common/process.h"
 
 namespace lockstep::controller {
 namespace {
@@ -15,20 +14,20 @@ constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
 
-Election::Election(cluster::EtcdClient& etcd, const EtcdMirror& mirror, std::string name)
-    : etcd_(etcd),
+Election::Election(cluster::Coordinator& coordinator, const EtcdMirror& mirror, std::string name)
+    : coordinator_(coordinator),
+      scheduler_(coordinator.GetScheduler()),
       mirror_(mirror),
       name_(std::move(name)),
-      thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
+      task_(scheduler_.StartTask("election", std::bind_front(&Election::RunLoop, this))) {}
 
 bool Election::IsElected(const cluster::EtcdEntry& leader) const {
   return leader.revision != 0 && leader.lease_id == lease_id_ && HasLease();
 }
 
-bool Election::HasLease() const { return Clock::now() < lease_deadline_.load(); }
+bool Election::HasLease() const { return scheduler_.GetTime() < lease_deadline_.load(); }
 
 void Election::RunLoop(const std::stop_token& stop_token) {
-  SetThreadName("election");
   while (!stop_token.stop_requested()) {
     if (!mirror_.WaitForRevision(1, kRenewalInterval, stop_token)) continue;
     absl::Status status = MaintainLease();
@@ -38,14 +37,14 @@ void Election::RunLoop(const std::stop_token& stop_token) {
                                 stop_token);
   }
   // An unrevoked lease expires by itself.
-  if (lease_id_ != 0) etcd_.RevokeLease(lease_id_).IgnoreError();
+  if (lease_id_ != 0) coordinator_.RevokeLease(lease_id_).IgnoreError();
 }
 
 absl::Status Election::MaintainLease() {
-  const TimePoint start_time = Clock::now();
+  const TimePoint start_time = scheduler_.GetTime();
   if (lease_id_ == 0) {
-    LOCKSTEP_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTimeToLive));
-  } else if (const absl::Status status = etcd_.RenewLease(lease_id_); !status.ok()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(lease_id_, coordinator_.GrantLease(kLeaseTimeToLive));
+  } else if (const absl::Status status = coordinator_.RenewLease(lease_id_); !status.ok()) {
     if (absl::IsNotFound(status)) lease_id_ = 0;
     return status;
   }
@@ -56,7 +55,7 @@ absl::Status Election::MaintainLease() {
 absl::Status Election::ClaimLeadership(const cluster::EtcdEntry& leader) {
   // At start, a key with this controller's name belongs to the process that it replaces.
   if (!std::exchange(has_seen_leader_key_, true) && leader.value == name_) {
-    return etcd_.RevokeLease(leader.lease_id);
+    return coordinator_.RevokeLease(leader.lease_id);
   }
   if (leader.revision != 0) return absl::OkStatus();
   // Members trust a copy that is as new as the leader key, so it comes first (cluster::WatchTable).
@@ -64,7 +63,7 @@ absl::Status Election::ClaimLeadership(const cluster::EtcdEntry& leader) {
   const std::vector<cluster::EtcdEntry> entries = {
       {.key = cluster::kTableCopyKey, .value = cluster::EncodeTable(*view.table).copy},
       {.key = cluster::kLeaderKey, .value = name_, .lease_id = lease_id_}};
-  return etcd_
+  return coordinator_
       .PutAllIf({{cluster::kLeaderKey, 0}, {cluster::kTableKey, view.table_revision}}, entries)
       .status();
 }

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <string>
-#include <thread>
 
 #include "controller/leader/etcd_mirror.h"
 
@@ -13,8 +12,8 @@ namespace lockstep::controller {
 // Thread-safe.
 class Election {
  public:
-  // `etcd` and `mirror` must outlive the election.
-  Election(cluster::EtcdClient& etcd, const EtcdMirror& mirror, std::string name);
+  // `coordinator` and `mirror` must outlive the election.
+  Election(cluster::Coordinator& coordinator, const EtcdMirror& mirror, std::string name);
 
   // Returns whether `leader`, the entry of the leader key, is under this controller's valid lease.
   bool IsElected(const cluster::EtcdEntry& leader) const;
@@ -26,14 +25,15 @@ class Election {
   absl::Status MaintainLease();
   absl::Status ClaimLeadership(const cluster::EtcdEntry& leader);
 
-  cluster::EtcdClient& etcd_;
+  cluster::Coordinator& coordinator_;
+  TaskScheduler& scheduler_;
   const EtcdMirror& mirror_;
   const std::string name_;
   std::atomic<int64_t> lease_id_ = 0;
   std::atomic<TimePoint> lease_deadline_{TimePoint()};
-  // Used by `thread_` only.
+  // Used by `task_` only.
   bool has_seen_leader_key_ = false;
-  std::jthread thread_;
+  const std::unique_ptr<Task> task_;
 };
 
 }  // namespace lockstep::controller

@@ -4,7 +4,6 @@
 
 #include "cluster/keys.h"
 #include "cluster/table_codec.h"
-#include "common/process.h"
 
 namespace lockstep::controller {
 namespace {
@@ -52,51 +51,56 @@ void ApplyEntry(const cluster::EtcdEntry& entry, EtcdView& view) {
 
 }  // namespace
 
-EtcdMirror::EtcdMirror(cluster::EtcdClient& etcd)
-    : thread_([this, &etcd](const std::stop_token& stop_token) {
-        SetThreadName("etcd-mirror");
-        const auto on_listing = [this](const cluster::EtcdListing& listing) {
-          EtcdView view{.revision = listing.revision};
-          for (const cluster::EtcdEntry& entry : listing.entries) ApplyEntry(entry, view);
-          const std::scoped_lock lock(mutex_);
-          view_ = std::move(view);
-          changed_.notify_all();
-        };
-        const auto on_change = [this](const cluster::EtcdEntry& entry) {
-          const std::scoped_lock lock(mutex_);
-          ApplyEntry(entry, view_);
-          view_.revision = entry.revision;
-          changed_.notify_all();
-        };
-        etcd.WatchPrefix(cluster::kKeyPrefix, stop_token, on_listing, on_change);
-      }) {}
+EtcdMirror::EtcdMirror(cluster::Coordinator& coordinator)
+    : scheduler_(coordinator.GetScheduler()),
+      task_(scheduler_.StartTask(
+          "etcd-mirror", [this, &coordinator](const std::stop_token& stop_token) {
+            const auto on_listing = [this](const cluster::EtcdListing& listing) {
+              EtcdView view{.revision = listing.revision};
+              for (const cluster::EtcdEntry& entry : listing.entries) ApplyEntry(entry, view);
+              const absl::MutexLock lock(&mutex_);
+              view_ = std::move(view);
+              changed_->NotifyAll();
+            };
+            const auto on_change = [this](const cluster::EtcdEntry& entry) {
+              const absl::MutexLock lock(&mutex_);
+              ApplyEntry(entry, view_);
+              view_.revision = entry.revision;
+              changed_->NotifyAll();
+            };
+            coordinator.WatchPrefix(cluster::kKeyPrefix, stop_token, on_listing, on_change);
+          })) {}
 
 EtcdView EtcdMirror::GetView() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return view_;
 }
 
 cluster::EtcdEntry EtcdMirror::GetLeader() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return view_.leader;
 }
 
 int64_t EtcdMirror::GetRevision() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return view_.revision;
 }
 
 bool EtcdMirror::WaitForRevision(int64_t revision, Duration timeout,
                                  const std::stop_token& stop_token) const {
-  std::unique_lock lock(mutex_);
-  return changed_.wait_for(lock, stop_token, timeout, [&] { return view_.revision >= revision; });
+  const absl::MutexLock lock(&mutex_);
+  return changed_->WaitUntil(
+      mutex_, scheduler_.GetTime() + timeout, stop_token,
+      [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return view_.revision >= revision; });
 }
 
 bool EtcdMirror::WaitForLeaderChange(int64_t leader_revision, Duration timeout,
                                      const std::stop_token& stop_token) const {
-  std::unique_lock lock(mutex_);
-  return changed_.wait_for(lock, stop_token, timeout,
-                           [&] { return view_.leader.revision != leader_revision; });
+  const absl::MutexLock lock(&mutex_);
+  return changed_->WaitUntil(mutex_, scheduler_.GetTime() + timeout, stop_token,
+                             [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+                               return view_.leader.revision != leader_revision;
+                             });
 }
 
 }  // namespace lockstep::controller

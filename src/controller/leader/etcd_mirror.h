@@ -1,12 +1,9 @@
 #pragma once
 
-#include <condition_variable>
 #include <map>
-#include <mutex>
 #include <string>
-#include <thread>
 
-#include "cluster/etcd/etcd_client.h"
+#include "cluster/coordinator.h"
 #include "controller/core/snapshot.h"
 
 namespace lockstep::controller {
@@ -28,8 +25,8 @@ struct EtcdView {
 // Thread-safe.
 class EtcdMirror {
  public:
-  // `etcd` must outlive the mirror.
-  explicit EtcdMirror(cluster::EtcdClient& etcd);
+  // `coordinator` must outlive the mirror.
+  explicit EtcdMirror(cluster::Coordinator& coordinator);
 
   EtcdView GetView() const;
   cluster::EtcdEntry GetLeader() const;
@@ -41,10 +38,11 @@ class EtcdMirror {
                            const std::stop_token& stop_token) const;
 
  private:
-  mutable std::mutex mutex_;
-  mutable std::condition_variable_any changed_;
-  EtcdView view_;
-  std::jthread thread_;
+  TaskScheduler& scheduler_;
+  mutable absl::Mutex mutex_;
+  const std::unique_ptr<TaskCondition> changed_ = scheduler_.CreateCondition();
+  EtcdView view_ ABSL_GUARDED_BY(mutex_);
+  const std::unique_ptr<Task> task_;
 };
 
 }  // namespace lockstep::controller

@@ -2,13 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "absl/random/random.h"
 #include "cluster/keys.h"
-#include "cluster/peer_service.h"
 #include "cluster/table_codec.h"
 #include "common/digest.h"
 #include "common/metrics.h"
-#include "common/process.h"
 #include "controller/leader/peer_tables.h"
 #include "controller/telemetry.h"
 
@@ -22,8 +19,6 @@ constexpr Duration kTickInterval = 100ms;
 constexpr Duration kMirrorTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 5s;
 
-int64_t GetWallTimeMs() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
-
 }  // namespace
 
 absl::Status CheckClusterExists(const internal::RoutingTable& table) {
@@ -31,15 +26,14 @@ absl::Status CheckClusterExists(const internal::RoutingTable& table) {
   return absl::UnavailableError("no node has joined the cluster yet");
 }
 
-Leader::Leader(const ServerOptions& server, const CoreOptions& options)
-    : server_(server),
+Leader::Leader(cluster::Coordinator& coordinator, std::string name, const CoreOptions& options)
+    : coordinator_(coordinator),
+      scheduler_(coordinator.GetScheduler()),
+      name_(std::move(name)),
       options_(options),
-      etcd_(server.etcd_endpoints, server.security,
-            server.reserves_etcd_member ? cluster::EtcdPriority::kHigh
-                                        : cluster::EtcdPriority::kNone),
-      mirror_(etcd_),
-      election_(etcd_, mirror_, server.name),
-      thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
+      mirror_(coordinator),
+      election_(coordinator, mirror_, name_),
+      task_(scheduler_.StartTask("leader", std::bind_front(&Leader::RunLoop, this))) {}
 
 absl::StatusOr<LeaderStatePointer> Leader::GetState() const {
   return WaitForState(0s, [](const LeaderState&) { return true; });
@@ -47,8 +41,11 @@ absl::StatusOr<LeaderStatePointer> Leader::GetState() const {
 
 absl::StatusOr<LeaderStatePointer> Leader::WaitForState(
     Duration timeout, const std::function<bool(const LeaderState&)>& predicate) const {
-  std::unique_lock lock(state_mutex_);
-  state_changed_.wait_for(lock, timeout, [&] { return state_ == nullptr || predicate(*state_); });
+  const absl::MutexLock lock(&state_mutex_);
+  state_changed_->WaitUntil(state_mutex_, scheduler_.GetTime() + timeout, {},
+                            [&]() ABSL_SHARED_LOCKS_REQUIRED(state_mutex_) {
+                              return state_ == nullptr || predicate(*state_);
+                            });
   if (state_ == nullptr || !election_.IsElected(mirror_.GetLeader())) return MakeStandbyError();
   return state_;
 }
@@ -60,7 +57,7 @@ absl::Status Leader::CheckTerm(int64_t term) const {
 
 absl::StatusOr<uint64_t> Leader::RunCommand(const v1::CommandHeader& header,
                                             const CommandFunction& command) {
-  const std::scoped_lock lock(step_mutex_);
+  const TaskMutexLock lock(&step_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(Step step, BeginStep());
   LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*step.snapshot.table));
   LOCKSTEP_ASSIGN_OR_RETURN(Decision decision,
@@ -70,8 +67,14 @@ absl::StatusOr<uint64_t> Leader::RunCommand(const v1::CommandHeader& header,
   return rollout_id;
 }
 
+absl::Status Leader::RunInternalCommand(std::string_view purpose, const CommandFunction& command) {
+  v1::CommandHeader header;
+  header.set_request_id(fmt::format("{}-{:016x}", purpose, scheduler_.DrawRandomBits()));
+  return RunCommand(header, command).status();
+}
+
 absl::Status Leader::InspectDraft(const std::function<absl::Status(Draft&)>& inspect) {
-  const std::scoped_lock lock(step_mutex_);
+  const TaskMutexLock lock(&step_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(const Step step, BeginStep());
   Draft draft = term_->core.BeginDraft(step.snapshot);
   return inspect(draft);
@@ -79,7 +82,7 @@ absl::Status Leader::InspectDraft(const std::function<absl::Status(Draft&)>& ins
 
 absl::Status Leader::OfferTable(internal::RoutingTable table) {
   {
-    const std::scoped_lock lock(step_mutex_);
+    const TaskMutexLock lock(&step_mutex_);
     LOCKSTEP_ASSIGN_OR_RETURN(const EtcdView view, ReadLeaderView());
     LOCKSTEP_RETURN_IF_ERROR(AdoptIfAhead(view, std::move(table)).status());
   }
@@ -88,44 +91,38 @@ absl::Status Leader::OfferTable(internal::RoutingTable table) {
 
 std::optional<std::string> Leader::FetchPeerBlob(const Snapshot& snapshot,
                                                  const internal::BlobReference& blob) const {
-  for (const std::string& address : SamplePeers(*snapshot.table, snapshot.reports)) {
-    std::string content;
-    const absl::Status status =
-        cluster::PeerBlobReader(server_.security)
-            .ReadBlob(address, blob.digest(), /*offset=*/0, [&](std::string_view chunk) {
-              content += chunk;
-              return content.size() <= blob.size_bytes() ? absl::OkStatus()
-                                                         : absl::DataLossError("");
-            });
-    if (status.ok() && ComputeDigest(content) == blob.digest()) return content;
+  for (const std::string& address :
+       SamplePeers(*snapshot.table, snapshot.reports, scheduler_.DrawRandomBits())) {
+    absl::StatusOr<std::string> content = coordinator_.FetchPeerBlob(address, blob);
+    if (content.ok() && ComputeDigest(*content) == blob.digest()) return *std::move(content);
   }
   return std::nullopt;
 }
 
 void Leader::RunLoop(const std::stop_token& stop_token) {
-  SetThreadName("leader");
   absl::Status last_status;
   while (!stop_token.stop_requested()) {
     const int64_t revision = mirror_.GetRevision();
-    const Duration start_cpu_time = GetThreadCpuTime();
+    const Duration start_cpu_time = scheduler_.GetTaskCpuTime();
     const absl::Status status = RunStep();
     if (!status.ok() && status != last_status) spdlog::info("{}", status);
     last_status = status;
     // Reports of a large cluster arrive continuously. The pause batches them and admits commands.
-    SleepFor(std::min(GetThreadCpuTime() - start_cpu_time, kTickInterval), stop_token);
-    SleepFor(write_pacer_.GetDelay(Clock::now()), stop_token);
+    scheduler_.SleepFor(std::min(scheduler_.GetTaskCpuTime() - start_cpu_time, kTickInterval),
+                        stop_token);
+    scheduler_.SleepFor(write_pacer_.GetDelay(scheduler_.GetTime()), stop_token);
     mirror_.WaitForRevision(revision + 1, kTickInterval, stop_token);
   }
 }
 
 absl::Status Leader::RunStep() {
-  const std::scoped_lock lock(step_mutex_);
+  const TaskMutexLock lock(&step_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(Step step, BeginStep());
-  const TimePoint start_time = Clock::now();
+  const TimePoint start_time = scheduler_.GetTime();
   Decision decision = term_->core.ComputeDecision(step.snapshot);
   static prometheus::Histogram& duration = GetLatencyHistogram(
       "lockstep_controller_decision_seconds", "Time to compute one decision, planning included.");
-  duration.Observe(ToSeconds(Clock::now() - start_time));
+  duration.Observe(ToSeconds(scheduler_.GetTime() - start_time));
   return FinishStep(std::move(step), std::move(decision));
 }
 
@@ -134,13 +131,13 @@ absl::Status Leader::MakeStandbyError() const {
   if (!election_.HasLease()) {
     return absl::UnavailableError(fmt::format(
         "controller {} knows no leader: it cannot renew a lease, so etcd may have no quorum",
-        server_.name));
+        name_));
   }
   const std::string leader = mirror_.GetLeader().value;
   return absl::UnavailableError(
-      leader.empty() || leader == server_.name
-          ? fmt::format("controller {} knows no leader; etcd may be unavailable", server_.name)
-          : fmt::format("controller {} is a standby; the leader is {}", server_.name, leader));
+      leader.empty() || leader == name_
+          ? fmt::format("controller {} knows no leader; etcd may be unavailable", name_)
+          : fmt::format("controller {} is a standby; the leader is {}", name_, leader));
 }
 
 absl::StatusOr<Leader::Step> Leader::BeginStep() {
@@ -149,19 +146,21 @@ absl::StatusOr<Leader::Step> Leader::BeginStep() {
   if (adopted) return BeginStep();
   cluster::TablePointer table = view.table;
   if (table->number() == 0) {
-    if (view.reports.nodes.empty() && Clock::now() - term_->start_time < kRegistrationTimeout) {
+    if (view.reports.nodes.empty() &&
+        scheduler_.GetTime() - term_->start_time < kRegistrationTimeout) {
       return absl::UnavailableError("etcd has no table; waiting for nodes, which may hold one");
     }
     // The first write, if this step makes one, founds the cluster.
     auto first = std::make_shared<internal::RoutingTable>();
     if (!view.reports.nodes.empty()) {
-      first->set_cluster_id(fmt::format("{:016x}", absl::Uniform<uint64_t>(absl::BitGen())));
+      first->set_cluster_id(fmt::format("{:016x}", scheduler_.DrawRandomBits()));
     }
     table = std::move(first);
   }
   Reports reports = SelectValidReports(std::move(view.reports), *table);
-  return Step{std::move(view),
-              {std::move(table), std::move(reports), Clock::now(), GetWallTimeMs()}};
+  return Step{
+      std::move(view),
+      {std::move(table), std::move(reports), scheduler_.GetTime(), scheduler_.GetWallTimeMs()}};
 }
 
 absl::StatusOr<EtcdView> Leader::ReadLeaderView() {
@@ -175,7 +174,7 @@ absl::StatusOr<EtcdView> Leader::ReadLeaderView() {
   }
   if (!term_ || term_->leader_revision != view.leader.revision) {
     spdlog::info("elected leader at table {}", view.table->number());
-    term_.emplace(Term{view.leader.revision, Clock::now(), Core(options_)});
+    term_.emplace(Term{view.leader.revision, scheduler_.GetTime(), Core(options_)});
     PublishState(nullptr);
   }
   return view;
@@ -185,11 +184,11 @@ absl::StatusOr<bool> Leader::RecoverFromPeers(const EtcdView& view) {
   const std::vector<std::string> peers_ahead = ListPeersAhead(*view.table, view.reports);
   std::vector<std::string> peers = peers_ahead;
   if (!term_->has_asked_peers) {
-    std::ranges::move(SamplePeers(*view.table, view.reports), std::back_inserter(peers));
+    std::ranges::move(SamplePeers(*view.table, view.reports, scheduler_.DrawRandomBits()),
+                      std::back_inserter(peers));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const bool adopted,
-      AdoptIfAhead(view, FetchNewestTable(*view.table, peers, server_.security)));
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool adopted,
+                            AdoptIfAhead(view, FetchNewestTable(*view.table, peers, coordinator_)));
   term_->has_asked_peers = true;
   if (adopted || peers_ahead.empty()) return adopted;
   PublishState(nullptr);
@@ -220,7 +219,7 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
   for (const std::string& router : decision.expired_routers) {
     spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);
     GetCounter("lockstep_controller_revoked_leases_total", "Router leases revoked.").Increment();
-    LOCKSTEP_RETURN_IF_ERROR(etcd_.RevokeLease(step.view.router_lease_ids.at(router)));
+    LOCKSTEP_RETURN_IF_ERROR(coordinator_.RevokeLease(step.view.router_lease_ids.at(router)));
   }
   return absl::OkStatus();
 }
@@ -231,7 +230,7 @@ absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTa
   const std::vector<cluster::EtcdEntry> entries = {
       {cluster::kTableKey, std::move(encoded.value)},
       {cluster::kTableCopyKey, std::move(encoded.copy)}};
-  const absl::StatusOr<int64_t> revision = etcd_.PutAllIf(
+  const absl::StatusOr<int64_t> revision = coordinator_.PutAllIf(
       {{cluster::kLeaderKey, view.leader.revision}, {cluster::kTableKey, view.table_revision}},
       entries);
   if (!revision.ok()) {
@@ -239,14 +238,14 @@ absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTa
   }
   term_->written_revision = *revision;
   write_pacer_.RecordWrite(table.ByteSizeLong(), table.nodes_size() + view.router_lease_ids.size(),
-                           Clock::now());
+                           scheduler_.GetTime());
   return absl::OkStatus();
 }
 
 void Leader::PublishState(LeaderStatePointer state) {
-  const std::scoped_lock lock(state_mutex_);
+  const absl::MutexLock lock(&state_mutex_);
   state_ = std::move(state);
-  state_changed_.notify_all();
+  state_changed_->NotifyAll();
 }
 
 }  // namespace lockstep::controller

@@ -1,17 +1,13 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
-#include <thread>
 
 #include "controller/core/core.h"
 #include "controller/leader/election.h"
 #include "controller/leader/etcd_mirror.h"
 #include "controller/leader/write_pacer.h"
-#include "net/server_options.h"
 
 namespace lockstep::controller {
 
@@ -33,7 +29,10 @@ absl::Status CheckClusterExists(const internal::RoutingTable& table);
 // Thread-safe.
 class Leader {
  public:
-  Leader(const ServerOptions& server, const CoreOptions& options);
+  // `coordinator` must outlive the leader. `name` identifies this controller.
+  Leader(cluster::Coordinator& coordinator, std::string name, const CoreOptions& options);
+
+  TaskScheduler& GetScheduler() const { return scheduler_; }
 
   absl::StatusOr<LeaderStatePointer> GetState() const;
   // Returns the state once `predicate` holds for it, or when `timeout` has passed.
@@ -46,6 +45,8 @@ class Leader {
   // Returns the rollout id once the command is durable in etcd.
   absl::StatusOr<uint64_t> RunCommand(const v1::CommandHeader& header,
                                       const CommandFunction& command);
+  // Like RunCommand, for a command that no client repeats. `purpose` starts its request id.
+  absl::Status RunInternalCommand(std::string_view purpose, const CommandFunction& command);
   // Calls `inspect` with a draft that is then discarded.
   absl::Status InspectDraft(const std::function<absl::Status(Draft&)>& inspect);
   // Adopts `table` if it is ahead of etcd's.
@@ -77,30 +78,33 @@ class Leader {
   void RunLoop(const std::stop_token& stop_token);
   absl::Status MakeStandbyError() const;
 
-  // These require `step_mutex_`.
-  absl::StatusOr<Step> BeginStep();
-  absl::StatusOr<EtcdView> ReadLeaderView();
-  absl::StatusOr<bool> RecoverFromPeers(const EtcdView& view);
-  absl::StatusOr<bool> AdoptIfAhead(const EtcdView& view, internal::RoutingTable found);
-  absl::Status FinishStep(Step step, Decision decision);
-  absl::Status CommitTable(const EtcdView& view, const internal::RoutingTable& table);
+  absl::StatusOr<Step> BeginStep() ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  absl::StatusOr<EtcdView> ReadLeaderView() ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  absl::StatusOr<bool> RecoverFromPeers(const EtcdView& view)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  absl::StatusOr<bool> AdoptIfAhead(const EtcdView& view, internal::RoutingTable found)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  absl::Status FinishStep(Step step, Decision decision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  absl::Status CommitTable(const EtcdView& view, const internal::RoutingTable& table)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   void PublishState(LeaderStatePointer state);
 
-  const ServerOptions server_;
+  cluster::Coordinator& coordinator_;
+  TaskScheduler& scheduler_;
+  const std::string name_;
   const CoreOptions options_;
-  cluster::EtcdClient etcd_;
   EtcdMirror mirror_;
   Election election_;
 
-  std::mutex step_mutex_;
-  std::optional<Term> term_;
+  TaskMutex step_mutex_{scheduler_};
+  std::optional<Term> term_ ABSL_GUARDED_BY(step_mutex_);
 
-  mutable std::mutex state_mutex_;
-  mutable std::condition_variable state_changed_;
-  LeaderStatePointer state_;
+  mutable absl::Mutex state_mutex_;
+  const std::unique_ptr<TaskCondition> state_changed_ = scheduler_.CreateCondition();
+  LeaderStatePointer state_ ABSL_GUARDED_BY(state_mutex_);
 
   WritePacer write_pacer_;
-  std::jthread thread_;
+  const std::unique_ptr<Task> task_;
 };
 
 }  // namespace lockstep::controller

@@ -1,10 +1,8 @@
 #include "controller/leader/peer_tables.h"
 
 #include <algorithm>
-#include <future>
+#include <random>
 
-#include "absl/random/random.h"
-#include "cluster/peer_service.h"
 #include "controller/core/core.h"
 
 namespace lockstep::controller {
@@ -13,13 +11,10 @@ namespace {
 // Every process follows the same table, and the report of any other one that is ahead is noticed.
 constexpr size_t kMaxPeersPerRole = 12;
 
-void AppendSample(const std::vector<std::string>& addresses, std::vector<std::string>& sample) {
-  std::ranges::sample(addresses, std::back_inserter(sample), kMaxPeersPerRole, absl::BitGen());
-}
-
 }  // namespace
 
-std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const Reports& reports) {
+std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const Reports& reports,
+                                     uint64_t seed) {
   std::vector<std::string> routers;
   routers.reserve(reports.routers.size());
   for (const auto& [name, report] : reports.routers) routers.push_back(report->peer_address());
@@ -30,8 +25,10 @@ std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const 
     if (!reports.nodes.contains(node.name())) nodes.push_back(node.grpc_address());
   }
   std::vector<std::string> sample;
-  AppendSample(routers, sample);
-  AppendSample(nodes, sample);
+  std::mt19937_64 random(seed);
+  for (const std::vector<std::string>* addresses : {&routers, &nodes}) {
+    std::ranges::sample(*addresses, std::back_inserter(sample), kMaxPeersPerRole, random);
+  }
   return sample;
 }
 
@@ -54,16 +51,19 @@ std::vector<std::string> ListPeersAhead(const internal::RoutingTable& table,
 
 internal::RoutingTable FetchNewestTable(const internal::RoutingTable& table,
                                         const std::vector<std::string>& addresses,
-                                        const Security& security) {
-  std::vector<std::future<absl::StatusOr<internal::RoutingTable>>> fetches;
+                                        cluster::Coordinator& coordinator) {
+  std::vector<absl::StatusOr<internal::RoutingTable>> tables(addresses.size());
+  std::vector<std::unique_ptr<Task>> fetches;
   fetches.reserve(addresses.size());
-  for (const std::string& address : addresses) {
+  for (size_t index = 0; index < addresses.size(); ++index) {
     fetches.push_back(
-        std::async(std::launch::async, [&] { return cluster::FetchPeerTable(address, security); }));
+        coordinator.GetScheduler().StartTask("peer-table", [&, index](const std::stop_token&) {
+          tables[index] = coordinator.FetchPeerTable(addresses[index]);
+        }));
   }
+  fetches.clear();
   internal::RoutingTable newest;
-  for (auto& fetch : fetches) {
-    absl::StatusOr<internal::RoutingTable> found = fetch.get();
+  for (absl::StatusOr<internal::RoutingTable>& found : tables) {
     if (found.ok() && found->number() > newest.number() &&
         IsAheadOfTable(table, found->cluster_id(), found->number())) {
       newest = *std::move(found);

@@ -5,13 +5,14 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator.h"
 #include "controller/core/snapshot.h"
-#include "net/security.h"
 
 namespace lockstep::controller {
 
 // Returns the PeerService addresses of a sample of the known routers and nodes.
-std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const Reports& reports);
+std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const Reports& reports,
+                                     uint64_t seed);
 
 // Returns the addresses of the processes whose reports are furthest ahead of `table`.
 std::vector<std::string> ListPeersAhead(const internal::RoutingTable& table,
@@ -21,6 +22,6 @@ std::vector<std::string> ListPeersAhead(const internal::RoutingTable& table,
 // `table`.
 internal::RoutingTable FetchNewestTable(const internal::RoutingTable& table,
                                         const std::vector<std::string>& addresses,
-                                        const Security& security);
+                                        cluster::Coordinator& coordinator);
 
 }  // namespace lockstep::controller

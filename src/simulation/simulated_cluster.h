@@ -20,23 +20,28 @@ struct ClusterShape {
   // segment sizes is added, because nodes hold few segments.
   double memory_factor = 1.4;
   controller::CoreOptions core;
+  controller::ArchiveOptions archive;
 };
 
 // All processes of one simulated cluster. They start with it.
-struct World {
-  World(const ClusterShape& cluster_shape, uint64_t seed, bool traces);
+struct SimulatedCluster {
+  SimulatedCluster(const ClusterShape& cluster_shape, uint64_t seed, bool traces);
+  SimulatedCluster(const SimulatedCluster&) = delete;
+  SimulatedCluster& operator=(const SimulatedCluster&) = delete;
+  ~SimulatedCluster();
 
   std::vector<uint64_t> DrawSegmentSizes();
-  const internal::RoutingTable& GetTable() const { return *etcd.GetView().table; }
+  const internal::RoutingTable& GetTable() const { return etcd.GetTable(); }
   std::vector<Process*> ListProcesses() const;
 
   const ClusterShape shape;
   Scheduler scheduler;
   ModelStore store;
-  ModelEtcd etcd;
+  Bucket bucket;
+  SimulatedEtcd etcd;
   NodeMap nodes;
   RouterList routers;
-  std::map<std::string, ModelMember*> members;
+  MemberMap members;
   std::vector<std::unique_ptr<SimulatedController>> controllers;
   Checker checker;
 };

@@ -1,4 +1,4 @@
-#include "simulation/world.h"
+#include "simulation/simulated_cluster.h"
 
 #include <numeric>
 
@@ -11,8 +11,9 @@ namespace {
 std::string DescribeTable(const internal::RoutingTable& table) {
   const auto& rollouts = table.controller().rollouts();
   std::string text =
-      fmt::format("table {}: active {:?}, previous {:?}, next {:?}, {}", table.number(),
-                  table.active().name(), table.previous().name(), table.next().name(),
+      fmt::format("table {}: active {:?}, previous {:?}, next {:?}, blocklist {}, {}",
+                  table.number(), table.active().name(), table.previous().name(),
+                  table.next().name(), table.controller().blocklist_sequence(),
                   rollouts.empty() ? "" : v1::RolloutPhase_Name(rollouts.rbegin()->phase()));
   for (const internal::NodeEntry& node : table.nodes()) {
     text += fmt::format("\n          {} {}{}{}:", node.name(), node.zone(),
@@ -28,7 +29,7 @@ std::string DescribeTable(const internal::RoutingTable& table) {
 
 }  // namespace
 
-World::World(const ClusterShape& cluster_shape, uint64_t seed, bool traces)
+SimulatedCluster::SimulatedCluster(const ClusterShape& cluster_shape, uint64_t seed, bool traces)
     : shape(cluster_shape),
       scheduler(seed, traces),
       etcd(scheduler,
@@ -37,7 +38,8 @@ World::World(const ClusterShape& cluster_shape, uint64_t seed, bool traces)
              if (traces) scheduler.TraceEvent("{}", DescribeTable(after));
              checker.CheckCommit(before, after);
            }),
-      checker(scheduler, etcd, store, nodes, routers, shape.core.placement) {
+      checker(scheduler, store, nodes, routers, shape.core.placement) {
+  const Services services{scheduler, etcd, bucket, members};
   const std::vector<uint64_t> sizes = DrawSegmentSizes();
   const double steady_bytes = std::max<double>(
       std::ranges::max(sizes), std::reduce(sizes.begin(), sizes.end(), 0.0) *
@@ -55,24 +57,29 @@ World::World(const ClusterShape& cluster_shape, uint64_t seed, bool traces)
             [this](const SimulatedNode& node) {
               for (const auto& router : routers) router->BreakConnection(node);
             }};
-    nodes[options.name] = std::make_unique<SimulatedNode>(scheduler, etcd, store, options);
+    nodes[options.name] = std::make_unique<SimulatedNode>(services, store, options);
     members[options.name] = nodes[options.name].get();
   }
   for (int index = 0; index < 2; ++index) {
     routers.push_back(
-        std::make_unique<SimulatedRouter>(scheduler, etcd, nodes, fmt::format("router-{}", index)));
+        std::make_unique<SimulatedRouter>(services, nodes, fmt::format("router-{}", index)));
     members[routers.back()->GetName()] = routers.back().get();
     controllers.push_back(std::make_unique<SimulatedController>(
-        scheduler, etcd, shape.core, members, fmt::format("controller-{}", index)));
+        services, fmt::format("controller-{}", index), shape.core, shape.archive));
   }
   for (Process* process : ListProcesses()) process->StartProcess();
 }
 
-std::vector<uint64_t> World::DrawSegmentSizes() {
+SimulatedCluster::~SimulatedCluster() {
+  for (Process* process : ListProcesses()) process->CrashProcess(/*loses_disk=*/false);
+  scheduler.FinishTasks();
+}
+
+std::vector<uint64_t> SimulatedCluster::DrawSegmentSizes() {
   return controller::MakeSkewedSizes(shape.shard_count, shape.skew, scheduler.DrawIndex(1000));
 }
 
-std::vector<Process*> World::ListProcesses() const {
+std::vector<Process*> SimulatedCluster::ListProcesses() const {
   std::vector<Process*> processes;
   processes.reserve(members.size() + controllers.size());
   for (const auto& [name, member] : members) processes.push_back(member);

@@ -1,0 +1,46 @@
+#include "simulation/process.h"
+
+namespace lockstep::simulation {
+
+void Process::StartProcess() {
+  if (IsAlive()) return;
+  incarnation_ = std::make_shared<Incarnation>(scheduler_);
+  HandleStart();
+  incarnation_->StartMainTask(
+      std::bind_front(&Process::RunMainTask, this, std::ref(*incarnation_)));
+}
+
+void Process::CrashProcess(bool loses_disk) {
+  if (!IsAlive()) return;
+  std::exchange(incarnation_, nullptr)->Crash();
+  is_paused_ = false;
+  deferred_events_.clear();
+  HandleCrash(loses_disk);
+}
+
+void Process::SetPaused(bool is_paused) {
+  if (!IsAlive()) return;
+  is_paused_ = is_paused;
+  incarnation_->SetPaused(is_paused);
+  if (is_paused) return;
+  for (Event& event : std::exchange(deferred_events_, {})) PostEvent({}, std::move(event));
+}
+
+void Process::PostEvent(Duration delay, Event event) {
+  if (!IsAlive()) return;
+  scheduler_.ScheduleEvent(delay, [this, incarnation = incarnation_, event = std::move(event)] {
+    if (!incarnation->IsAlive()) return;
+    if (is_paused_) {
+      deferred_events_.push_back(event);
+    } else {
+      event();
+    }
+  });
+}
+
+void Process::RepeatEvent(Duration interval, const Event& event) {
+  event();
+  PostEvent(interval, [this, interval, event] { RepeatEvent(interval, event); });
+}
+
+}  // namespace lockstep::simulation

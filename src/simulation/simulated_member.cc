@@ -1,0 +1,104 @@
+#include "simulation/simulated_member.h"
+
+#include "cluster/keys.h"
+
+namespace lockstep::simulation {
+
+using namespace std::chrono_literals;
+
+bool SimulatedMember::IsRegistered() const {
+  return coordinator_ != nullptr && coordinator_->HoldsKey(GetKeyPrefix() + GetName());
+}
+
+absl::StatusOr<std::string> SimulatedMember::ReadCachedBlob(
+    const internal::BlobReference& blob) const {
+  const auto entry = disk_.blobs.find(blob.digest());
+  if (entry == disk_.blobs.end()) return absl::NotFoundError("the blob is not cached");
+  return entry->second;
+}
+
+void SimulatedMember::CatchUpFromPeer(const SimulatedMember& peer) {
+  if (member_ != nullptr) member_->CatchUpFromPeer(peer.GetName());
+}
+
+void SimulatedMember::PublishReport() {
+  if (std::exchange(is_report_scheduled_, true)) return;
+  PostEvent(GetScheduler().DrawDuration(1ms, 200ms), [this] {
+    is_report_scheduled_ = false;
+    if (member_ != nullptr) member_->PublishReport(GetKeyPrefix(), SerializeReport());
+  });
+}
+
+void SimulatedMember::HandleStart() {
+  table_ = std::make_shared<internal::RoutingTable>();
+  StartRole();
+  ApplyTable();
+  RepeatEvent(1s, [this] { PublishReport(); });
+}
+
+void SimulatedMember::RunMainTask(Incarnation& incarnation, const std::stop_token& stop_token) {
+  const auto coordinator =
+      std::make_shared<SimulatedCoordinator>(services_.etcd, services_.members, *this, incarnation);
+  SimulatedStore store(services_.bucket, GetScheduler(), incarnation);
+  const auto load_blob = [&](const internal::BlobReference& blob,
+                             const internal::RoutingTable& table) {
+    absl::StatusOr<std::string> content = ReadCachedBlob(blob);
+    if (!content.ok()) content = store::ReadBlob(store, blob);
+    for (int attempt = 0; attempt < 3 && !content.ok() && !table.nodes().empty(); ++attempt) {
+      const auto index = static_cast<int>(GetScheduler().DrawIndex(table.nodes_size()));
+      auto copy = coordinator->FetchPeerBlob(table.nodes(index).grpc_address(), blob);
+      if (copy.ok()) content = std::move(copy);
+    }
+    if (content.ok() && incarnation.IsAlive()) disk_.blobs[blob.digest()] = *content;
+    return content;
+  };
+  using Role = cluster::BlocklistFollower::Role;
+  cluster::BlocklistFollower follower({incarnation, store, load_blob},
+                                      is_router_ ? Role::kRouter : Role::kNode,
+                                      [&](std::shared_ptr<const cluster::Blocklist> blocklist) {
+                                        if (!incarnation.IsAlive()) return;
+                                        blocklist_ = std::move(blocklist);
+                                        ApplyTable();
+                                        PublishReport();
+                                      });
+
+  cluster::TableStorage storage;
+  storage.load_table = [&]() -> absl::StatusOr<internal::RoutingTable> {
+    if (!disk_.table) return absl::NotFoundError("no table was saved");
+    return *disk_.table;
+  };
+  storage.save_table = [&](const internal::RoutingTable& table) {
+    if (incarnation.IsAlive()) disk_.table = table;
+    return absl::OkStatus();
+  };
+  const auto on_table = [&](const cluster::TablePointer& table) {
+    if (!incarnation.IsAlive()) return;
+    table_ = table;
+    follower.FollowTable(table);
+    ApplyTable();
+  };
+  const auto member = cluster::Member::StartOn(
+      coordinator, std::move(storage),
+      {.server = {.name = GetName()}, .is_router = is_router_, .on_table = on_table});
+  if (!incarnation.IsAlive()) return;
+  member_ = member.get();
+  coordinator_ = coordinator.get();
+  PublishReport();
+  while (incarnation.SleepFor(1h, stop_token)) {
+  }
+}
+
+void SimulatedMember::HandleCrash(bool loses_disk) {
+  if (loses_disk) disk_ = {};
+  member_ = nullptr;
+  coordinator_ = nullptr;
+  blocklist_.reset();
+  is_report_scheduled_ = false;
+  StopRole();
+}
+
+const char* SimulatedMember::GetKeyPrefix() const {
+  return is_router_ ? cluster::kRouterKeyPrefix : cluster::kNodeKeyPrefix;
+}
+
+}  // namespace lockstep::simulation
