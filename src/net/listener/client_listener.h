@@ -9,7 +9,7 @@
 #include "net/security.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace lockstep {
