@@ -80,6 +80,8 @@ def test_request_is_refused_before_it_is_parsed(router, stack, behavior, expecte
 @pytest.mark.parametrize(
     ("role", "path"),
     [
+        ("controllers", HEALTH_PATH),
+        ("controllers", "/lockstep.v1.AdminService/UpdateBlocklist"),
         ("nodes", HEALTH_PATH),
         ("nodes", "/lockstep.internal.PeerService/GetTable"),
     ],
@@ -159,3 +161,20 @@ def test_ports_serve_during_the_drain_delay_while_health_checks_fail(store, star
     assert len(cluster.search(QUERIES[0]).ids) == 10
     assert router.request_http("GET", "/v1/epoch").ok
     router.kill()
+
+
+def test_token_is_checked_before_the_body_and_refusals_are_counted(start_cluster, credentials):
+    cluster = start_cluster(nodes=1, replicas=1, routers=1, credentials=credentials)
+    (controller,), (router,) = cluster.controllers, cluster.routers
+    for process, path in [
+        (controller, "/lockstep.v1.AdminService/UpdateBlocklist"),
+        (router, clients.SERVICE + "BatchSearch"),
+    ]:
+        with pytest.raises(grpc.RpcError, match="UNAUTHENTICATED"):
+            process.get_channel().unary_unary(path)(clients.UNKNOWN_FIELDS, timeout=60)
+        assert count_refusals(process, "unauthenticated") == 1
+    assert router.request_http("POST", "/v1/search", token="wrong").status_code == 401
+    assert count_refusals(router, "unauthenticated") == 2
+    token = credentials.search_token
+    assert router.request_http("POST", "/v1/search", token=token, data="{").status_code == 400
+    assert count_refusals(router, "malformed") == 1

@@ -4,9 +4,8 @@
 
 #include "cluster/etcd/etcd_client.h"
 #include "common/process.h"
-#include "controller/admin/admin_service.h"
+#include "controller/admin/admin_server.h"
 #include "controller/telemetry.h"
-#include "net/grpc.h"
 #include "net/http/http_server.h"
 #include "status_page/status_page.h"
 
@@ -32,13 +31,8 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
   DependencyMonitor& dependencies = monitor.GetDependencies();
   AdminService admin(server, options.core, leader, archive, *store, monitor);
 
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const GrpcServer grpc,
-      StartGrpcServer(server.GetListenAddress(server.grpc_port), server.security,
-                      Audience::kClients, [&](grpc::ServerBuilder& builder) {
-                        builder.RegisterService(&admin);
-                        monitor.GetCommandLog().InterceptCalls(builder);
-                      }));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto admin_server,
+                            StartAdminServer(server, admin, monitor.GetCommandLog()));
   const auto get_status = [&] { return admin.DescribeStatus(false); };
   const auto get_leader = [&] { return dependencies.GetLeaderPage(); };
   const auto check_readiness = [&] {
@@ -51,8 +45,8 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
                                           .routes = status_page::MakeRoutes(
                                               server.security.admin_token, get_status, get_leader),
                                           .check_readiness = check_readiness}));
-  spdlog::info("controller {} serves gRPC on port {} and HTTP on port {}", server.name, grpc.port,
-               http->GetPort());
+  spdlog::info("controller {} serves gRPC on port {} and HTTP on port {}", server.name,
+               admin_server->GetPort(), http->GetPort());
   dependencies.SetPageUrl(fmt::format("{}://{}/",
                                       server.security.certificate.empty() ? "http" : "https",
                                       server.GetAdvertisedAddress(http->GetPort())));
@@ -62,7 +56,7 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
     dependencies.AddProblems(standby_status);
     ExportStatus(admin.DescribeStatus(true).value_or(standby_status));
   } while (SleepFor(kMetricsInterval, stop_token));
-  StopGrpcServer(*grpc.server, kShutdownGracePeriod);
+  admin_server->DrainCalls(Clock::now() + kShutdownGracePeriod);
   return absl::OkStatus();
 }
 

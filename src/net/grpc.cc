@@ -47,7 +47,7 @@ absl::StatusOr<GrpcServer> StartGrpcServer(
   int port = 0;
   builder.AddListeningPort(FormatAddress(address), MakeServerCredentials(security, audience),
                            &port);
-  builder.SetMaxReceiveMessageSize(audience == Audience::kCluster ? kMaxRequestBytes : 64 << 20);
+  builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
   // The library applies the size limit only after it has decompressed the whole message.
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);

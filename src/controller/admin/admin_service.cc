@@ -10,7 +10,6 @@
 #include "controller/core/problems.h"
 #include "controller/core/status.h"
 #include "manifest/names.h"
-#include "net/grpc.h"
 
 namespace lockstep::controller {
 namespace {
@@ -63,202 +62,176 @@ absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replica
   return status;
 }
 
-grpc::Status AdminService::GetStatus(grpc::ServerContext* context,
-                                     const v1::GetStatusRequest* request,
-                                     v1::ClusterStatus* response) {
-  return HandleCall(*context, [&]() -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(*response, DescribeStatus(request->omit_replicas()));
+absl::Status AdminService::GetStatus(const rpc::BlockingCall&, const v1::GetStatusRequest& request,
+                                     v1::ClusterStatus& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(response, DescribeStatus(request.omit_replicas()));
+  return absl::OkStatus();
+}
+
+absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
+                                        const v1::StartRolloutRequest& request,
+                                        v1::CommandResponse& response) {
+  const absl::StatusOr<uint64_t> rollout_id = AdmitRollout(call, request);
+  if (rollout_id.ok()) {
+    response.set_rollout_id(*rollout_id);
+  } else if (!absl::IsUnavailable(rollout_id.status())) {
+    // The refusal is the outcome even if it cannot be recorded.
+    const std::string version = manifest::ValidateName("version", request.version()).ok()
+                                    ? request.version()
+                                    : "(invalid name)";
+    const auto command = [&](Draft& draft) { return RecordRefusedRollout(draft, version); };
+    leader_.RunCommand(MakeInternalHeader("refusal"), command).IgnoreError();
+  }
+  return rollout_id.status();
+}
+
+absl::Status AdminService::PlanRollout(const rpc::BlockingCall&,
+                                       const v1::StartRolloutRequest& request,
+                                       v1::RolloutPlan& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
+  return leader_.InspectDraft([&](Draft& draft) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(response,
+                              controller::PlanRollout(draft, candidate, request.options()));
     return absl::OkStatus();
   });
 }
 
-grpc::Status AdminService::StartRollout(grpc::ServerContext* context,
-                                        const v1::StartRolloutRequest* request,
-                                        v1::CommandResponse* response) {
-  return HandleCall(*context, [&]() -> absl::Status {
-    const absl::StatusOr<uint64_t> rollout_id = AdmitRollout(*context, *request);
-    if (rollout_id.ok()) {
-      response->set_rollout_id(*rollout_id);
-    } else if (!absl::IsUnavailable(rollout_id.status())) {
-      // The refusal is the outcome even if it cannot be recorded.
-      const std::string version = manifest::ValidateName("version", request->version()).ok()
-                                      ? request->version()
-                                      : "(invalid name)";
-      const auto command = [&](Draft& draft) { return RecordRefusedRollout(draft, version); };
-      leader_.RunCommand(MakeInternalHeader("refusal"), command).IgnoreError();
-    }
-    return rollout_id.status();
-  });
-}
-
-grpc::Status AdminService::PlanRollout(grpc::ServerContext* context,
-                                       const v1::StartRolloutRequest* request,
-                                       v1::RolloutPlan* response) {
-  return HandleCall(*context, [&]() -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request->version()));
-    return leader_.InspectDraft([&](Draft& draft) -> absl::Status {
-      LOCKSTEP_ASSIGN_OR_RETURN(*response,
-                                controller::PlanRollout(draft, candidate, request->options()));
-      return absl::OkStatus();
-    });
-  });
-}
-
-grpc::Status AdminService::WaitForRollout(grpc::ServerContext* context,
-                                          const v1::WaitForRolloutRequest* request,
-                                          v1::WaitForRolloutResponse* response) {
-  return HandleCall(*context, [&]() -> absl::Status {
-    const auto is_decided = [&](const LeaderState& state) {
-      const v1::Rollout* rollout = FindRollout(state, request->rollout_id());
-      return rollout == nullptr || HasEnded(*rollout) || rollout->phase() >= request->phase();
-    };
-    const Duration timeout = std::min<Duration>(request->timeout_ms() * 1ms, kMaxWaitTimeout);
-    LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state,
-                              leader_.WaitForState(timeout, is_decided));
-    LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
-    const v1::Rollout* rollout = FindRollout(*state, request->rollout_id());
-    if (rollout == nullptr) {
-      return absl::NotFoundError(
-          fmt::format("no recent rollout has rollout_id {}", request->rollout_id()));
-    }
-    *response->mutable_rollout() = DescribeRollout(*rollout, state->progress);
-    response->set_reached(rollout->phase() >= request->phase() &&
-                          rollout->phase() <= v1::ROLLOUT_PHASE_COMPLETE);
-    return absl::OkStatus();
-  });
-}
-
-grpc::Status AdminService::Activate(grpc::ServerContext* context, const v1::CommandHeader* request,
-                                    v1::CommandResponse* response) {
-  return HandleCommand(*context, *request, ReleaseHold, *response);
-}
-
-grpc::Status AdminService::ActivateVersion(grpc::ServerContext* context,
-                                           const v1::VersionRequest* request,
-                                           v1::CommandResponse* response) {
-  const auto command = [&](Draft& draft) { return ReleaseHoldOf(draft, request->version()); };
-  return HandleCommand(*context, request->header(), command, *response);
-}
-
-grpc::Status AdminService::Abort(grpc::ServerContext* context, const v1::CommandHeader* request,
-                                 v1::CommandResponse* response) {
-  return HandleCommand(*context, *request, AbortRollout, *response);
-}
-
-grpc::Status AdminService::Rollback(grpc::ServerContext* context, const v1::CommandHeader* request,
-                                    v1::CommandResponse* response) {
-  return HandleCommand(*context, *request, StartRollback, *response);
-}
-
-grpc::Status AdminService::RollbackFromVersion(grpc::ServerContext* context,
-                                               const v1::VersionRequest* request,
-                                               v1::CommandResponse* response) {
-  const auto command = [&](Draft& draft) { return StartRollbackFrom(draft, request->version()); };
-  return HandleCommand(*context, request->header(), command, *response);
-}
-
-grpc::Status AdminService::RollbackPastUpserts(grpc::ServerContext* context,
-                                               const v1::VersionRequest* request,
-                                               v1::CommandResponse* response) {
-  const auto command = [&](Draft& draft) {
-    return StartRollbackPastUpserts(draft, request->version());
+absl::Status AdminService::WaitForRollout(const rpc::BlockingCall&,
+                                          const v1::WaitForRolloutRequest& request,
+                                          v1::WaitForRolloutResponse& response) {
+  const auto is_decided = [&](const LeaderState& state) {
+    const v1::Rollout* rollout = FindRollout(state, request.rollout_id());
+    return rollout == nullptr || HasEnded(*rollout) || rollout->phase() >= request.phase();
   };
-  return HandleCommand(*context, request->header(), command, *response);
+  const Duration timeout = std::min<Duration>(request.timeout_ms() * 1ms, kMaxWaitTimeout);
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state,
+                            leader_.WaitForState(timeout, is_decided));
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
+  const v1::Rollout* rollout = FindRollout(*state, request.rollout_id());
+  if (rollout == nullptr) {
+    return absl::NotFoundError(
+        fmt::format("no recent rollout has rollout_id {}", request.rollout_id()));
+  }
+  *response.mutable_rollout() = DescribeRollout(*rollout, state->progress);
+  response.set_reached(rollout->phase() >= request.phase() &&
+                       rollout->phase() <= v1::ROLLOUT_PHASE_COMPLETE);
+  return absl::OkStatus();
 }
 
-grpc::Status AdminService::AbortVersion(grpc::ServerContext* context,
-                                        const v1::VersionRequest* request,
-                                        v1::CommandResponse* response) {
-  const auto command = [&](Draft& draft) { return AbortRolloutOf(draft, request->version()); };
-  return HandleCommand(*context, request->header(), command, *response);
+absl::Status AdminService::Activate(const rpc::BlockingCall&, const v1::CommandHeader& request,
+                                    v1::CommandResponse& response) {
+  return RunCommand(request, ReleaseHold, response);
 }
 
-grpc::Status AdminService::Retire(grpc::ServerContext* context, const v1::CommandHeader* request,
-                                  v1::CommandResponse* response) {
-  return HandleCommand(*context, *request, RetireNow, *response);
+absl::Status AdminService::ActivateVersion(const rpc::BlockingCall&,
+                                           const v1::VersionRequest& request,
+                                           v1::CommandResponse& response) {
+  const auto command = [&](Draft& draft) { return ReleaseHoldOf(draft, request.version()); };
+  return RunCommand(request.header(), command, response);
 }
 
-grpc::Status AdminService::DrainNode(grpc::ServerContext* context, const v1::NodeRequest* request,
-                                     v1::CommandResponse* response) {
-  const auto command = [&](Draft& draft) { return SetNodeDraining(draft, request->node(), true); };
-  return HandleCommand(*context, request->header(), command, *response);
+absl::Status AdminService::Abort(const rpc::BlockingCall&, const v1::CommandHeader& request,
+                                 v1::CommandResponse& response) {
+  return RunCommand(request, AbortRollout, response);
 }
 
-grpc::Status AdminService::UndrainNode(grpc::ServerContext* context, const v1::NodeRequest* request,
-                                       v1::CommandResponse* response) {
-  const auto command = [&](Draft& draft) { return SetNodeDraining(draft, request->node(), false); };
-  return HandleCommand(*context, request->header(), command, *response);
+absl::Status AdminService::Rollback(const rpc::BlockingCall&, const v1::CommandHeader& request,
+                                    v1::CommandResponse& response) {
+  return RunCommand(request, StartRollback, response);
 }
 
-grpc::Status AdminService::RemoveNode(grpc::ServerContext* context, const v1::NodeRequest* request,
-                                      v1::CommandResponse* response) {
-  const auto command = [&](Draft& draft) { return controller::RemoveNode(draft, request->node()); };
-  return HandleCommand(*context, request->header(), command, *response);
+absl::Status AdminService::RollbackFromVersion(const rpc::BlockingCall&,
+                                               const v1::VersionRequest& request,
+                                               v1::CommandResponse& response) {
+  const auto command = [&](Draft& draft) { return StartRollbackFrom(draft, request.version()); };
+  return RunCommand(request.header(), command, response);
 }
 
-grpc::Status AdminService::UpdateBlocklist(grpc::ServerContext* context,
-                                           const v1::UpdateBlocklistRequest* request,
-                                           v1::UpdateBlocklistResponse* response) {
-  return HandleCall(*context, [&]() -> absl::Status {
-    LOCKSTEP_RETURN_IF_ERROR(archive_.UpdateBlocklist(*request));
-    LOCKSTEP_ASSIGN_OR_RETURN(*response, WaitForBlocklistConfirmation(leader_));
-    return absl::OkStatus();
-  });
+absl::Status AdminService::RollbackPastUpserts(const rpc::BlockingCall&,
+                                               const v1::VersionRequest& request,
+                                               v1::CommandResponse& response) {
+  const auto command = [&](Draft& draft) {
+    return StartRollbackPastUpserts(draft, request.version());
+  };
+  return RunCommand(request.header(), command, response);
 }
 
-grpc::Status AdminService::ListBlocklist(grpc::ServerContext* context,
-                                         const v1::ListBlocklistRequest* /*request*/,
-                                         v1::ListBlocklistResponse* response) {
-  return HandleCall(*context, [&]() -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, archive_.ReconcileBlocklist());
-    response->mutable_ids()->Add(items.ids.begin(), items.ids.end());
-    response->mutable_string_ids()->Add(items.string_ids.begin(), items.string_ids.end());
-    return absl::OkStatus();
-  });
+absl::Status AdminService::AbortVersion(const rpc::BlockingCall&, const v1::VersionRequest& request,
+                                        v1::CommandResponse& response) {
+  const auto command = [&](Draft& draft) { return AbortRolloutOf(draft, request.version()); };
+  return RunCommand(request.header(), command, response);
 }
 
-grpc::Status AdminService::ListReferences(grpc::ServerContext* context,
-                                          const v1::ListReferencesRequest* /*request*/,
-                                          v1::ListReferencesResponse* response) {
-  return HandleCall(*context, [&]() -> absl::Status {
-    // An interrupted update's blob is referenced only once its record is in the table.
-    LOCKSTEP_RETURN_IF_ERROR(archive_.ReconcileBlocklist().status());
-    // Read before the table, so that a version that moves from here to the table is in one of them.
-    std::unique_lock lock(mutex_);
-    const std::multiset<std::string> validating_versions = validating_versions_;
-    lock.unlock();
-    // The write proves leadership, and makes any earlier write whose outcome is unknown fail.
-    LOCKSTEP_RETURN_IF_ERROR(leader_
-                                 .RunCommand(MakeInternalHeader("references"),
-                                             [&](const Draft& draft) {
-                                               *response = ListStoreReferences(draft.table);
-                                               return 0;
-                                             })
-                                 .status());
-    for (const std::string& version : validating_versions)
-      response->add_validating_versions(version);
-    return absl::OkStatus();
-  });
+absl::Status AdminService::Retire(const rpc::BlockingCall&, const v1::CommandHeader& request,
+                                  v1::CommandResponse& response) {
+  return RunCommand(request, RetireNow, response);
 }
 
-grpc::Status AdminService::HandleCall(const grpc::ServerContext& context,
-                                      const std::function<absl::Status()>& handler) const {
-  const absl::Status status = CheckCallToken(context, server_.security.admin_token);
-  return ToGrpcStatus(status.ok() ? handler() : status);
+absl::Status AdminService::DrainNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
+                                     v1::CommandResponse& response) {
+  const auto command = [&](Draft& draft) { return SetNodeDraining(draft, request.node(), true); };
+  return RunCommand(request.header(), command, response);
 }
 
-grpc::Status AdminService::HandleCommand(const grpc::ServerContext& context,
-                                         const v1::CommandHeader& header,
-                                         const CommandFunction& command,
-                                         v1::CommandResponse& response) {
-  return HandleCall(context, [&]() -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, leader_.RunCommand(header, command));
-    response.set_rollout_id(rollout_id);
-    return absl::OkStatus();
-  });
+absl::Status AdminService::UndrainNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
+                                       v1::CommandResponse& response) {
+  const auto command = [&](Draft& draft) { return SetNodeDraining(draft, request.node(), false); };
+  return RunCommand(request.header(), command, response);
 }
 
-absl::StatusOr<uint64_t> AdminService::AdmitRollout(const grpc::ServerContext& context,
+absl::Status AdminService::RemoveNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
+                                      v1::CommandResponse& response) {
+  const auto command = [&](Draft& draft) { return controller::RemoveNode(draft, request.node()); };
+  return RunCommand(request.header(), command, response);
+}
+
+absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
+                                           const v1::UpdateBlocklistRequest& request,
+                                           v1::UpdateBlocklistResponse& response) {
+  LOCKSTEP_RETURN_IF_ERROR(archive_.UpdateBlocklist(request));
+  LOCKSTEP_ASSIGN_OR_RETURN(response, WaitForBlocklistConfirmation(leader_));
+  return absl::OkStatus();
+}
+
+absl::Status AdminService::ListBlocklist(const rpc::BlockingCall&,
+                                         const v1::ListBlocklistRequest& /*request*/,
+                                         v1::ListBlocklistResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, archive_.ReconcileBlocklist());
+  response.mutable_ids()->Add(items.ids.begin(), items.ids.end());
+  response.mutable_string_ids()->Add(items.string_ids.begin(), items.string_ids.end());
+  return absl::OkStatus();
+}
+
+absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
+                                          const v1::ListReferencesRequest& /*request*/,
+                                          v1::ListReferencesResponse& response) {
+  // An interrupted update's blob is referenced only once its record is in the table.
+  LOCKSTEP_RETURN_IF_ERROR(archive_.ReconcileBlocklist().status());
+  // Read before the table, so that a version that moves from here to the table is in one of them.
+  std::unique_lock lock(mutex_);
+  const std::multiset<std::string> validating_versions = validating_versions_;
+  lock.unlock();
+  // The write proves leadership, and makes any earlier write whose outcome is unknown fail.
+  LOCKSTEP_RETURN_IF_ERROR(leader_
+                               .RunCommand(MakeInternalHeader("references"),
+                                           [&](const Draft& draft) {
+                                             response = ListStoreReferences(draft.table);
+                                             return 0;
+                                           })
+                               .status());
+  for (const std::string& version : validating_versions) response.add_validating_versions(version);
+  return absl::OkStatus();
+}
+
+absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
+                                      const CommandFunction& command,
+                                      v1::CommandResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, leader_.RunCommand(header, command));
+  response.set_rollout_id(rollout_id);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& call,
                                                     const v1::StartRolloutRequest& request) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   if (const internal::AppliedCommand* applied =
@@ -273,7 +246,7 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const grpc::ServerContext& c
   };
   lock.unlock();
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
-  LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(context, candidate));
+  LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, candidate));
   // From here on StartRollout compares the epoch, and tolerates upserts during the validation.
   v1::CommandHeader header = request.header();
   if (header.expected_epoch() == candidate.checked_epoch) header.clear_expected_epoch();
@@ -292,11 +265,10 @@ absl::StatusOr<Candidate> AdminService::ReadCandidate(const std::string& version
 }
 
 // Succeeds after the timeout too; the command then reports that the version is in use.
-absl::Status AdminService::WaitForIdle(const grpc::ServerContext& context,
-                                       const Candidate& candidate) {
+absl::Status AdminService::WaitForIdle(const rpc::BlockingCall& call, const Candidate& candidate) {
   const TimePoint deadline =
       Clock::now() + std::min(options_.idle_period + kIdleReportDelay, kMaxIdleWait);
-  while (!context.IsCancelled()) {
+  while (!call.IsCancelled()) {
     bool is_waiting = false;
     LOCKSTEP_RETURN_IF_ERROR(leader_.InspectDraft([&](Draft& draft) {
       is_waiting = IsWaitingForIdle(draft, candidate);

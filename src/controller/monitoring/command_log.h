@@ -1,7 +1,6 @@
 #pragma once
 
 #include <google/protobuf/message.h>
-#include <grpcpp/server_builder.h>
 
 #include <deque>
 #include <string>
@@ -9,6 +8,7 @@
 #include "absl/synchronization/mutex.h"
 #include "common/status.h"
 #include "lockstep/v1/admin.pb.h"
+#include "net/grpc_server/blocking_server.h"
 
 namespace lockstep::controller {
 
@@ -16,8 +16,9 @@ namespace lockstep::controller {
 // rollouts. Thread-safe.
 class CommandLog {
  public:
-  // Records the calls of the server that `builder` builds, which must not outlive the log.
-  void InterceptCalls(grpc::ServerBuilder& builder);
+  // Returns a handler that also records its calls, unless `method` only reads. It must not outlive
+  // the log.
+  rpc::BlockingHandler WrapHandler(const std::string& method, rpc::BlockingHandler handler);
 
   struct Call {
     std::string method;

@@ -96,7 +96,7 @@ absl::Status Monitor::ListLiveQueries(const Reports& reports, uint32_t max_count
   return absl::OkStatus();
 }
 
-absl::Status Monitor::SearchExactly(const grpc::ServerContext& context,
+absl::Status Monitor::SearchExactly(const rpc::BlockingCall& call,
                                     const v1::BatchSearchRequest& batch,
                                     v1::BatchSearchResponse& response) {
   if (batch.requests().empty() || batch.requests_size() > kMaxExactQueryCount) {
@@ -116,7 +116,7 @@ absl::Status Monitor::SearchExactly(const grpc::ServerContext& context,
     return client_.SearchExactly(state->snapshot, *version, requests, cancellation.get_token());
   });
   while (search.wait_for(kCancellationPollInterval) != std::future_status::ready) {
-    if (context.IsCancelled()) cancellation.request_stop();
+    if (call.IsCancelled()) cancellation.request_stop();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const ExactAnswers answers, search.get());
   response.mutable_responses()->Add(answers.responses.begin(), answers.responses.end());

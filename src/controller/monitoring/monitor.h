@@ -6,6 +6,7 @@
 #include "controller/monitoring/dependency_monitor.h"
 #include "controller/monitoring/diagnostic_client.h"
 #include "controller/monitoring/recall_monitor.h"
+#include "net/grpc_server/blocking_server.h"
 
 namespace lockstep::controller {
 
@@ -32,8 +33,7 @@ class Monitor {
 
   // The methods of admin.proto. They block.
   absl::Status ListQueries(const v1::ListQueriesRequest& request, v1::BatchSearchRequest& response);
-  absl::Status SearchExactly(const grpc::ServerContext& context,
-                             const v1::BatchSearchRequest& batch,
+  absl::Status SearchExactly(const rpc::BlockingCall& call, const v1::BatchSearchRequest& batch,
                              v1::BatchSearchResponse& response);
 
  private:
