@@ -1,6 +1,7 @@
 #include "cluster/table.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace lockstep::cluster {
 
@@ -28,6 +29,23 @@ Duration GetSpreadPeriod(const internal::RoutingTable& table) {
   constexpr Duration kMaxPeriod = std::chrono::seconds(5);
   return std::clamp(kPeriodPerNode * (table.nodes_size() - kSmallNodeCount), Duration(),
                     kMaxPeriod);
+}
+
+uint64_t GetShardPosition(uint64_t shard, uint64_t shard_count) {
+  uint64_t stride = (shard_count * 5 / 8) + 1;
+  while (std::gcd(stride, shard_count) != 1) ++stride;
+  return shard * stride % shard_count;
+}
+
+uint64_t GetMergedBytes(const internal::SegmentEntry& segment, std::optional<int> delta_index) {
+  if (!delta_index) return segment.merged_size_bytes();
+  const auto& sizes = segment.delta_merged_size_bytes();
+  return *delta_index < sizes.size() ? sizes[*delta_index] : 0;
+}
+
+uint64_t GetIndexBytes(const internal::SegmentEntry& segment, std::optional<int> delta_index) {
+  return (delta_index ? segment.deltas(*delta_index).size_bytes() : segment.size_bytes()) +
+         GetMergedBytes(segment, delta_index);
 }
 
 int FindNodeIndex(const internal::RoutingTable& table, const std::string& name) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/time.h"
@@ -25,6 +26,17 @@ std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingT
 // Returns the period over which the processes of a cluster spread the work that one event causes in
 // all of them and that nothing waits for. It is zero for a small cluster.
 Duration GetSpreadPeriod(const internal::RoutingTable& table);
+
+// Returns the shard's position in the order in which shards form groups. It separates consecutive
+// shards, so that all nodes share the loads of a refresh of a range of shards.
+uint64_t GetShardPosition(uint64_t shard, uint64_t shard_count);
+
+// The memory that a replica needs for the base segment or for one delta: its share of the merged
+// lists, and that together with its file.
+uint64_t GetMergedBytes(const internal::SegmentEntry& segment,
+                        std::optional<int> delta_index = std::nullopt);
+uint64_t GetIndexBytes(const internal::SegmentEntry& segment,
+                       std::optional<int> delta_index = std::nullopt);
 
 // Returns null if the table has no node with `name`.
 const internal::NodeEntry* FindNode(const internal::RoutingTable& table, const std::string& name);

@@ -26,7 +26,7 @@ struct SegmentList {
   void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role) {
     uint32_t shard = 0;
     for (const internal::SegmentEntry& entry : version.segments()) {
-      const SegmentIndex segment = FindOrAddSegment(entry.digest(), entry.size_bytes());
+      const SegmentIndex segment = FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(entry));
       segments[segment].*role = true;
       if (segments[segment].shard_count == 0) {
         segments[segment].shard = shard;
@@ -65,7 +65,7 @@ void AddUpsertSegments(const internal::RoutingTable& table, SegmentList& list) {
   const auto add_unshared = [&](const internal::VersionEntry& version) {
     for (const internal::SegmentEntry& entry : version.segments()) {
       PlacementSegment& segment =
-          list.segments[list.FindOrAddSegment(entry.digest(), entry.size_bytes())];
+          list.segments[list.FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(entry))];
       if (!segment.in_active) segment.in_previous = true;
     }
   };
@@ -95,9 +95,10 @@ void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
   absl::flat_hash_set<std::string_view> delta_digests;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     for (const internal::SegmentEntry& entry : version->segments()) {
-      for (const internal::BlobReference& delta : entry.deltas()) {
-        if (!delta_digests.insert(delta.digest()).second) continue;
-        list.segments[list.indexes.at(entry.digest())].size_bytes += delta.size_bytes();
+      for (int delta = 0; delta < entry.deltas_size(); ++delta) {
+        if (!delta_digests.insert(entry.deltas(delta).digest()).second) continue;
+        list.segments[list.indexes.at(entry.digest())].size_bytes +=
+            cluster::GetIndexBytes(entry, delta);
       }
     }
   }

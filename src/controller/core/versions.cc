@@ -82,7 +82,11 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
     internal::SegmentEntry& entry = *version.add_segments();
     entry.set_digest(segment.blob().digest());
     entry.set_size_bytes(segment.blob().size_bytes());
-    for (const auto& delta : segment.changes().deltas()) *entry.add_deltas() = delta.blob();
+    entry.set_merged_size_bytes(segment.merged_size_bytes());
+    for (const auto& delta : segment.changes().deltas()) {
+      *entry.add_deltas() = delta.blob();
+      entry.add_delta_merged_size_bytes(delta.merged_size_bytes());
+    }
   }
   version.set_item_count(manifest::GetRowCount(manifest));
   version.set_base_manifest_digest(manifest.base_manifest_digest());

@@ -1,7 +1,8 @@
 #include "controller/planner/shard_groups.h"
 
 #include <algorithm>
-#include <numeric>
+
+#include "cluster/table.h"
 
 namespace lockstep::controller {
 namespace {
@@ -25,14 +26,6 @@ bool HasEvenShards(const Placement& placement, size_t node_count) {
          max_bytes * shard_count <= kMaxSizeOverMean * total_bytes;
 }
 
-// Returns a permutation of the shards that separates consecutive ones, so that all nodes share the
-// loads of a refresh of a range of shards.
-uint64_t GetShardPosition(uint64_t shard, uint64_t shard_count) {
-  uint64_t stride = (shard_count * 5 / 8) + 1;
-  while (std::gcd(stride, shard_count) != 1) ++stride;
-  return shard * stride % shard_count;
-}
-
 // `nodes` is ordered by zone.
 std::vector<NodeIndex> ListPreferredNodes(const PlacementSegment& segment,
                                           const std::vector<NodeIndex>& nodes, uint64_t replicas,
@@ -40,7 +33,7 @@ std::vector<NodeIndex> ListPreferredNodes(const PlacementSegment& segment,
   // A copy of the catalog is `length` long, and `point` is the middle of the shard in it.
   const uint64_t length = 2 * replicas * segment.shard_count;
   const uint64_t point =
-      ((2 * GetShardPosition(segment.shard, segment.shard_count)) + 1) * replicas;
+      ((2 * cluster::GetShardPosition(segment.shard, segment.shard_count)) + 1) * replicas;
   std::vector<NodeIndex> preferred;
   for (uint64_t copy = 0; copy < min_replicas; ++copy) {
     preferred.push_back(nodes[((copy * length) + point) * nodes.size() / (min_replicas * length)]);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "cluster/table.h"
 #include "manifest/format_version.h"
@@ -20,68 +19,7 @@ constexpr double kMinLimitGrowth = 1.05;
 // A shard with this many serving replicas survives the loss of one.
 constexpr size_t kRedundantReplicaCount = 2;
 
-using AssignmentMap = std::map<std::string_view, const internal::Assignment*>;
-
-AssignmentMap IndexAssignments(const internal::NodeEntry& entry) {
-  AssignmentMap assignments;
-  for (const internal::Assignment& assignment : entry.assignments()) {
-    assignments.emplace(assignment.segment_digest(), &assignment);
-  }
-  return assignments;
-}
-
-// Counts the live nodes other than `node_name` to which the segment's sub-queries are routed.
-size_t CountServingPeers(const internal::RoutingTable& table, const std::string& node_name,
-                         const std::string& segment_digest) {
-  const auto is_serving = [&](const internal::Assignment& assignment) {
-    return assignment.routable() && assignment.segment_digest() == segment_digest;
-  };
-  return std::ranges::count_if(table.nodes(), [&](const internal::NodeEntry& node) {
-    return node.name() != node_name && !node.suspect() &&
-           std::ranges::any_of(node.assignments(), is_serving);
-  });
-}
-
-// Returns the assigned segments and deltas in order of urgency, which is that of ListVersions.
-std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
-                                       const internal::NodeEntry& entry) {
-  const AssignmentMap assignments = IndexAssignments(entry);
-  std::set<std::string_view> listed_digests;
-  std::vector<LoadAction> candidates;
-  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
-    for (int shard = 0; shard < version->segments_size(); ++shard) {
-      const internal::SegmentEntry& segment = version->segments(shard);
-      const auto found = assignments.find(segment.digest());
-      if (found == assignments.end() || found->second->draining()) continue;
-      const auto add_candidate = [&](const auto& blob, std::optional<int> delta_index) {
-        if (!listed_digests.insert(blob.digest()).second) return;
-        // A routable replica that is not resident was lost in a restart.
-        const bool lost = found->second->repair() || found->second->routable();
-        const bool staged = version == &table.next() || version == &table.next_upsert();
-        LoadAction& load =
-            candidates.emplace_back(LoadAction{.shard = static_cast<uint32_t>(shard),
-                                               .version_name = version->name(),
-                                               .manifest = version->manifest(),
-                                               .repair = lost && !(delta_index && staged),
-                                               .delta_index = delta_index});
-        load.segment.set_digest(blob.digest());
-        load.segment.set_size_bytes(blob.size_bytes());
-      };
-      add_candidate(segment, std::nullopt);
-      for (int index = 0; index < segment.deltas_size(); ++index) {
-        add_candidate(segment.deltas(index), index);
-      }
-    }
-  }
-  return candidates;
-}
-
 }  // namespace
-
-std::string DescribeLoad(const LoadAction& action) {
-  return fmt::format("{}shard {} of version {:?}", action.delta_index ? "a delta of " : "",
-                     action.shard, action.version_name);
-}
 
 Reconciler::Reconciler(std::string node_name, uint64_t index_memory_limit_bytes,
                        size_t fetch_concurrency)
@@ -153,6 +91,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
   std::ranges::stable_partition(candidates, [this](const LoadAction& candidate) {
     return !replicas_[candidate.segment.digest()].backoff;
   });
+  is_blocked_by_merged_lists_ = false;
   std::vector<LoadAction> loads;
   for (LoadAction& candidate : candidates) {
     Entry& replica = replicas_[candidate.segment.digest()];
@@ -160,17 +99,21 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     size_t& fetch_count = fetch_counts[replica.is_delta];
     if (replica.reserved_bytes || replica.retry_time > now) continue;
     if (fetch_count >= fetch_concurrency_) continue;
-    const uint64_t size_bytes = candidate.segment.size_bytes();
+    const uint64_t size_bytes = candidate.GetIndexBytes();
+    const uint64_t merged_bytes = candidate.segment.merged_size_bytes();
     replica.state = internal::REPLICA_STATE_FETCHING;
-    if (index_bytes_ + size_bytes > limit_bytes_) {
+    if (CountIndexBytes(size_bytes, merged_bytes, 0) > limit_bytes_) {
+      is_blocked_by_merged_lists_ |= reserved_bytes_ + size_bytes <= limit_bytes_;
       replica.error = fmt::format("waiting for {} bytes under the index memory limit of {} bytes",
                                   size_bytes, limit_bytes_);
       continue;
     }
     if (!replica.backoff) replica.error.clear();
     replica.reserved_bytes = size_bytes;
-    index_bytes_ += size_bytes;
-    peak_index_bytes_ = std::max(peak_index_bytes_, index_bytes_);
+    replica.merged_share_bytes = merged_bytes;
+    reserved_bytes_ += size_bytes;
+    merged_share_bytes_ += merged_bytes;
+    peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes());
     ++fetch_count;
     loads.push_back(std::move(candidate));
   }
@@ -188,7 +131,8 @@ void Reconciler::ReleaseReplica(const std::string& digest, const absl::Status& c
                                 TimePoint now) {
   Entry& replica = replicas_.at(digest);
   LOCKSTEP_CHECK(replica.reserved_bytes.has_value());
-  index_bytes_ -= *std::exchange(replica.reserved_bytes, std::nullopt);
+  reserved_bytes_ -= *std::exchange(replica.reserved_bytes, std::nullopt);
+  merged_share_bytes_ -= replica.merged_share_bytes;
   if (replica.state == internal::REPLICA_STATE_UNLOADING) {
     replicas_.erase(digest);
     return;
@@ -221,6 +165,26 @@ void Reconciler::SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now) {
   }
   headroom_time_ =
       limit_bytes_ < configured_limit_bytes_ ? now + kHeadroomInterval : TimePoint::max();
+}
+
+uint64_t Reconciler::CountIndexBytes(uint64_t added_bytes, uint64_t added_share_bytes,
+                                     uint64_t added_merged_bytes) const {
+  const uint64_t share_bytes = merged_share_bytes_ + added_share_bytes;
+  return reserved_bytes_ + added_bytes + std::max(merged_bytes_ + added_merged_bytes, share_bytes) -
+         share_bytes;
+}
+
+bool Reconciler::ReserveMergedBytes(uint64_t size_bytes) {
+  if (CountIndexBytes(0, 0, size_bytes) > std::max(limit_bytes_, reserved_bytes_)) return false;
+  merged_bytes_ += size_bytes;
+  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes());
+  return true;
+}
+
+bool Reconciler::IsExpectedWarm(const std::string& digest) const {
+  const auto found = replicas_.find(digest);
+  return found != replicas_.end() && found->second.state < internal::REPLICA_STATE_WARM &&
+         found->second.error.empty();
 }
 
 internal::ReplicaState Reconciler::GetState(const std::string& digest) const {
@@ -258,7 +222,7 @@ bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) cons
     if (digest == table.next_upsert().manifest().digest() ||
         digest == table.next().manifest().digest())
       break;
-    assigned_bytes += candidate.segment.size_bytes();
+    assigned_bytes += candidate.GetIndexBytes();
     const auto found = replicas_.find(candidate.segment.digest());
     if (found == replicas_.end()) return true;
     const Entry& replica = found->second;
@@ -276,7 +240,7 @@ void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_table_number(table_number_);
   report.set_max_format_version(manifest::kMaxFormatVersion);
   report.set_index_memory_limit_bytes(limit_bytes_);
-  report.set_index_bytes(index_bytes_);
+  report.set_index_bytes(CountIndexBytes());
   report.set_peak_index_bytes(peak_index_bytes_);
   report.clear_replicas();
   for (const auto& [digest, replica] : replicas_) {
@@ -306,29 +270,6 @@ void Reconciler::AddDeltaStates(internal::ReplicaReport& report) const {
     }
     report.set_state(internal::REPLICA_STATE_LOADING);
   }
-}
-
-bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_name,
-                   const std::string& segment_digest) {
-  const auto is_segment = [&](const internal::SegmentEntry& segment) {
-    return segment.digest() == segment_digest;
-  };
-  return std::ranges::any_of(table.active().segments(), is_segment) &&
-         CountServingPeers(table, node_name, segment_digest) == 0;
-}
-
-std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::RoutingTable& table,
-                                                                const std::string& node_name) {
-  const internal::NodeEntry* entry = cluster::FindNode(table, node_name);
-  if (entry == nullptr) return {};
-  const AssignmentMap assignments = IndexAssignments(*entry);
-  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
-  std::erase_if(versions, [&](const internal::VersionEntry* version) {
-    return std::ranges::none_of(version->segments(), [&](const internal::SegmentEntry& segment) {
-      return assignments.contains(segment.digest());
-    });
-  });
-  return versions;
 }
 
 }  // namespace lockstep::node

@@ -12,24 +12,9 @@
 #include "lockstep/internal/reports.pb.h"
 #include "lockstep/internal/table.pb.h"
 #include "node/core/assigned_deltas.h"
+#include "node/core/assigned_segments.h"
 
 namespace lockstep::node {
-
-// A replica whose bytes have been reserved.
-struct LoadAction {
-  internal::SegmentEntry segment;
-  uint32_t shard = 0;
-  // A version that lists the segment.
-  std::string version_name;
-  internal::BlobReference manifest;
-  // A version in use has lost this replica or lacks redundancy, so the repair rate applies.
-  bool repair = false;
-  // Set if `segment` is a delta: its index among those of the shard in `manifest`.
-  std::optional<int> delta_index;
-};
-
-// Names the shard and the version, for messages.
-std::string DescribeLoad(const LoadAction& action);
 
 struct ReconcileActions {
   std::vector<LoadAction> loads;
@@ -71,6 +56,15 @@ class Reconciler {
   bool NeedsMemoryHeadroom(TimePoint now) const { return now >= headroom_time_; }
   void SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now);
 
+  // Merged lists use the shares that the replicas have reserved, and beyond those any free bytes.
+  // Returns false if neither suffices.
+  bool ReserveMergedBytes(uint64_t size_bytes);
+  void ReleaseMergedBytes(uint64_t size_bytes) { merged_bytes_ -= size_bytes; }
+  // Returns whether a load waits only because merged lists exceed the shares.
+  bool IsBlockedByMergedLists() const { return is_blocked_by_merged_lists_; }
+
+  // Returns whether the replica is loading or queued, without an error so far.
+  bool IsExpectedWarm(const std::string& digest) const;
   // UNSPECIFIED for an unknown replica.
   internal::ReplicaState GetState(const std::string& digest) const;
   // Returns the error of a FAILED delta of `manifest`, or an empty string.
@@ -89,6 +83,8 @@ class Reconciler {
     internal::ReplicaState state = internal::REPLICA_STATE_FETCHING;
     // Set from the load action until ReleaseReplica.
     std::optional<uint64_t> reserved_bytes;
+    // The part of `reserved_bytes` that is for merged lists.
+    uint64_t merged_share_bytes = 0;
     std::string error;
     // Set after a transient error.
     std::optional<Backoff> backoff;
@@ -96,6 +92,9 @@ class Reconciler {
     bool is_delta = false;
   };
 
+  // Returns the bytes that count against the limit, after these additions to the three sums.
+  uint64_t CountIndexBytes(uint64_t added_bytes = 0, uint64_t added_share_bytes = 0,
+                           uint64_t added_merged_bytes = 0) const;
   std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
   void AddDeltaStates(internal::ReplicaReport& report) const;
   std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, TimePoint now);
@@ -107,7 +106,12 @@ class Reconciler {
   uint64_t limit_bytes_ = configured_limit_bytes_;
   TimePoint headroom_time_ = TimePoint::max();
   bool has_failed_allocation_ = false;
-  uint64_t index_bytes_ = 0;
+  // The sums over the replicas.
+  uint64_t reserved_bytes_ = 0;
+  uint64_t merged_share_bytes_ = 0;
+  // Of the merged lists that exist or are being built.
+  uint64_t merged_bytes_ = 0;
+  bool is_blocked_by_merged_lists_ = false;
   uint64_t peak_index_bytes_ = 0;
   std::string cluster_id_;
   uint64_t table_number_ = 0;
@@ -116,14 +120,5 @@ class Reconciler {
   std::map<std::string, Entry> replicas_;
   AssignedDeltas assigned_deltas_;
 };
-
-// Returns whether the segment belongs to the active version and no other live node serves it: the
-// one case in which a verified replica may be admitted before it is warm.
-bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_name,
-                   const std::string& segment_digest);
-
-// Returns the versions of `table` that list a segment assigned to the node.
-std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::RoutingTable& table,
-                                                                const std::string& node_name);
 
 }  // namespace lockstep::node

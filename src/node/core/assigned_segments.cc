@@ -1,0 +1,106 @@
+#include "node/core/assigned_segments.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace lockstep::node {
+namespace {
+
+// Segments that are merged load in the order of their groups, so that one group completes early.
+std::vector<int> OrderShards(const internal::VersionEntry& version) {
+  const int shard_count = version.segments_size();
+  const bool is_merged =
+      std::ranges::any_of(version.segments(), &internal::SegmentEntry::merged_size_bytes);
+  std::vector<int> shards(shard_count);
+  for (int shard = 0; shard < shard_count; ++shard) {
+    shards[is_merged ? cluster::GetShardPosition(shard, shard_count) : shard] = shard;
+  }
+  return shards;
+}
+
+}  // namespace
+
+std::string DescribeLoad(const LoadAction& action) {
+  return fmt::format("{}shard {} of version {:?}", action.delta_index ? "a delta of " : "",
+                     action.shard, action.version_name);
+}
+
+AssignmentMap IndexAssignments(const internal::NodeEntry& entry) {
+  AssignmentMap assignments;
+  for (const internal::Assignment& assignment : entry.assignments()) {
+    assignments.emplace(assignment.segment_digest(), &assignment);
+  }
+  return assignments;
+}
+
+size_t CountServingPeers(const internal::RoutingTable& table, const std::string& node_name,
+                         const std::string& segment_digest) {
+  const auto is_serving = [&](const internal::Assignment& assignment) {
+    return assignment.routable() && assignment.segment_digest() == segment_digest;
+  };
+  return std::ranges::count_if(table.nodes(), [&](const internal::NodeEntry& node) {
+    return node.name() != node_name && !node.suspect() &&
+           std::ranges::any_of(node.assignments(), is_serving);
+  });
+}
+
+std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
+                                       const internal::NodeEntry& entry) {
+  const AssignmentMap assignments = IndexAssignments(entry);
+  std::set<std::string_view> listed_digests;
+  std::vector<LoadAction> candidates;
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    for (const int shard : OrderShards(*version)) {
+      const internal::SegmentEntry& segment = version->segments(shard);
+      const auto found = assignments.find(segment.digest());
+      if (found == assignments.end() || found->second->draining()) continue;
+      const auto add_candidate = [&](const auto& blob, std::optional<int> delta_index) {
+        if (!listed_digests.insert(blob.digest()).second) return;
+        // A routable replica that is not resident was lost in a restart.
+        const bool lost = found->second->repair() || found->second->routable();
+        const bool staged = version == &table.next() || version == &table.next_upsert();
+        LoadAction& load =
+            candidates.emplace_back(LoadAction{.shard = static_cast<uint32_t>(shard),
+                                               .version_name = version->name(),
+                                               .manifest = version->manifest(),
+                                               .repair = lost && !(delta_index && staged),
+                                               .delta_index = delta_index});
+        load.segment.set_digest(blob.digest());
+        load.segment.set_size_bytes(blob.size_bytes());
+        load.segment.set_merged_size_bytes(cluster::GetMergedBytes(segment, delta_index));
+      };
+      add_candidate(segment, std::nullopt);
+      for (int index = 0; index < segment.deltas_size(); ++index) {
+        add_candidate(segment.deltas(index), index);
+      }
+    }
+  }
+  return candidates;
+}
+
+bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_name,
+                   const std::string& segment_digest) {
+  const auto is_segment = [&](const internal::SegmentEntry& segment) {
+    return segment.digest() == segment_digest;
+  };
+  return std::ranges::any_of(table.active().segments(), is_segment) &&
+         CountServingPeers(table, node_name, segment_digest) == 0;
+}
+
+std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::RoutingTable& table,
+                                                                const std::string& node_name) {
+  const internal::NodeEntry* entry = cluster::FindNode(table, node_name);
+  if (entry == nullptr) return {};
+  const AssignmentMap assignments = IndexAssignments(*entry);
+  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
+  std::erase_if(versions, [&](const internal::VersionEntry* version) {
+    return std::ranges::none_of(version->segments(), [&](const internal::SegmentEntry& segment) {
+      return assignments.contains(segment.digest());
+    });
+  });
+  return versions;
+}
+
+}  // namespace lockstep::node

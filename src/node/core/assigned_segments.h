@@ -1,0 +1,55 @@
+// What a routing table asks of one node. No I/O.
+
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/table.h"
+
+namespace lockstep::node {
+
+// A replica whose bytes have been reserved.
+struct LoadAction {
+  internal::SegmentEntry segment;
+  uint32_t shard = 0;
+  // A version that lists the segment.
+  std::string version_name;
+  internal::BlobReference manifest;
+  // A version in use has lost this replica or lacks redundancy, so the repair rate applies.
+  bool repair = false;
+  // Set if `segment` is a delta: its index among those of the shard in `manifest`.
+  std::optional<int> delta_index;
+
+  uint64_t GetIndexBytes() const { return cluster::GetIndexBytes(segment); }
+};
+
+// Names the shard and the version, for messages.
+std::string DescribeLoad(const LoadAction& action);
+
+// By segment digest. It points into the node's entry.
+using AssignmentMap = std::map<std::string_view, const internal::Assignment*>;
+AssignmentMap IndexAssignments(const internal::NodeEntry& entry);
+
+// Returns the assigned segments and deltas in order of urgency, which is that of ListVersions.
+std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
+                                       const internal::NodeEntry& entry);
+
+// Counts the live nodes other than `node_name` to which the segment's sub-queries are routed.
+size_t CountServingPeers(const internal::RoutingTable& table, const std::string& node_name,
+                         const std::string& segment_digest);
+
+// Returns whether the segment belongs to the active version and no other live node serves it: the
+// one case in which a verified replica may be admitted before it is warm.
+bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_name,
+                   const std::string& segment_digest);
+
+// Returns the versions of `table` that list a segment assigned to the node.
+std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::RoutingTable& table,
+                                                                const std::string& node_name);
+
+}  // namespace lockstep::node

@@ -1,0 +1,136 @@
+#include "node/core/merge_planner.h"
+
+#include "cluster/table.h"
+#include "common/testing/assertions.h"
+#include "node/testing/test_table.h"
+
+namespace lockstep::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+using testing::SizeIs;
+
+internal::VersionEntry MakeMergeableVersion(const std::string& name, size_t shard_count) {
+  internal::VersionEntry version = MakeVersionEntry(name, std::vector<uint64_t>(shard_count, 90));
+  for (internal::SegmentEntry& segment : *version.mutable_segments()) {
+    segment.set_merged_size_bytes(10);
+  }
+  return version;
+}
+
+TEST(MergeGroupsTest, LargeVersionsAreDividedAtTheBoundariesOfShardGroups) {
+  internal::RoutingTable table;
+  *table.mutable_active() = MakeMergeableVersion("a", 48);
+  table.mutable_active()->set_item_count(45'000'000);
+  const auto list_groups = [&](const auto& is_assigned) {
+    std::vector<std::string> digests;
+    for (int shard = 0; shard < 48; ++shard) {
+      if (is_assigned(cluster::GetShardPosition(shard, 48)))
+        digests.push_back(fmt::format("a{}", shard));
+    }
+    AssignSegments(table, digests);
+    return ListMergeGroups(table, kTestNodeName);
+  };
+  const std::vector<MergeGroup> half = list_groups([](int position) { return position < 24; });
+  ASSERT_THAT(half, ElementsAre(SizeIs(8), SizeIs(8), SizeIs(8)));
+  EXPECT_THAT(list_groups([](int position) { return position < 16; }),
+              ElementsAre(half[0], half[1]));
+  EXPECT_THAT(list_groups([](int position) { return position % 8 == 0; }), ElementsAre(SizeIs(6)));
+}
+
+TEST(MergeGroupsTest, ARefreshAddsAGroupOfItsOwnSegments) {
+  internal::RoutingTable table;
+  *table.mutable_active() = MakeMergeableVersion("a", 4);
+  *table.mutable_next() = table.active();
+  table.mutable_next()->mutable_segments(0)->set_digest("r0");
+  table.mutable_next()->mutable_segments(1)->set_digest("r1");
+  AssignSegments(table, {"a0", "a1", "a2", "r0", "r1"});
+  EXPECT_THAT(ListMergeGroups(table, kTestNodeName),
+              ElementsAre(SizeIs(3), ElementsAre(Key("r0"), Key("r1"))));
+}
+
+class MergePlannerTest : public testing::Test {
+ protected:
+  MergePlannerTest() {
+    *table_.mutable_active() = MakeMergeableVersion("a", 4);
+    *table_.mutable_next() = MakeMergeableVersion("b", 4);
+  }
+
+  MergePlanner::Actions RunStep() {
+    const ReconcileActions actions = reconciler_.ReconcileReplicas(table_, now_);
+    for (const std::string& digest : actions.unloaded_digests) {
+      reconciler_.ReleaseReplica(digest, absl::OkStatus(), now_);
+    }
+    internal::NodeReport report;
+    reconciler_.FillReport(report);
+    EXPECT_LE(report.peak_index_bytes(), 400);
+    return planner_.PlanMerges(ListMergeGroups(table_, kTestNodeName), reconciler_, now_);
+  }
+
+  void SetWarm(const std::vector<std::string>& digests) {
+    for (const auto& digest : digests) reconciler_.SetState(digest, internal::REPLICA_STATE_WARM);
+  }
+
+  void LoadAndMerge(const std::vector<std::string>& digests) {
+    AssignSegments(table_, digests);
+    RunStep();
+    SetWarm(digests);
+    ASSERT_TRUE(RunStep().merge);
+    planner_.FinishMerge(true, now_);
+  }
+
+  internal::RoutingTable table_;
+  Reconciler reconciler_{kTestNodeName, 400};
+  MergePlanner planner_;
+  TimePoint now_;
+};
+
+TEST_F(MergePlannerTest, MergesOnceWhenNoSegmentIsStillLoading) {
+  AssignSegments(table_, {"a0", "a1", "a2", "a3"});
+  RunStep();
+  SetWarm({"a0", "a1", "a2"});
+  EXPECT_FALSE(RunStep().merge);
+  EXPECT_TRUE(planner_.IsAwaitingMerge("a0"));
+  reconciler_.ReleaseReplica("a3", absl::UnavailableError("store down"), now_);
+  EXPECT_EQ(RunStep().merge.value().size_bytes, 30);
+  EXPECT_FALSE(RunStep().merge);
+  planner_.FinishMerge(true, now_);
+  EXPECT_FALSE(RunStep().merge);
+  EXPECT_FALSE(planner_.IsAwaitingMerge("a0"));
+}
+
+TEST_F(MergePlannerTest, KeepsTheOldListsUntilTheNewOnesExist) {
+  LoadAndMerge({"a0", "a1", "a2", "a3"});
+  AssignSegments(table_, {"a0", "a1", "a2"});
+  const MergePlanner::Actions actions = RunStep();
+  EXPECT_THAT(actions.merge.value().segments, SizeIs(3));
+  EXPECT_THAT(actions.dropped_ids, IsEmpty());
+  planner_.FinishMerge(true, now_);
+  EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
+}
+
+TEST_F(MergePlannerTest, DropsTheOldListsFirstWhenALoadNeedsTheirMemory) {
+  LoadAndMerge({"a0", "a1", "a2", "a3"});
+  AssignSegments(table_, {"a0", "a1", "a2", "b0"});
+  ASSERT_TRUE(RunStep().merge);
+  EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
+  EXPECT_FALSE(reconciler_.IsExpectedWarm("b0"));
+  reconciler_.ReleaseMergedBytes(40);
+  RunStep();
+  EXPECT_TRUE(reconciler_.IsExpectedWarm("b0"));
+}
+
+TEST_F(MergePlannerTest, ASegmentThatIsLoadedAgainIsMergedAgain) {
+  LoadAndMerge({"a0", "a1"});
+  AssignSegments(table_, {"a0"});
+  EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
+  AssignSegments(table_, {"a0", "a1"});
+  RunStep();
+  SetWarm({"a1"});
+  EXPECT_TRUE(RunStep().merge);
+}
+
+}  // namespace
+}  // namespace lockstep::node
