@@ -21,20 +21,25 @@ using namespace std::chrono_literals;
 
 // One connection to S3 carries less than 100 MB/s.
 constexpr size_t kStoreStreamCount = 4;
+constexpr size_t kJoinedStoreStreamCount = 2;
+constexpr uint32_t kConnectionsPerPeer = 4;
+constexpr Duration kStorePause = 1min;
 
-absl::Status ReceiveFromSource(const std::string& source,
-                               const BlobReceiver::RangeReader& read_range, size_t stream_count,
-                               BlobReceiver& receiver) {
+RangeReader CountBytes(const std::string& source, RangeReader read_range) {
   prometheus::Counter& received_bytes = GetCounter(
       "lockstep_blob_received_bytes_total", "Blob bytes read, by source.", {{"source", source}});
-  const absl::Status status = receiver.ReceiveBlob(
-      [&](store::ByteRange range, const store::ChunkConsumer& consume) {
-        return read_range(range, [&](std::string_view chunk) {
-          received_bytes.Increment(static_cast<double>(chunk.size()));
-          return consume(chunk);
-        });
-      },
-      stream_count);
+  return [&received_bytes, read_range = std::move(read_range)](
+             store::ByteRange range, const store::ChunkConsumer& consume) {
+    return read_range(range, [&](std::string_view chunk) {
+      received_bytes.Increment(static_cast<double>(chunk.size()));
+      return consume(chunk);
+    });
+  };
+}
+
+absl::Status ReceiveFromSource(const std::string& source, const std::vector<RangeReader>& streams,
+                               BlobReceiver& receiver) {
+  const absl::Status status = receiver.ReceiveBlob(streams);
   if (receiver.GetCancellation().ok()) {
     GetCounter("lockstep_blob_loads_total", "Attempts to load a blob, by source and result.",
                {{"source", source}, {"result", absl::StatusCodeToString(status.code())}})
@@ -105,7 +110,8 @@ absl::Status BlobCache::FillBuffer(const BlobRequest& request, LoadedBlob& blob)
     const auto read_file = [&](store::ByteRange range, const store::ChunkConsumer& consume) {
       return ReadCachedFile(*file, range.offset, store::kMaxChunkBytes, consume);
     };
-    const absl::Status status = ReceiveFromSource("disk", read_file, 1, receiver);
+    const absl::Status status =
+        ReceiveFromSource("disk", {CountBytes("disk", read_file)}, receiver);
     LOCKSTEP_RETURN_IF_ERROR(check_cancellation(receiver));
     // The modification time orders the files for TrimCache.
     futimens(file->GetDescriptor(), nullptr);
@@ -117,12 +123,47 @@ absl::Status BlobCache::FillBuffer(const BlobRequest& request, LoadedBlob& blob)
   blob.fetched = true;
   BlobReceiver receiver(request, blob.buffer.GetBytes(), directory_ / digest, resident);
   absl::Status status;
-  if (!FetchFromPeers(request, receiver) && receiver.GetCancellation().ok()) {
+  if (!FetchFromAllSources(request, receiver) && !FetchFromPeers(request, receiver) &&
+      receiver.GetCancellation().ok()) {
     status = FetchFromStore(digest, receiver);
   }
   LOCKSTEP_RETURN_IF_ERROR(check_cancellation(receiver));
   if (status.ok()) receiver.CommitCacheFile();
   return status;
+}
+
+RangeReader BlobCache::MakePeerStream(const std::string& address,
+                                      const internal::BlobReference& blob) {
+  const uint32_t connection_index = blob.size_bytes() > BlobReceiver::kRangeBytes
+                                        ? peer_stream_count_++ % kConnectionsPerPeer
+                                        : 0;
+  return CountBytes("peer", [=, this](store::ByteRange range, const store::ChunkConsumer& consume) {
+    return peer_reader_.ReadBlob(address, blob.digest(), range, consume, connection_index);
+  });
+}
+
+RangeReader BlobCache::MakeStoreStream(const std::string& digest) {
+  return CountBytes(
+      "store", [=, this](store::ByteRange range, const store::ChunkConsumer& consume) {
+        const absl::Status status = store_.ReadObject(store::GetBlobKey(digest), range, consume);
+        if (absl::IsUnavailable(status)) store_pause_end_ = Clock::now() + kStorePause;
+        return status;
+      });
+}
+
+// The path between two hosts is often slower than their network interfaces.
+bool BlobCache::FetchFromAllSources(const BlobRequest& request, BlobReceiver& receiver) {
+  if (request.complete_peer_count == 0 || request.blob.size_bytes() <= BlobReceiver::kRangeBytes) {
+    return false;
+  }
+  std::vector<RangeReader> streams(request.complete_peer_count);
+  for (size_t index = 0; index < streams.size(); ++index) {
+    streams[index] = MakePeerStream(request.peer_addresses[index], request.blob);
+  }
+  if (request.adds_store_to_peers && Clock::now() >= store_pause_end_.load()) {
+    streams.insert(streams.end(), kJoinedStoreStreamCount, MakeStoreStream(request.blob.digest()));
+  }
+  return ReceiveFromSource("peer", streams, receiver).ok();
 }
 
 // Each source resumes where the one before it failed.
@@ -131,11 +172,10 @@ bool BlobCache::FetchFromPeers(const BlobRequest& request, BlobReceiver& receive
   Backoff backoff(5ms, 100ms);
   for (std::vector<std::string> addresses = request.peer_addresses; !addresses.empty();) {
     for (const std::string& address : std::exchange(addresses, {})) {
-      const auto read_peer = [&](store::ByteRange range, const store::ChunkConsumer& consume) {
-        return peer_reader_.ReadBlob(address, request.blob.digest(), range.offset, consume);
-      };
-      const absl::Status status = ReceiveFromSource("peer", read_peer, 1, receiver);
-      if (status.ok() || !receiver.GetCancellation().ok()) return status.ok();
+      if (!receiver.GetCancellation().ok()) return false;
+      const absl::Status status =
+          ReceiveFromSource("peer", {MakePeerStream(address, request.blob)}, receiver);
+      if (status.ok()) return true;
       if (absl::IsNotFound(status) && Clock::now() < deadline) addresses.push_back(address);
     }
     if (!addresses.empty()) std::this_thread::sleep_for(backoff.TakeDelay());
@@ -144,14 +184,12 @@ bool BlobCache::FetchFromPeers(const BlobRequest& request, BlobReceiver& receive
 }
 
 absl::Status BlobCache::FetchFromStore(const std::string& digest, BlobReceiver& receiver) {
-  const auto read_store = [&](store::ByteRange range, const store::ChunkConsumer& consume) {
-    return store_.ReadObject(store::GetBlobKey(digest), range, consume);
-  };
+  const std::vector<RangeReader> streams(kStoreStreamCount, MakeStoreStream(digest));
   const bool has_peer_bytes = receiver.GetOffset() > 0;
-  absl::Status status = ReceiveFromSource("store", read_store, kStoreStreamCount, receiver);
+  absl::Status status = ReceiveFromSource("store", streams, receiver);
   // The store's copy is at fault only if all the bytes came from it.
   if (absl::IsDataLoss(status) && has_peer_bytes) {
-    status = ReceiveFromSource("store", read_store, kStoreStreamCount, receiver);
+    status = ReceiveFromSource("store", streams, receiver);
   }
   if (absl::IsNotFound(status)) {
     status = absl::DataLossError(fmt::format("blob {} is missing", digest));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -16,13 +17,11 @@
 #include "lockstep/internal/manifest.pb.h"
 #include "net/security.h"
 
-namespace lockstep::store {
-class Store;
-}
-
 namespace lockstep::cluster {
 
 class BlobReceiver;
+// Has the contract of Store::ReadObject.
+using RangeReader = std::function<absl::Status(store::ByteRange, const store::ChunkConsumer&)>;
 
 struct BlobRequest {
   internal::BlobReference blob;
@@ -39,6 +38,10 @@ struct BlobRequest {
   std::function<void(PageBuffer)> release_buffer;
   // How long to keep asking the peers that lack the blob, because one of them is about to fetch it.
   Duration store_delay{};
+  // The first this many peers have the whole blob, so a large one is read from all of them at once.
+  size_t complete_peer_count = 0;
+  // The store then joins them, which is faster but costs a read of the store.
+  bool adds_store_to_peers = false;
   // Lets peers read the memory, from the first byte that arrives until LoadedBlob::offer is reset.
   bool offers_memory = false;
 };
@@ -84,13 +87,19 @@ class BlobCache {
  private:
   std::unique_ptr<BlobOffer> OfferMemory(const std::string& digest,
                                          std::span<const std::byte> bytes);
+  RangeReader MakePeerStream(const std::string& address, const internal::BlobReference& blob);
+  RangeReader MakeStoreStream(const std::string& digest);
   absl::Status FillBuffer(const BlobRequest& request, LoadedBlob& blob);
+  bool FetchFromAllSources(const BlobRequest& request, BlobReceiver& receiver);
   bool FetchFromPeers(const BlobRequest& request, BlobReceiver& receiver);
   absl::Status FetchFromStore(const std::string& digest, BlobReceiver& receiver);
 
   const std::filesystem::path directory_;
   store::Store& store_;
   PeerBlobReader peer_reader_;
+  std::atomic<uint32_t> peer_stream_count_ = 0;
+  // Until then, the store does not join peers, because it has failed.
+  std::atomic<TimePoint> store_pause_end_;
   mutable absl::Mutex mutex_;
   std::map<std::string, std::weak_ptr<const ResidentBlob>> resident_blobs_ ABSL_GUARDED_BY(mutex_);
 };

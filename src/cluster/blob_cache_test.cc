@@ -148,6 +148,25 @@ TEST_F(BlobCacheTest, ResumesFromTheStoreWhenAPeerWithdrawsItsMemory) {
   EXPECT_EQ(peer_cache_.FindResidentBlob(blob_.digest()), nullptr);
 }
 
+TEST_F(BlobCacheTest, ReadsFromSeveralSourcesAtOnceWhicheverOfThemFail) {
+  const auto expect_load = [&] {
+    fs::remove_all(GetPath("cache"));
+    ExpectLoad({.blob = blob_,
+                .peer_addresses = {GetPeerAddress(), GetPeerAddress()},
+                .complete_peer_count = 2,
+                .adds_store_to_peers = true},
+               true);
+  };
+  expect_load();
+  ASSERT_OK(
+      WriteFileAtomically(GetPath("peer") / blob_.digest(), std::string(content_.size(), 'x')));
+  expect_load();
+  ASSERT_OK(WriteFileAtomically(GetPath("peer") / blob_.digest(), content_));
+  expect_load();
+  fs::remove_all(GetPath("store"));
+  expect_load();
+}
+
 TEST_F(BlobCacheTest, CancellationKeepsTheCachedFile) {
   ExpectLoad({blob_}, true);
   const BlobRequest request{blob_, {}, [](size_t) { return absl::CancelledError("unassigned"); }};
@@ -157,9 +176,9 @@ TEST_F(BlobCacheTest, CancellationKeepsTheCachedFile) {
 
 TEST_F(BlobCacheTest, PeerServesOnlyDigests) {
   const auto consume = [](std::string_view) { return absl::OkStatus(); };
-  EXPECT_THAT(
-      PeerBlobReader({}).ReadBlob(GetPeerAddress(), "../store/blobs/" + blob_.digest(), 0, consume),
-      HasError(absl::StatusCode::kNotFound, "invalid digest"));
+  EXPECT_THAT(PeerBlobReader({}).ReadBlob(GetPeerAddress(), "../store/blobs/" + blob_.digest(), {},
+                                          consume),
+              HasError(absl::StatusCode::kNotFound, "invalid digest"));
 }
 
 TEST_F(BlobCacheTest, TrimsTheOldestSpareFiles) {

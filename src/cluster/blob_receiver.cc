@@ -21,21 +21,22 @@ BlobReceiver::BlobReceiver(const BlobRequest& request, std::span<std::byte> outp
   DiscardBytes();
 }
 
-absl::Status BlobReceiver::ReceiveBlob(const RangeReader& read_range, size_t stream_count) {
-  const size_t range_count = DivideIntoRanges(stream_count > 1 ? kRangeBytes : output_.size());
+absl::Status BlobReceiver::ReceiveBlob(std::span<const RangeReader> streams) {
+  const bool is_small = output_.size() <= kRangeBytes;
+  const size_t range_count = DivideIntoRanges(is_small ? 1 : streams.size());
   // The threads inherit the priority of this one.
-  std::vector<std::jthread> streams;
-  if (output_.size() <= kRangeBytes) {
-    RunStream(read_range, {});
+  std::vector<std::jthread> threads;
+  if (is_small) {
+    RunStream(streams.front(), {});
   } else {
-    while (streams.size() < std::min(stream_count, range_count)) {
-      streams.emplace_back([&](const std::stop_token& token) { RunStream(read_range, token); });
+    for (const RangeReader& stream : streams) {
+      threads.emplace_back([&](const std::stop_token& token) { RunStream(stream, token); });
     }
   }
   absl::Status status;
   for (size_t index = 0; index < range_count && status.ok(); ++index) status = ConsumeRange(index);
-  for (std::jthread& stream : streams) stream.request_stop();
-  streams.clear();
+  for (std::jthread& thread : threads) thread.request_stop();
+  threads.clear();
   LOCKSTEP_RETURN_IF_ERROR(GetCancellation());
   if (status.ok()) status = VerifyDigest();
   if (absl::IsDataLoss(status)) DiscardBytes();
@@ -48,10 +49,11 @@ absl::Status BlobReceiver::GetCancellation() const {
 }
 
 // An empty remainder is one range too, so that a source without the blob fails.
-size_t BlobReceiver::DivideIntoRanges(uint64_t range_bytes) {
+size_t BlobReceiver::DivideIntoRanges(size_t stream_count) {
+  const uint64_t range_bytes = stream_count > 1 ? kRangeBytes : output_.size();
   const absl::MutexLock lock(&mutex_);
   ranges_.clear();
-  started_range_count_ = 0;
+  live_stream_count_ = stream_count;
   uint64_t offset = offset_;
   do {
     ranges_.push_back({offset, std::min<uint64_t>(offset + range_bytes, output_.size())});
@@ -62,22 +64,33 @@ size_t BlobReceiver::DivideIntoRanges(uint64_t range_bytes) {
 
 void BlobReceiver::RunStream(const RangeReader& read_range, const std::stop_token& stop_token) {
   const absl::MutexLock lock(&mutex_);
-  while (started_range_count_ < ranges_.size() && !stop_token.stop_requested()) {
-    const size_t index = started_range_count_++;
-    const Range range = ranges_[index];
+  const auto is_decided = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return std::ranges::count(ranges_, RangeState::kPending, &Range::state) > 0 ||
+           std::ranges::count(ranges_, RangeState::kReading, &Range::state) == 0;
+  };
+  while (range_ended_.WaitUntil(mutex_, stop_token, TimePoint::max(), is_decided) &&
+         !stop_token.stop_requested()) {
+    const auto pending = std::ranges::find(ranges_, RangeState::kPending, &Range::state);
+    if (pending == ranges_.end()) break;
+    pending->state = RangeState::kReading;
+    const Range range = *pending;
+    const size_t index = pending - ranges_.begin();
     mutex_.Unlock();
     const absl::Status status = CopyRange(read_range, index, range, stop_token);
     mutex_.Lock();
-    ranges_[index].status = status;
-    if (!status.ok()) return;
+    pending->status = status;
+    pending->state = status.ok() ? RangeState::kComplete : RangeState::kPending;
+    range_ended_.NotifyAll();
+    if (!status.ok()) break;
   }
+  --live_stream_count_;
 }
 
 absl::Status BlobReceiver::CopyRange(const RangeReader& read_range, size_t range_index, Range range,
                                      const std::stop_token& stop_token) {
   uint64_t reported_offset = range.offset;
   const auto copy_chunk = [&](std::string_view chunk) {
-    if (stop_token.stop_requested()) return absl::CancelledError("an earlier range failed");
+    if (stop_token.stop_requested()) return absl::CancelledError("the read has ended");
     if (chunk.size() > range.end - range.offset) {
       return absl::DataLossError(fmt::format("blob {} is corrupt: it is longer than {} bytes",
                                              request_.blob.digest(), output_.size()));
@@ -102,13 +115,16 @@ absl::Status BlobReceiver::CopyRange(const RangeReader& read_range, size_t range
 
 absl::Status BlobReceiver::ConsumeRange(size_t range_index) {
   const auto has_progressed = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
-    return ranges_[range_index].offset > offset_ || ranges_[range_index].status.has_value();
+    const Range& range = ranges_[range_index];
+    return range.offset > offset_ || range.state == RangeState::kComplete ||
+           live_stream_count_ == 0;
   };
   while (true) {
     mutex_.LockWhen(absl::Condition(&has_progressed));
     const Range range = ranges_[range_index];
     mutex_.Unlock();
-    if (range.offset == offset_) return range.status.value_or(absl::OkStatus());
+    // Streams take the ranges in order, so the first incomplete one has an error.
+    if (range.offset == offset_) return range.status;
 
     const std::string_view chunk(reinterpret_cast<const char*>(output_.data()) + offset_,
                                  std::min<uint64_t>(store::kMaxChunkBytes, range.offset - offset_));

@@ -6,10 +6,10 @@
 #include <stop_token>
 #include <vector>
 
-#include "absl/synchronization/mutex.h"
 #include "cluster/blob_cache.h"
 #include "common/digest.h"
 #include "common/file.h"
+#include "common/stoppable_condition.h"
 #include "store/store.h"
 
 namespace lockstep::cluster {
@@ -21,17 +21,15 @@ class BlobReceiver {
  public:
   static constexpr uint64_t kRangeBytes = 16 << 20;
 
-  // Has the contract of Store::ReadObject.
-  using RangeReader = std::function<absl::Status(store::ByteRange, const store::ChunkConsumer&)>;
-
   // The arguments outlive the receiver. `resident` is null, or views `output`.
   BlobReceiver(const BlobRequest& request, std::span<std::byte> output,
                std::optional<std::filesystem::path> cache_path, ResidentBlob* resident);
 
-  // Reads from GetOffset() to the end, with up to `stream_count` concurrent calls of `read_range`.
-  // A single stream gets a range without an end. Succeeds if the memory then matches the digest.
-  // After DATA_LOSS the offset is 0, and after any other error the next source can resume.
-  absl::Status ReceiveBlob(const RangeReader& read_range, size_t stream_count);
+  // Reads from GetOffset() to the end. A single stream gets one range without an end. Several take
+  // ranges as they become free, and continue those of a stream that fails. Succeeds if the memory
+  // then matches the digest. After DATA_LOSS the offset is 0, and after any other error a call can
+  // resume.
+  absl::Status ReceiveBlob(std::span<const RangeReader> streams);
   // Requires a successful ReceiveBlob.
   void CommitCacheFile();
 
@@ -40,15 +38,17 @@ class BlobReceiver {
   absl::Status GetCancellation() const;
 
  private:
+  enum class RangeState : uint8_t { kPending, kReading, kComplete };
   struct Range {
     // The bytes of the range before this offset are in memory.
     uint64_t offset = 0;
     uint64_t end = 0;
-    // Set when its stream has finished with it.
-    std::optional<absl::Status> status;
+    RangeState state = RangeState::kPending;
+    // Of the last attempt.
+    absl::Status status;
   };
 
-  size_t DivideIntoRanges(uint64_t range_bytes);
+  size_t DivideIntoRanges(size_t stream_count);
   void RunStream(const RangeReader& read_range, const std::stop_token& stop_token);
   absl::Status CopyRange(const RangeReader& read_range, size_t range_index, Range range,
                          const std::stop_token& stop_token);
@@ -67,8 +67,9 @@ class BlobReceiver {
   std::optional<AtomicFile> cache_file_;
 
   mutable absl::Mutex mutex_;
+  StoppableCondition range_ended_;
   std::vector<Range> ranges_ ABSL_GUARDED_BY(mutex_);
-  size_t started_range_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t live_stream_count_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status cancellation_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -10,33 +10,36 @@
 namespace lockstep::cluster {
 namespace {
 
-constexpr size_t kMaxChannelCount = 8;
+constexpr size_t kMaxChannelCount = 24;
 constexpr int kReceiveWindowBytes = 2 << 20;
 
 }  // namespace
 
-std::shared_ptr<grpc::Channel> PeerBlobReader::GetChannel(const std::string& peer_address) {
+std::shared_ptr<grpc::Channel> PeerBlobReader::GetChannel(const std::string& peer_address,
+                                                          uint32_t connection_index) {
   const absl::MutexLock lock(&mutex_);
   // A channel that has failed refuses calls until its backoff ends, even if the peer is back.
   std::erase_if(peers_, [](const Peer& peer) {
     return peer.channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_TRANSIENT_FAILURE;
   });
-  if (const auto found = std::ranges::find(peers_, peer_address, &Peer::address);
-      found != peers_.end()) {
-    return found->channel;
+  for (const Peer& peer : peers_) {
+    if (peer.address == peer_address && peer.connection_index == connection_index)
+      return peer.channel;
   }
   if (peers_.size() == kMaxChannelCount) peers_.pop_front();
   // gRPC's default grows the receive window until a slow consumer has a whole blob in the heap.
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kReceiveWindowBytes);
-  return peers_.emplace_back(peer_address, CreateChannel(peer_address, security_, arguments))
+  return peers_
+      .emplace_back(peer_address, connection_index,
+                    CreateChannel(peer_address, security_, arguments))
       .channel;
 }
 
-absl::Status PeerBlobReader::ReadBlob(
-    const std::string& peer_address, const std::string& digest, uint64_t offset,
-    const std::function<absl::Status(std::string_view)>& consume) {
+absl::Status PeerBlobReader::ReadBlob(const std::string& peer_address, const std::string& digest,
+                                      store::ByteRange range, const store::ChunkConsumer& consume,
+                                      uint32_t connection_index) {
   grpc::ClientContext context;
   // The whole call has no deadline, because `consume` limits the rate.
   std::atomic<TimePoint> chunk_deadline = Clock::now() + kPeerChunkTimeout;
@@ -48,17 +51,22 @@ absl::Status PeerBlobReader::ReadBlob(
 
   internal::ReadBlobRequest request;
   request.set_digest(digest);
-  request.set_offset(offset);
-  internal::PeerService::Stub stub(GetChannel(peer_address));
+  request.set_offset(range.offset);
+  if (range.size_bytes != store::ByteRange().size_bytes) request.set_size_bytes(range.size_bytes);
+  internal::PeerService::Stub stub(GetChannel(peer_address, connection_index));
   const auto reader = stub.ReadBlob(&context, request);
   absl::Status status;
-  for (internal::BlobChunk chunk; status.ok() && reader->Read(&chunk);) {
+  for (internal::BlobChunk chunk; status.ok() && range.size_bytes > 0 && reader->Read(&chunk);) {
     chunk_deadline = TimePoint::max();
-    status = consume(chunk.data());
+    const std::string_view bytes = std::string_view(chunk.data()).substr(0, range.size_bytes);
+    range.size_bytes -= bytes.size();
+    status = consume(bytes);
     chunk_deadline = Clock::now() + kPeerChunkTimeout;
   }
-  if (!status.ok()) context.TryCancel();
-  status.Update(AddContext(FromGrpcStatus(reader->Finish()), "peer " + peer_address));
+  // A peer of release 0.1.0 would send the rest of the blob.
+  if (!status.ok() || range.size_bytes == 0) context.TryCancel();
+  const absl::Status call_status = FromGrpcStatus(reader->Finish());
+  if (range.size_bytes > 0) status.Update(AddContext(call_status, "peer " + peer_address));
   return status;
 }
 

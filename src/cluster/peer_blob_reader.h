@@ -1,15 +1,14 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <memory>
 #include <string>
-#include <string_view>
 
 #include "absl/synchronization/mutex.h"
 #include "common/status.h"
 #include "common/time.h"
 #include "net/security.h"
+#include "store/store.h"
 
 namespace grpc {
 class Channel;
@@ -25,17 +24,21 @@ class PeerBlobReader {
  public:
   explicit PeerBlobReader(Security security) : security_(std::move(security)) {}
 
-  // Passes the blob's bytes from `offset` on to `consume`, whose error ends the call.
-  absl::Status ReadBlob(const std::string& peer_address, const std::string& digest, uint64_t offset,
-                        const std::function<absl::Status(std::string_view)>& consume);
+  // Has the contract of Store::ReadObject. Calls with different `connection_index` values use
+  // different connections, which together carry more than one.
+  absl::Status ReadBlob(const std::string& peer_address, const std::string& digest,
+                        store::ByteRange range, const store::ChunkConsumer& consume,
+                        uint32_t connection_index = 0);
 
  private:
   struct Peer {
     std::string address;
+    uint32_t connection_index = 0;
     std::shared_ptr<grpc::Channel> channel;
   };
 
-  std::shared_ptr<grpc::Channel> GetChannel(const std::string& peer_address);
+  std::shared_ptr<grpc::Channel> GetChannel(const std::string& peer_address,
+                                            uint32_t connection_index);
 
   const Security security_;
   absl::Mutex mutex_;

@@ -42,12 +42,15 @@ grpc::Status PeerService::ReadBlob(grpc::ServerContext*, const internal::ReadBlo
   if (resident == nullptr && !file.ok()) return ToGrpcStatus(file.status());
   auto& sent_bytes = GetCounter("lockstep_peer_sent_bytes_total", "Blob bytes sent to peers.");
   internal::BlobChunk chunk;
+  uint64_t unsent_bytes = request->size_bytes() > 0 ? request->size_bytes() : UINT64_MAX;
   const auto send_chunk = [&](std::string_view bytes) {
+    bytes = bytes.substr(0, unsent_bytes);
+    unsent_bytes -= bytes.size();
     chunk.mutable_data()->assign(bytes);
     if (!writer->Write(chunk)) return absl::CancelledError("the peer closed the stream");
     sent_bytes.Increment(static_cast<double>(bytes.size()));
     if (on_chunk_) on_chunk_(bytes.size());
-    return absl::OkStatus();
+    return unsent_bytes > 0 ? absl::OkStatus() : absl::OutOfRangeError("the range has been sent");
   };
   // The handler's thread is shared and its priority could not be raised again.
   absl::Status status;
@@ -57,7 +60,7 @@ grpc::Status PeerService::ReadBlob(grpc::ServerContext*, const internal::ReadBlo
                  ? ReadResidentBlob(*resident, request->offset(), send_chunk)
                  : ReadCachedFile(*file, request->offset(), kChunkBytes, send_chunk);
   }).join();
-  return ToGrpcStatus(status);
+  return unsent_bytes == 0 ? grpc::Status::OK : ToGrpcStatus(status);
 }
 
 absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address,

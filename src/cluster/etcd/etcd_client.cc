@@ -265,7 +265,7 @@ absl::StatusOr<std::string> EtcdClient::FetchPeerBlob(const std::string& peer_ad
         fmt::format("blob {} exceeds {} bytes", blob.digest(), blob.size_bytes()));
   };
   LOCKSTEP_RETURN_IF_ERROR(
-      PeerBlobReader(security_).ReadBlob(peer_address, blob.digest(), /*offset=*/0, consume));
+      PeerBlobReader(security_).ReadBlob(peer_address, blob.digest(), /*range=*/{}, consume));
   return content;
 }
 

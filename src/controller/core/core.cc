@@ -14,6 +14,16 @@ constexpr int kAppliedCommandCount = 128;
 // An unreachable process may hold a table that is newer than the adopted one by a few writes.
 constexpr uint64_t kAdoptionNumberGap = 10'000;
 
+// Such a table can wait. In a large cluster, one table for each lease that expires or returns would
+// load etcd and the nodes so much that more leases expire.
+bool DiffersOnlyInSuspects(internal::RoutingTable table, const internal::RoutingTable& current) {
+  if (table.nodes_size() != current.nodes_size()) return false;
+  for (int node = 0; node < table.nodes_size(); ++node) {
+    table.mutable_nodes(node)->set_suspect(current.nodes(node).suspect());
+  }
+  return table.SerializeAsString() == current.SerializeAsString();
+}
+
 }  // namespace
 
 Decision Core::ComputeDecision(const Snapshot& snapshot) {
@@ -63,7 +73,10 @@ Decision Core::FinishDraft(const Snapshot& snapshot, Draft draft) {
   // The table has no map fields, so equal tables have equal bytes.
   const uint64_t number = draft.table.number();
   draft.table.set_number(current.number());
-  if (draft.table.SerializeAsString() != current.SerializeAsString()) {
+  if (draft.table.SerializeAsString() != current.SerializeAsString() &&
+      (observations_.GetTableAge(current.number(), snapshot.now) >=
+           cluster::GetSpreadPeriod(current) ||
+       !DiffersOnlyInSuspects(draft.table, current))) {
     draft.table.set_number(number);
     decision.table = std::move(draft.table);
   }

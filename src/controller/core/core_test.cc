@@ -396,6 +396,21 @@ TEST(TableSizeTest, TheMostShardsOfEachFormatFitOnTheDocumentedNodeCount) {
   }
 }
 
+TEST(LargeClusterTest, LeaseExpiriesShareOneTableWrite) {
+  TestCluster cluster(144);
+  cluster.AdvanceTime(1min);
+  cluster.write_count = 0;
+  for (uint32_t index = 0; index < 10; ++index) {
+    cluster.GetNode(index).live = false;
+    cluster.RunUntilStable();
+  }
+  EXPECT_EQ(cluster.write_count, 1);
+  cluster.AdvanceTime(cluster::GetSpreadPeriod(cluster.GetTable()));
+  EXPECT_EQ(cluster.write_count, 2);
+  EXPECT_EQ(std::ranges::count(cluster.GetTable().nodes(), true, &internal::NodeEntry::suspect),
+            10);
+}
+
 TEST(FirstActivationTest, WaitsForTheRoutersToApplyTheBlocklist) {
   TestCluster cluster(3);
   internal::BlocklistRecord record;

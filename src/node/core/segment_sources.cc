@@ -34,7 +34,7 @@ SegmentSources ChooseSegmentSources(const internal::RoutingTable& table,
   RotateNodes(serving, seed);
   RotateNodes(loading, shard);
 
-  SegmentSources sources;
+  SegmentSources sources{.serving_peer_count = std::min(serving.size(), kMaxPeerCount)};
   if (const auto own = std::ranges::find(loading, node_name, &internal::NodeEntry::name);
       own != loading.end()) {
     const size_t turn = std::min<size_t>(own - loading.begin(), kMaxPeerCount);

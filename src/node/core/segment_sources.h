@@ -14,6 +14,7 @@ namespace lockstep::node {
 struct SegmentSources {
   // PeerService addresses: nodes that serve the segment, and then nodes that are loading it.
   std::vector<std::string> peer_addresses;
+  size_t serving_peer_count = 0;
   // How long to wait for a peer to start before the node reads the store itself. Zero for the node
   // whose turn it is, and if a peer serves the segment.
   Duration store_delay{};

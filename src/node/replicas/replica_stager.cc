@@ -58,9 +58,12 @@ class ReplicaStager {
         blob->size_bytes() != action_.segment.size_bytes()) {
       return absl::DataLossError("the routing table and the manifest name different segments");
     }
+    const cluster::TablePointer table = environment_.get_table();
+    // A rollout that has this segment elsewhere already is waiting for this node.
+    const bool is_awaited = action_.repair || version.digest == table->next().manifest().digest();
     SegmentSources sources =
-        ChooseSegmentSources(*environment_.get_table(), environment_.node_name,
-                             GetAssignedDigest(version), action_.shard, absl::BitGen()());
+        ChooseSegmentSources(*table, environment_.node_name, GetAssignedDigest(version),
+                             action_.shard, absl::BitGen()());
     return environment_.blob_cache.LoadBlob(
         {.blob = *blob,
          .peer_addresses = std::move(sources.peer_addresses),
@@ -68,6 +71,8 @@ class ReplicaStager {
          .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool),
          .release_buffer = std::bind_front(&PagePool::RecycleBuffer, &environment_.page_pool),
          .store_delay = sources.store_delay,
+         .complete_peer_count = sources.serving_peer_count,
+         .adds_store_to_peers = is_awaited,
          .offers_memory = true});
   }
 
