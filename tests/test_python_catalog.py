@@ -20,6 +20,10 @@ def connect(cluster):
     return lockstep.Client(lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30)
 
 
+def connect_admin(cluster):
+    return lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file))
+
+
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     cluster = start_module_cluster(nodes=6)
@@ -168,6 +172,62 @@ def test_absent_id_with_the_hash_of_a_present_one_names_nothing(store, start_clu
         assert present_id in answer.string_ids
 
 
+@pytest.mark.parametrize("colliding_id", COLLIDING_IDS)
+def test_blocklist_takes_string_ids(cluster, client, colliding_id):
+    first_rows = TagFilter(ranges=[Range("stock", max=0), Range("price", max=9.99)])
+    query = SHOP.vectors[0] + SHOP.vectors[1]
+    top_ids = [item_id for item_id in SHOP.search_ids(query, 2000) if item_id.startswith("SKU")]
+    arguments = [colliding_id, "007", SHOP.ids[6]]
+    with connect_admin(cluster) as admin:
+        try:
+            cluster.run_command("blocklist", "add", *arguments)
+            admin.block_ids([*top_ids, "7"])
+            blocked_ids = [*arguments, *top_ids, "7"]
+            assert sorted(admin.list_blocked_string_ids()) == sorted(blocked_ids)
+            for k, filter in ((10, None), (1000, first_rows)):
+                answer = client.search(query, k, space=SPACE, filter=filter)
+                assert answer.string_ids == SHOP.search_ids(
+                    query, k, filter=filter, exclude_ids=blocked_ids
+                )
+        finally:
+            admin.unblock_ids(arguments)
+            cluster.run_command("blocklist", "remove", "--file=-", input="\n".join([*top_ids, "7"]))
+    assert cluster.run_command("blocklist", "list").stdout == ""
+
+
+def test_upserts_tell_colliding_ids_apart(store, start_cluster):
+    first_id, second_id = COLLIDING_IDS
+    vectors = np.ones((200, 1), np.float32)
+    ids = [second_id, *(f"SKU-{row}" for row in range(199))]
+    inputs = {"ids": ids, "attributes": {"price": [1] * 200}, "shard_count": 3, "binary": BINARY}
+    lockstep.build_version(store.uri, "v0", SPACE, vectors, **inputs)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v0")
+    changes_and_prices = [
+        ({"delete_ids": [first_id]}, {second_id: 1}),
+        (
+            {"vectors": vectors[:1], "ids": [first_id], "attributes": {"price": [2]}},
+            {first_id: 2, second_id: 1},
+        ),
+        (
+            {"ids": [second_id, first_id], "attributes": {"price": [4, 3]}},
+            {first_id: 3, second_id: 4},
+        ),
+        ({"delete_ids": [second_id]}, {first_id: 3}),
+        ({"ids": [first_id], "attributes": {"price": [5]}}, {first_id: 5}),
+    ]
+    with connect(cluster) as client:
+        for number, (changes, expected_prices) in enumerate(changes_and_prices):
+            name = f"v{number + 1}"
+            lockstep.build_version(
+                store.uri, name, base=f"v{number}", upsert=True, binary=BINARY, **changes
+            )
+            cluster.run_command("rollout", name)
+            answer = client.search([1.0], 300, space=SPACE, return_attributes=["price"])
+            prices = dict(zip(answer.string_ids, answer.attributes["price"].tolist(), strict=True))
+            assert prices == dict.fromkeys(ids[1:], 1) | expected_prices
+
+
 def test_negative_ids(store, start_cluster):
     ids = np.array([-(2**63), -5, -1, 0, 5, 2**63 - 1])
     vectors = np.arange(1, 7, dtype=np.float32)[::-1, np.newaxis]
@@ -182,6 +242,13 @@ def test_negative_ids(store, start_cluster):
     assert list(map(int, answer["ids"])) == expected_ids
     output = cluster.run_command("search", "--item-id", -1, "--exclude-ids", "-5,5").stdout
     assert [int(line.split()[1]) for line in output.splitlines()[1:]] == expected_ids
+    cluster.run_command("blocklist", "add", -5)
+    with connect_admin(cluster) as admin, connect(cluster) as client:
+        admin.block_ids([-1, 5])
+        assert client.search([1.0], 6, space=SPACE).ids.tolist() == expected_ids
+        with pytest.raises(ValueError, match="string ids"):
+            admin.block_ids(["SKU-1"])
+    assert sorted(map(int, cluster.run_command("blocklist", "list").stdout.split())) == [-5, -1, 5]
 
 
 def test_refresh_keeps_the_columns_and_the_gate_notices_their_loss(store, start_cluster):

@@ -11,7 +11,7 @@ import numpy as np
 from google.protobuf.message import Message
 from numpy.typing import NDArray
 
-from lockstep._arrays import Ids, convert_ids
+from lockstep._arrays import Ids, convert_ids, parse_plain_id
 from lockstep._connection import Connection, FilePath
 from lockstep._operation import Call, Invoke, Operation, Wait
 from lockstep.errors import LockstepError, make_error
@@ -111,12 +111,27 @@ class AdminSession(Connection):
         request = admin_pb2.NodeRequest(header=_make_header(), node=node)
         yield from self._call_leader(method, request, CommandResponse)
 
-    def _update_blocklist(self, added_ids: Ids, removed_ids: Ids) -> Operation[int]:
-        request = admin_pb2.UpdateBlocklistRequest(
-            header=_make_header(),
-            added_ids=convert_ids(added_ids, "ids").tolist(),
-            removed_ids=convert_ids(removed_ids, "ids").tolist(),
-        )
+    def _update_blocklist(self, ids: Ids, removes: bool) -> Operation[int]:
+        values = convert_ids(ids, "ids")
+        if isinstance(values, list):
+            texts = [text.strip() for text in values]
+            numbers = list(map(parse_plain_id, texts))
+            integers = [number for number in numbers if number is not None]
+            strings = [text for text, number in zip(texts, numbers, strict=True) if number is None]
+            id_type = "string" if strings else None
+        else:
+            integers, strings = values.view(np.uint64).tolist(), []
+            id_type = "signed" if values.dtype == np.int64 else None
+        if id_type and not removes:
+            status = yield from get_status(self, omit_replicas=True)
+            versions = [
+                entry for entry in (status.active, status.previous, status.next) if entry.version
+            ]
+            if versions and all(entry.id_type != id_type for entry in versions):
+                raise ValueError(f"ids holds {id_type} ids, which no version of the cluster has")
+        request = admin_pb2.UpdateBlocklistRequest(header=_make_header())
+        (request.removed_ids if removes else request.added_ids).extend(integers)
+        (request.removed_string_ids if removes else request.added_string_ids).extend(strings)
         response_type = admin_pb2.UpdateBlocklistResponse
         response = yield from self._call_leader("UpdateBlocklist", request, response_type)
         return response.blocked_id_count
@@ -255,20 +270,31 @@ def retire_previous_version(session: AdminSession) -> Operation[None]:
 
 def block_ids(session: AdminSession, ids: Ids) -> Operation[int]:
     """Adds ids to the blocklist, and returns its size once every router with a lease applies it."""
-    return (yield from session._update_blocklist(ids, ()))
+    return (yield from session._update_blocklist(ids, removes=False))
 
 
 def unblock_ids(session: AdminSession, ids: Ids) -> Operation[int]:
     """Removes ids from the blocklist, and returns like block_ids."""
-    return (yield from session._update_blocklist((), ids))
+    return (yield from session._update_blocklist(ids, removes=True))
+
+
+def _list_blocklist(session: AdminSession) -> Operation[admin_pb2.ListBlocklistResponse]:
+    request = admin_pb2.ListBlocklistRequest()
+    return (
+        yield from session._call_leader("ListBlocklist", request, admin_pb2.ListBlocklistResponse)
+    )
 
 
 def list_blocked_ids(session: AdminSession) -> Operation[NDArray[np.uint64]]:
-    """Returns the blocklist in ascending order."""
-    response = yield from session._call_leader(
-        "ListBlocklist", admin_pb2.ListBlocklistRequest(), admin_pb2.ListBlocklistResponse
-    )
+    """Returns the blocked integers in ascending order. view(np.int64) gives signed ids."""
+    response = yield from _list_blocklist(session)
     return np.fromiter(response.ids, dtype=np.uint64, count=len(response.ids))
+
+
+def list_blocked_string_ids(session: AdminSession) -> Operation[list[str]]:
+    """Returns the whole blocklist as strings, because the integer 7 also blocks the id "7"."""
+    response = yield from _list_blocklist(session)
+    return [*map(str, response.ids), *response.string_ids]
 
 
 def drain_node(session: AdminSession, node: str) -> Operation[None]:

@@ -31,3 +31,14 @@ def convert_ids(ids: Ids, parameter: str) -> NDArray[Any] | list[str]:
     if lowest < -(2**63) or highest >= (2**63 if lowest < 0 else 2**64):
         raise ValueError(f"{parameter} fits neither int64 nor uint64")
     return np.array(integers, dtype=np.int64 if lowest < 0 else np.uint64)
+
+
+def parse_plain_id(string_id: str) -> int | None:
+    """Returns the value of a decimal number below 2^63 without a sign or leading zeros.
+
+    That is also the integer id of the item with that string id.
+    """
+    is_number = len(string_id) < 20 and string_id.isascii() and string_id.isdigit()
+    if is_number and str(number := int(string_id)) == string_id and number < 2**63:
+        return number
+    return None

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from lockstep import _input_files
-from lockstep._arrays import Ids, convert_ids
+from lockstep._arrays import Ids, convert_ids, parse_plain_id
 from lockstep._connection import FilePath
 from lockstep.errors import BuildError, IndexFallbackWarning
 
@@ -23,10 +23,10 @@ Matrix = NDArray[np.floating[Any]]
 
 
 def _hash_string_id(string_id: str) -> int:
-    data = string_id.strip().encode()
-    if data.isdigit() and len(data) < 20 and b"%d" % int(data) == data and int(data) < 2**63:
-        return int(data)
-    return int.from_bytes(hashlib.sha256(data).digest()[:8], "little") & ~7 | 2**63
+    string_id = string_id.strip()
+    if (number := parse_plain_id(string_id)) is not None:
+        return number
+    return int.from_bytes(hashlib.sha256(string_id.encode()).digest()[:8], "little") & ~7 | 2**63
 
 
 def get_default_shards(ids: Ids, shard_count: int) -> NDArray[np.uint64]:

@@ -13,7 +13,7 @@ import statistics
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -37,8 +37,25 @@ class Case:
     k: int = 300
     query_count: int = 1
     any_of: list[str] = field(default_factory=list)
-    exclude_ids: list[int] = field(default_factory=list)
-    item_id: int | None = None
+    exclude_ids: list[int] | list[str] = field(default_factory=list)
+    item_id: int | str | None = None
+    any_of_groups: list[list[str]] = field(default_factory=list)
+    ranges: list[lockstep.Range] = field(default_factory=list)
+    group_limit: lockstep.GroupLimit | None = None
+    return_attributes: list[str] = field(default_factory=list)
+
+    def make_options(self) -> dict[str, Any]:
+        """Returns the keyword arguments of a search in Python."""
+        tag_filter = lockstep.TagFilter(
+            any_of=self.any_of, any_of_groups=self.any_of_groups, ranges=self.ranges
+        )
+        has_integers = self.exclude_ids and isinstance(self.exclude_ids[0], int)
+        return {
+            "filter": tag_filter if self.any_of or self.any_of_groups or self.ranges else None,
+            "exclude_ids": np.array(self.exclude_ids) if has_integers else self.exclude_ids or None,
+            "group_limit": self.group_limit,
+            "return_attributes": self.return_attributes,
+        }
 
 
 CASES = [
@@ -116,15 +133,24 @@ class Interfaces:
         }
 
     def make_request(self, case: Case, query: Any) -> search_pb2.SearchRequest:
-        vectors = [search_pb2.QueryVector(space=SPACE, values=query.tolist())]
-        return search_pb2.SearchRequest(
-            vectors=vectors if case.item_id is None else [],
-            k=case.k,
-            timeout_ms=1000 * TIMEOUT_S,
-            exclude_ids=case.exclude_ids,
-            item_id=case.item_id,
-            filter=search_pb2.TagFilter(any_of=case.any_of),
-        )
+        fields: dict[str, Any] = {
+            "k": case.k,
+            "timeout_ms": 1000 * TIMEOUT_S,
+            "filter": {
+                "any_of": case.any_of,
+                "any_of_groups": [{"tags": tags} for tags in case.any_of_groups],
+                "ranges": list(map(asdict, case.ranges)),
+            },
+            "group_limit": case.group_limit and asdict(case.group_limit),
+            "return_attributes": case.return_attributes,
+        }
+        has_strings = any(isinstance(item_id, str) for item_id in case.exclude_ids[:1])
+        fields["exclude_string_ids" if has_strings else "exclude_ids"] = case.exclude_ids
+        if case.item_id is None:
+            fields["vectors"] = [{"space": SPACE, "values": query.tolist()}]
+        else:
+            fields["string_item_id" if isinstance(case.item_id, str) else "item_id"] = case.item_id
+        return search_pb2.SearchRequest(**fields)
 
     def post_json(self, path: str, body: str) -> None:
         self.connection.request("POST", path, body.encode())
@@ -134,10 +160,7 @@ class Interfaces:
             raise RuntimeError(content.decode())
 
     def make_python_call(self, case: Case) -> Callable[[Any], Any]:
-        options = {
-            "filter": lockstep.TagFilter(any_of=case.any_of) if case.any_of else None,
-            "exclude_ids": np.array(case.exclude_ids) if case.exclude_ids else None,
-        }
+        options = case.make_options()
         rows = self.queries[: case.query_count]
         if case.item_id is not None:
             return lambda client: client.search_similar(case.item_id, case.k, **options)
@@ -151,10 +174,15 @@ class Interfaces:
             flags += ["--space", SPACE, "--queries", self.queries_file, "--limit", case.query_count]
         else:
             flags += ["--item-id", case.item_id]
+        flags += [f"--any-of-group={','.join(tags)}" for tags in case.any_of_groups]
+        flags += [f"--range={entry.attribute}={entry.min}:{entry.max}" for entry in case.ranges]
+        flags += [f"--return-attributes={name}" for name in case.return_attributes]
+        if case.group_limit:
+            flags.append(f"--group-limit={case.group_limit.attribute}={case.group_limit.max_count}")
         # Linux limits one argument to 128 KiB.
         for flag, values in (("--any-of", case.any_of), ("--exclude-ids", case.exclude_ids)):
-            for start in range(0, len(values), 10_000):
-                flags += [flag, ",".join(map(str, values[start : start + 10_000]))]
+            for start in range(0, len(values), 5000):
+                flags += [flag, ",".join(map(str, values[start : start + 5000]))]
         return flags
 
 
@@ -162,7 +190,7 @@ def make_blocklist_calls(cluster: LocalCluster, ids: Any, directory: Path) -> Ca
     """Each call adds ids and removes them again."""
     admin = lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file))
     path = directory / f"blocklist-{len(ids)}.txt"
-    path.write_text("\n".join(map(str, ids.tolist())))
+    path.write_text("\n".join(map(str, ids)))
     return {
         "Python": lambda: (admin.block_ids(ids), admin.unblock_ids(ids)),
         "CLI": lambda: [

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "builder/upsert/string_id_resolver.h"
 #include "builder/vector_storage.h"
 #include "index/ivf/calibration.h"
 #include "index/kernels/score.h"
@@ -47,6 +48,14 @@ internal::SegmentAnswers ComputeExpectedAnswers(const index::Segment& segment,
   return answers;
 }
 
+template <typename Reference>
+absl::Status PutIdChecks(store::Store& store, const index::Segment& segment, Reference& reference) {
+  if (!segment.GetStringIds().IsPresent()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_id_checks(),
+                            store::PutBlob(store, manifest::ViewBytes(ComputeIdChecks(segment))));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 std::span<float> ViewFloats(PageBuffer& buffer) {
@@ -78,6 +87,7 @@ absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
   const index::Segment& segment = *encoded.segment;
   internal::SegmentReference reference;
   reference.set_row_count(segment.GetRowCount());
+  LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, reference));
   LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_blob(),
                             store::PutBlob(store, encoded.bytes.GetStringView()));
   LOCKSTEP_ASSIGN_OR_RETURN(
@@ -107,6 +117,7 @@ absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
   internal::DeltaReference delta;
   delta.set_row_count(segment.GetRowCount());
   delta.set_deleted_id_count(deleted_ids.size());
+  LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, delta));
   internal::DeltaTrailer trailer;
   trailer.mutable_deleted_ids()->Add(deleted_ids.begin(), deleted_ids.end());
   *trailer.mutable_answers() = ComputeExpectedAnswers(segment, builder);

@@ -1,10 +1,9 @@
-#include <fmt/ranges.h>
-
 #include <memory>
 #include <vector>
 
 #include "cli/admin_runner.h"
 #include "cli/id_arguments.h"
+#include "manifest/column_schema.h"
 
 namespace lockstep::cli {
 namespace {
@@ -17,26 +16,36 @@ struct BlocklistFlags {
   std::string file;
 };
 
-absl::StatusOr<std::vector<uint64_t>> CollectIds(const BlocklistFlags& flags) {
-  std::vector<uint64_t> ids;
-  if (!flags.file.empty()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(ids, ReadIdFile(flags.file));
-  }
+absl::StatusOr<IdTypes> FetchIdTypes(AdminClient& admin) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status,
+                            admin.GetStatus(/*omit_replicas=*/true));
+  return GetIdTypes(status);
+}
+
+absl::StatusOr<cluster::BlockedItems> CollectIds(const BlocklistFlags& flags, IdTypes types) {
+  cluster::BlockedItems items;
+  if (!flags.file.empty()) LOCKSTEP_RETURN_IF_ERROR(ReadIdFile(flags.file, types, items));
   for (const std::string& argument : flags.id_arguments) {
-    const absl::StatusOr<uint64_t> id = ParseId(argument);
-    if (!id.ok()) throw CLI::ValidationError("ID", std::string(id.status().message()));
-    ids.push_back(*id);
+    if (const absl::Status status = AppendId(argument, types, items); !status.ok()) {
+      throw CLI::ValidationError("ID", std::string(status.message()));
+    }
   }
-  return ids;
+  return items;
 }
 
 absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (flags.id_arguments.empty() && flags.file.empty()) throw CLI::RequiredError("ID or --file");
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, CollectIds(flags));
+  const bool removes = flags.action == "remove";
+  LOCKSTEP_ASSIGN_OR_RETURN(IdTypes types, FetchIdTypes(admin));
+  // An entry may remain from versions that are gone.
+  if (removes) types.has_strings = true;
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, CollectIds(flags, types));
   v1::UpdateBlocklistRequest request;
   request.set_replace(flags.action == "replace");
-  (flags.action == "remove" ? request.mutable_removed_ids() : request.mutable_added_ids())
-      ->Add(ids.begin(), ids.end());
+  (removes ? request.mutable_removed_ids() : request.mutable_added_ids())
+      ->Add(items.ids.begin(), items.ids.end());
+  (removes ? request.mutable_removed_string_ids() : request.mutable_added_string_ids())
+      ->Add(items.string_ids.begin(), items.string_ids.end());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto response, admin.UpdateBlocklist(std::move(request)));
   if (response.has_unconfirmed_routers()) {
     fmt::print(
@@ -50,7 +59,12 @@ absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
 absl::Status PrintBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (!flags.id_arguments.empty()) throw CLI::ExtrasError(flags.id_arguments);
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::ListBlocklistResponse response, admin.ListBlocklist());
-  if (!response.ids().empty()) fmt::print("{}\n", fmt::join(response.ids(), "\n"));
+  LOCKSTEP_ASSIGN_OR_RETURN(const IdTypes types, FetchIdTypes(admin));
+  const v1::IdType id_type =
+      types.has_signed && !types.has_unsigned ? v1::ID_TYPE_SIGNED : v1::ID_TYPE_UNSIGNED;
+  for (const uint64_t id : response.ids())
+    fmt::print("{}\n", manifest::FormatIntegerId(id, id_type));
+  for (const std::string& string_id : response.string_ids()) fmt::print("{}\n", string_id);
   return absl::OkStatus();
 }
 

@@ -11,7 +11,7 @@ constexpr int kMaxValueCount = 100'000;
 
 std::vector<std::string> ParseTagList(const std::string& flag_name, const std::string& text) {
   std::vector<std::string> tags;
-  if (const absl::Status status = builder::SplitTags(text, tags); !status.ok()) {
+  if (const absl::Status status = builder::SplitFields(text, tags); !status.ok()) {
     throw CLI::ValidationError(flag_name, std::string(status.message()));
   }
   std::erase(tags, "");

@@ -1,31 +1,50 @@
 #include "cli/id_arguments.h"
 
-#include "absl/strings/numbers.h"
 #include "builder/input/text_lines.h"
-#include "cluster/blocklist.h"
 #include "common/text.h"
+#include "index/columns/string_ids.h"
+#include "manifest/column_schema.h"
 
 namespace lockstep::cli {
 
-absl::StatusOr<uint64_t> ParseId(std::string_view text) {
-  if (uint64_t id = 0; absl::SimpleAtoi({text.data(), text.size()}, &id)) return id;
-  return absl::InvalidArgumentError(
-      fmt::format("{} is not an id: expected an integer from 0 to 2^64 - 1", QuoteText(text)));
+IdTypes GetIdTypes(const v1::ClusterStatus& status) {
+  IdTypes types;
+  for (const v1::VersionStatus* version : {&status.active(), &status.previous(), &status.next()}) {
+    if (version->version().empty()) continue;
+    if (version->id_type() == manifest::GetIdTypeName(v1::ID_TYPE_STRING)) {
+      types.has_strings = true;
+    } else if (version->id_type() == manifest::GetIdTypeName(v1::ID_TYPE_SIGNED)) {
+      types.has_signed = true;
+    } else {
+      types.has_unsigned = true;
+    }
+  }
+  return types.has_unsigned || types.has_signed || types.has_strings ? types : kAllIdTypes;
 }
 
-absl::StatusOr<std::vector<uint64_t>> ReadIdFile(const std::string& path) {
-  std::vector<uint64_t> ids;
-  const auto read_line = [&](std::string_view line) -> absl::Status {
-    if (line.empty()) return absl::OkStatus();
-    if (ids.size() == cluster::kMaxBlockedIdCount) {
-      return absl::InvalidArgumentError(
-          fmt::format("the blocklist holds at most {} ids", cluster::kMaxBlockedIdCount));
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(line));
+absl::Status AppendId(std::string_view text, IdTypes types, cluster::BlockedItems& items) {
+  text = TrimText(text);
+  if (const std::optional<uint64_t> number = index::ParsePlainId(text)) {
+    items.ids.push_back(*number);
     return absl::OkStatus();
-  };
-  LOCKSTEP_RETURN_IF_ERROR(builder::ReadTextLines(path == "-" ? "/dev/stdin" : path, read_line));
-  return ids;
+  }
+  const bool is_signed = types.has_signed && (text.starts_with('-') || !types.has_unsigned);
+  const absl::StatusOr<uint64_t> id =
+      manifest::ParseIntegerId(text, is_signed ? v1::ID_TYPE_SIGNED : v1::ID_TYPE_UNSIGNED);
+  if (id.ok() && (types.has_unsigned || types.has_signed)) items.ids.push_back(*id);
+  if (!types.has_strings) return id.status();
+  items.string_ids.emplace_back(text);
+  return manifest::ValidateStringId(text);
+}
+
+absl::Status ReadIdFile(const std::string& path, IdTypes types, cluster::BlockedItems& items) {
+  size_t id_count = 0;
+  return builder::ReadTextLines(path == "-" ? "/dev/stdin" : path, [&](std::string_view line) {
+    if (line.empty()) return absl::OkStatus();
+    if (++id_count <= cluster::kMaxBlockedIdCount) return AppendId(line, types, items);
+    return absl::InvalidArgumentError(
+        fmt::format("the blocklist holds at most {} ids", cluster::kMaxBlockedIdCount));
+  });
 }
 
 }  // namespace lockstep::cli

@@ -5,8 +5,9 @@
 
 namespace lockstep::cluster {
 
-// Returns the filter of a sub-query in the form of the index. The lists of tags are sorted, because
-// every segment looks up each tag, which is faster in that order.
+// Returns the filter of a sub-query in the form of the index. The tags are normalized as the
+// builder normalizes those of the items, and sorted, because a segment finds them faster in that
+// order.
 index::TagFilter MakeIndexFilter(const v1::TagFilter& tags,
                                  const internal::AttributeQuery& attributes);
 

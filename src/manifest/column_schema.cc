@@ -87,6 +87,11 @@ std::string FormatIntegerId(uint64_t id, v1::IdType id_type) {
 }
 
 absl::Status ValidateStringId(std::string_view string_id) {
+  if (TrimText(string_id).size() != string_id.size()) {
+    return absl::InvalidArgumentError(
+        fmt::format("the string id {} starts or ends with whitespace or an invisible character",
+                    QuoteText(string_id)));
+  }
   return ValidateText("the string id", string_id, index::kMaxValueBytes);
 }
 

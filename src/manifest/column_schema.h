@@ -32,7 +32,8 @@ bool AreTypesCompatible(const internal::ColumnSchema& left, const internal::Colu
 absl::StatusOr<uint64_t> ParseIntegerId(std::string_view text, v1::IdType id_type);
 std::string FormatIntegerId(uint64_t id, v1::IdType id_type);
 
-// Accepts 1 to index::kMaxValueBytes of UTF-8 without control characters.
+// Accepts 1 to index::kMaxValueBytes of UTF-8 without control characters, which TrimText
+// leaves unchanged.
 absl::Status ValidateStringId(std::string_view string_id);
 
 }  // namespace lockstep::manifest

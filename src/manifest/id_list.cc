@@ -13,20 +13,6 @@
 namespace lockstep::manifest {
 namespace {
 
-absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
-                                              const internal::BlobReference& blob,
-                                              uint64_t id_count) {
-  if (blob.size_bytes() % sizeof(uint64_t) != 0 ||
-      blob.size_bytes() / sizeof(uint64_t) != id_count) {
-    return absl::DataLossError(fmt::format("blob {} has {} ids, expected {}", blob.digest(),
-                                           blob.size_bytes() / sizeof(uint64_t), id_count));
-  }
-  std::vector<uint64_t> ids(id_count);
-  LOCKSTEP_RETURN_IF_ERROR(
-      store::ReadBlobInto(store, blob, std::as_writable_bytes(std::span(ids))));
-  return ids;
-}
-
 // Returns those of the ascending `ids` that are live in the shard.
 absl::StatusOr<std::vector<uint64_t>> SelectLiveIds(store::Store& store,
                                                     const internal::SegmentReference& segment,
@@ -68,6 +54,20 @@ std::vector<uint32_t> SelectSample(std::span<const uint64_t> ids, size_t count) 
   std::ranges::nth_element(positions, sample_end, {}, get_hash);
   std::ranges::sort(positions.begin(), sample_end, {}, get_hash);
   return {positions.begin(), sample_end};
+}
+
+absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
+                                              const internal::BlobReference& blob,
+                                              uint64_t id_count) {
+  if (blob.size_bytes() % sizeof(uint64_t) != 0 ||
+      blob.size_bytes() / sizeof(uint64_t) != id_count) {
+    return absl::DataLossError(fmt::format("blob {} has {} ids, expected {}", blob.digest(),
+                                           blob.size_bytes() / sizeof(uint64_t), id_count));
+  }
+  std::vector<uint64_t> ids(id_count);
+  LOCKSTEP_RETURN_IF_ERROR(
+      store::ReadBlobInto(store, blob, std::as_writable_bytes(std::span(ids))));
+  return ids;
 }
 
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,

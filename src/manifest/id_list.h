@@ -26,6 +26,11 @@ std::vector<IdPosition> SortIds(std::span<const uint64_t> ids);
 // lists with many common ids have similar samples, whatever their order.
 std::vector<uint32_t> SelectSample(std::span<const uint64_t> ids, size_t count);
 
+// Reads a blob of `id_count` little-endian uint64 values.
+absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
+                                              const internal::BlobReference& blob,
+                                              uint64_t id_count);
+
 // Returns the ids of a shard's base segment, ascending.
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
                                                      const internal::SegmentReference& segment);

@@ -122,8 +122,10 @@ std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference&
   std::vector<internal::BlobReference> blobs = {segment.blob(), segment.ids(),
                                                 segment.fingerprint()};
   if (segment.has_evidence()) blobs.push_back(segment.evidence());
+  if (segment.has_id_checks()) blobs.push_back(segment.id_checks());
   for (const internal::DeltaReference& delta : segment.changes().deltas()) {
     blobs.insert(blobs.end(), {delta.blob(), delta.ids(), delta.fingerprint()});
+    if (delta.has_id_checks()) blobs.push_back(delta.id_checks());
   }
   return blobs;
 }
@@ -169,10 +171,12 @@ absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentRefe
   if (!verified_digests.contains(segment.blob().digest())) {
     blobs = {segment.ids(), segment.fingerprint()};
     if (segment.has_evidence()) blobs.push_back(segment.evidence());
+    if (segment.has_id_checks()) blobs.push_back(segment.id_checks());
   }
   for (const internal::DeltaReference& delta : segment.changes().deltas()) {
-    if (!verified_digests.contains(delta.blob().digest()))
-      blobs.insert(blobs.end(), {delta.ids(), delta.fingerprint()});
+    if (verified_digests.contains(delta.blob().digest())) continue;
+    blobs.insert(blobs.end(), {delta.ids(), delta.fingerprint()});
+    if (delta.has_id_checks()) blobs.push_back(delta.id_checks());
   }
   for (const internal::BlobReference& blob : blobs) {
     LOCKSTEP_RETURN_IF_ERROR(

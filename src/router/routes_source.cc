@@ -60,9 +60,10 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
     const std::scoped_lock lock(mutex_);
     change();
     // Without a prepared version queries wait, as they must until the first blocklist is known.
-    snapshot_.routes = BuildRoutes(cluster::WithNewerBlocklist(table_, blocklist_record_),
-                                   has_blocklist_ ? prepared_versions_ : PreparedVersions(),
-                                   blocked_ids_, snapshot_.routes.get(), Clock::now());
+    snapshot_.routes =
+        BuildRoutes(cluster::WithNewerBlocklist(table_, blocklist_record_),
+                    has_blocklist_ ? prepared_versions_ : PreparedVersions(), blocked_ids_,
+                    snapshot_.routes.get(), Clock::now(), blocked_string_ids_);
     revision_.fetch_add(1, std::memory_order_release);
   }
   on_change_();
@@ -71,10 +72,19 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
 void RoutesSource::ApplyBlocklist(const std::shared_ptr<const cluster::Blocklist>& blocklist) {
   std::shared_ptr<const BlockedIds> ids;
   if (blocklist->id_set) ids = {blocklist, &blocklist->id_set->GetIds()};
+  std::shared_ptr<const BlockedStringIds> string_ids;
+  if (!blocklist->string_ids.empty()) {
+    // The set points into the blocklist, so they share one owner.
+    using Owner = std::pair<std::shared_ptr<const cluster::Blocklist>, BlockedStringIds>;
+    const auto owner = std::make_shared<Owner>(
+        blocklist, BlockedStringIds(blocklist->string_ids.begin(), blocklist->string_ids.end()));
+    string_ids = {owner, &owner->second};
+  }
   UpdateRoutes([&] {
     has_blocklist_ = true;
     blocklist_record_ = blocklist->record;
     blocked_ids_.swap(ids);
+    blocked_string_ids_.swap(string_ids);
     snapshot_.blocklist_digest = blocklist->digest;
   });
 }

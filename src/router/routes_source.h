@@ -64,6 +64,7 @@ class RoutesSource {
   bool has_blocklist_ = false;
   internal::BlocklistRecord blocklist_record_;
   std::shared_ptr<const BlockedIds> blocked_ids_;
+  std::shared_ptr<const BlockedStringIds> blocked_string_ids_;
   Snapshot snapshot_;
 
   // Used by `version_loader_` only. Keyed by manifest digest.

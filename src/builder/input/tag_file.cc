@@ -50,12 +50,6 @@ absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields
   }
 }
 
-absl::Status SplitTags(std::string_view text, std::vector<std::string>& tags) {
-  LOCKSTEP_RETURN_IF_ERROR(SplitFields(text, tags));
-  for (std::string& tag : tags) tag = NormalizeText(tag);
-  return absl::OkStatus();
-}
-
 absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path) {
   index::RowTags tags{.offsets = {0}};
   absl::flat_hash_map<std::string, uint32_t> name_indexes;
@@ -63,9 +57,10 @@ absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path) {
   bool has_separator = false;
   std::optional<size_t> first_row_with_comma;
   LOCKSTEP_RETURN_IF_ERROR(ReadTextLines(path, [&](std::string_view line) {
-    LOCKSTEP_RETURN_IF_ERROR(SplitTags(line, fields));
+    LOCKSTEP_RETURN_IF_ERROR(SplitFields(line, fields));
     has_separator |= fields.size() > 1;
-    for (const std::string& tag : fields) {
+    for (const std::string& field : fields) {
+      const std::string tag = NormalizeText(field);
       if (tag.empty()) continue;
       const auto [entry, inserted] = name_indexes.try_emplace(tag, tags.names.size());
       if (inserted) {

@@ -20,8 +20,6 @@ inline constexpr size_t kMaxTagBytes = 256;
 // Replaces `fields` by those of the CSV record `text`, empty ones included. A field in double
 // quotes may hold commas, and "" for a quote. Any other is trimmed.
 absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields);
-// SplitFields, and then NormalizeText.
-absl::Status SplitTags(std::string_view text, std::vector<std::string>& tags);
 
 // The result has one offset more than the file has lines.
 absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "builder/input/id_file.h"
+#include "builder/upsert/string_id_resolver.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
 
@@ -29,15 +30,43 @@ absl::StatusOr<BuildInput> LoadInput(const internal::Manifest& base, const Input
   return input;
 }
 
-// Returns them ascending and unique.
-absl::StatusOr<std::vector<uint64_t>> LoadDeletedIds(const std::string& path,
+absl::StatusOr<IdList> ReadDeletedIds(const std::string& path, v1::IdType id_type) {
+  if (path.empty()) return IdList();
+  LOCKSTEP_ASSIGN_OR_RETURN(IdList list, id_type == v1::ID_TYPE_STRING ? ReadStringIdFile(path)
+                                                                       : ReadIntegerIdFile(path));
+  LOCKSTEP_RETURN_IF_ERROR(CheckIdType(list, path, id_type));
+  return list;
+}
+
+// Replaces the hashes in `input` and `deleted` by the ids that their strings have in `base`.
+absl::StatusOr<ResolvedIds> ResolveIds(store::Store& store, const internal::Manifest& base,
+                                       BuildInput& input, IdList& deleted) {
+  std::vector<std::string_view> string_ids;
+  for (const auto* list : {&input.columns.string_ids, &deleted.string_ids}) {
+    for (size_t row = 0; list->has_value() && row < (*list)->GetRowCount(); ++row) {
+      string_ids.push_back((*list)->GetValue(row));
+    }
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(ResolvedIds resolved, ResolveStringIds(store, base, string_ids));
+  std::ranges::copy(std::span(resolved.ids).first(input.ids.size()), input.ids.begin());
+  std::ranges::copy(std::span(resolved.ids).last(deleted.ids.size()), deleted.ids.begin());
+  return resolved;
+}
+
+std::vector<std::optional<uint16_t>> GetShards(const ResolvedIds& resolved,
+                                               std::span<const uint64_t> ids) {
+  std::vector<std::optional<uint16_t>> shards(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const auto found = resolved.base_shards.find(ids[index]);
+    if (found != resolved.base_shards.end()) shards[index] = found->second;
+  }
+  return shards;
+}
+
+// Returns `ids`, which are from `path`, ascending and unique.
+absl::StatusOr<std::vector<uint64_t>> SortDeletedIds(std::vector<uint64_t> ids,
+                                                     const std::string& path,
                                                      const BuildInput& input) {
-  if (path.empty()) return std::vector<uint64_t>();
-  LOCKSTEP_ASSIGN_OR_RETURN(IdList list, input.id_type == v1::ID_TYPE_STRING
-                                             ? ReadStringIdFile(path)
-                                             : ReadIntegerIdFile(path));
-  LOCKSTEP_RETURN_IF_ERROR(CheckIdType(list, path, input.id_type));
-  std::vector<uint64_t> ids = std::move(list.ids);
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   for (size_t row = 0; row < input.ids.size(); ++row) {
@@ -111,11 +140,18 @@ absl::StatusOr<ChangeSet> LoadChangeSet(store::Store& store, const internal::Man
                                         const std::string& delete_ids_file) {
   ChangeSet changes{.updates = std::vector<ShardUpdate>(base.segments_size())};
   LOCKSTEP_ASSIGN_OR_RETURN(changes.input, LoadInput(base, files));
+  LOCKSTEP_ASSIGN_OR_RETURN(IdList deleted, ReadDeletedIds(delete_ids_file, changes.input.id_type));
+  std::optional<ResolvedIds> resolved;
+  if (changes.input.id_type == v1::ID_TYPE_STRING) {
+    LOCKSTEP_ASSIGN_OR_RETURN(resolved, ResolveIds(store, base, changes.input, deleted));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> deleted_ids,
-                            LoadDeletedIds(delete_ids_file, changes.input));
+                            SortDeletedIds(std::move(deleted.ids), delete_ids_file, changes.input));
   std::vector<uint64_t> ids = changes.input.ids;
   ids.insert(ids.end(), deleted_ids.begin(), deleted_ids.end());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto base_shards, manifest::FindShards(store, base, ids));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto base_shards, resolved
+                                                        ? GetShards(*resolved, ids)
+                                                        : manifest::FindShards(store, base, ids));
   LOCKSTEP_RETURN_IF_ERROR(
       AssignRows(base, std::span(base_shards).first(changes.input.ids.size()), changes));
   AssignDeletions(deleted_ids, std::span(base_shards).last(deleted_ids.size()), changes);

@@ -9,6 +9,7 @@
 #include "controller/admin/validation.h"
 #include "controller/core/problems.h"
 #include "controller/core/status.h"
+#include "manifest/column_schema.h"
 #include "manifest/names.h"
 
 namespace lockstep::controller {
@@ -188,6 +189,9 @@ absl::Status AdminService::RemoveNode(const rpc::BlockingCall&, const v1::NodeRe
 absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
                                            const v1::UpdateBlocklistRequest& request,
                                            v1::UpdateBlocklistResponse& response) {
+  for (const std::string& string_id : request.added_string_ids()) {
+    LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateStringId(string_id));
+  }
   LOCKSTEP_RETURN_IF_ERROR(archive_.UpdateBlocklist(request));
   LOCKSTEP_ASSIGN_OR_RETURN(response, WaitForBlocklistConfirmation(leader_));
   return absl::OkStatus();

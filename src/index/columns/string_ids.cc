@@ -9,7 +9,7 @@
 
 namespace lockstep::index {
 
-uint64_t HashStringId(std::string_view string_id) {
+std::optional<uint64_t> ParsePlainId(std::string_view string_id) {
   uint64_t number = 0;
   const char* const end = string_id.data() + string_id.size();
   const auto result = std::from_chars(string_id.data(), end, number);
@@ -17,13 +17,19 @@ uint64_t HashStringId(std::string_view string_id) {
       (string_id.size() == 1 || string_id.front() != '0')) {
     return number;
   }
+  return std::nullopt;
+}
+
+StringIdDigest DigestStringId(std::string_view string_id) {
+  if (const std::optional<uint64_t> number = ParsePlainId(string_id)) return {*number, 0};
   // OpenSSL's EVP interface takes several times as long for a short input.
   SHA256_CTX context;
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256_Init(&context);
   SHA256_Update(&context, string_id.data(), string_id.size());
   SHA256_Final(digest.data(), &context);
-  return GetStringHash(boost::endian::load_little_u64(digest.data()) | uint64_t{1} << 63);
+  return {GetStringHash(boost::endian::load_little_u64(digest.data()) | uint64_t{1} << 63),
+          boost::endian::load_little_u64(&digest[8])};
 }
 
 absl::Status EncodeStringIds(const ValueList& string_ids, std::span<const uint32_t> input_rows,

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -17,10 +18,21 @@ namespace lockstep::index {
 // Strings of one version with the same hash have the ids from that hash on, up to this many.
 inline constexpr uint64_t kMaxCollisionCount = 8;
 
-// A decimal number below 2^63 without a sign or leading zeros gives that number. Any other string
-// gives a hashed id: the first 8 bytes of its SHA-256, little-endian, with the highest bit set and
-// the lowest three cleared.
-uint64_t HashStringId(std::string_view string_id);
+// Returns the value of a decimal number below 2^63 without a sign or leading zeros.
+std::optional<uint64_t> ParsePlainId(std::string_view string_id);
+
+struct StringIdDigest {
+  // That of ParsePlainId, or else a hashed id: bytes 0 to 7 of the string's SHA-256, little-endian,
+  // with the highest bit set and the lowest three cleared.
+  uint64_t hash = 0;
+  // Bytes 8 to 15, which tell strings with one hash apart. 0 for a plain id.
+  uint64_t check = 0;
+
+  auto operator<=>(const StringIdDigest&) const = default;
+};
+
+StringIdDigest DigestStringId(std::string_view string_id);
+inline uint64_t HashStringId(std::string_view string_id) { return DigestStringId(string_id).hash; }
 
 // For an id of a version with string ids: whether other strings can have the same hash.
 inline bool IsHashedId(uint64_t id) { return id >> 63 != 0; }

@@ -39,12 +39,14 @@ void FilterMatcher::AddClause(std::span<const std::string> names, bool is_negate
   size_t next_tag = 0;
   size_t total_count = 0;
   size_t max_count = 0;
-  for (const std::string& name : names) {
-    const std::optional<size_t> tag = index_->tags.FindTag(name, next_tag);
-    if (!tag.has_value()) continue;
-    terms_.push_back({index_->tags.GetRows(*tag)});
+  const auto add_term = [&](size_t tag) {
+    terms_.push_back({index_->tags.GetRows(tag)});
     total_count += terms_.back().tagged.row_count;
     max_count = std::max(max_count, terms_.back().tagged.row_count);
+  };
+  for (const std::string& name : names) {
+    if (const std::optional<size_t> tag = index_->tags.FindTag(name, next_tag)) add_term(*tag);
+    for (const TagIndex::Alias& alias : index_->tags.FindAliases(name)) add_term(alias.tag);
   }
   max_passing_count_ =
       std::min(max_passing_count_, is_negated ? index_->row_count - max_count : total_count);

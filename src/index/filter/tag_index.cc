@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/text.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -98,6 +100,11 @@ absl::StatusOr<TagIndex> TagIndex::Open(const SegmentFile& file) {
       return MakeDataLoss("a tag lists row {} of {} rows", row, tags.row_count_);
     }
   }
+  for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
+    std::string name = NormalizeText(tags.GetName(tag));
+    if (name != tags.GetName(tag)) tags.aliases_.push_back({std::move(name), tag});
+  }
+  std::ranges::sort(tags.aliases_);
   return tags;
 }
 

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -80,6 +81,17 @@ class TagIndex {
   // `name` comes earlier, and updates it.
   std::optional<size_t> FindTag(std::string_view name, size_t& next_tag) const;
 
+  // A tag whose stored name NormalizeText changes, as it may in a segment of release 0.1.0.
+  struct Alias {
+    std::string normalized_name;
+    size_t tag;
+
+    auto operator<=>(const Alias&) const = default;
+  };
+  std::span<const Alias> FindAliases(const std::string& normalized_name) const {
+    return std::ranges::equal_range(aliases_, normalized_name, {}, &Alias::normalized_name);
+  }
+
   // Returns the tags of every row.
   RowTags DecodeTags() const;
 
@@ -92,6 +104,8 @@ class TagIndex {
   std::span<const char> names_;
   std::span<const uint32_t> rows_;
   std::span<const uint64_t> bitmaps_;
+  // Ascending.
+  std::vector<Alias> aliases_;
 };
 
 }  // namespace lockstep::index

@@ -23,6 +23,19 @@ bool PassesFilter(const TestItem& item, const TagFilter& filter) {
          std::ranges::none_of(filter.none_of, has_tag);
 }
 
+TEST(TagIndexTest, NormalizedNameFindsTheSpellingsThatTheFirstReleaseStored) {
+  std::vector<TestItem> items = MakeGaussianItems(4, 1, 1);
+  items[0].tags = {"café"};
+  items[1].tags = {"cafe\u0301"};
+  items[2].tags = {"\ufeffcafé"};
+  const TestSegment shard = BuildTestSegment({.dimension = 1}, items);
+  const TagFilter required = {.all_of = {"café"}};
+  const TagFilter forbidden = {.none_of = {"café"}};
+  std::vector<uint64_t> bitmap;
+  EXPECT_EQ(FindPassingRows(*shard.segment, &required, bitmap), 3);
+  EXPECT_EQ(FindPassingRows(*shard.segment, &forbidden, bitmap), 1);
+}
+
 TEST(TagIndexTest, FindsThePassingRowsOfRandomFilters) {
   // Each row has a tag below 10, which is stored as a bitmap, and an even one that is not.
   std::vector<TestItem> items = MakeGaussianItems(kRowCount, 1, 1);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "index/columns/segment_columns.h"
 #include "index/searcher.h"
 #include "index/segment/segment.h"
 #include "index/testing/test_ivf_version.h"
@@ -26,6 +27,13 @@ std::vector<TestSegment> BuildOriginals() {
     originals.push_back(BuildTestSegment({.metric = metric, .dimension = 3}, items));
   }
   originals.push_back(BuildTestSegment({.dimension = 3}, {}));
+  Columns columns = {ValueList(), {{"price", ValueType::kInt64}, {"seller", ValueType::kString}}};
+  for (const TestItem& item : items) {
+    columns.string_ids->AppendValue(std::to_string(item.id));
+    columns.attributes[0].values.AppendValue(EncodeInteger(item.id % 40));
+    columns.attributes[1].values.AppendValue(std::string(item.id % 3, 's'));
+  }
+  originals.push_back(BuildTestSegment({.dimension = 3}, items, 0, nullptr, &columns));
   const TestIvfVersion& ivf = GetIvfVersion();
   originals.push_back(BuildTestSegment(ivf.schema, items, 0, ivf.quantizer.get()));
   return originals;
@@ -37,11 +45,16 @@ void UseSegment(const Segment* segment) {
   const std::vector<float> zero(vector.size());
   const TagFilter wide_filter = {.any_of = {"rare", "frequent"}};
   const TagFilter narrow_filter = {.all_of = {"rare"}};
+  const TagFilter attribute_filter = {.ranges = {{"price", EncodeInteger(1), EncodeInteger(2)}},
+                                      .excluded_attribute = "seller",
+                                      .excluded_values = {"s"}};
+  SelectColumns(*segment, segment->GetRowsById());
   const std::span segments(&segment, 1);
   std::vector<SearchQuery> queries = {
       {.segments = segments, .vector = vector, .limit = 3},
       {.segments = segments, .vector = vector, .limit = 200, .filter = &wide_filter},
       {.segments = segments, .vector = vector, .limit = 3, .filter = &narrow_filter},
+      {.segments = segments, .vector = vector, .limit = 3, .filter = &attribute_filter},
       {.segments = segments, .vector = zero, .limit = 3}};
   const TestIvfVersion& ivf = GetIvfVersion();
   const bool is_ivf = segment->GetSchema().type == IndexType::kIvf;

@@ -45,7 +45,7 @@ std::vector<TestItem> MakeGaussianItems(size_t item_count, uint32_t dimension, u
 }
 
 TestSegment BuildTestSegment(const Schema& schema, std::span<const TestItem> items, uint32_t shard,
-                             const Quantizer* quantizer) {
+                             const Quantizer* quantizer, const Columns* columns) {
   std::vector<uint64_t> ids;
   std::vector<float> values;
   RowTags tags = {.offsets = {0}};
@@ -63,7 +63,8 @@ TestSegment BuildTestSegment(const Schema& schema, std::span<const TestItem> ite
                                                    .ids = ids,
                                                    .vectors = {values, schema.dimension},
                                                    .tags = &tags,
-                                                   .quantizer = quantizer});
+                                                   .quantizer = quantizer,
+                                                   .columns = columns});
   if (!bytes.ok()) FailCheck(bytes.status().ToString());
   absl::StatusOr<std::unique_ptr<Segment>> segment = Segment::Open(bytes->GetBytes());
   if (!segment.ok()) FailCheck(segment.status().ToString());

@@ -37,7 +37,8 @@ std::vector<TestItem> MakeGaussianItems(size_t item_count, uint32_t dimension, u
 
 // Stops the process if the input is invalid.
 TestSegment BuildTestSegment(const Schema& schema, std::span<const TestItem> items,
-                             uint32_t shard = 0, const Quantizer* quantizer = nullptr);
+                             uint32_t shard = 0, const Quantizer* quantizer = nullptr,
+                             const Columns* columns = nullptr);
 
 // The score in naive float64 arithmetic.
 double ComputeReferenceScore(Metric metric, std::span<const float> query,

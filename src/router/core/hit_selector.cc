@@ -60,8 +60,7 @@ bool HitSelector::IsExcluded(const Hit& hit) const {
   const auto& excluded = options_.excluded_string_ids;
   return (!excluded.empty() && excluded.contains(GetField(hit, 0))) ||
          (options_.blocked_string_ids != nullptr &&
-          options_.blocked_string_ids->contains(
-              absl::string_view(GetField(hit, 0).data(), GetField(hit, 0).size())));
+          options_.blocked_string_ids->contains(GetField(hit, 0)));
 }
 
 bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t> missing_shards,

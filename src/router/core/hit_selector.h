@@ -17,7 +17,7 @@
 
 namespace lockstep::router {
 
-using StringIdSet = absl::flat_hash_set<std::string>;
+using StringIdSet = absl::flat_hash_set<std::string_view>;
 
 // A query runs as passes, each an ordinary search for GetPassK() hits. If too many of a pass's hits
 // are skipped, the next pass excludes their ids and groups. Not thread-safe.
@@ -27,7 +27,7 @@ class HitSelector {
     const v1::SearchRequest& request;
     const internal::ColumnSchema& schema;
     internal::AttributeQuery attribute_query;
-    absl::flat_hash_set<std::string_view> excluded_string_ids;
+    StringIdSet excluded_string_ids;
     // May be null.
     const StringIdSet* blocked_string_ids = nullptr;
     uint64_t row_count = 0;

@@ -38,6 +38,19 @@ class QueryRunnerTest : public ::testing::Test {
   FakeCluster cluster_{{.rows_per_shard = 100}, {}};
 };
 
+TEST_F(QueryRunnerTest, RefusesRepliesOfNodesThatIgnoreTagGroups) {
+  v1::SearchRequest request = MakeRequest(10);
+  request.mutable_filter()->add_any_of_groups()->add_tags("a");
+  EXPECT_EQ(cluster_.RunSearch(request).status().code(), StatusCode::kUnavailable);
+  EditAllReplies([](const SubQuery&, SubReply& reply) { reply.set_applied_tag_groups(true); });
+  ASSERT_OK(cluster_.RunSearch(request));
+  EditAllReplies([](const SubQuery&, SubReply& reply) {
+    reply.set_applied_tag_groups(true);
+    reply.set_hit_values("not a record");
+  });
+  EXPECT_EQ(cluster_.RunSearch(request).status().code(), StatusCode::kUnavailable);
+}
+
 TEST_F(QueryRunnerTest, ReturnsTheTopKForAnyK) {
   for (const int k : {1, 2, 17, 300, 1200, 10'000}) ExpectTrueAnswer(k);
 }

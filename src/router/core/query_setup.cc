@@ -22,8 +22,7 @@ absl::Status ResolveItem(Query& query, v1::IdType id_type) {
 }
 
 // A hash could be that of another item, so strings are compared with those of the hits.
-absl::Status ResolveExclusions(Query& query, v1::IdType id_type,
-                               absl::flat_hash_set<std::string_view>& excluded_string_ids) {
+absl::Status ResolveExclusions(Query& query, v1::IdType id_type, StringIdSet& excluded_string_ids) {
   const auto& texts = query.task.request->exclude_string_ids();
   if (id_type == v1::ID_TYPE_STRING) excluded_string_ids.reserve(texts.size());
   for (const std::string& text : texts) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "common/text.h"
 #include "index/kernels/score.h"
 #include "manifest/names.h"
 #include "router/core/call_cost.h"
@@ -82,10 +81,6 @@ absl::Status ValidateAttributeFields(const v1::SearchRequest& request) {
                        request.return_attributes_size(), kMaxReturnedAttributeCount);
   }
   return absl::OkStatus();
-}
-
-void NormalizeTags(google::protobuf::RepeatedPtrField<std::string>& tags) {
-  for (std::string& tag : tags) tag = NormalizeText(tag);
 }
 
 const v1::QueryVector* FindVector(const v1::SearchRequest& request,
@@ -175,12 +170,6 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
 
 void NormalizeRequest(v1::SearchRequest& request) {
   if (request.has_string_item_id()) request.set_item_id(0);
-  if (!request.has_filter()) return;
-  v1::TagFilter& filter = *request.mutable_filter();
-  for (auto* tags : {filter.mutable_all_of(), filter.mutable_any_of(), filter.mutable_none_of()}) {
-    NormalizeTags(*tags);
-  }
-  for (v1::TagGroup& group : *filter.mutable_any_of_groups()) NormalizeTags(*group.mutable_tags());
 }
 
 absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch) {

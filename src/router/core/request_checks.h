@@ -27,8 +27,8 @@ inline constexpr size_t kMaxBatchResponseBytes = 60 << 20;
 absl::Status ValidateRequest(const v1::SearchRequest& request);
 absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch);
 
-// Applies NormalizeText to the tags of a valid request, as the builder does to those of the items.
-// Also sets `item_id` if `string_item_id` is set, so that has_item_id() marks every item search.
+// Sets `item_id` of a valid request that has `string_item_id`, so that has_item_id() marks every
+// item search.
 void NormalizeRequest(v1::SearchRequest& request);
 
 struct VersionChoice {

@@ -88,7 +88,8 @@ void DescribeVersion(const internal::VersionEntry& entry, v1::VersionInfo& info)
 
 RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& prepared_versions,
                           std::shared_ptr<const BlockedIds> blocked_ids, const Routes* predecessor,
-                          TimePoint now) {
+                          TimePoint now,
+                          std::shared_ptr<const BlockedStringIds> blocked_string_ids) {
   auto routes = std::make_shared<Routes>();
   routes->nodes = BuildNodeRoutes(*table, predecessor, now);
   const auto build_version = [&](const internal::VersionEntry& entry) {
@@ -102,6 +103,7 @@ RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& p
   if (table->has_next_upsert()) routes->next_upsert = build_version(table->next_upsert());
   routes->table = std::move(table);
   routes->blocked_ids = std::move(blocked_ids);
+  routes->blocked_string_ids = std::move(blocked_string_ids);
   return routes;
 }
 

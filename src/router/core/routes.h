@@ -35,6 +35,7 @@ struct PreparedVersion {
 // Keyed by manifest digest.
 using PreparedVersions = std::map<std::string, std::shared_ptr<const PreparedVersion>>;
 using BlockedIds = absl::flat_hash_set<uint64_t>;
+using BlockedStringIds = absl::flat_hash_set<std::string_view>;
 
 struct NodeRoute {
   std::string name;
@@ -77,7 +78,7 @@ struct Routes {
   // Null if no id is blocked.
   std::shared_ptr<const BlockedIds> blocked_ids;
   // Null if no string id is blocked.
-  std::shared_ptr<const absl::flat_hash_set<std::string>> blocked_string_ids;
+  std::shared_ptr<const BlockedStringIds> blocked_string_ids;
 };
 
 using RoutesPointer = std::shared_ptr<const Routes>;
@@ -85,7 +86,8 @@ using RoutesPointer = std::shared_ptr<const Routes>;
 // `predecessor` is the result of the last call, or null for the first.
 RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& prepared_versions,
                           std::shared_ptr<const BlockedIds> blocked_ids, const Routes* predecessor,
-                          TimePoint now);
+                          TimePoint now,
+                          std::shared_ptr<const BlockedStringIds> blocked_string_ids = nullptr);
 
 v1::EpochInfo DescribeEpoch(const internal::RoutingTable& table);
 

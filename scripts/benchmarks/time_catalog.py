@@ -1,0 +1,211 @@
+#!/usr/bin/python3
+"""Measures string ids, attributes and group limits on given vectors, in 48 ivf shards.
+
+Prints the service's CPU time per query with the recall, and then the time per call through each
+interface. The dataset directory holds vectors.npy, calibration_queries.npy and queries.npy, for
+the dot product. Run it with PYTHONPATH=python.
+"""
+
+import argparse
+import asyncio
+import statistics
+import tempfile
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import lockstep
+import numpy as np
+from local_cluster import BINARY, LocalCluster, start_cluster
+from lockstep import GroupLimit, Range
+from numpy.typing import NDArray
+from tagged_catalog import SPACE
+from time_interfaces import Case, Interfaces, make_blocklist_calls, print_row, print_table
+
+K = 300
+BATCH_SIZE = 16
+MEASURED_QUERY_COUNT = 1600
+RECALL_QUERY_COUNT = 96
+ROUND_COUNT = 3
+SELLER_LIMIT = GroupLimit("seller", 3)
+PLAIN_CASE = Case("integer ids, no attributes")
+
+
+def format_sku(row: int) -> str:
+    return f"SKU-{row:09}"
+
+
+COST_CASES = [
+    Case("string ids"),
+    Case("and 3 attributes returned", return_attributes=["price", "seller", "brand"]),
+    Case("range, 50% pass", ranges=[Range("price", 25, 74.99)]),
+    Case("range, 10% pass", ranges=[Range("price", 25, 34.99)]),
+    Case("range, 1% pass", ranges=[Range("price", 25, 25.99)]),
+    Case("range, 0.1% pass", ranges=[Range("price", 25, 25.09)]),
+    Case("range that follows the vectors, 10% pass", ranges=[Range("percentile", 90, 100)]),
+    Case("2 OR groups, 16% pass", any_of_groups=[["a0", "a1"], ["b0", "b1"]]),
+    Case("3 per seller (Zipf)", group_limit=SELLER_LIMIT),
+    Case("3 per brand (follows the vectors)", group_limit=GroupLimit("brand", 3)),
+]
+LATENCY_CASES = [
+    Case("string ids, k=10", k=10),
+    Case("string ids"),
+    Case("string ids, k=10,000", k=10_000),
+    Case("string ids, batch of 1,000", query_count=1000),
+    Case("3 attributes returned", return_attributes=["price", "seller", "brand"]),
+    Case("3 attributes, k=10,000", k=10_000, return_attributes=["price", "seller", "brand"]),
+    Case("item by string id", item_id=format_sku(7)),
+    Case("10 string exclusions", exclude_ids=list(map(format_sku, range(10)))),
+    Case("100,000 string exclusions", exclude_ids=list(map(format_sku, range(100_000)))),
+    Case("1 range", ranges=[Range("price", 25, 74.99)]),
+    Case("16 ranges", ranges=[Range("price", 10 + index, 74.99) for index in range(16)]),
+    Case("2 OR groups", any_of_groups=[["a0", "a1"], ["b0", "b1"]]),
+    Case("100 OR groups", any_of_groups=[["a0", "a1", f"b{index}"] for index in range(100)]),
+    Case("3 per seller", group_limit=SELLER_LIMIT),
+    Case("3 per seller, k=10,000", k=10_000, group_limit=SELLER_LIMIT),
+]
+
+
+@dataclass
+class Catalog:
+    vectors: NDArray[np.float32]
+    attributes: dict[str, NDArray[Any]]
+
+    def search_rows(self, case: Case, scores: NDArray[np.float32]) -> set[int]:
+        """Returns the true answer."""
+        rows = np.arange(len(scores))
+        passes = np.ones(len(scores), bool)
+        for bounds in case.ranges:
+            values = self.attributes[bounds.attribute]
+            passes &= (values >= np.float32(bounds.min)) & (values <= np.float32(bounds.max))
+        if case.any_of_groups:
+            passes &= (rows % 5 < 2) & (rows // 5 % 5 < 2)
+        rows = rows[passes]
+        if not case.group_limit:
+            return set(rows[np.argpartition(-scores[rows], K)[:K]].tolist())
+        groups = self.attributes[case.group_limit.attribute]
+        counts: Counter[int] = Counter()
+        selected: set[int] = set()
+        for row in rows[np.argsort(-scores[rows])]:
+            counts[groups[row]] += 1
+            if counts[groups[row]] <= case.group_limit.max_count:
+                selected.add(int(row))
+            if len(selected) == K:
+                break
+        return selected
+
+
+def build_catalog(dataset: Path, store: Path) -> Catalog:
+    """A brand is the nearest of 2,000 random items, so few brands fill the top of an answer."""
+    vectors = np.load(dataset / "vectors.npy", mmap_mode="r")
+    row_count, dimension = vectors.shape
+    random = np.random.default_rng(0)
+    centers = vectors[np.sort(random.choice(row_count, 2000, replace=False))]
+    centers = centers / np.linalg.norm(centers, axis=1, keepdims=True)
+    chunks = np.array_split(vectors, row_count // 20_000 + 1)
+    projection = vectors @ random.standard_normal(dimension, dtype=np.float32)
+    attributes = {
+        "price": (random.integers(10_000, size=row_count) / 100).astype(np.float32),
+        "seller": np.exp(random.uniform(0, np.log(100_000), row_count)).astype(np.int64),
+        "brand": np.concatenate([np.argmax(chunk @ centers.T, axis=1) for chunk in chunks]),
+        "percentile": 100 * np.argsort(np.argsort(projection)) // row_count,
+    }
+    options: dict[str, Any] = {
+        "index": "ivf",
+        "queries": dataset / "calibration_queries.npy",
+        "binary": BINARY,
+    }
+    print(lockstep.build_version(store, "plain", SPACE, dataset / "vectors.npy", **options))
+    options["ids"] = list(map(format_sku, range(row_count)))
+    options["tags"] = ([f"a{row % 5}", f"b{row // 5 % 5}"] for row in range(row_count))
+    print(
+        lockstep.build_version(
+            store, "shop", SPACE, dataset / "vectors.npy", attributes=attributes, **options
+        )
+    )
+    return Catalog(vectors, attributes)
+
+
+def search_queries(
+    cluster: LocalCluster, case: Case, queries: NDArray[np.float32]
+) -> list[lockstep.Answer]:
+    options = case.make_options()
+    with lockstep.Client(
+        lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30, hedging=False
+    ) as client:
+        batches = np.split(queries, len(queries) // BATCH_SIZE)
+        return [
+            answer
+            for batch in batches
+            for answer in client.search_batch(batch, K, space=SPACE, **options)
+        ]
+
+
+def measure_cpu_microseconds(
+    cluster: LocalCluster, case: Case, queries: NDArray[np.float32]
+) -> float:
+    start_seconds = cluster.get_cpu_seconds("server")
+    search_queries(cluster, case, queries)
+    return 1e6 * (cluster.get_cpu_seconds("server") - start_seconds) / len(queries)
+
+
+def print_costs(
+    plain: LocalCluster, shop: LocalCluster, catalog: Catalog, queries: NDArray[np.float32]
+) -> None:
+    runs = [(plain, PLAIN_CASE), *((shop, case) for case in COST_CASES)]
+    rounds = [[measure_cpu_microseconds(*run, queries) for run in runs] for _ in range(ROUND_COUNT)]
+    all_scores = queries[:RECALL_QUERY_COUNT] @ catalog.vectors.T
+    print(
+        "| Query | CPU µs, median (range) | Ratio | Mean recall | Lowest |\n|---|---|---|---|---|"
+    )
+    plain_cost = statistics.median(costs[0] for costs in rounds)
+    for (cluster, case), costs in zip(runs, zip(*rounds, strict=True), strict=True):
+        recalls = []
+        answers = search_queries(cluster, case, queries[:RECALL_QUERY_COUNT])
+        for answer, scores in zip(answers, all_scores, strict=True):
+            rows = [int(sku[4:]) for sku in answer.string_ids] or answer.ids.tolist()
+            recalls.append(len(catalog.search_rows(case, scores).intersection(rows)) / K)
+        cost = statistics.median(costs)
+        cells = [f"{cost:.0f} ({min(costs):.0f} to {max(costs):.0f})", f"{cost / plain_cost:.2f}"]
+        print_row([case.name, *cells, f"{np.mean(recalls):.3f}", f"{min(recalls):.2f}"])
+    print()
+
+
+def print_latencies(cluster: LocalCluster, dataset: Path, directory: Path) -> None:
+    with asyncio.Runner() as runner:
+        interfaces = Interfaces(cluster, dataset / "queries.npy", runner)
+        print_table("Search", {case.name: interfaces.make_calls(case) for case in LATENCY_CASES})
+        skus = list(map(format_sku, range(0, 50_000_000, 50)))
+        updates = {
+            f"{count:,}": make_blocklist_calls(cluster, skus[:count], directory)
+            for count in (1, len(skus))
+        }
+        print_table("String ids blocked, then unblocked", updates)
+        cluster.run_command("blocklist", "add", "--file", directory / "blocklist-1000000.txt")
+        print_table("1,000,000 blocked string ids", {"plain": interfaces.make_calls(PLAIN_CASE)})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dataset", type=Path)
+    dataset = parser.parse_args().dataset
+    with tempfile.TemporaryDirectory() as directory_name:
+        directory = Path(directory_name)
+        store = directory / "store"
+        catalog = build_catalog(dataset, store)
+        flags = ["--servers=2", "--replicas=1", "--server-flag=--threads=2"]
+        with (
+            start_cluster(directory / "plain", store, *flags) as plain,
+            start_cluster(directory / "shop", store, *flags) as shop,
+        ):
+            plain.run_command("rollout", "plain", "--wait-for=complete")
+            shop.run_command("rollout", "shop", "--wait-for=complete")
+            print_costs(
+                plain, shop, catalog, np.load(dataset / "queries.npy")[:MEASURED_QUERY_COUNT]
+            )
+            print_latencies(shop, dataset, directory)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,146 @@
+#include "builder/upsert/string_id_resolver.h"
+
+#include <oneapi/tbb/parallel_for.h>
+#include <oneapi/tbb/parallel_sort.h>
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_set.h"
+#include "common/parallel.h"
+#include "common/text.h"
+#include "manifest/id_list.h"
+
+namespace lockstep::builder {
+namespace {
+
+struct InputId {
+  index::StringIdDigest digest;
+  uint32_t position = 0;
+
+  auto operator<=>(const InputId&) const = default;
+};
+
+struct StoredId {
+  uint64_t id = 0;
+  uint64_t check = 0;
+  uint16_t shard = 0;
+
+  auto operator<=>(const StoredId&) const = default;
+};
+
+// Returns the indexes of the elements of `ids` whose hashes are in `hashes`. Both are ascending.
+std::vector<uint32_t> FindHashes(std::span<const uint64_t> ids, std::span<const uint64_t> hashes) {
+  std::vector<uint32_t> indexes;
+  auto next = hashes.begin();
+  for (uint32_t index = 0; index < ids.size(); ++index) {
+    const uint64_t hash = index::GetStringHash(ids[index]);
+    while (next != hashes.end() && *next < hash) ++next;
+    if (next != hashes.end() && *next == hash) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+// Returns the live ids of a shard that have one of the ascending `hashes`.
+absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
+                                                    const internal::SegmentReference& segment,
+                                                    uint16_t shard,
+                                                    std::span<const uint64_t> hashes) {
+  std::vector<StoredId> found;
+  absl::flat_hash_set<uint64_t> hidden_ids;
+  const auto search_layer = [&](const auto& layer, uint64_t deleted_id_count) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::vector<uint64_t> ids,
+        manifest::ReadIds(store, layer.ids(), layer.row_count() + deleted_id_count));
+    const size_t row_count = std::min<size_t>(layer.row_count(), ids.size());
+    std::vector<uint64_t> checks;
+    for (const uint32_t index : FindHashes(std::span(ids).first(row_count), hashes)) {
+      if (!hidden_ids.insert(ids[index]).second) continue;
+      if (checks.empty()) {
+        LOCKSTEP_ASSIGN_OR_RETURN(checks, manifest::ReadIds(store, layer.id_checks(), row_count));
+      }
+      found.push_back({ids[index], checks[index], shard});
+    }
+    const auto deleted_ids = std::span(ids).subspan(row_count);
+    for (const uint32_t index : FindHashes(deleted_ids, hashes))
+      hidden_ids.insert(deleted_ids[index]);
+    return absl::OkStatus();
+  };
+  const auto& deltas = segment.changes().deltas();
+  for (auto delta = deltas.rbegin(); delta != deltas.rend(); ++delta) {
+    LOCKSTEP_RETURN_IF_ERROR(search_layer(*delta, delta->deleted_id_count()));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(search_layer(segment, 0));
+  return found;
+}
+
+// Returns them ascending.
+absl::StatusOr<std::vector<StoredId>> FindBaseIds(store::Store& store,
+                                                  const internal::Manifest& base,
+                                                  std::span<const InputId> inputs) {
+  std::vector<uint64_t> hashes(inputs.size());
+  std::ranges::transform(inputs, hashes.begin(),
+                         [](const InputId& input) { return input.digest.hash; });
+  std::vector<std::vector<StoredId>> shard_ids(base.segments_size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard],
+                              FindStoredIds(store, base.segments(shard), shard, hashes));
+    return absl::OkStatus();
+  }));
+  std::vector<StoredId> stored;
+  for (const std::vector<StoredId>& ids : shard_ids)
+    stored.insert(stored.end(), ids.begin(), ids.end());
+  tbb::parallel_sort(stored);
+  return stored;
+}
+
+}  // namespace
+
+std::vector<uint64_t> ComputeIdChecks(const index::Segment& segment) {
+  std::vector<uint64_t> checks(segment.GetRowCount());
+  std::ranges::transform(segment.GetRowsById(), checks.begin(), [&](uint32_t row) {
+    return index::DigestStringId(segment.GetStringIds().GetValue(row)).check;
+  });
+  return checks;
+}
+
+absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal::Manifest& base,
+                                             std::span<const std::string_view> string_ids) {
+  std::vector<InputId> inputs(string_ids.size());
+  tbb::parallel_for(size_t{0}, inputs.size(), [&](size_t position) {
+    inputs[position] = {index::DigestStringId(string_ids[position]),
+                        static_cast<uint32_t>(position)};
+  });
+  tbb::parallel_sort(inputs);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<StoredId> stored, FindBaseIds(store, base, inputs));
+
+  ResolvedIds resolved = {.ids = std::vector<uint64_t>(inputs.size())};
+  resolved.base_shards.reserve(stored.size());
+  auto next_stored = stored.begin();
+  // The ids of the current hash that are taken, by the base or by earlier inputs.
+  std::vector<StoredId> taken;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const auto [hash, check] = inputs[index].digest;
+    if (index == 0 || hash != inputs[index - 1].digest.hash) taken.clear();
+    for (; next_stored != stored.end() && index::GetStringHash(next_stored->id) == hash;
+         ++next_stored) {
+      taken.push_back(*next_stored);
+      resolved.base_shards[next_stored->id] = next_stored->shard;
+    }
+    uint64_t& id = resolved.ids[inputs[index].position];
+    if (const auto same = std::ranges::find(taken, check, &StoredId::check); same != taken.end()) {
+      id = same->id;
+      continue;
+    }
+    if (taken.size() >= index::kMaxCollisionCount) {
+      return absl::InvalidArgumentError(fmt::format("more than {} ids have the hash of {}",
+                                                    index::kMaxCollisionCount,
+                                                    QuoteText(string_ids[inputs[index].position])));
+    }
+    id = hash;
+    while (std::ranges::find(taken, id, &StoredId::id) != taken.end()) ++id;
+    taken.push_back({id, check});
+  }
+  return resolved;
+}
+
+}  // namespace lockstep::builder
