@@ -143,3 +143,48 @@ Least-recently-used eviction was rejected without a run. A segment that refreshe
 has the oldest file, and is exactly what a rollback needs after the next rollout. The cache keeps named
 versions, and falls back to recency only after a restart, when the node does not know the version
 before the active one.
+
+## Sources and streams
+
+The peak hour's rollout waited for transfers: two streams per node, and every replica of a wave read from the store.
+
+| Option | Outcome |
+|---|---|
+| Wait until a peer has the file in its disk cache | Not built. It adds a whole segment's time to each wave, and fails with a full disk. |
+| Stream from a peer's memory while it fetches | Chosen. A node offers its buffer only once it has bytes, so two loads cannot wait for each other. The receiver checks the digest, so unverified bytes are safe. |
+| The controller names the reader of the store | Not built. Every node derives the same turn from the table, and a node that waits in vain takes the turn. |
+| A new gRPC channel per read | gRPC's executors grew from 21 to 34 threads over 24 cutovers, which a resource test caught. Channels are now kept. |
+
+With these, a first peak hour on separate machines activated the refresh in 30 s, but the new space only after 340 s. The
+host that returned empty received 85 MB/s while the others were idle. We had assumed that a host's network interface is
+the limit. Plain TCP between these machines, in MB/s, one 3 s run each:
+
+| Sender | 1 stream each | 4 to 16 streams each |
+|---|---|---|
+| A | 46 | 101 to 106 |
+| B | 126 | 246 |
+| A and B | 216 | 388 |
+
+The limit is per pair of hosts, and [groups](replica-layout.md#groups) leave a returning node with one partner. So a
+segment that peers already serve is read in ranges from all of them, over four connections each, and the store joins for a
+repair. A range whose stream fails goes to another stream.
+
+## Running out of memory
+
+A node whose limit exceeded its real memory died in a rollout, and so did all others. The segment's `mmap` succeeded; the
+next small allocation of any thread failed, or under a cgroup the first write would have met the OOM killer. Catching
+`bad_alloc` in the staging thread is thus not enough. The node checks its headroom before and during a fetch.
+
+Retrying alone would leave a rollout waiting on memory that the planner believes to exist, so the node reports a lower
+limit. Reporting the headroom all the time was rejected without a run: on a shared host it changes constantly, and each
+change is a table write.
+
+## Merged lists
+
+The node's copy of the codes is 10 to 25% of a segment. Treating it as a cache that a rollout may evict would make searches
+2 to 4 times more expensive exactly while shards have two replicas, so each replica reserves its share. Groups follow the assignment
+and not the loaded segments, which would merge once per load. They end where shard groups do, so that evicting the third
+copy drops whole groups.
+
+For a refresh, one copy over both versions would match the reservation exactly, but a refresh of every shard would then scan
+half dead rows. The changed segments get a group of their own, and the groups are rebuilt after the activation.

@@ -24,7 +24,7 @@ void EvictUntilFits(Placement& placement, NodeIndex node) {
   while (!placement.HasFreeBytes(node, 0)) {
     std::vector<SegmentIndex> segments = placement.GetNodeSegments(node);
     std::erase_if(segments, [&](SegmentIndex segment) {
-      return !placement.IsEvictable(segment, node, Priority::kStagedFloor);
+      return !placement.IsEvictable(segment, node, Priority::kStagedMinimum);
     });
     if (segments.empty()) return;
     placement.RemoveReplica(std::ranges::min(segments, {},

@@ -127,7 +127,7 @@ absl::StatusOr<v1::RolloutPlan> PredictOutcome(const Placement& placement,
   prediction.RunWaves();
   prediction.AdvanceVersions();
   prediction.RunWaves();
-  // While nodes are missing, the floor is all that can be required.
+  // While nodes are missing, min_replicas is all that can be required.
   const bool all_live = std::ranges::all_of(placement.GetNodes(), [](const PlacementNode& node) {
     return node.health == NodeHealth::kLive;
   });

@@ -97,9 +97,9 @@ uint32_t Placement::GetProtectedCount(SegmentIndex segment, Priority priority) c
   const PlacementSegment& entry = segments_[segment];
   if (entry.in_active && priority >= Priority::kActiveExtra) return policy_.replicas;
   if (priority == Priority::kOtherExtra) return policy_.replicas;
-  if ((entry.in_active && priority >= Priority::kActiveFloor) ||
-      (entry.in_previous && priority >= Priority::kPreviousFloor) ||
-      (entry.in_next && priority >= Priority::kStagedFloor)) {
+  if ((entry.in_active && priority >= Priority::kActiveMinimum) ||
+      (entry.in_previous && priority >= Priority::kPreviousMinimum) ||
+      (entry.in_next && priority >= Priority::kStagedMinimum)) {
     return policy_.min_replicas;
   }
   return IsInUse(segment) ? 1 : 0;
@@ -110,7 +110,7 @@ bool Placement::IsEvictable(SegmentIndex segment, NodeIndex node, Priority prior
   if (!IsHeld(removed)) return false;
   // A warm replica can only be covered by warm ones.
   const bool needs_warm = removed.status == ReplicaStatus::kWarm;
-  const uint32_t remaining_count = CountTowardsFloor(segment, [&](const Replica& replica) {
+  const uint32_t remaining_count = CountTowardsMinimum(segment, [&](const Replica& replica) {
     return replica.node != node && IsHeld(replica) &&
            (needs_warm ? IsServing(replica) : IsEligible(replica.node));
   });

@@ -85,9 +85,9 @@ struct Replica {
 // The claims on memory, highest first. A replica may be evicted only for a higher claim.
 enum class Priority : uint8_t {
   kLastReplica,
-  kActiveFloor,
-  kPreviousFloor,
-  kStagedFloor,
+  kActiveMinimum,
+  kPreviousMinimum,
+  kStagedMinimum,
   kActiveExtra,
   kOtherExtra,
 };
@@ -145,7 +145,7 @@ class Placement {
   // Counts the replicas that match towards min_replicas. Those that share a zone count once if the
   // cluster has enough zones to separate them.
   template <typename Predicate>
-  uint32_t CountTowardsFloor(SegmentIndex segment, const Predicate& matches) const {
+  uint32_t CountTowardsMinimum(SegmentIndex segment, const Predicate& matches) const {
     absl::InlinedVector<uint32_t, 8> zones;
     for (const Replica& replica : replicas_[segment]) {
       const uint32_t zone = nodes_[replica.node].zone;

@@ -32,21 +32,21 @@ std::vector<SegmentIndex> SelectGoalSegments(const Placement& placement) {
 }
 
 uint32_t CountLiveHeld(const Placement& placement, SegmentIndex segment) {
-  return placement.CountTowardsFloor(segment, [&](const Replica& replica) {
+  return placement.CountTowardsMinimum(segment, [&](const Replica& replica) {
     return placement.IsHeld(replica) && placement.IsEligible(replica.node);
   });
 }
 
 // The higher claims count leaving replicas and ignore zones, so that only a real loss of replicas
-// evicts another segment's floor.
+// evicts another segment below min_replicas.
 bool NeedsRepair(const Placement& placement, SegmentIndex segment, Priority priority) {
   const auto is_held = [&](const Replica& replica) { return placement.IsHeld(replica); };
   const auto is_present = [&](const Replica& replica) {
     return replica.status != ReplicaStatus::kFailed &&
            placement.GetNodes()[replica.node].health != NodeHealth::kLost;
   };
-  const uint32_t count = priority == Priority::kPreviousFloor
-                             ? placement.CountTowardsFloor(segment, is_held)
+  const uint32_t count = priority == Priority::kPreviousMinimum
+                             ? placement.CountTowardsMinimum(segment, is_held)
                              : std::ranges::count_if(placement.GetReplicas(segment), is_present);
   return count < placement.GetProtectedCount(segment, priority);
 }
@@ -69,8 +69,8 @@ void RepairSegments(Placement& placement, Priority priority, bool frozen) {
   if (segments.empty()) return;
   // The lowest claims are evicted first, on whichever node they are.
   for (const Priority claim :
-       {Priority::kOtherExtra, Priority::kStagedFloor, Priority::kPreviousFloor,
-        Priority::kActiveFloor, Priority::kLastReplica}) {
+       {Priority::kOtherExtra, Priority::kStagedMinimum, Priority::kPreviousMinimum,
+        Priority::kActiveMinimum, Priority::kLastReplica}) {
     if (claim < priority || (frozen && claim != Priority::kOtherExtra)) break;
     Solver solver(placement);
     for (const SegmentIndex segment : segments) {
@@ -99,15 +99,16 @@ bool PlaceExtras(Solver& solver, const std::vector<SegmentIndex>& segments, Prio
   return complete;
 }
 
-Shortfall PlaceStagedFloor(Solver& solver, SearchDepth depth) {
+Shortfall PlaceStagedMinimum(Solver& solver, SearchDepth depth) {
   const Placement& target = solver.GetTarget();
-  const uint32_t floor = target.GetPolicy().min_replicas;
+  const uint32_t min_replicas = target.GetPolicy().min_replicas;
   Shortfall shortfall;
   for (const SegmentIndex segment : SelectGoalSegments(target)) {
-    while (CountLiveHeld(target, segment) < floor &&
-           solver.PlaceReplica(segment, Priority::kStagedFloor, depth)) {
+    while (CountLiveHeld(target, segment) < min_replicas &&
+           solver.PlaceReplica(segment, Priority::kStagedMinimum, depth)) {
     }
-    const uint32_t missing_count = floor - std::min(floor, CountLiveHeld(target, segment));
+    const uint32_t missing_count =
+        min_replicas - std::min(min_replicas, CountLiveHeld(target, segment));
     shortfall.replica_count += missing_count;
     shortfall.size_bytes += missing_count * target.GetSize(segment);
   }
@@ -127,12 +128,12 @@ StagingTarget SolveStaging(const Placement& placement) {
   const uint32_t min_replicas = placement.GetPolicy().min_replicas;
   if (Solver solver(placement);
       PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict) &&
-      PlaceStagedFloor(solver, SearchDepth::kEvict).replica_count == 0) {
+      PlaceStagedMinimum(solver, SearchDepth::kEvict).replica_count == 0) {
     return {solver.GetTarget(), {}};
   }
   if (Solver solver(placement); solver.HasGroups()) {
-    solver.PlaceOnPreferredNodes(changed, min_replicas, Priority::kStagedFloor);
-    if (PlaceStagedFloor(solver, SearchDepth::kRevise).replica_count == 0) {
+    solver.PlaceOnPreferredNodes(changed, min_replicas, Priority::kStagedMinimum);
+    if (PlaceStagedMinimum(solver, SearchDepth::kRevise).replica_count == 0) {
       solver.RestoreEvictedReplicas();
       // An extra replica that is loaded before the group's would take its place in the next
       // solution.
@@ -149,7 +150,7 @@ StagingTarget SolveStaging(const Placement& placement) {
   for (const SearchDepth depth : {SearchDepth::kRevise, SearchDepth::kMove}) {
     for (uint64_t seed = 0; seed < attempt_count; ++seed) {
       Solver solver(placement, seed);
-      const Shortfall shortfall = PlaceStagedFloor(solver, depth);
+      const Shortfall shortfall = PlaceStagedMinimum(solver, depth);
       if (shortfall.replica_count == 0) {
         solver.RestoreEvictedReplicas();
         // An evicted extra that got another node would be a move. A move keeps its source until
@@ -178,13 +179,13 @@ bool StartStagingWave(Placement& placement, const Placement& target) {
     if (scope == WaveScope::kCanary && IsCanaryWarm(placement)) continue;
     Placement after = placement;
     // The next wave is solved anew, so a partial wave must leave a problem that the solver solves.
-    if (StartWave(after, target, Priority::kStagedFloor, scope) > 0 &&
+    if (StartWave(after, target, Priority::kStagedMinimum, scope) > 0 &&
         SolveStaging(after).placement) {
       placement = std::move(after);
       return true;
     }
   }
-  return StartWave(placement, target, Priority::kStagedFloor, WaveScope::kAll) > 0;
+  return StartWave(placement, target, Priority::kStagedMinimum, WaveScope::kAll) > 0;
 }
 
 Placement SolveRestoration(const Placement& placement, bool may_move) {
@@ -204,7 +205,7 @@ bool RestoreReplicaCount(Placement& placement, bool may_move) {
 // next wave evicts. Removes those.
 void CancelSupersededLoads(Placement& placement) {
   const Priority priority =
-      placement.HasNextVersion() ? Priority::kStagedFloor : Priority::kActiveExtra;
+      placement.HasNextVersion() ? Priority::kStagedMinimum : Priority::kActiveExtra;
   std::optional<Placement> target;
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
     if (placement.IsGoal(segment) || !placement.IsInUse(segment)) continue;
@@ -245,7 +246,7 @@ bool MayMoveReplicas(const Placement& placement) {
 PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) {
   const bool released = !conditions.frozen && ReleaseReplicas(placement);
   for (const Priority priority :
-       {Priority::kLastReplica, Priority::kActiveFloor, Priority::kPreviousFloor}) {
+       {Priority::kLastReplica, Priority::kActiveMinimum, Priority::kPreviousMinimum}) {
     RepairSegments(placement, priority, conditions.frozen);
   }
   if (conditions.frozen) return {};

@@ -140,7 +140,7 @@ TEST(PlannerTest, NineFoldSkewFitsAtOnePointFourTimesSteadyMemory) {
   }
 }
 
-// The sixth rollout evicts an extra replica of the next version to reach the floor.
+// The sixth rollout evicts an extra replica of the next version to reach min_replicas.
 TEST(PlannerTest, StagingDoesNotMoveAnEvictedExtraReplica) {
   constexpr uint64_t kSeed = 207;
   TestCluster cluster =
@@ -346,7 +346,7 @@ TEST(PlannerTest, DrainReplacesEachReplicaBeforeItIsRemoved) {
   ExpectReplicasInDistinctZones(cluster);
 }
 
-TEST(PlannerTest, DrainWithoutFreeMemoryStopsAtTheFloor) {
+TEST(PlannerTest, DrainWithoutFreeMemoryStopsAtMinReplicas) {
   TestCluster cluster = StartCluster(3, 1.4);
   ASSERT_OK(DrainNode(cluster, "node-0"));
   cluster.RunUntilStable();

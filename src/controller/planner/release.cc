@@ -38,12 +38,12 @@ void CancelMoves(Placement& placement, SegmentIndex segment) {
   }
 }
 
-// Returns whether the held replicas are all warm, and enough to keep the floor.
+// Returns whether the held replicas are all warm, and enough to keep min_replicas.
 bool IsServedByHeldReplicas(const Placement& placement, SegmentIndex segment) {
   const auto is_serving = [&](const Replica& replica) { return placement.IsServing(replica); };
   return placement.CountServing(segment) == placement.CountHeld(segment) &&
-         placement.CountTowardsFloor(segment, is_serving) >=
-             placement.GetProtectedCount(segment, Priority::kPreviousFloor);
+         placement.CountTowardsMinimum(segment, is_serving) >=
+             placement.GetProtectedCount(segment, Priority::kPreviousMinimum);
 }
 
 bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replica& replica) {
@@ -53,10 +53,10 @@ bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replic
   const bool replaced = placement.CountHeld(segment) >= placement.GetTargetCount();
   if (replica.status != ReplicaStatus::kWarm) {
     const auto is_held = [&](const Replica& other) { return placement.IsHeld(other); };
-    const bool has_floor = placement.CountTowardsFloor(segment, is_held) >=
-                           placement.GetProtectedCount(segment, Priority::kPreviousFloor);
+    const bool has_minimum = placement.CountTowardsMinimum(segment, is_held) >=
+                             placement.GetProtectedCount(segment, Priority::kPreviousMinimum);
     // A node that restarted with a lower limit would wait for free memory forever.
-    return ((replica.leaving || node.draining) && has_floor) ||
+    return ((replica.leaving || node.draining) && has_minimum) ||
            !placement.HasFreeBytes(replica.node, 0) ||
            (replica.status == ReplicaStatus::kFailed && replaced);
   }
