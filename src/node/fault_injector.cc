@@ -32,6 +32,7 @@ absl::Status FaultInjector::ApplySettings(const internal::FaultSettings& setting
   if (settings_.cold_slowdown() <= 1) cold_start_time_ = now;
   settings_ = settings;
   has_faults_ = settings.ByteSizeLong() > 0;
+  has_cold_slowdown_ = settings.cold_slowdown() > 1;
   return absl::OkStatus();
 }
 
@@ -45,7 +46,7 @@ Duration FaultInjector::DrawReplyDelay() const {
 
 double FaultInjector::ChargeReplica(const Replica& replica, uint64_t query_count,
                                     TimePoint now) const {
-  if (!HasFaults()) return 1;
+  if (!has_cold_slowdown_.load(std::memory_order_relaxed)) return 1;
   const absl::MutexLock lock(&mutex_);
   if (settings_.cold_slowdown() <= 1 || replica.load_time < cold_start_time_) return 1;
   const double earlier_query_count = replica.query_count.fetch_add(query_count);

@@ -34,7 +34,9 @@ class Sender {
     random_.seed(seed);
   }
 
-  void WaitForConnections() { client_.WaitForConnections(kConnectTimeout); }
+  void WaitForConnections(TimePoint deadline) {
+    client_.WaitForConnections(deadline - Clock::now());
+  }
 
   void StartSending(double call_rate, TimePoint start_time, const std::stop_token& stop_token) {
     arrivals_.emplace(call_rate, options_.bursts);
@@ -142,8 +144,11 @@ std::deque<Sender> ConnectSenders(const LoadOptions& options, const QuerySet& qu
           : std::ceil(options.qps / options.batch_size / kCallsPerSecondPerClient);
   std::deque<Sender> senders;
   for (uint32_t index = 0; index < client_count; ++index) {
-    senders.emplace_back(options, queries, index, on_outcome).WaitForConnections();
+    senders.emplace_back(options, queries, index, on_outcome);
   }
+  // One deadline for all, because a router may be down.
+  const TimePoint deadline = Clock::now() + kConnectTimeout;
+  for (Sender& sender : senders) sender.WaitForConnections(deadline);
   return senders;
 }
 
