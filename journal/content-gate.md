@@ -1,0 +1,67 @@
+# The content gate
+
+## Problem
+
+A version with valid checksums could hold 1 of 48,000 items, row numbers in place of ids, no tags, or 40%
+of its vectors on other ids, and become active with exit status 0. The gate has to catch those before
+staging, pass an ordinary night, and work against an active version that release 0.1.0 built.
+
+## What to compare
+
+| Option | Why not, or why |
+|---|---|
+| Run sample queries on both versions and compare the answers | Needs the version staged, which is the cost to avoid. A new model changes every answer. |
+| Read the segments | 23.5 GiB at 45M rows. |
+| Statistics in the manifest | Release 0.1.0 refuses a manifest with an unknown field, and its own versions would have none. |
+| The fingerprints, plus a summary inside them (chosen) | Every version has them: 256 items per shard, chosen by one hash, so the samples of two versions overlap as their ids do. Old readers skip the summary. |
+
+Below the smallest hash cut-off of both versions, both samples are complete, so an id that one lacks is
+not in that version. That gives the lost ids without the id lists, across different shard counts.
+
+A sample cannot see a few rows. 300 vectors with huge norms fill every top 300 and are 0.0007% of 45M. So the
+summary has a histogram of all norms. It also has the counts of the frequent tags; for a segment of 0.1.0
+those come from its tag dictionary, by four ranged reads.
+
+`rollout --dry-run` of 45M rows in 48 shards against a version of 0.1.0 took 0.3 to 0.4 s, on a loaded machine
+with the store in memory. The vectors had 4 dimensions and 100,000 distinct tags; at 128 dimensions the
+fingerprints add 13 MB.
+
+## Limits
+
+```sh
+PYTHONPATH=tests /usr/bin/python3 experiments/content_gate/measure_checks.py DATASET/vectors.npy...
+```
+
+200,000 rows each of five data sets (ALS, item2vec, SIFT, a trained two-tower model and the generator's), in 48 shards:
+
+| Successor | Check | Four data sets | ALS | Limit |
+|---|---|---|---|---|
+| 20% noise | `changed_vectors` | 0% | 5.0% | 25% |
+| 20% deleted | `lost_ids` | 20.2% | 20.2% | 25% |
+| 20% embedded anew | `changed_vectors` | 20.5% | 17.1% | 25% |
+| Each other data set, as a new space (20 pairs) | all | 0% | 0% | |
+| 30% shuffled | `changed_vectors` | 30.8% | 25.8% | 25% |
+| 15% zero | `degenerate_vectors` | 15% | 15% | 10% |
+| 2% scaled by 10 | `large_norms` | 2.0% | **0.087%, passes** | 0.1% |
+| 2% scaled by 100 | `large_norms` | 2.0% | 1.6% | 0.1% |
+| 2% scaled by 1,000 in a new space | `large_norms` | 2.0% | 2.0% | 0.1% |
+
+The norms of ALS vary so much that a typical row times 10 is still an ordinary one, and that two small
+vectors are close whichever items they belong to.
+
+Three rules come from cases that one limit on the whole catalog gets wrong:
+
+- A refresh of 6 shards that is given only its changed rows loses 12% of the catalog. So the changed shards have a limit of their own.
+- Emptying one of 4 shards on purpose loses 25%, and the tag of its category. So one emptied shard is left out.
+- A model with spread norms after a normalized one would exceed any fixed ratio to the active tail. So a new
+  space's tail is extrapolated from its own median and 90th percentile, which 2% of outliers do not move.
+
+`lost_tag` is a trade-off. A campaign tag that ends looks like a dropped `adult` column. The first costs an
+override and the second a leak, so tags of 2% of the items or more are checked.
+
+## Commands without a version name
+
+`rollback` toggled between two versions, and `rollout X || rollback` withdrew the good one. Requiring a name
+would break every script, so the unnamed forms refuse only when the history shows that the caller may
+mean another version. A refusal for memory or a missing version recorded no rollout, so the table now
+remembers that name too. The named forms are new RPCs and not new fields, which a controller of 0.1.0 would ignore.
