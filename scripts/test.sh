@@ -55,7 +55,9 @@ run_asan() {
 
 run_tsan() {
   build_preset tsan net_test node_test router_test server_test controller_test
-  run_ctest tsan -R '^(net|node|router|server|controller)$'
+  run_ctest tsan -R '^(net|node|router|server)$'
+  # The controller's other tests start no thread.
+  build/tsan/controller_test --gtest_filter='LeaderThreadsTest.*' --gtest_repeat=3
 }
 
 (($# > 0)) || set -- unit cluster

@@ -104,7 +104,7 @@ void ExportStatus(const v1::ClusterStatus& status) {
   SetGauge("nodes", "Known nodes.", live_count, {{"state", "live"}});
   SetGauge("nodes", "Known nodes.", status.nodes_size() - live_count, {{"state", "missing"}});
   SetGauge("routers", "Routers that hold a lease.", status.routers_size());
-  SetGauge("min_replicas", "The configured replica floor.", status.min_replicas());
+  SetGauge("min_replicas", "The value of --min-replicas.", status.min_replicas());
   SetGauge("min_serving_replicas", "Serving replicas of the active shard that has the fewest.",
            status.active().min_serving_replica_count());
   SetGauge("fallback_qps", "Queries answered by the previous version.", status.fallback_qps());

@@ -35,10 +35,8 @@ constexpr double kMaxTagDisagreement = 0.75;
 // Fewer sampled items decide nothing, unless they are the whole catalog.
 constexpr size_t kMinSampleCount = 20;
 
-double Divide(double part, double whole) { return whole > 0 ? part / whole : 0; }
-
 double ComputeLostShare(double before, double after) {
-  return std::max(0.0, Divide(before - after, before));
+  return std::max(0.0, ComputeShare(before - after, before));
 }
 
 // Returns the only shard that `candidate` has emptied, which is how a category is withdrawn.
@@ -49,46 +47,12 @@ std::optional<uint32_t> FindEmptiedShard(const internal::Manifest& active,
   for (int shard = 0; shard < active.segments_size(); ++shard) {
     const uint64_t row_count = GetLiveRowCount(active.segments(shard));
     if (row_count == 0 || GetLiveRowCount(candidate.segments(shard)) > 0) continue;
-    if (emptied || Divide(row_count, GetRowCount(active)) > kMaxEmptiedShardShare) {
+    if (emptied || ComputeShare(row_count, GetRowCount(active)) > kMaxEmptiedShardShare) {
       return std::nullopt;
     }
     emptied = shard;
   }
   return emptied;
-}
-
-// Returns the norm bucket at `quantile` of the vectors that are not zero, or 0 if there are none.
-int32_t FindNormQuantile(const ContentProfile& profile, double quantile) {
-  const auto first = profile.norm_counts.upper_bound(kZeroNormBucket);
-  double remaining_count = 0;
-  for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
-    remaining_count += quantile * bucket->second;
-  }
-  for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
-    if ((remaining_count -= bucket->second) <= 0) return bucket->first;
-  }
-  return 0;
-}
-
-double CountNormsAbove(const ContentProfile& profile, int32_t bucket_index) {
-  double count = 0;
-  for (const auto& [index, item_count] : profile.norm_counts) {
-    if (index > bucket_index) count += item_count;
-  }
-  return count;
-}
-
-// Returns the share of the items that are zero or repeat the most frequent other vector.
-double ComputeDegenerateShare(const ContentProfile& profile) {
-  absl::flat_hash_map<std::vector<float>, size_t> counts;
-  size_t largest_count = 1;
-  for (const auto& [id, vector] : profile.sampled_vectors) {
-    if (GetNormBucket(vector) == kZeroNormBucket) continue;
-    largest_count = std::max(largest_count, ++counts[vector]);
-  }
-  const auto zeros = profile.norm_counts.find(kZeroNormBucket);
-  return Divide(largest_count - 1, profile.sampled_vectors.size()) +
-         (zeros == profile.norm_counts.end() ? 0 : Divide(zeros->second, profile.item_count));
 }
 
 class ContentComparison {
@@ -132,7 +96,7 @@ class ContentComparison {
       if (!candidate_.sampled_vectors.contains(id)) ++lost_count;
     }
     if (!IsSufficientSample(sampled_count)) return;
-    AddCheck("lost_ids", Divide(lost_count, sampled_count), kMaxLostItemShare,
+    AddCheck("lost_ids", ComputeShare(lost_count, sampled_count), kMaxLostItemShare,
              fmt::format("it lacks {} of {} sampled ids", lost_count, sampled_count));
   }
 
@@ -149,7 +113,7 @@ class ContentComparison {
     const auto moved_count = std::ranges::count_if(displacements.distances, [&](double distance) {
       return distance > kMovedDistanceRatio * displacements.spread;
     });
-    AddCheck("changed_vectors", Divide(moved_count, pairs.size()), kMaxMovedShare,
+    AddCheck("changed_vectors", ComputeShare(moved_count, pairs.size()), kMaxMovedShare,
              fmt::format("{} of {} sampled ids of the changed shards have an unrelated vector",
                          moved_count, pairs.size()));
   }
@@ -176,8 +140,8 @@ class ContentComparison {
     const auto add_check = [&](const char* name, int32_t offset, double tolerance) {
       const double active_count = CountNormsAbove(active_, active_tail + offset);
       const double count = CountNormsAbove(candidate_, tail + offset);
-      AddCheck(name, Divide(count, candidate_.item_count),
-               Divide(2 * active_count, active_.item_count) + tolerance,
+      AddCheck(name, ComputeShare(count, candidate_.item_count),
+               ComputeShare(2 * active_count, active_.item_count) + tolerance,
                fmt::format("{:.0f} vectors have a norm above {:.3g}", count,
                            std::exp2((tail + offset + 1.0) / kNormBucketsPerOctave)));
     };
@@ -190,7 +154,7 @@ class ContentComparison {
     const auto count_per_item = [](const ContentProfile& profile) {
       double count = 0;
       for (const auto& [name, tag] : profile.tags) count += tag.item_count;
-      return Divide(count, profile.item_count);
+      return ComputeShare(count, profile.item_count);
     };
     AddCheck("lost_tags", ComputeLostShare(count_per_item(active_), count_per_item(candidate_)),
              kMaxLostTagShare,
@@ -229,7 +193,7 @@ class ContentComparison {
       const double before = count_common(tag.sampled_ids, tag.sampled_ids);
       const double after = count_common(candidate_ids, candidate_ids);
       lost_count += std::min(before, after) - count_common(tag.sampled_ids, candidate_ids);
-      lost_count_by_chance += std::min(before, after) - Divide(before * after, common_count);
+      lost_count_by_chance += std::min(before, after) - ComputeShare(before * after, common_count);
     }
     if (lost_count_by_chance < kMinSampleCount) return;
     AddCheck(
@@ -243,8 +207,8 @@ class ContentComparison {
     for (const auto& [name, item_count] : active_.attribute_item_counts) {
       const auto entry = candidate_.attribute_item_counts.find(name);
       const double count = entry == candidate_.attribute_item_counts.end() ? 0 : entry->second;
-      changes.push_back(
-          {name, Divide(item_count, active_.item_count), Divide(count, candidate_.item_count)});
+      changes.push_back({name, ComputeShare(item_count, active_.item_count),
+                         ComputeShare(count, candidate_.item_count)});
     }
     AddLargestLoss("attribute", changes, kMaxLostTagShare);
   }
@@ -261,7 +225,8 @@ class ContentComparison {
 
   static double GetTagShare(const ContentProfile& profile, const std::string& name) {
     const auto entry = profile.tags.find(name);
-    return entry == profile.tags.end() ? 0 : Divide(entry->second.item_count, profile.item_count);
+    return entry == profile.tags.end() ? 0
+                                       : ComputeShare(entry->second.item_count, profile.item_count);
   }
 
   bool IsSufficientSample(size_t sampled_count) const {
@@ -294,7 +259,7 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
   ContentComparison comparison(std::move(active_profile), std::move(candidate_profile));
   if (emptied_shard) {
     const uint64_t row_count = GetLiveRowCount(active.segments(static_cast<int>(*emptied_shard)));
-    comparison.AddCheck("emptied_shard", Divide(row_count, GetRowCount(active)),
+    comparison.AddCheck("emptied_shard", ComputeShare(row_count, GetRowCount(active)),
                         kMaxEmptiedShardShare,
                         fmt::format("shard {} is empty; the other checks omit its {} items",
                                     *emptied_shard, row_count));

@@ -91,4 +91,36 @@ absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
   return profile;
 }
 
+int32_t FindNormQuantile(const ContentProfile& profile, double quantile) {
+  const auto first = profile.norm_counts.upper_bound(kZeroNormBucket);
+  double remaining_count = 0;
+  for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
+    remaining_count += quantile * bucket->second;
+  }
+  for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
+    if ((remaining_count -= bucket->second) <= 0) return bucket->first;
+  }
+  return 0;
+}
+
+double CountNormsAbove(const ContentProfile& profile, int32_t bucket_index) {
+  double count = 0;
+  for (const auto& [index, item_count] : profile.norm_counts) {
+    if (index > bucket_index) count += item_count;
+  }
+  return count;
+}
+
+double ComputeDegenerateShare(const ContentProfile& profile) {
+  absl::flat_hash_map<std::vector<float>, size_t> counts;
+  size_t largest_count = 1;
+  for (const auto& [id, vector] : profile.sampled_vectors) {
+    if (GetNormBucket(vector) == kZeroNormBucket) continue;
+    largest_count = std::max(largest_count, ++counts[vector]);
+  }
+  const auto zeros = profile.norm_counts.find(kZeroNormBucket);
+  return ComputeShare(largest_count - 1, profile.sampled_vectors.size()) +
+         (zeros == profile.norm_counts.end() ? 0 : ComputeShare(zeros->second, profile.item_count));
+}
+
 }  // namespace lockstep::manifest

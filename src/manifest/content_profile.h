@@ -46,4 +46,13 @@ absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
                                                   const internal::Manifest& other,
                                                   std::optional<uint32_t> omitted_shard = {});
 
+// Returns the norm bucket at `quantile` of the vectors that are not zero, or 0 if there are none.
+int32_t FindNormQuantile(const ContentProfile& profile, double quantile);
+double CountNormsAbove(const ContentProfile& profile, int32_t bucket_index);
+// Returns the share of the items that are zero or repeat the most frequent other vector.
+double ComputeDegenerateShare(const ContentProfile& profile);
+
+// Returns 0 if `whole` is 0.
+inline double ComputeShare(double part, double whole) { return whole > 0 ? part / whole : 0; }
+
 }  // namespace lockstep::manifest

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 namespace lockstep::simulation {
@@ -99,14 +100,21 @@ void Checker::CheckUnload(const SimulatedNode& node, const std::string& digest) 
   }
 }
 
-Takedowns Checker::CheckQueryStart(const SimulatedRouter& router) {
-  if (!router.IsRegistered()) return {};
+void Checker::CheckRouter(const SimulatedRouter& router) {
+  if (!router.IsRegistered()) return;
   if (router.GetTable()->epoch() < confirmed_epoch_) {
-    RecordViolation(
-        fmt::format("P5: {} starts a query at epoch {} after epoch {} was reported active",
-                    router.GetName(), router.GetTable()->epoch(), confirmed_epoch_));
+    RecordViolation(fmt::format("P5: {} has a lease at epoch {} after epoch {} was reported active",
+                                router.GetName(), router.GetTable()->epoch(), confirmed_epoch_));
   }
-  return takedowns_;
+  if (router.GetBlocklist() != nullptr &&
+      !std::ranges::includes(router.GetBlocklist()->ids, takedowns_ | std::views::keys)) {
+    RecordViolation(fmt::format("P12: {} has a lease and lacks a blocked id", router.GetName()));
+  }
+}
+
+Takedowns Checker::CheckQueryStart(const SimulatedRouter& router) {
+  CheckRouter(router);
+  return router.IsRegistered() ? takedowns_ : Takedowns();
 }
 
 void Checker::CheckAnswer(const v1::SearchRequest& request, const Takedowns& takedowns_at_start,
@@ -164,12 +172,12 @@ void Checker::CheckActivation(const internal::RoutingTable& before,
   const auto counts = CountLiveRoutable(after);
   // A return to the resident version may not be worse than the version that it replaces.
   const bool was_resident = after.active().name() == before.previous().name();
-  const uint32_t floor =
+  const uint32_t required_count =
       was_resident ? std::clamp(FindFewest(counts, after.previous()), 1U, policy_.min_replicas)
                    : policy_.min_replicas;
-  if (FindFewest(counts, after.active()) < floor) {
+  if (FindFewest(counts, after.active()) < required_count) {
     RecordViolation(
-        fmt::format("P7: version {} became active below its floor", after.active().name()));
+        fmt::format("P7: version {} became active with too few replicas", after.active().name()));
   }
   if (HasMissingNodesInTwoZones(after)) RecordViolation("P8: activation with two zones missing");
   for (const internal::SegmentEntry& segment : after.active().segments()) {
@@ -209,12 +217,12 @@ void Checker::CheckDrain(const internal::RoutingTable& after, const std::string&
   if (!is_active && !ListsSegment(after.previous(), digest)) return;
   auto counts = CountLiveRoutable(after);
   const uint32_t remaining_count = std::exchange(counts[digest], policy_.replicas);
-  // Repair may evict for a higher claim: a last replica, or the floor of the active version.
+  // Repair may evict to restore a shard's only replica, or min_replicas of the active version.
   const uint32_t fewest_active = FindFewest(counts, after.active());
-  const bool has_higher_claim =
+  const bool has_urgent_repair =
       std::min(fewest_active, FindFewest(counts, after.previous())) == 0 ||
       (!is_active && fewest_active < policy_.min_replicas);
-  if (remaining_count < (has_higher_claim ? 1 : policy_.min_replicas)) {
+  if (remaining_count < (has_urgent_repair ? 1 : policy_.min_replicas)) {
     RecordViolation(fmt::format("P7: a drain left {} with {} replicas", digest, remaining_count));
   }
 }

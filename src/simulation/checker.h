@@ -29,6 +29,8 @@ class Checker {
 
   void CheckCommit(const internal::RoutingTable& before, const internal::RoutingTable& after);
   void CheckUnload(const SimulatedNode& node, const std::string& digest);
+  // Checks the epoch and the blocklist of a router with a lease, also when no query arrives.
+  void CheckRouter(const SimulatedRouter& router);
   // Returns the ids that the answer must omit unless their removal starts first.
   Takedowns CheckQueryStart(const SimulatedRouter& router);
   void CheckAnswer(const v1::SearchRequest& request, const Takedowns& takedowns_at_start,

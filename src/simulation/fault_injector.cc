@@ -106,7 +106,8 @@ void FaultInjector::InjectProcessFault(const std::vector<Process*>& targets, Dur
   }
 }
 
-// A write that no process has received cannot be recovered, so the restore waits for none.
+// A write that no process has received cannot be recovered, so etcd is restored only when every
+// member has the current table.
 void FaultInjector::RestoreEtcd() {
   const bool all_current = std::ranges::all_of(cluster_.members, [&](const auto& entry) {
     return entry.second->GetTable()->number() == cluster_.GetTable().number();
@@ -132,11 +133,17 @@ void FaultInjector::RestoreStore() {
   std::erase_if(objects, is_control_state);
   std::ranges::copy_if(store_backup_.objects, std::inserter(objects, objects.end()),
                        is_control_state);
+  // A new leader has no copy of the blobs in its memory.
+  if (cluster_.scheduler.DrawChance(0.5)) return;
+  for (const auto& controller : cluster_.controllers) {
+    controller->CrashProcess(/*loses_disk=*/false);
+    controller->StartProcess();
+  }
 }
 
 bool FaultInjector::HasRecovered() const {
   const internal::RoutingTable& table = cluster_.GetTable();
-  const auto has_floor = [&](const internal::VersionEntry& version) {
+  const auto has_min_replicas = [&](const internal::VersionEntry& version) {
     return cluster_.checker.CountAnsweringReplicas(table, version) >=
            cluster_.shape.core.placement.min_replicas;
   };
@@ -145,7 +152,7 @@ bool FaultInjector::HasRecovered() const {
            std::ranges::none_of(node.assignments(), &internal::Assignment::repair);
   };
   return cluster_.scheduler.GetTime() >= recovery_time_ && table.has_active() &&
-         has_floor(table.active()) && has_floor(table.previous()) &&
+         has_min_replicas(table.active()) && has_min_replicas(table.previous()) &&
          std::ranges::all_of(table.nodes(), is_warm);
 }
 

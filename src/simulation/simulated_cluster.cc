@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "cluster/keys.h"
 #include "controller/testing/test_versions.h"
 
 namespace lockstep::simulation {
@@ -67,6 +68,11 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& cluster_shape, uint64_t s
     controllers.push_back(std::make_unique<SimulatedController>(
         services, fmt::format("controller-{}", index), shape.core, shape.archive));
   }
+  etcd.GetKeys().AddListener(cluster::kRouterKeyPrefix, [this](const cluster::EtcdEntry*) {
+    scheduler.ScheduleEvent({}, [this] {
+      for (const auto& router : routers) checker.CheckRouter(*router);
+    });
+  });
   for (Process* process : ListProcesses()) process->StartProcess();
 }
 

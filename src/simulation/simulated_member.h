@@ -28,15 +28,14 @@ class SimulatedMember : public Process {
 
   // Never null.
   const cluster::TablePointer& GetTable() const { return table_; }
+  // Null until the first list has been loaded.
+  const std::shared_ptr<const cluster::Blocklist>& GetBlocklist() const { return blocklist_; }
   // Returns whether this incarnation's report is in etcd under its own lease.
   bool IsRegistered() const;
   absl::StatusOr<std::string> ReadCachedBlob(const internal::BlobReference& blob) const;
   void CatchUpFromPeer(const SimulatedMember& peer);
 
  protected:
-  // Null until the first list has been loaded.
-  const std::shared_ptr<const cluster::Blocklist>& GetBlocklist() const { return blocklist_; }
-
   // Creates the role's state, or discards it.
   virtual void StartRole() = 0;
   virtual void StopRole() = 0;

@@ -1,6 +1,5 @@
 // The long form: simulation_test --first-seed 1000 --seed-count 10000 --large
 // One failure:   simulation_test --first-seed SEED --seed-count 1 --trace
-// --gtest_filter='*Promises'
 
 #include "simulation/simulation.h"
 
@@ -45,11 +44,6 @@ TEST(SimulationTest, KeepsThePromises) {
   EXPECT_GT(total.fault_count, 0);
   EXPECT_GT(total.blocklist_change_count, 0);
   EXPECT_GT(total.collected_blob_count, 0);
-}
-
-// In these scenarios, staging evicts an extra replica of the next version to reach the floor.
-TEST(SimulationTest, RollsOutSkewedShardsThatDisplaceTheirOwnExtras) {
-  for (const uint64_t seed : {1575, 3241}) EXPECT_OK(RunSimulation(DrawScenario(seed))) << seed;
 }
 
 TEST(SimulationTest, EqualSeedsGiveEqualRuns) {

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
-#include "absl/random/random.h"
 #include "controller/admin/blocklist_confirmation.h"
 #include "controller/admin/validation.h"
 #include "controller/core/problems.h"
@@ -30,13 +29,6 @@ const v1::Rollout* FindRollout(const LeaderState& state, uint64_t id) {
   return position == rollouts.end() ? nullptr : &*position;
 }
 
-v1::CommandHeader MakeInternalHeader(std::string_view purpose) {
-  v1::CommandHeader header;
-  header.set_request_id(
-      fmt::format("{}-{:016x}", purpose, absl::Uniform<uint64_t>(absl::BitGen())));
-  return header;
-}
-
 }  // namespace
 
 absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replicas) const {
@@ -50,7 +42,7 @@ absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replica
     AddProblem(status, "store_error", Severity::kWarning, std::string(store_status.message()));
   }
   monitor_.AddToStatus(*state->snapshot.table, status);
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   const bool is_pending =
       status.has_rollout() && status.rollout().phase() < v1::ROLLOUT_PHASE_ACTIVE;
   if (!validating_versions_.empty() && !is_pending) {
@@ -81,7 +73,7 @@ absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
                                     ? request.version()
                                     : "(invalid name)";
     const auto command = [&](Draft& draft) { return RecordRefusedRollout(draft, version); };
-    leader_.RunCommand(MakeInternalHeader("refusal"), command).IgnoreError();
+    leader_.RunInternalCommand("refusal", command).IgnoreError();
   }
   return rollout_id.status();
 }
@@ -209,20 +201,11 @@ absl::Status AdminService::ListBlocklist(const rpc::BlockingCall&,
 absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
                                           const v1::ListReferencesRequest& /*request*/,
                                           v1::ListReferencesResponse& response) {
-  // An interrupted update's blob is referenced only once its record is in the table.
-  LOCKSTEP_RETURN_IF_ERROR(archive_.ReconcileBlocklist().status());
   // Read before the table, so that a version that moves from here to the table is in one of them.
-  std::unique_lock lock(mutex_);
+  mutex_.Lock();
   const std::multiset<std::string> validating_versions = validating_versions_;
-  lock.unlock();
-  // The write proves leadership, and makes any earlier write whose outcome is unknown fail.
-  LOCKSTEP_RETURN_IF_ERROR(leader_
-                               .RunCommand(MakeInternalHeader("references"),
-                                           [&](const Draft& draft) {
-                                             response = ListStoreReferences(draft.table);
-                                             return 0;
-                                           })
-                               .status());
+  mutex_.Unlock();
+  LOCKSTEP_ASSIGN_OR_RETURN(response, archive_.ListReferences());
   for (const std::string& version : validating_versions) response.add_validating_versions(version);
   return absl::OkStatus();
 }
@@ -242,13 +225,13 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
           FindAppliedCommand(*state->snapshot.table, request.header().request_id())) {
     return applied->rollout_id();
   }
-  std::unique_lock lock(mutex_);
-  const absl::Cleanup end_validation = [this,
-                                        entry = validating_versions_.insert(request.version())] {
-    const std::scoped_lock cleanup_lock(mutex_);
+  mutex_.Lock();
+  const auto entry = validating_versions_.insert(request.version());
+  mutex_.Unlock();
+  const absl::Cleanup end_validation = [this, entry] {
+    const absl::MutexLock lock(&mutex_);
     validating_versions_.erase(entry);
   };
-  lock.unlock();
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, candidate));
   // From here on StartRollout compares the epoch, and tolerates upserts during the validation.

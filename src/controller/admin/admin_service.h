@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <set>
 #include <string>
 
+#include "absl/synchronization/mutex.h"
 #include "controller/core/commands.h"
 #include "controller/leader/archive.h"
 #include "controller/leader/leader.h"
@@ -94,9 +94,9 @@ class AdminService final {
   store::Store& store_;
   Monitor& monitor_;
 
-  mutable std::mutex mutex_;
+  mutable absl::Mutex mutex_;
   // The versions of the StartRollout calls in progress. Nothing is durable before a call returns.
-  std::multiset<std::string> validating_versions_;
+  std::multiset<std::string> validating_versions_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::controller

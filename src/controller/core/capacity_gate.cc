@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/median.h"
 #include "controller/core/membership.h"
 
 namespace lockstep::controller {
@@ -22,13 +23,6 @@ double GetCpuSecondsPerQuery(const internal::NodeReport& report,
   const internal::ManifestReport* manifest = FindManifestReport(report, version);
   return manifest == nullptr ? 0
                              : manifest->cpu_seconds_per_shard_query() * version.segments_size();
-}
-
-// Returns 0 for no values, and the lower middle one of an even number.
-double ComputeMedian(std::vector<double> values) {
-  if (values.empty()) return 0;
-  std::ranges::sort(values);
-  return values[(values.size() - 1) / 2];
 }
 
 // One element for each node that has measured the next version.

@@ -107,7 +107,7 @@ const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable&
 bool IsAheadOfTable(const internal::RoutingTable& table, const std::string& cluster_id,
                     uint64_t table_number) {
   if (cluster_id == table.cluster_id() || table.number() == 0) return table_number > table.number();
-  // Between two clusters that have activated nothing, etcd's stands.
+  // A table of another cluster wins only if it has an epoch and the one in etcd has none.
   return table.epoch() == 0 && table_number >= kTableNumbersPerEpoch;
 }
 

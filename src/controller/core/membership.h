@@ -20,7 +20,7 @@ void UpdateRoutability(Draft& draft);
 void RemoveDrainedAssignments(Draft& draft);
 
 // Returns whether nodes with replicas are missing in more than one zone. That is more likely a
-// fault of the control plane or the network than of the nodes, so the reports are no evidence.
+// fault of the control plane or the network than of the nodes, so no replica is unloaded.
 bool IsFrozen(const internal::RoutingTable& table);
 
 // Returns whether a live node holds memory for a replica that was removed from it.

@@ -84,13 +84,13 @@ std::string DescribePlan(const Draft& draft, const PlanResult& plan,
 }
 
 void CountProgress(const Placement& placement, RolloutProgress& progress) {
-  const uint32_t floor =
+  const uint32_t required_count =
       placement.HasNextVersion() ? placement.GetPolicy().min_replicas : placement.GetTargetCount();
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
     if (!placement.IsGoal(segment)) continue;
     if (placement.HasNextVersion() && placement.IsInUse(segment)) continue;
     progress.warm_replica_count += placement.CountServing(segment);
-    progress.planned_replica_count += std::max(floor, placement.CountHeld(segment));
+    progress.planned_replica_count += std::max(required_count, placement.CountHeld(segment));
   }
 }
 
@@ -120,9 +120,10 @@ std::string DescribeUnpreparedRouters(const Draft& draft, const internal::Versio
 }
 
 // Returns what keeps the rollout's version from being activated now.
-std::string FindStagingObstacle(const Draft& draft, bool upsert, const std::string& plan_obstacle) {
+std::string DescribeStagingWait(const Draft& draft, bool upsert,
+                                const std::string& plan_waiting_for) {
   const uint32_t min_replicas = draft.options.placement.min_replicas;
-  if (!plan_obstacle.empty()) return plan_obstacle;
+  if (!plan_waiting_for.empty()) return plan_waiting_for;
   if (const auto& next = GetNextVersion(draft.table, upsert); next.has_manifest()) {
     // Routers choose among all replicas of a base segment, so each needs the deltas.
     std::string waiting_for =
@@ -130,24 +131,25 @@ std::string FindStagingObstacle(const Draft& draft, bool upsert, const std::stri
     return waiting_for.empty() ? DescribeMissingReplicas(draft, next, min_replicas) : waiting_for;
   }
 
-  // A return to the resident version does not wait for a floor that the active one lacks too.
+  // A return to the resident version needs no more replicas than the active version has.
   const uint32_t active_count =
       std::ranges::min(CountServingReplicas(draft.table, draft.reports, draft.table.active()));
   return DescribeMissingReplicas(draft, GetPreviousVersion(draft.table, upsert),
                                  std::clamp(active_count, 1U, min_replicas));
 }
 
-std::string AdvanceStaging(Draft& draft, v1::Rollout& rollout, const std::string& plan_obstacle) {
-  if (std::string obstacle = FindStagingObstacle(draft, rollout.upsert(), plan_obstacle);
-      !obstacle.empty()) {
-    return obstacle;
+std::string AdvanceStaging(Draft& draft, v1::Rollout& rollout,
+                           const std::string& plan_waiting_for) {
+  if (std::string waiting_for = DescribeStagingWait(draft, rollout.upsert(), plan_waiting_for);
+      !waiting_for.empty()) {
+    return waiting_for;
   }
   rollout.set_phase(v1::ROLLOUT_PHASE_STAGED);
   if (rollout.options().hold()) return "the activate command";
-  if (std::string obstacle =
+  if (std::string waiting_for =
           DescribeUnpreparedRouters(draft, GetTargetVersion(draft.table, rollout.upsert()));
-      !obstacle.empty()) {
-    return obstacle;
+      !waiting_for.empty()) {
+    return waiting_for;
   }
   ActivateVersion(draft, rollout);
   if (v1::Rollout* upsert = FindOpenRollout(draft, true);
@@ -176,7 +178,8 @@ std::string UpdateVersions(Draft& draft, bool upsert) {
       FailRollout(draft, *rollout, v1::ROLLOUT_PHASE_REJECTED, reason);
     }
   } else if (rollout != nullptr && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE) {
-    // A return to the resident version precedes planning, so that repair protects the right one.
+    // A return to the resident version is activated before planning, so that the planner
+    // gives priority to the replicas of the version that is then active.
     if (rollout->epoch() == 0) return AdvanceStaging(draft, *rollout, DescribeFreeze(draft.table));
     const std::vector<std::string> routers = ListUnconfirmedRouters(draft.table, draft.reports);
     if (!routers.empty()) {

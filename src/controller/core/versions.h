@@ -36,7 +36,7 @@ void ActivateVersion(Draft& draft, v1::Rollout& rollout);
 
 void RetirePreviousVersion(Draft& draft);
 
-// Requires a previous version. Returns whether there is evidence that no client depends on it.
+// Requires a previous version. Returns whether the reports show no query for it within idle_period.
 bool IsPreviousVersionIdle(const Draft& draft);
 
 // Returns the time that `retention` keeps version `name` resident for, or nothing if it has passed.

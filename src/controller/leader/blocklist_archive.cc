@@ -158,8 +158,8 @@ absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::WriteList(
         fmt::format("the blocklist would have {} ids; the limit is {}", items.CountEntries(),
                     cluster::kMaxBlockedIdCount));
   }
-  // A deposed leader must not edit its successor's record. From here on, the sequence number
-  // fences.
+  // A deposed leader must not edit its successor's record. After this check, the unique sequence
+  // number rejects its write.
   LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state.term));
   cluster::EncodedBlocklist encoded =
       cluster::EncodeBlocklist(items, previous.record, previous.base,

@@ -150,7 +150,7 @@ absl::StatusOr<Leader::Step> Leader::BeginStep() {
         scheduler_.GetTime() - term_->start_time < kRegistrationTimeout) {
       return absl::UnavailableError("etcd has no table; waiting for nodes, which may hold one");
     }
-    // The first write, if this step makes one, founds the cluster.
+    // The first write, if this step makes one, creates the cluster id.
     auto first = std::make_shared<internal::RoutingTable>();
     if (!view.reports.nodes.empty()) {
       first->set_cluster_id(fmt::format("{:016x}", scheduler_.DrawRandomBits()));

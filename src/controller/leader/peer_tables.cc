@@ -8,7 +8,7 @@
 namespace lockstep::controller {
 namespace {
 
-// Every process follows the same table, and the report of any other one that is ahead is noticed.
+// A sample suffices, because ListPeersAhead finds any other process whose report has a newer table.
 constexpr size_t kMaxPeersPerRole = 12;
 
 }  // namespace
