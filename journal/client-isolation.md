@@ -13,7 +13,8 @@ In 0.1.0, one client could stop a router or delay everyone else.
 | A cancelled batch | Ran to its end |
 
 The ordinary query must stay as cheap as it was. What follows adds no lock, allocation, clock reading or thread
-hop to it, and one atomic operation when its connection's buffers cross a multiple of 64 KiB.
+hop to it, and one atomic operation when its connection's buffers cross a multiple of 64 KiB. A gRPC session without
+I/O takes 1.95 us for a 128-d call with 300 hits, against 1.91 us before (the least of 25 runs on a busy machine).
 
 ## Bounding a parse
 
@@ -48,7 +49,9 @@ Each batch had its own window of 128 queries, counted by admission control like 
 - **Router.** One window for all bulk calls, by cost. Bulk latencies stay out of the hedge delay and of admission control.
 - **Node.** A priority queue alone does not help, because a running batch of 128 `exact` queries holds its thread. Batches of
   1 ms would lose the shared reads that make them cheap. A second pool at nice 5 lets the kernel preempt them. Nice 19 was
-  not taken: a saturated host would time batches out. The weakness is a CPU quota, which both pools draw on.
+  not taken: a saturated host would time batches out. Priority does not protect a CPU quota or the memory
+  bandwidth: with all bulk threads busy, the median of ordinary `exact` queries rose from 8 to 12-14 ms on a contended
+  32-core host. Bulk work therefore takes half of its threads beside ordinary work. The gain of that step alone is unmeasured.
 
 ## What went wrong
 

@@ -58,6 +58,8 @@ struct LoadedVersion : cluster::LoadedManifest {
   // See ManifestReport.
   mutable std::atomic<double> cpu_seconds_per_shard_query = 0;
   mutable std::atomic<TimePoint> last_use_time = Clock::now();
+  // The same without bulk sub-queries.
+  mutable std::atomic<TimePoint> last_ordinary_use_time = TimePoint();
 
   static constexpr uint32_t kWarmUpK = 300;
 

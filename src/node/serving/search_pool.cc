@@ -18,6 +18,9 @@ constexpr size_t kEfficientExactBatchSize = 32;
 // A quarter of a contended core: ordinary threads preempt bulk work, which still meets its
 // deadlines.
 constexpr int kBulkNiceIncrement = 5;
+// For this long after an ordinary sub-query, bulk work takes half of the threads. Priority alone
+// does not protect a CPU quota or the memory bandwidth.
+constexpr Duration kSharingHoldTime = std::chrono::seconds(1);
 
 bool IsExact(const SearchTask& task) {
   return task.version->loaded->schema.type == index::IndexType::kExact;
@@ -100,6 +103,11 @@ void SearchPool::EnqueueTasks(std::span<TaskPointer> tasks, TimePoint now) {
   if (tasks.empty()) return;
   {
     const std::lock_guard lock(mutex_);
+    if (!bulk_pool_) {
+      const TimePoint use_time = tasks.front()->version->loaded->last_ordinary_use_time;
+      const bool is_shared = now < use_time + kSharingHoldTime;
+      max_busy_thread_count_ = is_shared ? std::max<size_t>(1, thread_count_ / 2) : thread_count_;
+    }
     for (TaskPointer& task : tasks) {
       const size_t batch_size = IsExact(*task) ? kEfficientExactBatchSize : kMaxIvfBatchSize;
       if (queued_bytes_ < kMaxQueuedBytes &&
@@ -121,14 +129,19 @@ void SearchPool::UpdateQueueDelay(TimePoint now) {
   queue_delay_.store(now - oldest_time, std::memory_order_relaxed);
 }
 
+bool SearchPool::HasRunnableWork() const {
+  return busy_thread_count_ < max_busy_thread_count_ && !(parts_.empty() && queue_.empty());
+}
+
 void SearchPool::RunThread() {
   SetThreadName(bulk_pool_ ? "search" : "search-bulk");
   if (!bulk_pool_) std::ignore = nice(kBulkNiceIncrement);
   TaskSearcher searcher(faults_);
   std::unique_lock lock(mutex_);
   while (true) {
-    work_available_.wait(lock, [this] { return stopping_ || !parts_.empty() || !queue_.empty(); });
+    work_available_.wait(lock, [this] { return stopping_ || HasRunnableWork(); });
     if (stopping_) return;
+    ++busy_thread_count_;
     const TimePoint start_time = Clock::now();
     std::vector<TaskPointer> abandoned_tasks;
     if (parts_.empty()) abandoned_tasks = FormBatch(start_time);
@@ -137,7 +150,7 @@ void SearchPool::RunThread() {
       part = std::move(parts_.front());
       parts_.pop_front();
     }
-    const bool work_remains = !parts_.empty() || !queue_.empty();
+    const bool work_remains = HasRunnableWork();
     lock.unlock();
     // Each thread wakes at most one other, so that only as many wake as there is work for.
     if (work_remains) work_available_.notify_one();
@@ -145,6 +158,7 @@ void SearchPool::RunThread() {
     if (part.batch) SearchPart(part, searcher);
     const Duration busy_time = Clock::now() - start_time;
     lock.lock();
+    --busy_thread_count_;
     if (part.batch) admission_.RecordSearch(part.batch->task_share, busy_time);
   }
 }

@@ -57,6 +57,8 @@ class SearchPool {
   void EnqueueTasks(std::span<TaskPointer> tasks, TimePoint now);
   // Requires `mutex_`.
   void UpdateQueueDelay(TimePoint now);
+  // Requires `mutex_`. Returns whether there is work that one more thread may take.
+  bool HasRunnableWork() const;
   void RunThread();
   // Requires `mutex_`. Moves a batch from `queue_` to `parts_`, and returns the abandoned tasks.
   std::vector<TaskPointer> FormBatch(TimePoint now);
@@ -78,6 +80,9 @@ class SearchPool {
   std::deque<TaskPointer> queue_;
   size_t queued_bytes_ = 0;
   std::deque<Part> parts_;
+  size_t busy_thread_count_ = 0;
+  // Below `thread_count_` only in the bulk pool, while ordinary sub-queries arrive.
+  size_t max_busy_thread_count_ = thread_count_;
   bool stopping_ = false;
   std::vector<std::jthread> threads_;
 };

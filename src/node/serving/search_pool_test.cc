@@ -95,6 +95,24 @@ TEST_F(SearchPoolTest, OrdinaryTaskFinishesWhileEveryBulkThreadIsBusy) {
   EXPECT_THAT(batch_sizes_, testing::ElementsAre(1, 128, 128, 44));
 }
 
+TEST_F(SearchPoolTest, BulkWorkTakesHalfOfTheThreadsBesideOrdinaryWork) {
+  std::atomic<int> running_count = 0;
+  std::atomic<bool> has_overlap = false;
+  SearchPool pool(2, faults_, [&](std::vector<TaskPointer> tasks) {
+    if (++running_count > 1) has_overlap = true;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    --running_count;
+    CollectTasks(std::move(tasks));
+  });
+  const TimePoint now = Clock::now();
+  // Preparing them as ordinary tasks records an ordinary use of the version.
+  std::vector<TaskPointer> tasks = MakeTasks(1000);
+  for (const TaskPointer& task : tasks) task->query.set_is_bulk(true);
+  pool.SubmitTasks(tasks, now);
+  ASSERT_TRUE(WaitForTasks(1000));
+  EXPECT_FALSE(has_overlap);
+}
+
 TEST_F(SearchPoolTest, CancelledAndExpiredTasksAreNotSearched) {
   SearchPool pool(1, faults_, MakeCallback());
   std::vector<TaskPointer> tasks = MakeTasks(3);

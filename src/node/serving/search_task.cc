@@ -61,8 +61,10 @@ internal::SubReplyCode ClassifyTask(const SearchTask& task) {
 }
 
 // Writes rarely, because all query threads read this cache line.
-void RecordUse(const LoadedVersion& version, TimePoint now) {
-  if (now - version.last_use_time.load() > kUseTimeResolution) version.last_use_time = now;
+void RecordUse(const LoadedVersion& version, bool is_bulk, TimePoint now) {
+  std::atomic<TimePoint>& use_time =
+      is_bulk ? version.last_use_time : version.last_ordinary_use_time;
+  if (now - use_time.load() > kUseTimeResolution) version.last_use_time = use_time = now;
 }
 
 std::vector<const index::Segment*> ListSegments(const SearchTask& task) {
@@ -139,7 +141,7 @@ void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimeP
   task.catalog = std::move(catalog);
   task.version =
       task.catalog->blocklist ? task.catalog->FindVersion(query.manifest_digest()) : nullptr;
-  if (task.version != nullptr) RecordUse(*task.version->loaded, now);
+  if (task.version != nullptr) RecordUse(*task.version->loaded, query.is_bulk(), now);
   task.code = ClassifyTask(task);
   if (!query.has_filter()) return;
   task.filter = cluster::MakeIndexFilter(query.filter(), query.attribute_query());
