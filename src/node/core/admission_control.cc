@@ -12,15 +12,16 @@ void AdmissionControl::RecordSearch(double task_count, Duration duration) {
   busy_seconds_ = busy_seconds_ * kDecay + ToSeconds(duration);
 }
 
-Duration AdmissionControl::EstimateDelay(size_t queued_count) const {
+Duration AdmissionControl::EstimateTaskTime() const {
   if (task_count_ == 0) return {};
-  return FromSeconds(queued_count * busy_seconds_ / task_count_ / thread_count_);
+  return FromSeconds(busy_seconds_ / task_count_);
 }
 
 bool AdmissionControl::AdmitTask(size_t queued_count, size_t batch_size, Duration timeout,
                                  TimePoint now) {
   if (queued_count >= kMaxQueuedCount) return false;
-  const Duration delay = EstimateDelay(queued_count);
+  const Duration delay =
+      EstimateTaskTime() * static_cast<int64_t>(queued_count) / static_cast<int64_t>(thread_count_);
   if (delay <= timeout / kTargetDelaysPerTimeout || queued_count < batch_size * thread_count_) {
     above_target_since_.reset();
     return true;

@@ -30,9 +30,10 @@ class AdmissionControl {
   // an overloaded node efficient.
   bool AdmitTask(size_t queued_count, size_t batch_size, Duration timeout, TimePoint now);
 
- private:
-  Duration EstimateDelay(size_t queued_count) const;
+  // Of one thread. Zero before the first search.
+  Duration EstimateTaskTime() const;
 
+ private:
   size_t thread_count_;
   // Exponentially decayed sums.
   double task_count_ = 0;

@@ -22,6 +22,14 @@ constexpr int kBulkNiceIncrement = 5;
 // does not protect a CPU quota or the memory bandwidth.
 constexpr Duration kSharingHoldTime = std::chrono::seconds(1);
 
+// A batch is answered as a whole, so its size is limited by time once it shares most of its reads.
+size_t GetMaxIvfBatchSize(const AdmissionControl& admission) {
+  constexpr Duration kMaxBatchTime = std::chrono::milliseconds(6);
+  constexpr size_t kEfficientBatchSize = 16;
+  return std::clamp<size_t>(kMaxBatchTime / std::max(admission.EstimateTaskTime(), Duration(1)),
+                            kEfficientBatchSize, SearchPool::kMaxIvfBatchSize);
+}
+
 bool IsExact(const SearchTask& task) {
   return task.version->loaded->schema.type == index::IndexType::kExact;
 }
@@ -168,7 +176,7 @@ std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
   const bool exact = IsExact(*queue_.front());
   const size_t max_batch_size =
       exact ? kMaxExactBatchSize
-            : std::clamp<size_t>(queue_.size() / thread_count_, 1, kMaxIvfBatchSize);
+            : std::clamp<size_t>(queue_.size() / thread_count_, 1, GetMaxIvfBatchSize(admission_));
   auto batch = std::make_shared<Batch>();
   std::vector<TaskPointer> abandoned_tasks;
   auto scan_end = queue_.begin();

@@ -14,7 +14,7 @@ constexpr Duration kMaxInterval = 100ms;
 constexpr Duration kMaxMeasurementAge = 1s;
 constexpr double kThroughputSmoothingSeconds = 0.1;
 // Enough to keep every node busy although their queues differ.
-constexpr Duration kTargetDelay = 15ms;
+constexpr Duration kTargetDelay = 10ms;
 constexpr Duration kLimitHoldTime = 200ms;
 // Short, so that the next burst may queue again if the load is only near the capacity.
 constexpr Duration kOverloadHoldTime = 100ms;
