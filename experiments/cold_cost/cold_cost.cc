@@ -11,7 +11,7 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
-#include "index/ivf/quantizer.h"
+#include "index/quantizer.h"
 #include "index/searcher.h"
 #include "manifest/manifest.h"
 #include "node/replicas/version_cache.h"

@@ -1,5 +1,5 @@
 add_executable(ivf_benchmark ivf_benchmark.cc catalog.cc)
-target_link_libraries(ivf_benchmark PRIVATE lockstep_generator lockstep_index_testing CLI11::CLI11 PkgConfig::jemalloc)
-
-add_executable(compare_ivf_designs compare_ivf_designs.cc compare_codes.cc compare_partitions.cc)
-target_link_libraries(compare_ivf_designs PRIVATE lockstep_generator lockstep_index_testing CLI11::CLI11)
+target_link_libraries(ivf_benchmark PRIVATE lockstep_builder CLI11::CLI11)
+if(NOT LOCKSTEP_SANITIZERS)
+  target_link_libraries(ivf_benchmark PRIVATE PkgConfig::jemalloc)
+endif()

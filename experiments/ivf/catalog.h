@@ -1,58 +1,47 @@
-// An ivf version in memory, with the true answers of its test queries.
+// An ivf version in memory, with tags for every kind of filter.
 
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "common/page_buffer.h"
-#include "common/status.h"
-#include "index/ivf/calibration.h"
+#include "index/ivf/training/training.h"
+#include "index/merged_lists.h"
 #include "index/segment/segment.h"
-#include "index/testing/test_ivf_version.h"
 
 namespace lockstep::experiments {
 
 struct CatalogOptions {
-  // "two-tower", "gaussian", or the path of a vector file whose held-out rows are the queries.
-  std::string data = "two-tower";
+  // Holds vectors.npy, calibration.npy and queries.npy.
+  std::string directory;
   std::string metric = "dot";
-  uint64_t row_count = 4'800'000;
-  uint32_t dimension = 128;
   uint32_t shard_count = 48;
-  // Assigns each row to the shard of its nearest category vector instead of by hash.
-  bool is_skewed = false;
-  // Gives rows the tags "random-N" and "correlated-N", each for one row in N.
-  bool has_tags = false;
-  uint32_t calibration_query_count = 3000;
-  uint32_t test_query_count = 20'000;
-  double target_recall = 0.95;
+  bool uses_float16 = false;
+  // Read if it exists, and else written.
+  std::string quantizer_file;
+  // Only its choices are used.
+  index::TrainingInput training;
 };
 
-inline constexpr std::array kTagPeriods = {2, 10, 100, 1000};
+// The percentages P of the tags "random-P", "correlated-P" (a cap around one direction) and
+// "unusual-P" (the rows with the lowest mean score).
+inline constexpr double kTagPercentages[] = {50, 10, 3, 1, 0.1};
 
 struct Catalog {
-  index::MatrixView GetTestQueries() const { return {test_queries, schema.dimension}; }
-
   index::Schema schema;
+  uint64_t row_count = 0;
+  std::vector<float> calibration_queries;
+  std::vector<float> queries;
   std::shared_ptr<const index::Quantizer> quantizer;
-  index::Calibration calibration;
-  std::vector<PageBuffer> segment_bytes;
-  std::vector<std::unique_ptr<index::Segment>> segments;
-  std::vector<float> test_queries;
+  std::vector<PageBuffer> files;
+  std::vector<std::unique_ptr<index::Segment>> owned_segments;
+  std::vector<const index::Segment*> segments;
 };
 
-// Prints the CPU time of each step.
-absl::StatusOr<Catalog> BuildCatalog(const CatalogOptions& options);
-
-// Returns the true best `k` hits of the first `query_count` test queries.
-std::vector<std::vector<index::Hit>> FindTrueHits(const Catalog& catalog, size_t query_count,
-                                                  uint32_t k, const index::TagFilter* filter,
-                                                  std::span<const uint64_t> blocked_ids = {});
-
-using index::GetValue;
+// Stops the process on an error.
+Catalog BuildCatalog(const CatalogOptions& options);
 
 }  // namespace lockstep::experiments

@@ -1,290 +1,177 @@
-// Builds an ivf version in memory, and prints recall and CPU time per query on one thread. Queries
-// are split into sub-queries and merged as a router does it. docs/benchmarks/index.md has results.
+// Measures the recall, the work and the CPU time of ivf searches in one thread, without a service.
+// Its flags replace the choices of training and of the node, to show what each is worth.
+//
+//   build/release/ivf_benchmark DIRECTORY [--metric dot] [--filters] [--no-merge] [--bits 4] ...
 
-#include <fmt/ranges.h>
-#include <oneapi/tbb/global_control.h>
+#include <oneapi/tbb/parallel_for.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <cmath>
-#include <ctime>
 #include <numeric>
-#include <random>
 
 #include "catalog.h"
+#include "common/process.h"
 #include "index/filter/id_set.h"
-#include "index/query_planner.h"
+#include "index/ivf/calibration/calibration.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/searcher.h"
+#include "manifest/id_hash.h"
 
 namespace lockstep::experiments {
 namespace {
 
-struct RunOptions {
+struct Options {
+  CatalogOptions catalog;
   std::vector<uint32_t> ks = {300};
-  std::vector<float> effort_multipliers = {1};
-  size_t node_count = 4;
-  size_t batch_size = 4;
-  size_t recall_query_count = 2000;
-  size_t repeat_count = 1;
-  std::vector<size_t> blocked_row_counts;
+  std::vector<size_t> batch_sizes = {1, 8, 64};
+  size_t checked_count = 200;
+  size_t timed_count = 4096;
+  size_t calibrated_shard_count = 0;
+  bool measures_filters = false;
+  bool skips_merge = false;
 };
-
-struct Blocklist {
-  std::vector<uint64_t> ids;
-  index::IdSet id_set;
-};
-
-// Returns a list of the maximum size that holds `blocked_row_count` random rows of the catalog.
-Blocklist MakeBlocklist(const Catalog& catalog, size_t blocked_row_count) {
-  constexpr size_t kIdCount = 1'000'000;
-  std::vector<uint64_t> ids;
-  for (const auto& segment : catalog.segments) {
-    ids.insert(ids.end(), segment->GetIds().begin(), segment->GetIds().end());
-  }
-  uint64_t absent_id = std::ranges::max(ids);
-  std::ranges::shuffle(ids, std::mt19937_64(blocked_row_count));
-  ids.resize(std::min(ids.size(), blocked_row_count));
-  while (ids.size() < kIdCount) ids.push_back(++absent_id);
-  std::ranges::sort(ids);
-  return {ids, index::IdSet(ids)};
-}
-
-struct Costs {
-  double plan_seconds = 0;
-  double search_seconds = 0;
-  double plan_bytes = 0;
-  double scanned_row_count = 0;
-  double second_round_count = 0;
-};
-
-double GetThreadCpuSeconds() {
-  timespec time = {};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec + 1e-9 * time.tv_nsec;
-}
 
 class Benchmark {
  public:
-  Benchmark(const Catalog& catalog, const RunOptions& options)
-      : catalog_(catalog),
-        options_(options),
-        planner_(GetValue(index::QueryPlanner::Create(catalog.schema, catalog.quantizer,
-                                                      catalog.calibration.bytes))),
-        nodes_(options.node_count) {
-    for (size_t shard = 0; shard < catalog.segments.size(); ++shard) {
-      nodes_[shard * nodes_.size() / catalog.segments.size()].push_back(
-          catalog.segments[shard].get());
-    }
-  }
-
-  void PrintRows(const std::vector<std::string>& tags, size_t query_count) {
-    const index::TagFilter filter = {.all_of = tags};
-    const index::TagFilter* const used_filter = tags.empty() ? nullptr : &filter;
-    const auto true_hits =
-        FindTrueHits(catalog_, std::min(query_count, options_.recall_query_count),
-                     std::ranges::max(options_.ks), used_filter);
-    for (size_t repeat = 0; repeat < options_.repeat_count; ++repeat) {
-      for (const uint32_t k : options_.ks) {
-        for (const float multiplier : options_.effort_multipliers) {
-          fmt::print("| {} | {} | {} ", fmt::join(tags, " and "), k, multiplier);
-          PrintRow({.k = k, .filter = used_filter, .effort_multiplier = multiplier}, query_count,
-                   true_hits);
-        }
+  Benchmark(const Options& options, const Catalog& catalog) : options_(options), catalog_(catalog) {
+    const size_t shard_count = options.calibrated_shard_count > 0 ? options.calibrated_shard_count
+                                                                  : catalog.segments.size();
+    const index::Calibration calibration =
+        index::CalibrateIndex({.quantizer = catalog.quantizer.get(),
+                               .segments = std::span(catalog.segments).first(shard_count),
+                               .item_segment_count = shard_count,
+                               .queries = {catalog.calibration_queries, catalog.schema.dimension},
+                               .target_recall = 0.95})
+            .value();
+    const index::CalibratedParameters parameters =
+        index::ParseCalibration(calibration.bytes).value();
+    for (const auto& levels : {parameters.vector_queries, parameters.item_queries}) {
+      for (const index::SearchParameters& level : levels) {
+        fmt::print("({:.3f} {:.2f} {:.2f}%) ", level.miss_tolerance, level.spread_factor,
+                   100 * level.scanned_fraction);
       }
+      fmt::print("tolerance, spread factor and rows by k\n");
     }
+    planner_ = catalog.quantizer->CreatePlanner(calibration.bytes).value();
+    if (!options.skips_merge)
+      merged_lists_.push_back(index::MergedLists::Merge(catalog.segments).value());
   }
 
-  // Prints the recall with the blocklist, and then its cost for the first queries after it has
-  // changed, for later ones, and for queries whose candidates have all been looked up before.
-  void PrintBlocklistRows(size_t blocked_row_count, size_t query_count) {
-    const index::PlanRequest request = {.k = options_.ks.front()};
-    Blocklist blocklist = MakeBlocklist(catalog_, blocked_row_count);
-    blocklist_ = &blocklist;
-    fmt::print("| {} blocked | {} | 1 ", blocked_row_count, request.k);
-    PrintRow(request, query_count,
-             FindTrueHits(catalog_, std::min(query_count, options_.recall_query_count), request.k,
-                          nullptr, blocklist.ids));
-    for (size_t repeat = 0; repeat < options_.repeat_count; ++repeat) {
-      blocklist = MakeBlocklist(catalog_, blocked_row_count);
-      PrintBlocklistCost("first queries", blocklist, request, std::min<size_t>(query_count, 1000));
-      PrintBlocklistCost("later queries", blocklist, request, query_count);
-      PrintBlocklistCost("repeated queries", blocklist, request, query_count);
-    }
-    blocklist_ = nullptr;
-  }
-
- private:
-  // Short blocks of queries with and without the blocklist alternate, so that other work on the
-  // machine slows both alike. A second pass swaps them.
-  void PrintBlocklistCost(std::string_view label, const Blocklist& blocklist,
-                          index::PlanRequest request, size_t query_count) {
-    constexpr size_t kBlockSize = 100;
-    std::vector<index::QueryPlan> plans;
-    for (size_t i = 0; i < query_count; ++i) {
-      request.vector = catalog_.GetTestQueries().GetRow(i);
-      plans.push_back(planner_->PlanQueries({&request, 1}).front());
-    }
-    std::array<Costs, 2> costs;
-    for (const size_t pass : {0, 1}) {
-      for (size_t i = 0; i < query_count; ++i) {
-        const size_t side = (i / kBlockSize + pass) % 2;
-        blocklist_ = side == 1 ? &blocklist : nullptr;
-        request.vector = catalog_.GetTestQueries().GetRow(i);
-        SearchNodes(request, plans[i].bytes, costs[side]);
-      }
-    }
-    fmt::print("{}: search {:.1f} us without the blocklist, {:+.1f} us with it\n", label,
-               1e6 * costs[0].search_seconds / query_count,
-               1e6 * (costs[1].search_seconds - costs[0].search_seconds) / query_count);
-  }
-
-  void PrintRow(const index::PlanRequest& request, size_t query_count,
-                std::span<const std::vector<index::Hit>> true_hits) {
-    // All planning comes first, because routers and nodes do not share caches.
-    Costs costs;
-    std::vector<index::PlanRequest> requests(query_count, request);
-    for (size_t i = 0; i < query_count; ++i)
-      requests[i].vector = catalog_.GetTestQueries().GetRow(i);
-    std::vector<index::QueryPlan> plans;
-    const double start = GetThreadCpuSeconds();
-    for (size_t first = 0; first < query_count; first += options_.batch_size) {
-      const size_t count = std::min(options_.batch_size, query_count - first);
-      std::ranges::move(planner_->PlanQueries({&requests[first], count}),
-                        std::back_inserter(plans));
-    }
-    costs.plan_seconds = GetThreadCpuSeconds() - start;
-    std::vector<double> recalls;
-    for (size_t i = 0; i < query_count; ++i) {
-      const std::vector<index::Hit> hits = SearchNodes(requests[i], plans[i].bytes, costs);
-      if (i >= true_hits.size()) continue;
-      // By score, so that equal vectors are interchangeable.
-      const size_t count = std::min<size_t>(request.k, true_hits[i].size());
-      const double found_count = std::ranges::count_if(
-          hits, [&](const index::Hit& hit) { return hit.score >= true_hits[i][count - 1].score; });
-      recalls.push_back(count == 0 ? 1 : found_count / count);
-    }
-    std::ranges::sort(recalls);
-    fmt::print("| {:.4f} | {:.3f} | {:.0f} | {:.0f} | {:.3f} | {:.1f} | {:.1f} |\n",
-               std::reduce(recalls.begin(), recalls.end()) / recalls.size(),
-               recalls[recalls.size() / 100], costs.scanned_row_count / query_count,
-               costs.plan_bytes / query_count, costs.second_round_count / query_count,
-               1e6 * costs.plan_seconds / query_count, 1e6 * costs.search_seconds / query_count);
+  // `query` has the limit and the conditions.
+  void MeasureCase(std::string_view name, index::SearchQuery query) {
+    const index::PlanRequest request = {.k = query.limit, .filter = query.filter};
+    const std::string plan = planner_->PlanQueries({&request, 1}).front().bytes;
+    query.plan = plan;
+    query.segments = catalog_.segments;
+    query.merged_lists = merged_lists_;
+    fmt::print("{:16} k={:<4} ", name, query.limit);
+    if (options_.checked_count > 0) PrintRecall(query);
+    for (const size_t batch_size : options_.batch_sizes) PrintTime(query, batch_size);
+    fmt::print("\n");
     std::fflush(stdout);
   }
 
-  std::vector<index::SearchResult> Search(std::span<const index::SearchQuery> queries,
-                                          Costs& costs) {
-    const double start = GetThreadCpuSeconds();
-    auto replies = searcher_.Search(queries, catalog_.quantizer.get());
-    costs.search_seconds += GetThreadCpuSeconds() - start;
-    std::vector<index::SearchResult> results;
-    for (auto& reply : replies) {
-      results.push_back(GetValue(std::move(reply)));
-      costs.scanned_row_count += results.back().scanned_row_count;
-    }
-    return results;
+ private:
+  std::span<const float> GetVector(size_t query_index) const {
+    const index::MatrixView queries = {catalog_.queries, catalog_.schema.dimension};
+    return queries.GetRow(query_index % queries.GetRowCount());
   }
 
-  std::vector<index::Hit> SearchNodes(const index::PlanRequest& request, std::string_view plan,
-                                      Costs& costs) {
-    costs.plan_bytes += plan.size();
-    const double share = 1.0 / nodes_.size();
-    const auto limit = std::min<uint32_t>(
-        request.k,
-        std::ceil(request.k * share + 3 * std::sqrt(request.k * share * (1 - share)) + 1));
-    std::vector<index::SearchQuery> queries;
-    queries.reserve(nodes_.size());
-    for (const auto& segments : nodes_) {
-      queries.push_back({.segments = segments,
-                         .vector = request.vector,
-                         .plan = plan,
-                         .limit = limit,
-                         .filter = request.filter});
-      if (blocklist_ == nullptr) continue;
-      queries.back().blocked_ids = blocklist_->ids;
-      queries.back().blocked_id_set = &blocklist_->id_set;
-    }
-    std::vector<index::SearchResult> results = Search(queries, costs);
-    const auto merge_results = [&] {
-      std::vector<index::Hit> hits;
-      for (const auto& result : results)
-        hits.insert(hits.end(), result.hits.begin(), result.hits.end());
-      std::ranges::sort(
-          hits, [](const auto& left, const auto& right) { return RanksBefore(left, right); });
-      hits.resize(std::min<size_t>(hits.size(), request.k));
-      return hits;
-    };
-    const std::vector<index::Hit> hits = merge_results();
-    for (size_t node = 0; node < nodes_.size(); ++node) {
-      if (!results[node].truncated ||
-          (hits.size() == request.k && !RanksBefore(results[node].hits.back(), hits.back()))) {
-        continue;
+  void PrintRecall(const index::SearchQuery& conditions) const {
+    std::vector<double> recalls(options_.checked_count);
+    tbb::parallel_for(size_t{0}, recalls.size(), [&](size_t i) {
+      index::SearchQuery query = conditions;
+      query.vector = GetVector(i);
+      index::Searcher searcher;
+      const std::vector<index::Hit> hits =
+          searcher.Search({&query, 1}, catalog_.quantizer.get())[0].value().hits;
+      query.is_brute_force = true;
+      const std::vector<index::Hit> expected =
+          searcher.Search({&query, 1}, nullptr)[0].value().hits;
+      const auto is_expected = [&](const index::Hit& hit) {
+        return hit.score >= expected.back().score;
+      };
+      recalls[i] = static_cast<double>(std::ranges::count_if(hits, is_expected)) / expected.size();
+    });
+    std::ranges::sort(recalls);
+    fmt::print("recall {:.3f} p1 {:.2f}  ",
+               std::accumulate(recalls.begin(), recalls.end(), 0.0) / recalls.size(),
+               recalls[recalls.size() / 100]);
+  }
+
+  void PrintTime(const index::SearchQuery& conditions, size_t batch_size) {
+    std::vector<index::SearchQuery> queries(batch_size, conditions);
+    const size_t count = options_.timed_count / batch_size * batch_size;
+    index::SearchResult work;
+    const Duration start_time = GetThreadCpuTime();
+    for (size_t first = 0; first < count; first += batch_size) {
+      for (size_t i = 0; i < batch_size; ++i) queries[i].vector = GetVector(first + i);
+      for (const auto& result : searcher_.Search(queries, catalog_.quantizer.get())) {
+        work.scanned_row_count += result.value().scanned_row_count;
+        work.rescored_row_count += result->rescored_row_count;
+        work.probed_cell_count += result->probed_cell_count;
       }
-      queries[node].limit = request.k;
-      results[node] = std::move(Search({&queries[node], 1}, costs).front());
-      ++costs.second_round_count;
     }
-    return merge_results();
+    const double seconds = ToSeconds(GetThreadCpuTime() - start_time);
+    if (batch_size == options_.batch_sizes.front()) {
+      fmt::print("rows {:7} cells {:5} rescored {:5} ", work.scanned_row_count / count,
+                 work.probed_cell_count / count, work.rescored_row_count / count);
+    }
+    fmt::print(" {:5.0f} us at {}", 1e6 * seconds / count, batch_size);
   }
 
+  const Options& options_;
   const Catalog& catalog_;
-  const RunOptions& options_;
   std::unique_ptr<index::QueryPlanner> planner_;
-  std::vector<std::vector<const index::Segment*>> nodes_;
-  const Blocklist* blocklist_ = nullptr;
+  std::vector<std::shared_ptr<const index::MergedLists>> merged_lists_;
   index::Searcher searcher_;
 };
 
-int RunBenchmark(int argument_count, char** arguments) {
-  CatalogOptions catalog_options;
-  RunOptions options;
-  size_t thread_count = 8;
-  CLI::App app("Recall and CPU time per query of the ivf index");
-  app.add_option("--data", catalog_options.data, "two-tower, gaussian or a vector file");
-  app.add_option("--metric", catalog_options.metric);
-  app.add_option("--items", catalog_options.row_count);
-  app.add_option("--dimension", catalog_options.dimension);
-  app.add_option("--shards", catalog_options.shard_count);
-  app.add_flag("--skewed", catalog_options.is_skewed, "Shard by category");
-  app.add_flag("--filters", catalog_options.has_tags, "Also measure tag filters");
-  app.add_option("--blocked-rows", options.blocked_row_counts,
-                 "Also measure blocklists of 1,000,000 ids with this many in the catalog")
-      ->delimiter(',');
-  app.add_option("--calibration-queries", catalog_options.calibration_query_count);
-  app.add_option("--queries", catalog_options.test_query_count);
-  app.add_option("--recall", catalog_options.target_recall);
-  app.add_option("--k", options.ks)->delimiter(',');
-  app.add_option("--efforts", options.effort_multipliers)->delimiter(',');
-  app.add_option("--nodes", options.node_count, "Sub-queries per query");
-  app.add_option("--batch", options.batch_size, "Queries per call of the planner");
-  app.add_option("--repeats", options.repeat_count);
-  app.add_option("--threads", thread_count, "For the build");
-  CLI11_PARSE(app, argument_count, arguments);
-
-  const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, thread_count);
-  const Catalog catalog = GetValue(BuildCatalog(catalog_options));
-  fmt::print(
-      "| Filter | k | Effort | Mean recall | First percentile | Rows scanned | Plan bytes "
-      "| Second rounds | Plan us | Search us |\n");
-  Benchmark benchmark(catalog, options);
-  benchmark.PrintRows({}, catalog_options.test_query_count);
-  for (const size_t count : options.blocked_row_counts) {
-    benchmark.PrintBlocklistRows(count, catalog_options.test_query_count);
-  }
-  if (!catalog_options.has_tags) return 0;
-  const size_t query_count = std::min(catalog_options.test_query_count, 500U);
-  for (const std::string_view kind : {"random", "correlated"}) {
-    for (const int period : kTagPeriods) {
-      benchmark.PrintRows({fmt::format("{}-{}", kind, period)}, query_count);
+void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
+  for (const std::string_view kind : {"random", "correlated", "unusual"}) {
+    for (const double percentage : kTagPercentages) {
+      const index::TagFilter filter = {.all_of = {fmt::format("{}-{}", kind, percentage)}};
+      benchmark.MeasureCase(filter.all_of.front(), {.limit = k, .filter = &filter});
     }
   }
-  benchmark.PrintRows({"random-2", "correlated-2"}, query_count);
+  std::vector<uint64_t> blocked_ids;
+  for (uint64_t id = 0; id < catalog.row_count; ++id) {
+    if (manifest::GetSamplingHash(id + 1) % 5 == 0) blocked_ids.push_back(id);
+  }
+  const index::IdSet id_set(blocked_ids);
+  benchmark.MeasureCase("blocked-20",
+                        {.limit = k, .blocked_ids = blocked_ids, .blocked_id_set = &id_set});
+}
+
+int RunBenchmark(int argc, char** argv) {
+  Options options;
+  CLI::App app("Measures ivf searches");
+  app.add_option("directory", options.catalog.directory)->required();
+  app.add_option("--metric", options.catalog.metric);
+  app.add_option("--shards", options.catalog.shard_count);
+  app.add_flag("--float16", options.catalog.uses_float16);
+  app.add_option("--quantizer-file", options.catalog.quantizer_file);
+  app.add_option("--cells", options.catalog.training.cell_count);
+  app.add_option("--bits", options.catalog.training.bit_count);
+  app.add_option("--query-metric", options.catalog.training.uses_query_metric);
+  app.add_option("--calibrated-shards", options.calibrated_shard_count);
+  app.add_option("--k", options.ks);
+  app.add_option("--batch-sizes", options.batch_sizes);
+  app.add_option("--checked-queries", options.checked_count);
+  app.add_option("--timed-queries", options.timed_count);
+  app.add_flag("--filters", options.measures_filters);
+  app.add_flag("--no-merge", options.skips_merge);
+  CLI11_PARSE(app, argc, argv);
+  const Catalog catalog = BuildCatalog(options.catalog);
+  Benchmark benchmark(options, catalog);
+  for (const uint32_t k : options.ks) {
+    benchmark.MeasureCase("unfiltered", {.limit = k});
+    if (options.measures_filters) MeasureFilters(catalog, k, benchmark);
+  }
   return 0;
 }
 
 }  // namespace
 }  // namespace lockstep::experiments
 
-int main(int argument_count, char** arguments) {
-  return lockstep::experiments::RunBenchmark(argument_count, arguments);
-}
+int main(int argc, char** argv) { return lockstep::experiments::RunBenchmark(argc, argv); }

@@ -9,6 +9,7 @@
 #include "builder/refresh_check.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
+#include "builder/version_calibration.h"
 #include "common/process.h"
 
 namespace lockstep::builder {
@@ -38,15 +39,18 @@ absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& stor
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
-  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateVersion(store, builder));
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
+                            CalibrateVersion(store, ListAllShards(version.shard_count), builder));
   if (calibration.beats_exact) return builder;
   fallback_reason =
       fmt::format("ivf cannot beat exact on this catalog at recall {}", version.target_recall);
   return std::nullopt;
 }
 
-absl::Status VerifyRefreshRecall(store::Store& store, ManifestBuilder& builder) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration, CalibrateVersion(store, builder));
+absl::Status VerifyRefreshRecall(store::Store& store, std::span<const uint32_t> shards,
+                                 ManifestBuilder& builder) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
+                            CalibrateVersion(store, shards, builder));
   if (calibration.meets_gates) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("with the quantizer of base \"{}\", the refresh cannot reach recall {}; "
@@ -93,7 +97,11 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
   LOCKSTEP_RETURN_IF_ERROR(
       CheckRefresh(store, base.manifest, builder.manifest, input, shards, trust_space));
   LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));
-  if (builder.quantizer != nullptr) LOCKSTEP_RETURN_IF_ERROR(VerifyRefreshRecall(store, builder));
+  if (!options.version.queries_file.empty() && builder.quantizer != nullptr) {
+    LOCKSTEP_RETURN_IF_ERROR(ReplaceSampleQueries(options.version.queries_file, builder));
+  }
+  if (builder.quantizer != nullptr)
+    LOCKSTEP_RETURN_IF_ERROR(VerifyRefreshRecall(store, shards, builder));
   return PublishVersion(store, builder);
 }
 

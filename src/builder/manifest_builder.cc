@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "builder/input/vector_file.h"
+#include <cmath>
+
 #include "builder/vector_storage.h"
+#include "builder/version_calibration.h"
 #include "common/digest.h"
 #include "common/parallel.h"
-#include "index/ivf/calibration.h"
-#include "index/ivf/training.h"
+#include "index/ivf/calibration/calibration.h"
+#include "index/ivf/training/training.h"
 #include "index/kernels/score.h"
 #include "manifest/id_list.h"
 
@@ -18,33 +20,17 @@ namespace {
 constexpr size_t kExactSampleQueryCount = 512;
 // The rows that show the precision and the scale of the input.
 constexpr size_t kCheckedRowCount = 256;
+// The smallest training sample, per square root of the item count.
+constexpr double kMinTrainingRowsPerRoot = 200;
 constexpr uint32_t kAnswerK = 10;
-
-absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t query_count,
-                                                 index::Metric metric, const BuildInput& input) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, OpenVectorFile(path));
-  if (file->GetDimension() != input.vectors->GetDimension()) {
-    return absl::InvalidArgumentError(fmt::format("{} has dimension {}, but {} has dimension {}",
-                                                  path, file->GetDimension(), input.files.vectors,
-                                                  input.vectors->GetDimension()));
-  }
-  if (file->GetRowCount() == 0) return absl::InvalidArgumentError(path + " has no rows");
-  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<float> values, file->ReadFirstRows(query_count));
-  const index::MatrixView queries{values, file->GetDimension()};
-  for (size_t row = 0; row < queries.GetRowCount(); ++row) {
-    LOCKSTEP_RETURN_IF_ERROR(AddContext(index::ValidateVector(metric, queries.GetRow(row)),
-                                        fmt::format("{}: row {}", path, row)));
-  }
-  return values;
-}
 
 absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& options,
                                                        const BuildInput& input) {
   const bool is_ivf = options.index_type == index::IndexType::kIvf;
   if (!options.queries_file.empty()) {
-    return ReadQueryFile(options.queries_file,
-                         is_ivf ? index::kMaxCalibrationQueryCount : kExactSampleQueryCount,
-                         options.metric, input);
+    return ReadSampleQueries(options.queries_file,
+                             is_ivf ? index::kMaxCalibrationQueryCount : kExactSampleQueryCount,
+                             {options.metric, options.index_type, input.vectors->GetDimension()});
   }
   if (is_ivf) return absl::InvalidArgumentError("--index ivf requires --queries");
   return ReadVectors(input, options.metric,
@@ -54,12 +40,14 @@ absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& opt
 absl::Status TrainVersionQuantizer(const BuildInput& input, uint64_t total_row_count,
                                    ManifestBuilder& builder) {
   const index::Schema schema = manifest::GetSchema(builder.manifest);
-  const uint32_t shard_count = builder.manifest.segments_size();
-  const size_t row_count = index::GetTrainingRowCount(total_row_count, schema.dimension);
-  if (input.ids.size() < row_count) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} has {} rows, but training for {} items needs a sample of {} rows",
-                    input.files.vectors, input.ids.size(), total_row_count, row_count));
+  const size_t max_row_count = index::GetTrainingRowCount(total_row_count, schema.dimension);
+  const size_t row_count = std::min(max_row_count, input.ids.size());
+  const size_t min_row_count =
+      std::min<size_t>(max_row_count, kMinTrainingRowsPerRoot * std::sqrt(total_row_count));
+  if (row_count < min_row_count) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} has {} rows, but training for {} items needs a sample of {} rows, and can use {}",
+        input.files.vectors, input.ids.size(), total_row_count, min_row_count, max_row_count));
   }
   spdlog::info("training the quantizer on {} rows", row_count);
   LOCKSTEP_ASSIGN_OR_RETURN(
@@ -69,8 +57,8 @@ absl::Status TrainVersionQuantizer(const BuildInput& input, uint64_t total_row_c
                             index::TrainQuantizer({.schema = schema,
                                                    .rows = {values, schema.dimension},
                                                    .queries = builder.GetQueries(),
-                                                   .total_row_count = total_row_count,
-                                                   .shard_count = shard_count}));
+                                                   .total_row_count = total_row_count}));
+  builder.manifest.set_format_version(manifest::kMaxFormatVersion);
   return absl::OkStatus();
 }
 
@@ -170,28 +158,6 @@ absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder) {
                               store::PutBlob(store, builder.quantizer->Serialize()));
   }
   return absl::OkStatus();
-}
-
-absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store, ManifestBuilder& builder) {
-  std::vector<std::string> evidence(builder.manifest.segments_size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(evidence.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(evidence[shard],
-                              store::ReadBlob(store, builder.manifest.segments(shard).evidence()));
-    return absl::OkStatus();
-  }));
-  internal::MeasuredRecall& recall = *builder.manifest.mutable_recall();
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      index::Calibration calibration,
-      index::CalibrateIndex(*builder.quantizer, builder.GetQueries(), evidence, recall.target()));
-  builder.manifest.set_calibration(calibration.bytes);
-  recall.set_k(calibration.recall.k);
-  recall.set_query_count(calibration.recall.query_count);
-  recall.set_mean(calibration.recall.mean);
-  recall.set_first_percentile(calibration.recall.first_percentile);
-  recall.set_worst_shard(calibration.recall.worst_shard);
-  spdlog::info("at mean recall {:.3f} (target {}), a query scans {:.3g}% of the items",
-               recall.mean(), recall.target(), 100 * calibration.scanned_fraction);
-  return calibration;
 }
 
 absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,

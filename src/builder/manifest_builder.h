@@ -8,14 +8,16 @@
 
 #include "builder/input/build_input.h"
 #include "common/status.h"
-#include "index/ivf/calibration.h"
-#include "index/ivf/quantizer.h"
+#include "index/quantizer.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::builder {
 
 // A third of the queries measure the recall; with fewer than this the result would be chance.
 inline constexpr size_t kMinCalibrationQueryCount = 100;
+
+// The first sample queries, which have an expected answer for every segment.
+inline constexpr size_t kAnsweredQueryCount = 8;
 
 // What a user chooses about a full version.
 struct VersionOptions {
@@ -62,9 +64,6 @@ absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
 
 // Writes the samples and the quantizer, and refers to them in the manifest.
 absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder);
-
-// Sets the calibration and the measured recall of an ivf version that has all of its segments.
-absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store, ManifestBuilder& builder);
 
 // Publishes the version after checking that the store has every blob of it.
 absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,

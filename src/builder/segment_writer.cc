@@ -4,8 +4,8 @@
 
 #include "builder/upsert/string_id_resolver.h"
 #include "builder/vector_storage.h"
-#include "index/ivf/calibration.h"
 #include "index/kernels/score.h"
+#include "index/merged_lists.h"
 #include "index/segment/segment_builder.h"
 #include "manifest/byte_view.h"
 #include "manifest/delta.h"
@@ -13,8 +13,6 @@
 
 namespace lockstep::builder {
 namespace {
-
-constexpr size_t kAnsweredQueryCount = 8;
 
 // Scores every row, so that the answers do not depend on the index that they later test.
 internal::SegmentAnswers ComputeExpectedAnswers(const index::Segment& segment,
@@ -88,6 +86,7 @@ absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
   internal::SegmentReference reference;
   reference.set_row_count(segment.GetRowCount());
   LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, reference));
+  reference.set_merged_size_bytes(index::MergedLists::EstimateSizeBytes(segment));
   LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_blob(),
                             store::PutBlob(store, encoded.bytes.GetStringView()));
   LOCKSTEP_ASSIGN_OR_RETURN(
@@ -96,13 +95,6 @@ absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
   LOCKSTEP_ASSIGN_OR_RETURN(
       *reference.mutable_fingerprint(),
       store::PutBlob(store, manifest::ComputeFingerprint(segment).SerializeAsString()));
-  if (builder.quantizer != nullptr) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const std::string evidence,
-        index::CollectEvidence(segment, *builder.quantizer, builder.GetQueries(),
-                               builder.manifest.segments_size()));
-    LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_evidence(), store::PutBlob(store, evidence));
-  }
   *builder.samples.mutable_segment_answers(segment.GetShard()) =
       ComputeExpectedAnswers(segment, builder);
   *builder.manifest.mutable_segments(segment.GetShard()) = std::move(reference);
@@ -116,6 +108,7 @@ absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
   const index::Segment& segment = *encoded.segment;
   internal::DeltaReference delta;
   delta.set_row_count(segment.GetRowCount());
+  delta.set_merged_size_bytes(index::MergedLists::EstimateSizeBytes(segment));
   delta.set_deleted_id_count(deleted_ids.size());
   LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, delta));
   internal::DeltaTrailer trailer;

@@ -7,6 +7,7 @@
 
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
+#include "builder/version_calibration.h"
 #include "common/digest.h"
 #include "common/parallel.h"
 #include "manifest/id_list.h"
@@ -185,8 +186,10 @@ absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
   LOCKSTEP_RETURN_IF_ERROR(AddParts(store, name, *plan));
   LOCKSTEP_RETURN_IF_ERROR(CheckUniqueIds(store, plan->builder.manifest));
   if (plan->builder.quantizer != nullptr) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
-                              CalibrateVersion(store, plan->builder));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const index::Calibration calibration,
+        CalibrateVersion(store, ListAllShards(plan->builder.manifest.segments_size()),
+                         plan->builder));
     if (!calibration.beats_exact) {
       return absl::FailedPreconditionError(fmt::format(
           "ivf cannot beat exact on this catalog at recall {}; repeat the build with --index exact",

@@ -202,8 +202,9 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
           "--vector-type", flags.vector_type,
           "How vectors are stored (default: float16 if that holds them exactly, else float32)")
       ->check(CLI::IsMember({"float32", "float16"}));
-  command.add_option("--queries", flags.options.version.queries_file,
-                     "Sample queries for calibration and warming; a refresh uses its base's");
+  command.add_option(
+      "--queries", flags.options.version.queries_file,
+      "Sample queries for calibration and warming; a refresh without it uses its base's");
   command.add_option("--recall", flags.target_recall, "Mean recall target of ivf (default: 0.95)")
       ->check(CLI::Range(0.0, 1.0));
 }

@@ -4,7 +4,7 @@
 
 #include "absl/random/random.h"
 #include "common/memory_headroom.h"
-#include "index/ivf/quantizer.h"
+#include "index/quantizer.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::cluster {

@@ -1,5 +1,6 @@
 #include "index/brute_force.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "index/filter/passing_rows.h"
@@ -24,6 +25,32 @@ SearchResult ScoreAllRows(const SearchQuery& query, InstructionSet instruction_s
     });
   }
   SearchResult result = rescorer.FinishQueryWithRows(rows);
+  result.scanned_row_count = row_count;
+  return result;
+}
+
+bool ScoresAllRowsZero(Metric metric, std::span<const float> vector) {
+  return metric != Metric::kL2 &&
+         std::ranges::all_of(vector, [](float value) { return value == 0; });
+}
+
+SearchResult ScoreLowestIds(const SearchQuery& query, InstructionSet instruction_set) {
+  Rescorer rescorer;
+  rescorer.StartQuery(query, query.segments.front()->GetSchema().metric, instruction_set);
+  std::vector<uint64_t> bitmap;
+  uint64_t row_count = 0;
+  for (const Segment* segment : query.segments) {
+    const bool has_bitmap = CanRejectRows(*segment, query.filter);
+    if (has_bitmap && FindPassingRows(*segment, query.filter, bitmap) == 0) continue;
+    for (const uint32_t row : segment->GetRowsById()) {
+      if (has_bitmap && !HasBit(bitmap, row)) continue;
+      if (!rescorer.CanChangeResult({.id = segment->GetIds()[row], .score = 0})) break;
+      const RowReference reference = {segment, row};
+      rescorer.RescoreRows({&reference, 1});
+      ++row_count;
+    }
+  }
+  SearchResult result = rescorer.FinishQuery();
   result.scanned_row_count = row_count;
   return result;
 }

@@ -1,6 +1,6 @@
 #include "index/query_planner.h"
 
-#include "index/ivf/ivf_planner.h"
+#include "index/quantizer.h"
 
 namespace lockstep::index {
 namespace {
@@ -18,7 +18,8 @@ absl::StatusOr<std::unique_ptr<QueryPlanner>> QueryPlanner::Create(
     const Schema& schema, const std::shared_ptr<const Quantizer>& quantizer,
     std::string_view calibration) {
   if (schema.type == IndexType::kExact) return std::make_unique<ExactPlanner>();
-  return IvfPlanner::Create(schema, quantizer, calibration);
+  LOCKSTEP_RETURN_IF_ERROR(CheckQuantizer(quantizer.get(), schema));
+  return quantizer->CreatePlanner(calibration);
 }
 
 }  // namespace lockstep::index

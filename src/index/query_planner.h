@@ -19,8 +19,10 @@ struct PlanRequest {
   std::span<const float> vector;
   uint32_t k = 0;
   const TagFilter* filter = nullptr;
-  // Scales the calibrated effort.
+  // Above 1, asks for a more thorough search than the calibrated one.
   float effort_multiplier = 1;
+  // `vector` is that of an item, and not from the encoder of the sample queries.
+  bool is_item_vector = false;
 };
 
 struct QueryPlan {

@@ -1,10 +1,12 @@
 #include "index/searcher.h"
 
 #include <cmath>
+#include <optional>
 
 #include "index/brute_force.h"
 #include "index/exact/exact_searcher.h"
-#include "index/ivf/ivf_searcher.h"
+#include "index/ivf/format1/ivf_searcher.h"
+#include "index/ivf/search/ivf_searcher.h"
 #include "index/kernels/score.h"
 #include "index/segment/segment.h"
 
@@ -32,7 +34,7 @@ absl::Status ValidateQuery(const SearchQuery& query, const Schema& schema) {
 
 struct Searcher::IndexSearchers {
   explicit IndexSearchers(InstructionSet instruction_set)
-      : exact(instruction_set), ivf(instruction_set) {}
+      : instruction_set(instruction_set), exact(instruction_set), ivf(instruction_set) {}
 
   // The queries are valid and have segments of `schema`.
   std::vector<absl::StatusOr<SearchResult>> Search(std::span<const SearchQuery> queries,
@@ -40,13 +42,25 @@ struct Searcher::IndexSearchers {
                                                    const Quantizer* quantizer) {
     if (schema.type == IndexType::kExact) return exact.Search(queries, schema);
     std::vector<absl::StatusOr<SearchResult>> results;
-    results.reserve(queries.size());
-    for (const SearchQuery& query : queries) results.push_back(ivf.Search(query, quantizer));
+    if (const absl::Status status = CheckQuantizer(quantizer, schema); !status.ok()) {
+      results.assign(queries.size(), status);
+      return results;
+    }
+    if (quantizer->GetFormatVersion() == IvfQuantizer::kFormatVersion) {
+      return ivf.Search(queries, static_cast<const IvfQuantizer&>(*quantizer));
+    }
+    if (!format1_ivf.has_value()) format1_ivf.emplace(instruction_set);
+    for (const SearchQuery& query : queries) {
+      results.push_back(
+          format1_ivf->Search(query, static_cast<const format1::Quantizer*>(quantizer)));
+    }
     return results;
   }
 
+  InstructionSet instruction_set;
   ExactSearcher exact;
   IvfSearcher ivf;
+  std::optional<format1::IvfSearcher> format1_ivf;
 };
 
 Searcher::Searcher(InstructionSet instruction_set)
@@ -67,7 +81,9 @@ std::vector<absl::StatusOr<SearchResult>> Searcher::Search(std::span<const Searc
     if (absl::Status status = ValidateQuery(queries[i], *schema); !status.ok()) {
       results[i] = std::move(status);
     } else if (queries[i].is_brute_force) {
-      results[i] = ScoreAllRows(queries[i], GetInstructionSet());
+      results[i] = ScoreAllRows(queries[i], searchers_->instruction_set);
+    } else if (ScoresAllRowsZero(schema->metric, queries[i].vector)) {
+      results[i] = ScoreLowestIds(queries[i], searchers_->instruction_set);
     } else {
       valid_queries.push_back(queries[i]);
       result_indexes.push_back(i);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,6 +18,7 @@ inline constexpr uint32_t kMaxDimension = 4096;
 inline constexpr uint32_t kMaxK = 10'000;
 
 class IdSet;
+class MergedLists;
 
 enum class Metric : uint8_t { kDot, kCosine, kL2 };
 enum class IndexType : uint8_t { kExact, kIvf };
@@ -108,9 +110,16 @@ struct SearchQuery {
   std::span<const uint64_t> blocked_ids;
   // Optional: the same ids as blocked_ids. A long list is much slower to search.
   const IdSet* blocked_id_set = nullptr;
+  // Optional copies of the lists of `ivf` segments, which make their search faster.
+  std::span<const std::shared_ptr<const MergedLists>> merged_lists;
+  // An `ivf` search that would scan more rows gives up early, with RESOURCE_EXHAUSTED.
+  uint64_t max_scanned_row_count = std::numeric_limits<uint64_t>::max();
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
   bool is_brute_force = false;
 };
+
+// The error of a search that exceeds its max_scanned_row_count.
+absl::Status MakeScanLimitError(const SearchQuery& query);
 
 struct SearchResult {
   // Ordered by RanksBefore.
@@ -119,6 +128,9 @@ struct SearchResult {
   bool truncated = false;
   // The rows that the search scanned: the unit of work for cost measurements.
   uint64_t scanned_row_count = 0;
+  // The other work of an `ivf` search.
+  uint32_t rescored_row_count = 0;
+  uint32_t probed_cell_count = 0;
 };
 
 }  // namespace lockstep::index

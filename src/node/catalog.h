@@ -54,7 +54,6 @@ struct LoadedVersion : cluster::LoadedManifest {
   index::Canary canary;
   // The plans of the first sample queries, at kWarmUpK.
   std::vector<index::QueryPlan> warm_up_plans;
-  size_t max_warm_up_plan_bytes = 0;
   // See ManifestReport.
   mutable std::atomic<double> cpu_seconds_per_shard_query = 0;
   mutable std::atomic<TimePoint> last_use_time = Clock::now();

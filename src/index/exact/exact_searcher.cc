@@ -49,11 +49,6 @@ size_t ChooseBatchSize(std::span<const SearchQuery> queries) {
   return size;
 }
 
-bool ScoresAllRowsZero(Metric metric, std::span<const float> query) {
-  return metric != Metric::kL2 &&
-         std::ranges::all_of(query, [](float value) { return value == 0; });
-}
-
 // An estimate saves work in proportion to the limit, and costs work in proportion to the rows.
 bool BenefitsFromEstimate(const SearchQuery& query) {
   constexpr size_t kMinLimit = 32;
@@ -159,8 +154,6 @@ void ExactSearcher::SearchOrQueueScan(const Segment& segment, ScanExtent extent,
   // A sample may omit a segment, which only lowers the estimate.
   if (passing_count * kRescoreCostInRows < segment.GetRowCount()) {
     if (extent == ScanExtent::kAllRows) RescorePassingRows(segment, state);
-  } else if (ScoresAllRowsZero(segment.GetSchema().metric, query.vector)) {
-    if (extent == ScanExtent::kAllRows) RescoreLowestIds(segment, state);
   } else {
     scan_queries_.push_back({query.vector, state.passing_rows, &state.candidates});
     state.scanned_row_count += segment.GetRowCount();
@@ -172,19 +165,6 @@ void ExactSearcher::RescorePassingRows(const Segment& segment, QueryState& state
   VisitBits(state.passing_rows, [&](uint32_t row) { rescored_rows_.push_back({&segment, row}); });
   state.candidates.GetRescorer().RescoreRows(rescored_rows_);
   state.scanned_row_count += rescored_rows_.size();
-}
-
-// A zero query, which encoders produce for an unknown user, ties all rows. A scan would rescore
-// every one of them.
-void ExactSearcher::RescoreLowestIds(const Segment& segment, QueryState& state) {
-  Rescorer& rescorer = state.candidates.GetRescorer();
-  for (const uint32_t row : segment.GetRowsById()) {
-    if (!rescorer.CanChangeResult({.id = segment.GetIds()[row], .score = 0})) break;
-    if (!state.passing_rows.empty() && !HasBit(state.passing_rows, row)) continue;
-    const RowReference reference = {&segment, row};
-    rescorer.RescoreRows({&reference, 1});
-    ++state.scanned_row_count;
-  }
 }
 
 }  // namespace lockstep::index

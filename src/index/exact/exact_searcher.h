@@ -44,7 +44,6 @@ class ExactSearcher {
   void SearchOrQueueScan(const Segment& segment, ScanExtent extent, const SearchQuery& query,
                          QueryState& state);
   void RescorePassingRows(const Segment& segment, QueryState& state);
-  void RescoreLowestIds(const Segment& segment, QueryState& state);
 
   InstructionSet instruction_set_;
   SegmentScanner scanner_;

@@ -2,16 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 
 #include "common/median.h"
+#include "index/kernels/lanes.h"
 
 namespace lockstep::index {
 namespace {
-
-// The arithmetic order is defined on 16 lanes, which the compiler maps to the registers it has.
-constexpr size_t kLaneCount = 16;
-using Lanes = float __attribute__((vector_size(kLaneCount * sizeof(float))));
 
 // Below this squared norm, underflow in float32 would distort a cosine.
 constexpr float kMinFloatSquaredNorm = 0x1p-60F;
@@ -23,31 +19,16 @@ template <Term kTerm, typename Value>
   sum += kTerm == Term::kProduct ? left * right : (left - right) * (left - right);
 }
 
-template <typename Value>
-[[gnu::always_inline]] inline void LoadLanes(const Value* values, Lanes& lanes) {
-  Value __attribute__((vector_size(kLaneCount * sizeof(Value)))) stored;
-  std::memcpy(&stored, values, sizeof(stored));
-  lanes = __builtin_convertvector(stored, Lanes);
-}
-
 // Sums whole groups of 16 elements by lane, then the lanes pairwise, then the remaining elements.
 template <Term kTerm, typename Left, typename Right>
 [[gnu::always_inline]] inline float SumTerms(const Left* left, const Right* right,
                                              size_t dimension) {
-  Lanes sums = {};
+  Floats sums = 0;
   size_t i = 0;
   for (; i + kLaneCount <= dimension; i += kLaneCount) {
-    Lanes left_lanes;
-    Lanes right_lanes;
-    LoadLanes(left + i, left_lanes);
-    LoadLanes(right + i, right_lanes);
-    AddTerm<kTerm>(left_lanes, right_lanes, sums);
+    AddTerm<kTerm, Floats>(LoadFloats(left + i), LoadFloats(right + i), sums);
   }
-  const auto eight = __builtin_shufflevector(sums, sums, 0, 1, 2, 3, 4, 5, 6, 7) +
-                     __builtin_shufflevector(sums, sums, 8, 9, 10, 11, 12, 13, 14, 15);
-  const auto four = __builtin_shufflevector(eight, eight, 0, 1, 2, 3) +
-                    __builtin_shufflevector(eight, eight, 4, 5, 6, 7);
-  float sum = (four[0] + four[2]) + (four[1] + four[3]);
+  float sum = SumLanes(sums);
   for (; i < dimension; ++i) AddTerm<kTerm, float>(left[i], right[i], sum);
   return sum;
 }
@@ -159,6 +140,20 @@ absl::Status ValidateCatalogNorms(Metric metric, MatrixView sample_rows) {
 float ComputeScore(Metric metric, std::span<const float> query, std::span<const float> item) {
   LOCKSTEP_CHECK(query.size() == item.size());
   return GetScoreFunction(metric, GetInstructionSet())(query.data(), item.data(), query.size());
+}
+
+double ComputeNorm(std::span<const float> vector) {
+  const float squared_norm = ComputeScore(Metric::kDot, vector, vector);
+  return std::sqrt(squared_norm >= 1e-20
+                       ? double{squared_norm}
+                       : SumProductsInDouble(vector.data(), vector.data(), vector.size()));
+}
+
+double NormalizeVector(std::span<const float> vector, std::span<float> output) {
+  const double norm = ComputeNorm(vector);
+  const double factor = norm == 0 ? 0 : 1 / norm;
+  for (size_t i = 0; i < vector.size(); ++i) output[i] = static_cast<float>(vector[i] * factor);
+  return norm;
 }
 
 ScoreFunction GetScoreFunction(Metric metric, InstructionSet instruction_set,

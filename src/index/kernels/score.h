@@ -33,6 +33,12 @@ absl::Status ValidateCatalogNorms(Metric metric, MatrixView sample_rows);
 // distance of two valid vectors of one dimension.
 float ComputeScore(Metric metric, std::span<const float> query, std::span<const float> item);
 
+// Returns the Euclidean norm, also if the squares underflow float32.
+double ComputeNorm(std::span<const float> vector);
+
+// Writes `vector` over its norm, or zeros, to the start of `output`, and returns the norm.
+double NormalizeVector(std::span<const float> vector, std::span<float> output);
+
 // ComputeScore without its dispatch, for loops. `item` has values of `item_type`, and a float16
 // item gets the score of the equal float32 one.
 using ScoreFunction = float (*)(const float* query, const void* item, size_t dimension);

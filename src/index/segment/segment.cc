@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "index/exact/exact_index.h"
-#include "index/ivf/ivf_index.h"
+#include "index/ivf/format/ivf_index.h"
+#include "index/ivf/format1/ivf_index.h"
 #include "index/kernels/float16.h"
 
 namespace lockstep::index {
@@ -24,6 +25,7 @@ absl::Status ValidateIdLookup(std::span<const uint32_t> rows_by_id, std::span<co
 
 absl::StatusOr<std::unique_ptr<const SegmentIndex>> OpenIndex(const SegmentFile& file) {
   if (file.GetProperties().schema.type == IndexType::kExact) return ExactIndex::Open(file);
+  if (file.HasSection(SectionKind::kIvfQuantizer)) return format1::IvfIndex::Open(file);
   return IvfIndex::Open(file);
 }
 
@@ -33,6 +35,7 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte
   LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file, SegmentFile::Parse(bytes));
   std::unique_ptr<Segment> segment(new Segment);
   segment->properties_ = file.GetProperties();
+  segment->size_bytes_ = bytes.size();
   const size_t row_count = segment->properties_.row_count;
   segment->vector_size_bytes_ =
       segment->GetSchema().dimension * GetValueSizeBytes(segment->GetVectorType());

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <typeinfo>
 #include <vector>
 
 #include "common/status.h"
@@ -30,6 +31,7 @@ class Segment {
 
   const Schema& GetSchema() const { return properties_.schema; }
   uint32_t GetShard() const { return properties_.shard; }
+  size_t GetSizeBytes() const { return size_bytes_; }
   size_t GetRowCount() const { return ids_.size(); }
   // By row. The index type chooses the row order, so the ids are not sorted.
   std::span<const uint64_t> GetIds() const { return ids_; }
@@ -53,7 +55,12 @@ class Segment {
   std::span<const uint64_t> GetDeletedRows() const { return deleted_rows_; }
   bool IsDeleted(size_t row) const { return !deleted_rows_.empty() && HasBit(deleted_rows_, row); }
 
-  // `Index` is the view class of the schema's index type.
+  // `Index` is the view class of an index type and format.
+  template <typename Index>
+  bool HasIndex() const {
+    const SegmentIndex& index = *index_;
+    return typeid(index) == typeid(Index);
+  }
   template <typename Index>
   const Index& GetIndex() const {
     return static_cast<const Index&>(*index_);
@@ -63,6 +70,7 @@ class Segment {
   Segment() = default;
 
   SegmentProperties properties_;
+  size_t size_bytes_ = 0;
   std::span<const uint64_t> ids_;
   std::span<const std::byte> vectors_;
   size_t vector_size_bytes_ = 0;

@@ -34,10 +34,18 @@ enum class SectionKind : uint32_t {
   kExactCenter = 16,
   kExactTileBounds = 17,
   kExactCodes = 18,
+  // Of format 1.
   kIvfQuantizer = 32,
   kIvfListOffsets = 33,
   kIvfRowCells = 34,
   kIvfCodes = 35,
+  // Of format 2.
+  kIvfCodeFormat = 40,
+  kIvfLists = 41,
+  kIvfListBuckets = 42,
+  kIvfCodeBlocks = 43,
+  // Only in MergedLists.
+  kIvfRowSources = 44,
   // From here on, each attribute has 8 kinds.
   kFirstAttribute = 256,
 };

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <random>
 
-#include "index/ivf/training.h"
+#include "index/ivf/training/training.h"
 
 namespace lockstep::index {
 
@@ -42,12 +42,13 @@ TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> item
   const std::vector<float> query_values = JoinVectors(queries);
   const MatrixView query_matrix = {query_values, dimension};
   TestIvfVersion version = {.schema = {metric, IndexType::kIvf, dimension}};
-  const std::string quantizer_bytes = GetValue(TrainQuantizer({version.schema,
-                                                               {JoinVectors(items), dimension},
-                                                               query_matrix,
-                                                               items.size(),
-                                                               shard_count}))
-                                          ->Serialize();
+  std::vector<TestItem> sample(items.begin(), items.end());
+  std::ranges::shuffle(sample, std::mt19937_64(1));
+  if (sample.empty()) sample = {queries.front()};
+  const std::string quantizer_bytes =
+      GetValue(TrainQuantizer(
+                   {version.schema, {JoinVectors(sample), dimension}, query_matrix, sample.size()}))
+          ->Serialize();
   version.quantizer = GetValue(Quantizer::Parse(quantizer_bytes));
   for (uint32_t shard = 0; shard < shard_count; ++shard) {
     const size_t begin = shard * items.size() / shard_count;
@@ -55,11 +56,13 @@ TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> item
     version.shards.push_back(BuildTestSegment(version.schema, items.subspan(begin, end - begin),
                                               shard, version.quantizer.get()));
     version.segments.push_back(version.shards.back().segment.get());
-    version.evidence.push_back(GetValue(
-        CollectEvidence(*version.segments.back(), *version.quantizer, query_matrix, shard_count)));
   }
-  version.calibration =
-      GetValue(CalibrateIndex(*version.quantizer, query_matrix, version.evidence, target_recall));
+  version.merged_lists = {GetValue(MergedLists::Merge(version.segments))};
+  version.calibration = GetValue(CalibrateIndex({.quantizer = version.quantizer.get(),
+                                                 .segments = version.segments,
+                                                 .item_segment_count = shard_count,
+                                                 .queries = query_matrix,
+                                                 .target_recall = target_recall}));
   version.planner =
       GetValue(QueryPlanner::Create(version.schema, version.quantizer, version.calibration.bytes));
   return version;

@@ -8,7 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "index/ivf/calibration.h"
+#include "index/ivf/calibration/calibration.h"
+#include "index/merged_lists.h"
 #include "index/query_planner.h"
 #include "index/testing/test_segment.h"
 
@@ -33,12 +34,13 @@ struct TestIvfVersion {
   std::shared_ptr<const Quantizer> quantizer;
   std::vector<TestSegment> shards;
   std::vector<const Segment*> segments;
-  std::vector<std::string> evidence;
+  std::vector<std::shared_ptr<const MergedLists>> merged_lists;
   Calibration calibration;
   std::unique_ptr<QueryPlanner> planner;
 };
 
-// Shards are consecutive ranges of `items`. Stops the process if the input is invalid.
+// Shards are consecutive ranges of `items`, and training sees one sample query if there is no item.
+// Stops the process if the input is invalid.
 TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> items,
                                    std::span<const TestItem> queries, uint32_t shard_count,
                                    double target_recall = 0.95);

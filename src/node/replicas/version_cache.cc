@@ -70,9 +70,6 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
       **planner, {queries.values.first(answered_count * queries.dimension), queries.dimension},
       version->samples.answer_k());
   version->warm_up_plans = PlanWarmUp(**planner, queries);
-  for (const index::QueryPlan& plan : version->warm_up_plans) {
-    version->max_warm_up_plan_bytes = std::max(version->max_warm_up_plan_bytes, plan.bytes.size());
-  }
   return version;
 }
 

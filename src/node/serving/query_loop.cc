@@ -207,13 +207,21 @@ void QueryLoop::RunPendingSearches() {
 
 void QueryLoop::SearchInline(std::span<TaskPointer> tasks) {
   const TimePoint start_time = Clock::now();
-  auto results = searcher_.SearchTasks(tasks);
+  auto results = searcher_.SearchTasks(tasks, {}, /*is_inline=*/true);
   const TimePoint now = Clock::now();
   RecordSearchTimes(tasks, start_time, now);
   for (size_t i = 0; i < tasks.size(); ++i) {
+    if (absl::IsResourceExhausted(results[i].status())) {
+      tasks[i]->is_short = false;
+      if (const auto found = sessions_.find(tasks[i]->session_id); found != sessions_.end())
+        found->second->LeaveReplyGroup(std::exchange(tasks[i]->reply_group, 0));
+      pool_tasks_.push_back(std::move(tasks[i]));
+      continue;
+    }
     MergeResult(std::move(results[i]), *tasks[i]);
     FinishTask(std::move(tasks[i]), now);
   }
+  SubmitToPool(now);
 }
 
 void QueryLoop::SubmitToPool(TimePoint now) {

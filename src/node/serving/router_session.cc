@@ -43,8 +43,12 @@ void RouterSession::FinishTask(const SearchTask& task, Duration injected_delay) 
                           reply.hit_values().size() / sizeof(uint64_t);
     if (connection_ != nullptr && reply_value_count_ > kMaxReplyFrameValueCount) SendReplyFrame();
   }
-  if (task.reply_group != 0) {
-    const auto group = unfinished_counts_by_group_.find(task.reply_group);
+  LeaveReplyGroup(task.reply_group);
+}
+
+void RouterSession::LeaveReplyGroup(uint64_t reply_group) {
+  if (reply_group != 0) {
+    const auto group = unfinished_counts_by_group_.find(reply_group);
     if (--group->second > 0) return;
     unfinished_counts_by_group_.erase(group);
   }

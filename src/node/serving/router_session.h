@@ -35,6 +35,8 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   // The short searches of a request frame form a reply group, even if some of them run in the pool:
   // a packet costs more than the wait for the last of them.
   void AddTask(SearchTask& task);
+  // The other replies of the group no longer wait for one of its tasks.
+  void LeaveReplyGroup(uint64_t reply_group);
   void CancelTask(uint64_t request_id);
   // Replies after `injected_delay`, unless the task was cancelled. It need not have been added.
   void FinishTask(const SearchTask& task, Duration injected_delay);

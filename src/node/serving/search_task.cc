@@ -6,7 +6,6 @@
 #include "cluster/query_filter.h"
 #include "index/columns/hit_values.h"
 #include "index/columns/segment_columns.h"
-#include "index/ivf/plan.h"
 #include "index/kernels/score.h"
 #include "manifest/manifest.h"
 
@@ -16,6 +15,8 @@ namespace {
 constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
 // About 200 microseconds at the memory bandwidth of one core.
 constexpr uint64_t kShortScanBytes = 2 << 20;
+// About 3 ms.
+constexpr uint64_t kShortIvfScanValues = 128 << 20;
 constexpr uint32_t kShortSearchLimit = 1000;
 constexpr Duration kUseTimeResolution = std::chrono::milliseconds(10);
 
@@ -164,11 +165,8 @@ uint64_t CountScanBytes(const SearchTask& task) {
 bool IsShortSearch(const SearchTask& task) {
   const LoadedVersion& version = *task.version->loaded;
   if (task.query.is_bulk() || task.query.limit() > kShortSearchLimit) return false;
-  // The size of a plan follows the number of cells that it scans.
-  if (version.schema.type == index::IndexType::kIvf && index::HasProbes(task.query.plan()) &&
-      task.query.plan().size() <= 2 * version.max_warm_up_plan_bytes) {
-    return true;
-  }
+  // An ivf search that proves to be long gives up, and is repeated in the pool.
+  if (version.schema.type == index::IndexType::kIvf) return true;
   return CountScanBytes(task) <= kShortScanBytes;
 }
 
@@ -209,7 +207,7 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
 }
 
 std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
-    std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask) {
+    std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask, bool is_inline) {
   size_t shard_count = 0;
   for (const TaskPointer& task : tasks) shard_count += task->query.shards_size();
   segments_.clear();
@@ -229,6 +227,8 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
       if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now) * segments.size();
     }
     queries_.push_back(MakeSearchQuery(*task, std::span(segments_).subspan(first_index)));
+    if (is_inline)
+      queries_.back().max_scanned_row_count = kShortIvfScanValues / task->query.vector_size();
   }
   const SlowdownScope slowdown(faults_.GetNodeSlowdown() * cold_slowdown_sum /
                                std::max<size_t>(1, segments_.size()));

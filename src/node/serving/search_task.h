@@ -82,9 +82,11 @@ class TaskSearcher {
   explicit TaskSearcher(const FaultInjector& faults) : faults_(faults) {}
 
   // Returns one result per task. All tasks are of one manifest. Unless `shard_mask` is empty, only
-  // the shards at which it is true are searched.
+  // the shards at which it is true are searched. If `is_inline`, an ivf search that would delay an
+  // event loop for long fails with RESOURCE_EXHAUSTED.
   std::vector<absl::StatusOr<index::SearchResult>> SearchTasks(
-      std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask = {});
+      std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask = {},
+      bool is_inline = false);
 
  private:
   const FaultInjector& faults_;

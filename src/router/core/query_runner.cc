@@ -96,9 +96,10 @@ void QueryRunner::PlanQueries(TimePoint now) {
     plan_requests_.clear();
     for (const Query* query : std::span(unsent_queries_).subspan(first)) {
       if (get_planner(query) != planner) break;
-      plan_requests_.push_back({query->task.vector, query->GetK(),
-                                query->has_filter ? &query->filter : nullptr,
-                                query->effort_multiplier});
+      plan_requests_.push_back(
+          {query->task.vector, query->GetK(), query->has_filter ? &query->filter : nullptr,
+           query->effort_multiplier,
+           query->task.request->has_item_id() || query->task.request->has_string_item_id()});
     }
     if (planner == nullptr) continue;
     std::vector<index::QueryPlan> plans = planner->PlanQueries(plan_requests_);

@@ -9,7 +9,7 @@
 #include "common/parallel.h"
 #include "common/process.h"
 #include "index/filter/filter_matcher.h"
-#include "index/ivf/quantizer.h"
+#include "index/quantizer.h"
 #include "index/query_planner.h"
 #include "index/searcher.h"
 #include "index/segment/segment.h"

@@ -11,7 +11,7 @@
 #include "builder/progress_bar.h"
 #include "common/file.h"
 #include "common/parallel.h"
-#include "index/ivf/calibration.h"
+#include "index/ivf/calibration/calibration.h"
 #include "manifest/byte_view.h"
 #include "manifest/id_hash.h"
 

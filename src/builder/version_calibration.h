@@ -1,0 +1,34 @@
+// The sample queries of a version, and the calibration of its ivf index with them.
+
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "builder/manifest_builder.h"
+#include "common/status.h"
+#include "index/ivf/calibration/calibration.h"
+#include "store/store.h"
+
+namespace lockstep::builder {
+
+// Returns up to `max_count` rows of the file at `path`. They are a uniform sample in random order,
+// because a query log is often sorted by time, language or category.
+absl::StatusOr<std::vector<float>> ReadSampleQueries(const std::string& path, size_t max_count,
+                                                     const index::Schema& schema);
+
+// For a refresh: replaces the sample queries with those of the file at `path`, but for the first
+// ones, whose expected answers the unchanged shards keep.
+absl::Status ReplaceSampleQueries(const std::string& path, ManifestBuilder& builder);
+
+// Sets the calibration and the measured recall of an ivf version that has all of its segments. It
+// searches the `new_shards`, or evenly spaced ones of them, and then others, as far as a bounded
+// amount of memory allows. A calibration that the version has from its base is only tightened.
+absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
+                                                    std::span<const uint32_t> new_shards,
+                                                    ManifestBuilder& builder);
+
+}  // namespace lockstep::builder

@@ -1,0 +1,195 @@
+#include "index/ivf/calibration/calibration.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "index/ivf/calibration/parameter_fit.h"
+#include "index/ivf/calibration/recall_meter.h"
+#include "index/kernels/score.h"
+#include "index/merged_lists.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr size_t kReportedLevel = 3;
+static_assert(kCalibratedKs[kReportedLevel] == 300);
+// Half as many items as sample queries are searched by id, within these bounds.
+constexpr size_t kMinItemQueryCount = 150;
+constexpr size_t kMaxItemQueryCount = 1500;
+// Scanning more than this costs as much as an exact search, which shares all reads in a batch.
+constexpr double kMaxScannedFraction = 0.5;
+constexpr int kMaxTighteningCount = 8;
+
+struct ItemQueries {
+  std::vector<float> values;
+  std::vector<uint64_t> ids;
+};
+
+// Rows are ordered by cell, so equal steps sample all cells.
+ItemQueries SampleItems(std::span<const Segment* const> segments, size_t max_count) {
+  size_t row_count = 0;
+  for (const Segment* segment : segments) row_count += segment->GetRowCount();
+  const size_t step = row_count / max_count + 1;
+  ItemQueries items;
+  size_t row = 0;
+  for (const Segment* segment : segments) {
+    for (; row < segment->GetRowCount(); row += step) {
+      std::ranges::copy(segment->GetVector(row), std::back_inserter(items.values));
+      items.ids.push_back(segment->GetIds()[row]);
+    }
+    row -= segment->GetRowCount();
+  }
+  return items;
+}
+
+absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeSegments(
+    std::span<const Segment* const> segments) {
+  std::vector<std::shared_ptr<const MergedLists>> merged;
+  if (segments.size() < 2 || !std::ranges::all_of(segments, [](const Segment* segment) {
+        return MergedLists::CanMerge(*segment);
+      })) {
+    return merged;
+  }
+  while (!segments.empty()) {
+    const size_t count = std::min(segments.size(), MergedLists::kMaxSegmentCount);
+    LOCKSTEP_ASSIGN_OR_RETURN(merged.emplace_back(), MergedLists::Merge(segments.first(count)));
+    segments = segments.subspan(count);
+  }
+  return merged;
+}
+
+// Calibrates one kind of request.
+class Calibrator {
+ public:
+  Calibrator(const SearchedSegments& searched, MatrixView queries,
+             std::vector<uint64_t> excluded_ids, double target_recall)
+      : searched_(searched),
+        meter_(queries, std::move(excluded_ids)),
+        gates_(RecallGates::ForTarget(target_recall)) {}
+
+  // `base` may be null.
+  ParametersByK FitLevels(const ParametersByK* base) {
+    meter_.FindTrueHits(searched_, kCalibratedKs.back(), GetThoroughPlan());
+    ParametersByK levels;
+    SearchParameters hint;
+    for (size_t level = 0; level < levels.size(); ++level) {
+      const uint32_t k = kCalibratedKs[level];
+      SearchParameters& parameters = levels[level];
+      if (base != nullptr) parameters = (*base)[level];
+      const RecallGates gates = gates_.AddMargin();
+      if (base == nullptr || !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting,
+                                                               ConstantPlan{parameters}))) {
+        hint = FitParameters(meter_, searched_, k, gates, QuerySubset::kFitting, hint).parameters;
+        if (base == nullptr || hint.miss_tolerance < parameters.miss_tolerance) parameters = hint;
+      }
+      for (int i = 0; !VerifyLevel(level, ConstantPlan{parameters}); ++i) {
+        if (i == kMaxTighteningCount) {
+          meets_gates_ = false;
+          break;
+        }
+        parameters.miss_tolerance *= 0.6F;
+        parameters.upper_bound_offset += 0.1F;
+      }
+    }
+    return levels;
+  }
+
+  // For parameters that cannot be changed.
+  void MeasureLevels(const QueryPlanner& planner) {
+    uint32_t k = kCalibratedKs.back();
+    const auto get_plan = [&](std::span<const float> vector) {
+      const PlanRequest request = {vector, k};
+      return planner.PlanQueries({&request, 1}).front().bytes;
+    };
+    meter_.FindTrueHits(searched_, k, get_plan);
+    for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
+      k = kCalibratedKs[level];
+      meets_gates_ &= VerifyLevel(level, get_plan);
+    }
+  }
+
+  bool MeetsGates() const { return meets_gates_; }
+  const RecallMeasurement& GetReportedMeasurement() const { return reported_; }
+
+ private:
+  bool VerifyLevel(size_t level, RecallMeter::GetPlan get_plan) {
+    const RecallMeasurement measurement =
+        meter_.MeasureRecall(searched_, kCalibratedKs[level], QuerySubset::kHeldOut, get_plan);
+    if (level == kReportedLevel) reported_ = measurement;
+    return gates_.IsMet(measurement);
+  }
+
+  SearchedSegments searched_;
+  RecallMeter meter_;
+  RecallGates gates_;
+  bool meets_gates_ = true;
+  RecallMeasurement reported_;
+};
+
+}  // namespace
+
+std::vector<float> SelectFittingQueries(MatrixView queries) {
+  std::vector<float> values;
+  for (size_t row = 0; row < queries.GetRowCount(); ++row) {
+    if (!IsHeldOutQuery(row)) std::ranges::copy(queries.GetRow(row), std::back_inserter(values));
+  }
+  return values;
+}
+
+absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
+  if (!(input.target_recall > 0 && input.target_recall <= 1) || input.queries.values.empty() ||
+      input.queries.dimension != input.quantizer->GetSchema().dimension) {
+    return absl::InvalidArgumentError(fmt::format(
+        "calibration needs a recall above 0 and at most 1, and queries of dimension {}; it has {}, "
+        "and {} values in rows of {}",
+        input.quantizer->GetSchema().dimension, input.target_recall, input.queries.values.size(),
+        input.queries.dimension));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists, MergeSegments(input.segments));
+  const SearchedSegments searched = {input.quantizer, input.segments, merged_lists};
+  ItemQueries items = SampleItems(
+      input.segments.first(input.item_segment_count),
+      std::clamp(input.queries.GetRowCount() / 2, kMinItemQueryCount, kMaxItemQueryCount));
+  const MatrixView item_vectors =
+      items.ids.empty() ? input.queries : MatrixView{items.values, input.queries.dimension};
+  Calibrator vectors(searched, input.queries, {}, input.target_recall);
+  Calibrator by_id(searched, item_vectors, std::move(items.ids), input.target_recall);
+  Calibration calibration;
+  if (input.quantizer->GetFormatVersion() == IvfQuantizer::kFormatVersion) {
+    std::optional<CalibratedParameters> base;
+    if (!input.base_calibration.empty()) {
+      LOCKSTEP_ASSIGN_OR_RETURN(base, ParseCalibration(input.base_calibration));
+    }
+    calibration.bytes =
+        SerializeCalibration({vectors.FitLevels(base ? &base->vector_queries : nullptr),
+                              by_id.FitLevels(base ? &base->item_queries : nullptr),
+                              static_cast<float>(1 - input.target_recall)});
+    calibration.meets_gates = vectors.MeetsGates() && by_id.MeetsGates();
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto planner,
+                              input.quantizer->CreatePlanner(input.base_calibration));
+    calibration.bytes = input.base_calibration;
+    vectors.MeasureLevels(*planner);
+    by_id.MeasureLevels(*planner);
+    // Its parameters were fitted to the gates on other rows, so only a clear loss counts.
+    const double min_mean = 1 - 1.5 * (1 - input.target_recall);
+    calibration.meets_gates = std::min(vectors.GetReportedMeasurement().mean,
+                                       by_id.GetReportedMeasurement().mean) >= min_mean;
+  }
+  const RecallMeasurement& reported = vectors.GetReportedMeasurement();
+  calibration.recall = {.k = kCalibratedKs[kReportedLevel],
+                        .query_count = static_cast<uint32_t>(reported.recalls.size()),
+                        .mean = reported.mean,
+                        .first_percentile = reported.GetQuantile(0.01),
+                        .worst_shard = reported.worst_segment,
+                        .item_mean = by_id.GetReportedMeasurement().mean};
+  size_t row_count = 0;
+  for (const Segment* segment : input.segments) row_count += segment->GetRowCount();
+  calibration.scanned_fraction =
+      reported.work.scanned_row_count / static_cast<double>(std::max<size_t>(row_count, 1));
+  calibration.beats_exact =
+      calibration.meets_gates && calibration.scanned_fraction <= kMaxScannedFraction;
+  return calibration;
+}
+
+}  // namespace lockstep::index

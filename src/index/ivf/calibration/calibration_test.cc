@@ -1,0 +1,85 @@
+#include "index/ivf/calibration/calibration.h"
+
+#include <gtest/gtest.h>
+#include <oneapi/tbb/task_arena.h>
+
+#include <algorithm>
+
+#include "common/testing/assertions.h"
+#include "index/testing/test_ivf_version.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kDimension = 64;
+
+TestIvfVersion BuildClusteredVersion(size_t item_count, double target_recall = 0.95) {
+  return BuildTestIvfVersion(Metric::kDot, MakeClusteredItems(item_count, kDimension, 1),
+                             MakeClusteredItems(300, kDimension, 2), 2, target_recall);
+}
+
+TEST(CalibrationTest, ScansMoreRowsForAHigherTarget) {
+  double scanned_fraction = 0;
+  for (const double target_recall : {0.8, 0.95, 0.995}) {
+    const Calibration calibration = BuildClusteredVersion(10'000, target_recall).calibration;
+    EXPECT_TRUE(calibration.meets_gates);
+    EXPECT_EQ(calibration.recall.query_count, 100);
+    EXPECT_GE(calibration.recall.mean, target_recall);
+    EXPECT_GT(calibration.scanned_fraction, scanned_fraction);
+    scanned_fraction = calibration.scanned_fraction;
+  }
+}
+
+TEST(CalibrationTest, DoesNotBeatExactOnGaussianData) {
+  const TestIvfVersion version =
+      BuildTestIvfVersion(Metric::kDot, MakeGaussianItems(10'000, kDimension, 1),
+                          MakeGaussianItems(150, kDimension, 20'000), 2);
+  EXPECT_TRUE(version.calibration.meets_gates);
+  EXPECT_FALSE(version.calibration.beats_exact);
+}
+
+TEST(CalibrationTest, RefusesInvalidInput) {
+  constexpr auto kInvalid = absl::StatusCode::kInvalidArgument;
+  TestIvfVersion version = BuildClusteredVersion(500);
+  const std::vector<float> values = JoinVectors(MakeClusteredItems(300, kDimension, 2));
+  const auto calibrate = [&](uint32_t dimension, double target_recall) {
+    return CalibrateIndex({.quantizer = version.quantizer.get(),
+                           .segments = version.segments,
+                           .queries = {values, dimension},
+                           .target_recall = target_recall});
+  };
+  EXPECT_OK(calibrate(kDimension, 1));
+  EXPECT_THAT(calibrate(kDimension, 1.5), HasError(kInvalid, "1.5"));
+  EXPECT_THAT(calibrate(32, 0.9), HasError(kInvalid, "rows of 32"));
+  EXPECT_THAT(QueryPlanner::Create(version.schema, version.quantizer, "damaged"),
+              HasError(absl::StatusCode::kDataLoss, "calibration"));
+}
+
+TEST(CalibrationTest, GivesEqualBytesOnAnyNumberOfThreads) {
+  const TestIvfVersion expected = BuildClusteredVersion(5000);
+  const TestIvfVersion version =
+      tbb::task_arena(1).execute([] { return BuildClusteredVersion(5000); });
+  EXPECT_TRUE(version.quantizer->Serialize() == expected.quantizer->Serialize());
+  EXPECT_EQ(version.calibration.bytes, expected.calibration.bytes);
+}
+
+TEST(IvfIndexTest, BytesDoNotDependOnTheRowOrder) {
+  const TestIvfVersion version = BuildClusteredVersion(2000);
+  std::vector<TestItem> items = MakeClusteredItems(1000, kDimension, 1);
+  std::ranges::reverse(items);
+  EXPECT_TRUE(
+      BuildTestSegment(version.schema, items, 0, version.quantizer.get()).bytes.GetStringView() ==
+      version.shards[0].bytes.GetStringView());
+}
+
+TEST(QuantizerTest, RefusesDamagedBytes) {
+  const TestIvfVersion version = BuildClusteredVersion(2000);
+  std::string bytes = version.quantizer->Serialize();
+  EXPECT_THAT(Quantizer::Parse(bytes.substr(0, 5)),
+              HasError(absl::StatusCode::kDataLoss, "5 bytes"));
+  bytes.back() ^= 1;
+  EXPECT_THAT(Quantizer::Parse(bytes), HasError(absl::StatusCode::kDataLoss, "checksum"));
+}
+
+}  // namespace
+}  // namespace lockstep::index

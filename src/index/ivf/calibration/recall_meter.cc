@@ -1,0 +1,162 @@
+#include "index/ivf/calibration/recall_meter.h"
+
+#include <oneapi/tbb/enumerable_thread_specific.h>
+#include <oneapi/tbb/parallel_for.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "absl/synchronization/mutex.h"
+#include "index/searcher.h"
+#include "index/segment/segment.h"
+#include "index/segment/segment_builder.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr size_t kBatchSize = 32;
+// The values in one temporary exact segment.
+constexpr size_t kChunkValueCount = 1 << 21;
+constexpr size_t kMinSegmentHitCount = 200;
+
+struct Chunk {
+  uint32_t segment;
+  size_t first_row;
+  size_t row_count;
+};
+
+std::vector<Chunk> ListChunks(std::span<const Segment* const> segments, size_t max_row_count) {
+  std::vector<Chunk> chunks;
+  for (uint32_t i = 0; i < segments.size(); ++i) {
+    const size_t row_count = segments[i]->GetRowCount();
+    for (size_t row = 0; row < row_count; row += max_row_count) {
+      chunks.push_back({i, row, std::min(max_row_count, row_count - row)});
+    }
+  }
+  return chunks;
+}
+
+std::vector<absl::StatusOr<SearchResult>> SearchChunkExactly(const Segment& segment,
+                                                             const Chunk& chunk,
+                                                             std::vector<SearchQuery> queries) {
+  const uint32_t dimension = segment.GetSchema().dimension;
+  std::vector<float> values(chunk.row_count * dimension);
+  segment.ReadVectors(chunk.first_row, values);
+  const PageBuffer bytes =
+      BuildSegment({.schema = {segment.GetSchema().metric, IndexType::kExact, dimension},
+                    .ids = segment.GetIds().subspan(chunk.first_row, chunk.row_count),
+                    .vectors = {values, dimension}})
+          .value();
+  const std::unique_ptr<Segment> exact = Segment::Open(bytes.GetBytes()).value();
+  const Segment* const segments[] = {exact.get()};
+  for (SearchQuery& query : queries) query.segments = segments;
+  return Searcher().Search(queries, nullptr);
+}
+
+}  // namespace
+
+SearchQuery RecallMeter::MakeQuery(size_t query_index, uint32_t limit) const {
+  SearchQuery query = {.vector = queries_.GetRow(query_index), .limit = limit};
+  if (!excluded_ids_.empty()) query.exclude_ids = {&excluded_ids_[query_index], 1};
+  return query;
+}
+
+std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& searched, uint32_t k,
+                                                     std::span<const size_t> query_indexes,
+                                                     GetPlan get_plan) const {
+  std::vector<SearchResult> results(query_indexes.size());
+  tbb::enumerable_thread_specific<Searcher> searchers;
+  tbb::parallel_for(size_t{0}, results.size(), kBatchSize, [&](size_t first) {
+    std::vector<std::string> plans(std::min(kBatchSize, results.size() - first));
+    std::vector<SearchQuery> queries;
+    for (std::string& plan : plans) {
+      SearchQuery& query =
+          queries.emplace_back(MakeQuery(query_indexes[first + queries.size()], k));
+      plan = get_plan(query.vector);
+      query.plan = plan;
+      query.segments = searched.segments;
+      query.merged_lists = searched.merged_lists;
+    }
+    for (auto& result : searchers.local().Search(queries, searched.quantizer)) {
+      results[first++] = std::move(result).value();
+    }
+  });
+  return results;
+}
+
+void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k, GetPlan get_plan) {
+  std::vector<size_t> query_indexes(queries_.GetRowCount());
+  std::iota(query_indexes.begin(), query_indexes.end(), 0);
+  std::vector<SearchQuery> queries;
+  for (const SearchResult& result : SearchQueries(searched, max_k, query_indexes, get_plan)) {
+    SearchQuery& query = queries.emplace_back(MakeQuery(queries.size(), max_k));
+    if (result.hits.size() == max_k) query.minimum_score = result.hits.back().score;
+  }
+  const std::vector<Chunk> chunks =
+      ListChunks(searched.segments, kChunkValueCount / queries_.dimension);
+  const auto keep_best = [max_k](std::vector<TrueHit>& hits) {
+    std::ranges::sort(hits, [](const TrueHit& left, const TrueHit& right) {
+      return RanksBefore({left.id, left.score}, {right.id, right.score});
+    });
+    hits.resize(std::min<size_t>(hits.size(), max_k));
+  };
+  true_hits_.assign(queries.size(), {});
+  absl::Mutex mutex;
+  tbb::parallel_for(size_t{0}, chunks.size(), [&](size_t i) {
+    const auto results =
+        SearchChunkExactly(*searched.segments[chunks[i].segment], chunks[i], queries);
+    const absl::MutexLock lock(&mutex);
+    for (size_t query = 0; query < queries.size(); ++query) {
+      std::vector<TrueHit>& hits = true_hits_[query];
+      for (const Hit& hit : results[query].value().hits)
+        hits.push_back({hit.id, hit.score, chunks[i].segment});
+      if (hits.size() > 4 * size_t{max_k}) keep_best(hits);
+    }
+  });
+  tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) { keep_best(true_hits_[i]); });
+}
+
+RecallMeasurement RecallMeter::MeasureRecall(const SearchedSegments& searched, uint32_t k,
+                                             QuerySubset subset, GetPlan get_plan) const {
+  std::vector<size_t> query_indexes;
+  for (size_t i = 0; i < queries_.GetRowCount(); ++i) {
+    if (subset == QuerySubset::kAll || IsHeldOutQuery(i) == (subset == QuerySubset::kHeldOut)) {
+      query_indexes.push_back(i);
+    }
+  }
+  if (query_indexes.empty()) return MeasureRecall(searched, k, QuerySubset::kAll, get_plan);
+  const std::vector<SearchResult> results = SearchQueries(searched, k, query_indexes, get_plan);
+  const auto query_count = static_cast<double>(results.size());
+  RecallMeasurement measurement;
+  std::vector<size_t> expected_counts(searched.segments.size());
+  std::vector<size_t> found_counts(searched.segments.size());
+  for (size_t i = 0; i < results.size(); ++i) {
+    const std::vector<TrueHit>& expected = true_hits_[query_indexes[i]];
+    const size_t expected_count = std::min<size_t>(expected.size(), k);
+    // Both are in the order of an answer, so the true hits that were found come first.
+    const std::vector<Hit>& hits = results[i].hits;
+    size_t found_count = 0;
+    for (const TrueHit& hit : std::span(expected).first(expected_count)) {
+      const bool is_found = found_count < hits.size() && hits[found_count].score == hit.score;
+      ++expected_counts[hit.segment];
+      found_counts[hit.segment] += is_found ? 1 : 0;
+      found_count += is_found ? 1 : 0;
+    }
+    measurement.recalls.push_back(
+        expected_count == 0 ? 1 : static_cast<double>(found_count) / expected_count);
+    measurement.mean += measurement.recalls.back();
+    measurement.work.scanned_row_count += results[i].scanned_row_count / query_count;
+    measurement.work.rescored_row_count += results[i].rescored_row_count / query_count;
+    measurement.work.probed_cell_count += results[i].probed_cell_count / query_count;
+  }
+  measurement.mean /= query_count;
+  std::ranges::sort(measurement.recalls);
+  for (size_t i = 0; i < expected_counts.size(); ++i) {
+    if (expected_counts[i] < kMinSegmentHitCount) continue;
+    measurement.worst_segment = std::min(measurement.worst_segment,
+                                         static_cast<double>(found_counts[i]) / expected_counts[i]);
+  }
+  return measurement;
+}
+
+}  // namespace lockstep::index

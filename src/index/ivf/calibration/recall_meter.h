@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "index/quantizer.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// Of every three sample queries one is held out: only the final measurement of recall uses it.
+inline bool IsHeldOutQuery(size_t query_index) { return query_index % 3 == 2; }
+
+enum class QuerySubset : uint8_t { kAll, kFitting, kHeldOut };
+
+// The caller owns everything referenced.
+struct SearchedSegments {
+  const Quantizer* quantizer = nullptr;
+  std::span<const Segment* const> segments;
+  std::span<const std::shared_ptr<const MergedLists>> merged_lists;
+};
+
+// Means per query.
+struct SearchWork {
+  double scanned_row_count = 0;
+  double rescored_row_count = 0;
+  double probed_cell_count = 0;
+};
+
+struct RecallMeasurement {
+  // Ascending, one per query.
+  std::vector<double> recalls;
+  double mean = 0;
+  // Of the segments that hold enough hits to tell.
+  double worst_segment = 1;
+  SearchWork work;
+
+  double GetQuantile(double fraction) const {
+    return recalls[static_cast<size_t>(fraction * recalls.size())];
+  }
+};
+
+// Measures the recall of real searches, on all threads of the current oneTBB arena. Not
+// thread-safe.
+class RecallMeter {
+ public:
+  using GetPlan = absl::FunctionRef<std::string(std::span<const float> vector)>;
+
+  // `queries` are valid and outlive this object. `excluded_ids` is empty, or has the id that each
+  // query excludes.
+  RecallMeter(MatrixView queries, std::vector<uint64_t> excluded_ids)
+      : queries_(queries), excluded_ids_(std::move(excluded_ids)) {}
+
+  bool HasTrueHits() const { return !true_hits_.empty(); }
+  // Finds them with an exact search. A search with `get_plan` only gives it a starting threshold.
+  void FindTrueHits(const SearchedSegments& searched, uint32_t max_k, GetPlan get_plan);
+
+  // `searched` has the rows of FindTrueHits. An empty `subset` stands for all queries.
+  RecallMeasurement MeasureRecall(const SearchedSegments& searched, uint32_t k, QuerySubset subset,
+                                  GetPlan get_plan) const;
+
+ private:
+  struct TrueHit {
+    uint64_t id;
+    float score;
+    // The index in SearchedSegments::segments.
+    uint32_t segment;
+  };
+
+  SearchQuery MakeQuery(size_t query_index, uint32_t limit) const;
+  std::vector<SearchResult> SearchQueries(const SearchedSegments& searched, uint32_t k,
+                                          std::span<const size_t> query_indexes,
+                                          GetPlan get_plan) const;
+
+  MatrixView queries_;
+  std::vector<uint64_t> excluded_ids_;
+  // By query, best first.
+  std::vector<std::vector<TrueHit>> true_hits_;
+};
+
+}  // namespace lockstep::index

@@ -1,0 +1,35 @@
+// The sections of an `ivf` segment. Its rows are ordered by cell, then by band, then by id.
+
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "common/status.h"
+#include "index/ivf/format/ivf_quantizer.h"
+#include "index/ivf/format/list_table.h"
+#include "index/segment/segment.h"
+#include "index/segment/segment_file.h"
+#include "index/segment/segment_index.h"
+
+namespace lockstep::index {
+
+// `rows_by_id` lists the rows of the valid `vectors` in ascending order of id. Uses oneTBB.
+EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, MatrixView vectors,
+                            std::span<const uint32_t> rows_by_id);
+
+inline QuantizerReference GetReference(const IvfQuantizer& quantizer) {
+  return {quantizer.GetHash(), quantizer.GetModel().GetCodeFormat()};
+}
+
+// Thread-safe.
+struct IvfIndex final : public SegmentIndex {
+  static absl::StatusOr<std::unique_ptr<IvfIndex>> Open(const SegmentFile& file);
+
+  ListTable table;
+  // Unique in this process, unlike the address, which a later segment may reuse.
+  uint64_t serial_number = 0;
+};
+
+}  // namespace lockstep::index

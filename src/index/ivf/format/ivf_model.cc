@@ -1,0 +1,90 @@
+#include "index/ivf/format/ivf_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "index/binary_format.h"
+#include "index/ivf/format/rotation.h"
+#include "index/segment/segment_file.h"
+
+namespace lockstep::index {
+namespace {
+
+// Followed by the arrays of IvfModel in their order, with a matrix as its codes and its scales.
+struct Header {
+  uint32_t metric;
+  uint32_t dimension;
+  uint32_t bit_count;
+  uint32_t cell_count;
+  float max_norm;
+  float max_residual_ratio;
+  NormBands bands;
+};
+
+// `Value` consists of floats.
+template <typename Value>
+bool ReadFloats(std::string_view& bytes, size_t count, std::vector<Value>& values) {
+  if (!ReadArray(bytes, count, values)) return false;
+  const std::span floats(reinterpret_cast<const float*>(values.data()),
+                         count * (sizeof(Value) / sizeof(float)));
+  return std::ranges::all_of(floats, [](float value) { return std::isfinite(value); });
+}
+
+bool ReadMatrix(std::string_view& bytes, size_t row_count, uint32_t dimension, Int8Matrix& matrix) {
+  matrix.dimension = dimension;
+  return ReadArray(bytes, row_count * dimension, matrix.codes) &&
+         ReadFloats(bytes, row_count, matrix.scales);
+}
+
+void AppendMatrix(std::string& bytes, const Int8Matrix& matrix) {
+  AppendArray(bytes, matrix.codes);
+  AppendArray(bytes, matrix.scales);
+}
+
+}  // namespace
+
+absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
+  const size_t size_bytes = bytes.size();
+  Header header = {};
+  if (!ReadValue(bytes, header) || header.metric > static_cast<uint32_t>(Metric::kL2) ||
+      header.dimension < 1 || header.dimension > kMaxDimension || header.cell_count < 1 ||
+      header.cell_count > kMaxCellCount || header.bands.min_norms.back() != 0 ||
+      (header.bit_count != 1 && header.bit_count != 2 && header.bit_count != 4)) {
+    return MakeDataLoss(
+        "the quantizer's header is invalid: metric {}, dimension {}, {} bits, {} cells",
+        header.metric, header.dimension, header.bit_count, header.cell_count);
+  }
+  IvfModel model = {.metric = static_cast<Metric>(header.metric),
+                    .dimension = header.dimension,
+                    .bit_count = header.bit_count,
+                    .max_norm = header.max_norm,
+                    .max_residual_ratio = header.max_residual_ratio,
+                    .bands = header.bands};
+  const uint32_t cell_count = header.cell_count;
+  const uint32_t dimension = GetRotatedDimension(header.dimension);
+  if (!ReadFloats(bytes, header.dimension, model.origin) ||
+      !ReadMatrix(bytes, cell_count + 1, dimension, model.centroids) ||
+      !ReadMatrix(bytes, cell_count, dimension, model.assigner_vectors) ||
+      !ReadFloats(bytes, cell_count, model.assigner_offsets) ||
+      !ReadMatrix(bytes, cell_count, dimension, model.sample_residuals) ||
+      !ReadFloats(bytes, cell_count, model.cells) ||
+      !ReadFloats(bytes, cell_count, model.list_fractions) || !bytes.empty()) {
+    return MakeDataLoss("the quantizer of {} bytes contradicts its header or is not finite",
+                        size_bytes);
+  }
+  return model;
+}
+
+void IvfModel::AppendTo(std::string& bytes) const {
+  AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, bit_count, GetCellCount(),
+                            max_norm, max_residual_ratio, bands});
+  AppendArray(bytes, origin);
+  AppendMatrix(bytes, centroids);
+  AppendMatrix(bytes, assigner_vectors);
+  AppendArray(bytes, assigner_offsets);
+  AppendMatrix(bytes, sample_residuals);
+  AppendArray(bytes, cells);
+  AppendArray(bytes, list_fractions);
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,70 @@
+#include "index/ivf/format/list_table.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kEndKey = std::numeric_limits<uint32_t>::max();
+
+// `lists` ends with the entry of kEndKey. There is about one bucket per two to four lists, so the
+// directory of a small segment is small however many cells there are.
+uint32_t GetBucketShift(std::span<const ListEntry> lists) {
+  const uint32_t last_key = lists.size() > 1 ? lists[lists.size() - 2].key : 0;
+  uint32_t shift = 0;
+  while (shift < 31 && (last_key >> shift) > lists.size() / 2) ++shift;
+  return shift;
+}
+
+}  // namespace
+
+std::vector<Section> EncodeListDirectory(const QuantizerReference& quantizer,
+                                         std::vector<ListEntry> lists, uint32_t row_count) {
+  lists.push_back({kEndKey, row_count});
+  const uint32_t shift = GetBucketShift(lists);
+  std::vector<uint32_t> buckets;
+  for (uint32_t i = 0; i + 1 < lists.size(); ++i) buckets.resize((lists[i].key >> shift) + 1, i);
+  buckets.push_back(lists.size() - 1);
+  return {MakeSection(SectionKind::kIvfCodeFormat, std::array{quantizer}),
+          MakeSection(SectionKind::kIvfLists, lists),
+          MakeSection(SectionKind::kIvfListBuckets, buckets)};
+}
+
+absl::StatusOr<ListTable> ListTable::Open(const SegmentFile& file) {
+  const uint32_t row_count = file.GetProperties().row_count;
+  ListTable table;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto references,
+                            file.GetArray<QuantizerReference>(SectionKind::kIvfCodeFormat, 1));
+  table.quantizer_ = references.front();
+  const CodeFormat& format = table.quantizer_.code_format;
+  if (format.dimension > kMaxDimension || format.bit_count > 4) {
+    return MakeDataLoss("the codes have {} components of {} bits", format.dimension,
+                        format.bit_count);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      table.blocks_, file.GetArray<uint8_t>(SectionKind::kIvfCodeBlocks,
+                                            GetBlockCount(row_count) * format.GetBlockSizeBytes()));
+  LOCKSTEP_ASSIGN_OR_RETURN(table.lists_, file.GetArray<ListEntry>(SectionKind::kIvfLists));
+  LOCKSTEP_ASSIGN_OR_RETURN(table.buckets_, file.GetArray<uint32_t>(SectionKind::kIvfListBuckets));
+  const std::span<const ListEntry> lists = table.lists_;
+  const auto is_misordered = [](const ListEntry& left, const ListEntry& right) {
+    return left.key >= right.key || left.first_row >= right.first_row ||
+           left.key >= GetListKey(kMaxCellCount + 1, 0);
+  };
+  if (lists.empty() || lists.front().first_row != 0 || lists.back().key != kEndKey ||
+      lists.back().first_row != row_count ||
+      std::ranges::adjacent_find(lists, is_misordered) != lists.end()) {
+    return MakeDataLoss("the {} lists do not ascend from row 0 to the row count {}", lists.size(),
+                        row_count);
+  }
+  if (table.buckets_.empty() || std::ranges::max(table.buckets_) >= lists.size()) {
+    return MakeDataLoss("one of the {} list buckets is not below the list count {}",
+                        table.buckets_.size(), lists.size());
+  }
+  table.bucket_shift_ = GetBucketShift(lists);
+  return table;
+}
+
+}  // namespace lockstep::index

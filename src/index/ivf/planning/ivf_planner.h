@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "common/status.h"
+#include "index/query_planner.h"
+
+namespace lockstep::index {
+
+// Returns a planner that gives each request the calibrated SearchParameters of its kind and k.
+absl::StatusOr<std::unique_ptr<QueryPlanner>> CreateIvfPlanner(std::string_view calibration);
+
+}  // namespace lockstep::index

@@ -1,0 +1,57 @@
+#include "index/ivf/planning/search_parameters.h"
+
+#include <algorithm>
+
+#include "index/binary_format.h"
+
+namespace lockstep::index {
+namespace {
+
+// False for NaN.
+bool IsValid(const SearchParameters& parameters) {
+  const auto is_between = [](float value, float minimum, float maximum) {
+    return value >= minimum && value <= maximum;
+  };
+  return is_between(parameters.miss_tolerance, 0, 100) &&
+         is_between(parameters.spread_factor, 0.1F, 10) &&
+         is_between(parameters.upper_bound_offset, 0.1F, 100) &&
+         is_between(parameters.key_offset, -100, 0) && is_between(parameters.cell_count, 0, 1e6F) &&
+         is_between(parameters.scanned_fraction, 0, 1);
+}
+
+}  // namespace
+
+std::string SerializeSearchParameters(const SearchParameters& parameters) {
+  std::string bytes;
+  AppendValue(bytes, parameters);
+  return bytes;
+}
+
+absl::StatusOr<SearchParameters> ParseSearchParameters(std::string_view bytes) {
+  SearchParameters parameters;
+  std::string_view rest = bytes;
+  if (ReadValue(rest, parameters) && rest.empty() && IsValid(parameters)) return parameters;
+  return absl::InvalidArgumentError(
+      fmt::format("the plan of {} bytes is not a valid set of search parameters", bytes.size()));
+}
+
+std::string SerializeCalibration(const CalibratedParameters& parameters) {
+  std::string bytes;
+  AppendValue(bytes, parameters);
+  return bytes;
+}
+
+absl::StatusOr<CalibratedParameters> ParseCalibration(std::string_view bytes) {
+  CalibratedParameters parameters;
+  std::string_view rest = bytes;
+  if (ReadValue(rest, parameters) && rest.empty() &&
+      std::ranges::all_of(parameters.vector_queries, IsValid) &&
+      std::ranges::all_of(parameters.item_queries, IsValid) &&
+      parameters.max_uncalibrated_tolerance >= 0) {
+    return parameters;
+  }
+  return absl::DataLossError(fmt::format(
+      "the calibration of {} bytes is not a valid set of search parameters", bytes.size()));
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,49 @@
+// What calibration decides about a search. A plan is one SearchParameters; the node chooses the
+// lists, because only it sees the filter's rows and the scores found so far.
+
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace lockstep::index {
+
+struct SearchParameters {
+  // A search ends when the lists that it has not scanned are expected to hold this fraction of the
+  // hits. 0 scans all lists.
+  float miss_tolerance = 0;
+  // Multiplies the standard deviations of the lists' scores.
+  float spread_factor = 1;
+  // In standard deviations of an estimate's error. A row is rescored if its upper bound reaches the
+  // threshold, which is the last hit's key.
+  float upper_bound_offset = 0;
+  float key_offset = 0;
+  // What a typical search needs, which sets the size of the first ranking and of the first round.
+  float cell_count = 0;
+  float scanned_fraction = 0;
+};
+
+std::string SerializeSearchParameters(const SearchParameters& parameters);
+// Any bytes that a search could not follow give INVALID_ARGUMENT.
+absl::StatusOr<SearchParameters> ParseSearchParameters(std::string_view bytes);
+
+inline constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, 1000};
+using ParametersByK = std::array<SearchParameters, kCalibratedKs.size()>;
+
+// The content of Manifest.calibration.
+struct CalibratedParameters {
+  ParametersByK vector_queries;
+  // For searches by item id, whose vectors may be unlike the sample queries.
+  ParametersByK item_queries;
+  // The highest miss tolerance of a request that calibration does not measure.
+  float max_uncalibrated_tolerance = 0;
+};
+
+std::string SerializeCalibration(const CalibratedParameters& parameters);
+absl::StatusOr<CalibratedParameters> ParseCalibration(std::string_view bytes);
+
+}  // namespace lockstep::index

@@ -1,0 +1,382 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <random>
+
+#include "common/testing/assertions.h"
+#include "index/filter/id_set.h"
+#include "index/kernels/score.h"
+#include "index/searcher.h"
+#include "index/testing/test_ivf_version.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kDimension = 32;
+constexpr size_t kItemCount = 20'000;
+
+struct TestCatalog {
+  std::vector<TestItem> items;
+  TestIvfVersion version;
+};
+
+TestCatalog BuildCatalog(Metric metric, std::vector<TestItem> items, uint32_t shard_count,
+                         std::span<const TestItem> queries) {
+  TestIvfVersion version = BuildTestIvfVersion(metric, items, queries, shard_count);
+  return {std::move(items), std::move(version)};
+}
+
+// "random-N" and "correlated-N" each mark one item in N.
+const TestCatalog& GetTaggedCatalog(Metric metric) {
+  static std::map<Metric, TestCatalog> catalogs;
+  if (catalogs.contains(metric)) return catalogs.at(metric);
+  std::vector<TestItem> items = MakeClusteredItems(kItemCount, kDimension, 1);
+  std::ranges::sort(items, {}, [](const TestItem& item) { return item.vector[0]; });
+  for (size_t i = 0; i < items.size(); ++i) {
+    for (const size_t period : {2, 5, 1000}) {
+      if (items[i].id % period == 0) items[i].tags.push_back(fmt::format("random-{}", period));
+      if (i < items.size() / period) items[i].tags.push_back(fmt::format("correlated-{}", period));
+    }
+  }
+  std::ranges::sort(items, {}, &TestItem::id);
+  return catalogs[metric] =
+             BuildCatalog(metric, std::move(items), 4, MakeClusteredItems(600, kDimension, 2));
+}
+
+// Completes `query`, and checks that all instruction sets give one result. Returns that of the
+// merged lists, after checking that it is ordered and has true scores.
+SearchResult SearchCatalog(const TestCatalog& catalog, SearchQuery query,
+                           float effort_multiplier = 1) {
+  const PlanRequest request = {query.vector, query.limit, query.filter, effort_multiplier};
+  const std::string plan = catalog.version.planner->PlanQueries({&request, 1}).front().bytes;
+  query.segments = catalog.version.segments;
+  query.plan = plan;
+  std::vector<SearchResult> results;
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    results.push_back(Searcher(instruction_set)
+                          .Search({&query, 1}, catalog.version.quantizer.get())
+                          .front()
+                          .value());
+    EXPECT_EQ(results.back().hits, results.front().hits) << GetInstructionSetName(instruction_set);
+  }
+  query.merged_lists = catalog.version.merged_lists;
+  const SearchResult merged =
+      Searcher().Search({&query, 1}, catalog.version.quantizer.get()).front().value();
+  EXPECT_EQ(merged.hits.size(), results.front().hits.size());
+  const std::vector<Hit>& hits = merged.hits;
+  EXPECT_EQ(std::ranges::adjacent_find(hits, std::not_fn(RanksBefore)), hits.end());
+  for (const Hit& hit : hits) {
+    const auto item = std::ranges::lower_bound(catalog.items, hit.id, {}, &TestItem::id);
+    EXPECT_EQ(hit.score, ComputeScore(catalog.version.schema.metric, query.vector, item->vector));
+  }
+  return merged;
+}
+
+// Also checks that no hit is better than the true ones, which an omitted item's would be.
+double MeasureRecall(const TestCatalog& catalog, const SearchQuery& query) {
+  const std::vector<Hit> expected =
+      SearchByBruteForce(catalog.version.schema.metric, catalog.items, query).hits;
+  const std::vector<Hit> hits = SearchCatalog(catalog, query).hits;
+  std::vector<Hit> unexpected;
+  std::ranges::set_difference(hits, expected, std::back_inserter(unexpected), RanksBefore);
+  if (!unexpected.empty()) EXPECT_LE(unexpected.front().score, expected.back().score);
+  return static_cast<double>(hits.size() - unexpected.size()) / expected.size();
+}
+
+double MeasureMeanRecall(const TestCatalog& catalog, SearchQuery query, size_t query_count) {
+  double sum = 0;
+  for (const TestItem& item :
+       MakeClusteredItems(query_count, catalog.version.schema.dimension, 3)) {
+    query.vector = item.vector;
+    sum += MeasureRecall(catalog, query);
+  }
+  return sum / query_count;
+}
+
+class IvfSearchTest : public ::testing::TestWithParam<Metric> {
+ protected:
+  const TestCatalog& GetCatalog() { return GetTaggedCatalog(GetParam()); }
+
+  std::vector<float> vector_ = MakeClusteredItems(1, kDimension, 4).front().vector;
+};
+
+TEST_P(IvfSearchTest, MeetsTheTargetRecallOnUnseenQueriesForEveryK) {
+  EXPECT_TRUE(GetCatalog().version.calibration.beats_exact);
+  for (const uint32_t k : {1, 10, 50, 300, 1000}) {
+    EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = k}, 60), 0.94) << "k " << k;
+  }
+  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 3000}, 5), 0.94);
+  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = kMaxK}, 2), 0.99);
+}
+
+TEST_P(IvfSearchTest, ScansFewRowsAndMoreForALowerTolerance) {
+  const SearchQuery query = {.vector = vector_, .limit = 30};
+  const SearchResult result = SearchCatalog(GetCatalog(), query);
+  EXPECT_TRUE(result.truncated);
+  EXPECT_LT(result.scanned_row_count, kItemCount / 10);
+  EXPECT_GT(SearchCatalog(GetCatalog(), query, 1e5).scanned_row_count, result.scanned_row_count);
+}
+
+TEST_P(IvfSearchTest, HoldsRecallWithRandomAndCorrelatedFilters) {
+  for (const std::string tag :
+       {"random-2", "random-5", "random-1000", "correlated-2", "correlated-5", "correlated-1000"}) {
+    const TagFilter filter = {.all_of = {tag}};
+    EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 30, .filter = &filter}, 20), 0.95) << tag;
+  }
+  const TagFilter unknown = {.all_of = {"unknown"}};
+  EXPECT_THAT(SearchCatalog(GetCatalog(), {.vector = vector_, .limit = 5, .filter = &unknown}).hits,
+              ::testing::IsEmpty());
+}
+
+TEST_P(IvfSearchTest, HoldsRecallWhenTheBestItemsAreExcludedOrBlocked) {
+  for (const uint32_t omitted_count : {3U, 500U, 9000U}) {
+    std::vector<uint64_t> ids;
+    for (const Hit& hit : SearchByBruteForce(GetParam(), GetCatalog().items,
+                                             {.vector = vector_, .limit = omitted_count})
+                              .hits) {
+      ids.push_back(hit.id);
+    }
+    std::ranges::sort(ids);
+    EXPECT_GE(MeasureRecall(GetCatalog(), {.vector = vector_, .limit = 100, .exclude_ids = ids}),
+              0.8)
+        << omitted_count;
+    EXPECT_GE(MeasureRecall(GetCatalog(), {.vector = vector_, .limit = 100, .blocked_ids = ids}),
+              0.8)
+        << omitted_count;
+  }
+}
+
+TEST_P(IvfSearchTest, FillsTheLimitAndHoldsRecallAsTheBlocklistChanges) {
+  const TagFilter filter = {.all_of = {"random-2"}};
+  for (const uint64_t period : {97, 20, 7, 5, 3, 89}) {
+    std::vector<uint64_t> ids;
+    for (uint64_t id = 0; id < 2 * kItemCount; id += period) ids.push_back(id);
+    const IdSet id_set(ids);
+    for (const TagFilter* used_filter : {static_cast<const TagFilter*>(nullptr), &filter}) {
+      SearchQuery query = {.limit = 100, .filter = used_filter, .blocked_ids = ids};
+      for (const TestItem& item : MakeClusteredItems(10, kDimension, 3)) {
+        query.vector = item.vector;
+        query.blocked_id_set = nullptr;
+        const std::vector<Hit> expected = SearchCatalog(GetCatalog(), query).hits;
+        query.blocked_id_set = &id_set;
+        const SearchResult result = SearchCatalog(GetCatalog(), query);
+        EXPECT_EQ(result.hits, expected) << "period " << period;
+        EXPECT_EQ(result.hits.size(), query.limit) << "period " << period;
+        EXPECT_TRUE(result.truncated) << "period " << period;
+        for (const Hit& hit : result.hits) EXPECT_NE(hit.id % period, 0) << "period " << period;
+      }
+      EXPECT_GE(MeasureMeanRecall(GetCatalog(), query, 30), 0.94) << "period " << period;
+    }
+  }
+}
+
+TEST_P(IvfSearchTest, ReturnsEachRowOnceWhenNearlyAllAreBlocked) {
+  std::vector<uint64_t> ids(kItemCount - 20);
+  std::iota(ids.begin(), ids.end(), 20);
+  const IdSet id_set(ids);
+  const SearchQuery query = {
+      .vector = vector_, .limit = 30, .blocked_ids = ids, .blocked_id_set = &id_set};
+  EXPECT_EQ(SearchCatalog(GetCatalog(), query).hits,
+            SearchByBruteForce(GetParam(), GetCatalog().items, query).hits);
+}
+
+TEST_P(IvfSearchTest, OmitsHitsBelowTheMinimumScore) {
+  std::vector<Hit> hits = SearchCatalog(GetCatalog(), {.vector = vector_, .limit = 50}).hits;
+  hits.resize(20);
+  const SearchResult result = SearchCatalog(
+      GetCatalog(), {.vector = vector_, .limit = 50, .minimum_score = hits.back().score});
+  EXPECT_EQ(result.hits, hits);
+  EXPECT_FALSE(result.truncated);
+}
+
+TEST_P(IvfSearchTest, ScansTheSameRowsInABatch) {
+  const TestIvfVersion& version = GetCatalog().version;
+  const std::vector<TestItem> items = MakeClusteredItems(150, kDimension, 5);
+  const TagFilter filter = {.all_of = {"random-5"}};
+  const PlanRequest request = {vector_, 100};
+  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
+  std::vector<SearchQuery> queries;
+  for (const TestItem& item : items) {
+    queries.push_back({.segments = std::span(version.segments).first(1 + item.id % 4),
+                       .vector = item.vector,
+                       .plan = plan,
+                       .limit = 100,
+                       .filter = item.id % 3 == 0 ? &filter : nullptr,
+                       .merged_lists = version.merged_lists});
+  }
+  Searcher searcher;
+  const auto results = searcher.Search(queries, version.quantizer.get());
+  for (size_t i = 0; i < queries.size(); ++i) {
+    const SearchResult expected =
+        searcher.Search({&queries[i], 1}, version.quantizer.get()).front().value();
+    EXPECT_EQ(results[i].value().hits, expected.hits) << "query " << i;
+    // Shard i holds the ids from i / 4 of the catalog on.
+    for (const Hit& hit : expected.hits)
+      ASSERT_LT(hit.id, queries[i].segments.size() * kItemCount / 4);
+  }
+}
+
+TEST_P(IvfSearchTest, OmitsDeletedRowsOfMergedLists) {
+  const TestIvfVersion& version = GetCatalog().version;
+  const std::vector<Hit> best = SearchCatalog(GetCatalog(), {.vector = vector_, .limit = 40}).hits;
+  std::vector<std::unique_ptr<Segment>> views;
+  std::vector<const Segment*> segments;
+  for (const Segment* segment : version.segments) {
+    std::vector<uint32_t> rows;
+    for (const Hit& hit : best) {
+      if (const auto row = segment->FindRow(hit.id)) rows.push_back(*row);
+    }
+    segments.push_back(views.emplace_back(segment->WithDeletedRows(rows)).get());
+  }
+  const PlanRequest request = {vector_, 30};
+  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
+  const SearchQuery query = {.segments = segments,
+                             .vector = vector_,
+                             .plan = plan,
+                             .limit = 30,
+                             .merged_lists = version.merged_lists};
+  const std::vector<Hit> hits =
+      Searcher().Search({&query, 1}, version.quantizer.get()).front().value().hits;
+  EXPECT_EQ(hits.size(), 30);
+  for (const Hit& hit : best) EXPECT_THAT(hits, ::testing::Not(::testing::Contains(hit)));
+}
+
+TEST_P(IvfSearchTest, GivesUpAboveTheScanLimit) {
+  const TestIvfVersion& version = GetCatalog().version;
+  const PlanRequest request = {vector_, 300};
+  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
+  const SearchQuery query = {.segments = version.segments,
+                             .vector = vector_,
+                             .plan = plan,
+                             .limit = 300,
+                             .max_scanned_row_count = 100};
+  EXPECT_THAT(Searcher().Search({&query, 1}, version.quantizer.get()).front(),
+              HasError(absl::StatusCode::kResourceExhausted, "100 rows"));
+}
+
+TEST_P(IvfSearchTest, AnswersQueriesOfExtremeMagnitude) {
+  for (const float factor : {0.0F, 1e-30F, 1e15F}) {
+    std::vector<float> vector = vector_;
+    for (float& value : vector) value *= factor;
+    EXPECT_EQ(SearchCatalog(GetCatalog(), {.vector = vector, .limit = 20}).hits.size(), 20)
+        << factor;
+  }
+}
+
+TEST_P(IvfSearchTest, RefusesOrFollowsEveryDamagedPlan) {
+  const TestIvfVersion& version = GetCatalog().version;
+  const PlanRequest request = {vector_, 100};
+  const std::string original = version.planner->PlanQueries({&request, 1}).front().bytes;
+  Searcher searcher;
+  const auto search_plan = [&](std::string_view plan) {
+    const SearchQuery query = {
+        .segments = version.segments, .vector = vector_, .plan = plan, .limit = 10};
+    return searcher.Search({&query, 1}, version.quantizer.get()).front().status();
+  };
+  EXPECT_THAT(search_plan(""), HasError(absl::StatusCode::kInvalidArgument, "plan of 0 bytes"));
+  for (size_t offset = 0; offset < original.size(); ++offset) {
+    for (const char byte : {'\x01', '\x7F', '\xFF'}) {
+      std::string plan = original;
+      plan[offset] = byte;
+      const absl::Status status = search_plan(plan);
+      EXPECT_TRUE(status.ok() || absl::IsInvalidArgument(status)) << status;
+    }
+  }
+}
+
+TEST_P(IvfSearchTest, BuildsCatalogsOfAnySize) {
+  for (const uint32_t item_count : {0, 1, 7, 300}) {
+    const TestCatalog catalog =
+        BuildCatalog(GetParam(), MakeClusteredItems(item_count, kDimension, 1), 3,
+                     MakeClusteredItems(30, kDimension, 2));
+    const SearchQuery query = {.vector = vector_, .limit = 300};
+    EXPECT_EQ(SearchCatalog(catalog, query).hits,
+              SearchByBruteForce(GetParam(), catalog.items, query).hits);
+  }
+}
+
+TEST_P(IvfSearchTest, HoldsRecallInEveryDimension) {
+  for (const uint32_t dimension : {2, 7, 100, 1030}) {
+    const TestCatalog catalog = BuildCatalog(GetParam(), MakeClusteredItems(2000, dimension, 1), 2,
+                                             MakeClusteredItems(150, dimension, 2));
+    EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 30}, 20), 0.92) << "dimension " << dimension;
+  }
+}
+
+TEST_P(IvfSearchTest, HoldsRecallWithOutliersAndAnOffset) {
+  const auto make_items = [](size_t count, uint64_t seed) {
+    std::vector<TestItem> items = MakeClusteredItems(count, kDimension, seed);
+    for (TestItem& item : items) {
+      const float factor = item.id % 500 == 7 ? 1e9F : (item.id % 500 == 8 ? 0 : 1e5F);
+      for (float& value : item.vector) value = (value + 10) * factor;
+    }
+    return items;
+  };
+  const TestCatalog catalog = BuildCatalog(GetParam(), make_items(8000, 1), 2, make_items(300, 2));
+  double sum = 0;
+  for (const TestItem& query : make_items(7, 3))
+    sum += MeasureRecall(catalog, {.vector = query.vector, .limit = 100});
+  EXPECT_GE(sum / 7, 0.9);
+}
+
+TEST_P(IvfSearchTest, ReturnsKHitsAmongEqualItems) {
+  std::vector<TestItem> items(20'000, {.vector = vector_});
+  for (size_t i = 0; i < items.size(); ++i) items[i].id = i;
+  const TestCatalog catalog =
+      BuildCatalog(GetParam(), std::move(items), 2, MakeClusteredItems(9, kDimension, 2));
+  EXPECT_EQ(MeasureRecall(catalog, {.vector = vector_, .limit = 50}), 1);
+}
+
+TEST_P(IvfSearchTest, HoldsRecallWithShardsSkewedByCategory) {
+  std::vector<TestItem> items = MakeClusteredItems(kItemCount, kDimension, 1);
+  std::ranges::sort(items, {}, [](const TestItem& item) { return item.vector[0]; });
+  for (size_t i = 0; i < items.size(); ++i) items[i].id = i;
+  const TestCatalog catalog =
+      BuildCatalog(GetParam(), std::move(items), 12, MakeClusteredItems(300, kDimension, 2));
+  EXPECT_GE(catalog.version.calibration.recall.worst_shard, 0.85);
+  EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 300}, 40), 0.94);
+}
+
+// Every calibrated k is found in the query's own cluster, and the other hits are not.
+TEST_P(IvfSearchTest, HoldsRecallBeyondTheCalibratedRows) {
+  constexpr uint32_t kClusterCount = 24;
+  const auto make_items = [](size_t count, uint64_t seed) {
+    const std::vector<TestItem> centres = MakeGaussianItems(kClusterCount, 48, 1);
+    std::vector<TestItem> items = MakeGaussianItems(count, 48, seed);
+    for (TestItem& item : items) {
+      std::ranges::transform(item.vector, centres[item.id % kClusterCount].vector,
+                             item.vector.begin(),
+                             [](float noise, float centre) { return centre + noise / 2; });
+      if (item.id % 5 == 0) item.tags = {"fifth"};
+    }
+    return items;
+  };
+  const TestCatalog catalog =
+      BuildCatalog(GetParam(), make_items(1100 * kClusterCount, 2), 2, make_items(150, 3));
+  const TagFilter filter = {.all_of = {"fifth"}};
+  for (const TestItem& query : make_items(5, 4)) {
+    EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 2000}), 0.93);
+    EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 300, .filter = &filter}),
+              0.9);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllMetrics, IvfSearchTest,
+                         ::testing::Values(Metric::kDot, Metric::kCosine, Metric::kL2),
+                         [](const auto& info) { return std::string(GetMetricName(info.param)); });
+
+TEST(IvfSearcherTest, RefusesAnotherQuantizer) {
+  const TestIvfVersion& version = GetTaggedCatalog(Metric::kDot).version;
+  const std::vector<float> vector(kDimension, 1);
+  const SearchQuery query = {.segments = version.segments, .vector = vector, .limit = 1};
+  for (const Quantizer* quantizer : {GetTaggedCatalog(Metric::kL2).version.quantizer.get(),
+                                     static_cast<const Quantizer*>(nullptr)}) {
+    EXPECT_THAT(Searcher().Search({&query, 1}, quantizer).front(),
+                HasError(absl::StatusCode::kInvalidArgument, "quantizer"));
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::index

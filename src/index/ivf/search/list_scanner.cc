@@ -1,0 +1,140 @@
+#include "index/ivf/search/list_scanner.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace lockstep::index {
+namespace {
+
+// The prefetches lead the scan by at least the first, and run ahead by up to the second while
+// several queries scan a list that is already cached.
+constexpr size_t kMinPrefetchBytes = 6 << 10;
+constexpr size_t kMaxPrefetchBytes = 128 << 10;
+
+}  // namespace
+
+size_t ListScanner::QueueProbes(std::span<const Probe> probes, const QueryCodes& query_codes,
+                                RowSet& rows, CandidateBuffer& candidates) {
+  const size_t block_size_bytes = query_codes.GetFormat().GetBlockSizeBytes();
+  size_t row_count = 0;
+  ranges_.resize(probes.size());
+  for (RowSet::Table& table : rows.GetTables()) {
+    if (table.matcher.GetMaxPassingCount() == 0) continue;
+    const ListTable& lists = *table.lists;
+    for (const Probe& probe : probes) lists.PrefetchBucket(probe.first_key);
+    for (const Probe& probe : probes) lists.PrefetchLists(probe.first_key);
+    std::ranges::transform(probes, ranges_.begin(), [&](const Probe& probe) {
+      return lists.FindRows(probe.first_key, probe.end_key);
+    });
+    for (size_t i = 0; i < probes.size(); ++i) {
+      const RowRange range = ranges_[i];
+      if (range.begin >= range.end) continue;
+      const auto first_reference = static_cast<uint32_t>(reference_count_);
+      row_count +=
+          rows.HasFilter() ? QueuePassingRows(range, table.matcher) : range.end - range.begin;
+      if (rows.HasFilter() && reference_count_ == first_reference) continue;
+      order_.push_back({lists.GetBlocks() + range.begin / kBlockRowCount * block_size_bytes,
+                        static_cast<uint32_t>(tasks_.size())});
+      tasks_.push_back(
+          {.blocks = lists.GetBlocks(),
+           .first_row = table.first_row,
+           .rows = range,
+           .first_reference = first_reference,
+           .reference_count = static_cast<uint32_t>(reference_count_ - first_reference),
+           .terms = &probes[i].terms,
+           .query_codes = &query_codes,
+           .candidates = &candidates});
+    }
+  }
+  return row_count;
+}
+
+std::span<const BlockReference> ListScanner::ListReferences(const Task& task) {
+  if (task.reference_count > 0)
+    return std::span(references_).subspan(task.first_reference, task.reference_count);
+  const uint32_t first_block = task.rows.begin / kBlockRowCount;
+  const uint32_t count = GetBlockCount(task.rows.end) - first_block;
+  if (unfiltered_references_.size() < count) unfiltered_references_.resize(count);
+  const std::span<BlockReference> references = std::span(unfiltered_references_).first(count);
+  for (uint32_t i = 0; i < count; ++i) references[i] = {first_block + i, kAllBlockRows};
+  references.front().row_mask &= kAllBlockRows << (task.rows.begin % kBlockRowCount);
+  references.back().row_mask &= kAllBlockRows >> (-task.rows.end % kBlockRowCount);
+  return references;
+}
+
+size_t ListScanner::QueuePassingRows(RowRange range, FilterMatcher& matcher) {
+  if (const size_t capacity = reference_count_ + (range.end - range.begin) / kBlockRowCount + 12;
+      references_.size() < capacity) {
+    references_.resize(2 * capacity);
+  }
+  const uint32_t first_word = range.begin / 64;
+  masks_.resize((range.end + 63) / 64 - first_word);
+  matcher.FillMasks(first_word, masks_);
+  masks_.front() &= ~uint64_t{0} << (range.begin % 64);
+  masks_.back() &= ~uint64_t{0} >> (-range.end % 64);
+  return CallVectorized(GetInstructionSet(), [&] {
+    BlockReference* reference = &references_[reference_count_];
+    uint32_t block = first_word * (64 / kBlockRowCount);
+    size_t row_count = 0;
+    for (const uint64_t mask : masks_) {
+      row_count += std::popcount(mask);
+      for (size_t shift = 0; shift < 64; shift += kBlockRowCount) {
+        *reference = {block++, static_cast<uint32_t>(mask >> shift) & kAllBlockRows};
+        reference += reference->row_mask != 0 ? 1 : 0;
+      }
+    }
+    reference_count_ = reference - references_.data();
+    return row_count;
+  });
+}
+
+void ListScanner::ListFetchedBlocks(size_t block_size_bytes) {
+  fetched_blocks_.clear();
+  // The earlier tasks read most blocks from the current task's first up to this address.
+  const uint8_t* covered_end = nullptr;
+  for (const TaskOrder& entry : order_) {
+    Task& task = tasks_[entry.task];
+    const size_t block_count = GetBlockCount(task.rows.end) - task.rows.begin / kBlockRowCount;
+    const uint8_t* const end = entry.first_block + block_count * block_size_bytes;
+    if (task.reference_count == 0 || 4 * task.reference_count >= 3 * block_count) {
+      covered_end = std::max(covered_end, entry.first_block);
+      for (; covered_end < end; covered_end += block_size_bytes)
+        fetched_blocks_.push_back(covered_end);
+    } else if (covered_end < end) {
+      for (const BlockReference& reference : ListReferences(task)) {
+        fetched_blocks_.push_back(task.blocks + reference.block * block_size_bytes);
+      }
+    }
+    task.fetched_end = fetched_blocks_.size();
+  }
+}
+
+void ListScanner::ScanQueuedLists() {
+  if (tasks_.empty()) return;
+  const size_t block_size_bytes = tasks_.front().query_codes->GetFormat().GetBlockSizeBytes();
+  std::ranges::sort(order_, {}, &TaskOrder::first_block);
+  ListFetchedBlocks(block_size_bytes);
+  const auto get_fetched = [&](size_t index) {
+    return fetched_blocks_.data() + std::min(index, fetched_blocks_.size());
+  };
+  PrefetchQueue queue = {.next = get_fetched(0)};
+  for (; queue.next < get_fetched(kMinPrefetchBytes / block_size_bytes + 1); ++queue.next) {
+    PrefetchBlock(*queue.next, block_size_bytes);
+  }
+  const size_t max_lead = kMaxPrefetchBytes / block_size_bytes;
+  for (const TaskOrder& entry : order_) {
+    const Task& task = tasks_[entry.task];
+    queue.end = get_fetched(task.fetched_end + max_lead);
+    task.candidates->ScanBlocks({.query_codes = task.query_codes,
+                                 .blocks = task.blocks,
+                                 .references = ListReferences(task),
+                                 .terms = *task.terms,
+                                 .first_row = task.first_row},
+                                queue);
+  }
+  tasks_.clear();
+  order_.clear();
+  reference_count_ = 0;
+}
+
+}  // namespace lockstep::index

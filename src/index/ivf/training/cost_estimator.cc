@@ -1,0 +1,63 @@
+#include "index/ivf/training/cost_estimator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "index/ivf/calibration/parameter_fit.h"
+#include "index/segment/segment.h"
+#include "index/segment/segment_builder.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr size_t kMaxRowCount = 400'000;
+constexpr size_t kMaxQueryCount = 500;
+constexpr double kK = 300;
+constexpr double kMinK = 16;
+constexpr double kRecall = 0.95;
+
+MatrixView TakeLastRows(MatrixView rows, size_t max_count) {
+  return {rows.values.last(std::min(rows.GetRowCount(), max_count) * rows.dimension),
+          rows.dimension};
+}
+
+}  // namespace
+
+CostEstimator::CostEstimator(const Schema& schema, MatrixView rows, MatrixView queries,
+                             uint64_t total_row_count)
+    : schema_(schema),
+      rows_(TakeLastRows(rows, std::min(kMaxRowCount, (rows.GetRowCount() + 1) / 2))),
+      ids_(rows_.GetRowCount()),
+      total_row_count_(total_row_count),
+      k_(static_cast<uint32_t>(std::max(kMinK, kK * ids_.size() / total_row_count))),
+      meter_(TakeLastRows(queries, kMaxQueryCount), {}) {
+  std::iota(ids_.begin(), ids_.end(), 0);
+}
+
+CostEstimate CostEstimator::EstimateCost(const std::shared_ptr<const IvfQuantizer>& quantizer) {
+  const PageBuffer bytes =
+      BuildSegment({.schema = schema_, .ids = ids_, .vectors = rows_, .quantizer = quantizer.get()})
+          .value();
+  const std::unique_ptr<Segment> segment = Segment::Open(bytes.GetBytes()).value();
+  const Segment* const segments[] = {segment.get()};
+  const SearchedSegments searched = {quantizer.get(), segments};
+  if (!meter_.HasTrueHits()) meter_.FindTrueHits(searched, k_, GetThoroughPlan());
+  const ParameterFit fit =
+      FitParameters(meter_, searched, k_, RecallGates::ForMean(kRecall), QuerySubset::kAll);
+  const double scale = static_cast<double>(total_row_count_) / static_cast<double>(ids_.size());
+  const SearchWork work = {.scanned_row_count = fit.measurement.work.scanned_row_count * scale,
+                           .rescored_row_count = fit.measurement.work.rescored_row_count * kK / k_,
+                           .probed_cell_count = fit.measurement.work.probed_cell_count};
+  const double cost = EstimateSearchCost(*quantizer, work);
+  const IvfModel& model = quantizer->GetModel();
+  spdlog::info(
+      "{} cells with {}-bit codes: a query would scan {:.0f} rows in {:.0f} cells and rescore "
+      "{:.0f}, in about {:.0f} us",
+      model.GetCellCount(), model.bit_count, work.scanned_row_count, work.probed_cell_count,
+      work.rescored_row_count, cost / 1000);
+  return {cost, work.scanned_row_count};
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,250 @@
+#include "index/ivf/training/model_fit.h"
+
+#include <oneapi/tbb/parallel_for.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "common/median.h"
+#include "index/ivf/format/vector_transform.h"
+#include "index/ivf/training/norm_bands.h"
+#include "index/kernels/cell_assigner.h"
+#include "index/kernels/score.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr int kMaxCode = 127;
+constexpr size_t kMaxSpreadSampleCount = 64;
+// Every search scans the outliers, so training makes at most this many rows, or this fraction, so.
+constexpr double kMaxOutlierCount = 1000;
+constexpr double kMaxOutlierFraction = 0.002;
+constexpr float kMinOutlierResidualRatio = 1.6F;
+constexpr float kOutlierNormRatio = 1.3F;
+
+// Unlike a mean, the median ignores outliers.
+std::vector<float> ComputeMedianRow(MatrixView rows) {
+  const size_t count = std::min<size_t>(rows.GetRowCount(), 1024);
+  std::vector<float> median(rows.dimension);
+  std::vector<float> column(count);
+  for (size_t i = 0; i < median.size(); ++i) {
+    for (size_t row = 0; row < count; ++row) column[row] = rows.GetRow(row)[i];
+    median[i] = ComputeMedian(column);
+  }
+  return median;
+}
+
+QueryMetric FitQueryMetric(const TrainingSample& sample, MatrixView queries) {
+  const uint32_t dimension = sample.GetPoints().dimension;
+  const VectorTransform transform(sample.schema.metric, sample.origin);
+  std::vector<float> values(queries.GetRowCount() * dimension);
+  for (size_t row = 0; row < queries.GetRowCount(); ++row) {
+    transform.TransformVector(queries.GetRow(row),
+                              std::span(values).subspan(row * dimension, dimension));
+  }
+  return QueryMetric({values, dimension});
+}
+
+void SetAssigner(const QueryMetric& metric, MatrixView centers, IvfModel& model) {
+  const std::vector<float> vectors = metric.MultiplyRowsByTranspose(centers);
+  model.assigner_vectors = Int8Matrix::RoundRows({vectors, centers.dimension}, kMaxAssignerCode);
+  // The centres of spherical cells have equal norms, and l2 has no other metric.
+  model.assigner_offsets = model.metric == Metric::kL2
+                               ? ComputeHalfSquaredNorms(model.assigner_vectors)
+                               : std::vector<float>(centers.GetRowCount());
+}
+
+// `members` has the points of each cell, the outlier cell included.
+void SetCentroids(MatrixView points, std::span<const std::vector<uint32_t>> members,
+                  IvfModel& model) {
+  std::vector<float> means(members.size() * points.dimension);
+  tbb::parallel_for(size_t{0}, members.size(), [&](size_t cell) {
+    const auto mean = std::span(means).subspan(cell * points.dimension, points.dimension);
+    for (const uint32_t point : members[cell]) {
+      std::ranges::transform(mean, points.GetRow(point), mean.begin(), std::plus());
+    }
+    for (float& value : mean) value /= static_cast<float>(members[cell].size());
+    // Any direction serves rows whose mean has none.
+    if (model.metric != Metric::kL2 && ComputeNorm(mean) < 1e-10) mean[0] = 1;
+  });
+  model.centroids = Int8Matrix::RoundRows({means, points.dimension}, kMaxCode);
+  for (size_t cell = 0; model.metric != Metric::kL2 && cell < members.size(); ++cell) {
+    const std::span<const int8_t> codes = model.centroids.GetCodes(cell);
+    model.centroids.scales[cell] = static_cast<float>(
+        1 / std::sqrt(std::inner_product(codes.begin(), codes.end(), codes.begin(), 0)));
+  }
+}
+
+// Sets the statistics of `cell` from its `members` alone, and writes their residuals' norms.
+void MeasureCell(const TrainingSample& sample, uint32_t cell, std::span<const uint32_t> members,
+                 IvfModel& model, std::span<float> residual_norms) {
+  const MatrixView points = sample.GetPoints();
+  std::vector<float> centroid(points.dimension);
+  std::vector<float> residual(points.dimension);
+  model.centroids.DecodeRow(cell, centroid);
+  std::vector<float> first_residuals;
+  double sum = 0;
+  double square_sum = 0;
+  double residual_square_sum = 0;
+  const auto count = static_cast<double>(members.size());
+  for (const uint32_t point : members) {
+    std::ranges::copy(points.GetRow(point), residual.begin());
+    const float multiple = SubtractCentroid(model.metric, centroid, residual);
+    const double norm = ComputeNorm(residual);
+    const double bias = model.metric == Metric::kL2 ? -norm * norm : multiple;
+    sum += bias;
+    square_sum += bias * bias;
+    residual_square_sum += norm * norm;
+    if (first_residuals.size() < kMaxSpreadSampleCount * residual.size())
+      std::ranges::copy(residual, std::back_inserter(first_residuals));
+    residual_norms[point] = static_cast<float>(norm);
+    model.list_fractions[cell][model.bands.FindBand(sample.norms[point])] += 1;
+  }
+  const std::vector<float> weighted =
+      sample.query_metric.MultiplyRows({first_residuals, points.dimension});
+  const double spread = ComputeNorm(weighted) / std::sqrt(weighted.size() / residual.size());
+  const double first_norm = ComputeNorm(std::span(weighted).first(residual.size()));
+  for (size_t i = 0; i < residual.size(); ++i)
+    residual[i] = first_norm > 0 ? static_cast<float>(first_residuals[i] / first_norm) : 0;
+  model.sample_residuals.scales[cell] =
+      RoundToCodes(residual, kMaxCode, &model.sample_residuals.codes[cell * points.dimension]);
+  const double mean = sum / count;
+  model.cells[cell] = {
+      .mean = static_cast<float>(mean),
+      .deviation = static_cast<float>(std::sqrt(std::max(square_sum / count - mean * mean, 0.0))),
+      .residual_norm = static_cast<float>(std::sqrt(residual_square_sum / count)),
+      .residual_spread = static_cast<float>(spread),
+      .sample_offset = model.metric == Metric::kL2
+                           ? model.sample_residuals.MultiplyRow(cell, centroid.data())
+                           : 0};
+}
+
+// A centroid fits its few sample points better than the other rows, and a list may have no sample
+// point at all, so each cell moves towards the typical one.
+void SmoothStatistics(std::span<const std::vector<uint32_t>> members, size_t point_count,
+                      IvfModel& model) {
+  for (const auto member : {&CellStatistics::residual_norm, &CellStatistics::residual_spread}) {
+    std::vector<float> values(model.GetCellCount());
+    std::ranges::transform(model.cells, values.begin(), member);
+    const double typical = ComputeMedian(values);
+    for (size_t cell = 0; cell < values.size(); ++cell) {
+      model.cells[cell].*member =
+          static_cast<float>(std::hypot(values[cell], typical / std::sqrt(members[cell].size())));
+    }
+  }
+  BandValues band_counts = {};
+  for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
+    std::ranges::transform(band_counts, model.list_fractions[cell], band_counts.begin(),
+                           std::plus());
+  }
+  const uint32_t band_count = model.bands.FindBand(0) + 1;
+  const auto total_count = static_cast<float>(point_count);
+  for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
+    const auto count = static_cast<float>(members[cell].size());
+    for (uint32_t band = 0; band < band_count; ++band) {
+      constexpr float kPriorWeight = 0.2F;
+      float& fraction = model.list_fractions[cell][band];
+      const float prior_count = count * std::max(band_counts[band], 1.0F) / total_count;
+      fraction = std::lerp(fraction, prior_count, kPriorWeight) / total_count;
+    }
+  }
+}
+
+float ChooseMaxResidualRatio(std::vector<float> ratios, uint64_t total_row_count) {
+  const double fraction = std::min(kMaxOutlierFraction, kMaxOutlierCount / total_row_count);
+  const auto limit = ratios.begin() + static_cast<ptrdiff_t>(fraction * ratios.size());
+  std::ranges::nth_element(ratios, limit, std::greater());
+  // The margin is for the rows outside the sample.
+  return std::max(1.1F * *limit, kMinOutlierResidualRatio);
+}
+
+// Returns the points of each cell, and removes the cells that have none.
+std::vector<std::vector<uint32_t>> AssignPoints(MatrixView points, IvfModel& model) {
+  std::vector<uint32_t> cells(points.GetRowCount());
+  Int8Matrix& vectors = model.assigner_vectors;
+  CellAssigner(vectors, model.assigner_offsets).AssignCells(points.values, cells);
+  std::vector<std::vector<uint32_t>> members(vectors.GetRowCount());
+  for (uint32_t point = 0; point < cells.size(); ++point) members[cells[point]].push_back(point);
+  size_t count = 0;
+  for (size_t cell = 0; cell < members.size(); ++cell) {
+    if (members[cell].empty()) continue;
+    if (count < cell)
+      std::ranges::copy(vectors.GetCodes(cell), &vectors.codes[count * vectors.dimension]);
+    vectors.scales[count] = vectors.scales[cell];
+    model.assigner_offsets[count] = model.assigner_offsets[cell];
+    std::swap(members[count++], members[cell]);
+  }
+  vectors.codes.resize(count * vectors.dimension);
+  vectors.scales.resize(count);
+  model.assigner_offsets.resize(count);
+  members.resize(count);
+  return members;
+}
+
+}  // namespace
+
+TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView queries,
+                             uint64_t total_row_count) {
+  const uint32_t dimension = GetRotatedDimension(schema.dimension);
+  TrainingSample sample = {.schema = schema,
+                           .origin = schema.metric == Metric::kL2
+                                         ? ComputeMedianRow(rows)
+                                         : std::vector<float>(schema.dimension),
+                           .points = std::vector<float>(rows.GetRowCount() * dimension),
+                           .norms = std::vector<float>(rows.GetRowCount()),
+                           .total_row_count = total_row_count};
+  const VectorTransform transform(schema.metric, sample.origin);
+  tbb::parallel_for(size_t{0}, rows.GetRowCount(), [&](size_t row) {
+    sample.norms[row] = transform.TransformRow(
+        rows.GetRow(row), std::span(sample.points).subspan(row * dimension, dimension));
+  });
+  sample.bands = ChooseNormBands(sample.norms);
+  if (schema.metric != Metric::kL2 && schema.dimension <= kMaxQueryMetricDimension) {
+    sample.query_metric = FitQueryMetric(sample, queries);
+  }
+  return sample;
+}
+
+IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryMetric& metric,
+                  MatrixView centers) {
+  const MatrixView points = {sample.GetPoints().values.first(point_count * centers.dimension),
+                             centers.dimension};
+  IvfModel model = {.metric = sample.schema.metric,
+                    .dimension = sample.schema.dimension,
+                    .max_norm = kOutlierNormRatio * std::ranges::max(sample.norms),
+                    .bands = sample.bands,
+                    .origin = sample.origin};
+  SetAssigner(metric, centers, model);
+  std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
+  const size_t cell_count = members.size();
+  std::vector<uint32_t>& outlier_members =
+      members.emplace_back(std::min<size_t>(point_count, 10'000));
+  std::iota(outlier_members.begin(), outlier_members.end(), 0);
+  SetCentroids(points, members, model);
+
+  model.cells.resize(cell_count);
+  model.list_fractions.resize(cell_count);
+  model.sample_residuals = {points.dimension, std::vector<int8_t>(cell_count * points.dimension),
+                            std::vector<float>(cell_count)};
+  std::vector<float> ratios(point_count);
+  tbb::parallel_for(size_t{0}, cell_count, [&](size_t cell) {
+    // Zero rows have no direction, and their own band.
+    std::vector<uint32_t> rows = members[cell];
+    const auto zero_count =
+        std::erase_if(rows, [&](uint32_t point) { return sample.norms[point] == 0; });
+    if (rows.empty()) return MeasureCell(sample, cell, members[cell], model, ratios);
+    MeasureCell(sample, cell, rows, model, ratios);
+    model.list_fractions[cell][model.bands.FindBand(0)] += static_cast<float>(zero_count);
+  });
+  SmoothStatistics(members, point_count, model);
+  for (size_t cell = 0; cell < cell_count; ++cell) {
+    for (const uint32_t point : members[cell]) {
+      ratios[point] /= std::max(model.cells[cell].residual_norm, 1e-30F);
+    }
+  }
+  model.max_residual_ratio = ChooseMaxResidualRatio(std::move(ratios), sample.total_row_count);
+  return model;
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,69 @@
+#include "index/ivf/training/norm_bands.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <span>
+
+namespace lockstep::index {
+namespace {
+
+// A band ends when its norms span the first ratio and it doubles the rows so far, or when they span
+// the second. Both grow until the bands are few enough.
+constexpr double kMinNormRatio = 1.04;
+constexpr double kMaxNormRatio = 1.4;
+constexpr double kFirstBandFraction = 1.0 / 1024;
+constexpr double kMaxBandFraction = 0.25;
+// Keeps the quotient of a score and a norm finite.
+constexpr float kMinTypicalNorm = 1e-30F;
+
+// Returns the end of each band in the descending `norms`.
+std::vector<size_t> FindBandEnds(std::span<const float> norms, double exponent) {
+  std::vector<size_t> ends;
+  const auto find_end = [&](size_t begin, double ratio) -> size_t {
+    const auto min_norm = static_cast<float>(norms[begin] / std::pow(ratio, exponent));
+    return std::ranges::upper_bound(norms, min_norm, std::greater()) - norms.begin();
+  };
+  const auto size = static_cast<double>(norms.size());
+  for (size_t begin = 0; begin < norms.size(); begin = ends.back()) {
+    const double count =
+        std::clamp<double>(begin, kFirstBandFraction * size, kMaxBandFraction * size);
+    const size_t doubled_end = std::min<size_t>(begin + count, norms.size() - 1);
+    // The shortest rows are hits only for a filter that selects them, so they need fewer bands.
+    const double max_ratio = begin < size / 8 ? kMaxNormRatio : 2 * kMaxNormRatio;
+    ends.push_back(std::clamp(find_end(doubled_end, 1), find_end(begin, kMinNormRatio),
+                              find_end(begin, max_ratio)));
+  }
+  return ends;
+}
+
+}  // namespace
+
+NormBands ChooseNormBands(std::vector<float> norms) {
+  std::ranges::sort(norms, std::greater());
+  std::vector<size_t> ends = FindBandEnds(norms, 1);
+  // The last band takes the few shortest rows, however far their norms spread.
+  const auto is_too_fine = [&] {
+    return ends.size() > kBandCount && ends[kBandCount - 2] < norms.size() * 0.9;
+  };
+  for (double exponent = 1.2; is_too_fine(); exponent *= 1.2) ends = FindBandEnds(norms, exponent);
+  ends.resize(std::min<size_t>(ends.size(), kBandCount));
+  ends.back() = norms.size();
+  NormBands bands;
+  bands.typical_norms.fill(1);
+  for (size_t band = 0, begin = 0; band < ends.size(); begin = ends[band++]) {
+    if (ends[band] < norms.size())
+      bands.min_norms[band] = (norms[ends[band] - 1] + norms[ends[band]]) / 2;
+    // Hits become more frequent with the norm, so a high power mean represents them.
+    double sum = 0;
+    for (size_t i = begin; i < ends[band]; ++i) {
+      sum += std::pow(norms[i] / std::max(norms[begin], kMinTypicalNorm), 8);
+    }
+    const double norm =
+        norms[begin] * std::pow(sum / static_cast<double>(ends[band] - begin), 1.0 / 8);
+    bands.typical_norms[band] = std::max(static_cast<float>(norm), kMinTypicalNorm);
+  }
+  return bands;
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,187 @@
+#include "index/ivf/training/training.h"
+
+#include <oneapi/tbb/parallel_for.h>
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "index/ivf/calibration/calibration.h"
+#include "index/ivf/format/ivf_quantizer.h"
+#include "index/ivf/training/cost_estimator.h"
+#include "index/ivf/training/kmeans.h"
+#include "index/ivf/training/model_fit.h"
+#include "index/kernels/score.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr size_t kMaxTrainingSizeBytes = size_t{1} << 30;
+constexpr size_t kMinPointsPerCell = 32;
+// The statistics of a candidate come from this many points per cell, and at least from the second.
+constexpr size_t kMeasuredPointsPerCell = 64;
+constexpr size_t kMinMeasuredPointCount = 200'000;
+// A candidate with more cells or longer codes must lower the cost by this factor.
+constexpr double kMinGain = 0.96;
+constexpr double kMinRowGain = 0.75;
+
+absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_view role) {
+  if (rows.dimension != schema.dimension || rows.values.empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("training needs a {} of dimension {}, but has {} values in rows of {}", role,
+                    schema.dimension, rows.values.size(), rows.dimension));
+  }
+  for (size_t row = 0; row < rows.GetRowCount(); ++row) {
+    const absl::Status status = ValidateVector(schema.metric, rows.GetRow(row));
+    if (!status.ok()) return AddContext(status, fmt::format("{} {}", role, row));
+  }
+  return absl::OkStatus();
+}
+
+// Cells in one metric. Not thread-safe.
+class Partitioning {
+ public:
+  Partitioning(const TrainingSample& sample, QueryMetric metric)
+      : sample_(sample),
+        metric_(std::move(metric)),
+        points_(metric_.MultiplyRows(sample.GetPoints())),
+        kmeans_({points_, sample.GetPoints().dimension}, sample.schema.metric != Metric::kL2) {
+    if (sample.schema.metric == Metric::kL2) return;
+    const size_t dimension = sample.GetPoints().dimension;
+    tbb::parallel_for(size_t{0}, sample.norms.size(), [&](size_t row) {
+      const std::span<float> point = std::span(points_).subspan(row * dimension, dimension);
+      NormalizeVector(point, point);
+    });
+  }
+
+  const KMeans& GetCells() const { return kmeans_; }
+  void RestoreCells(const KMeans& kmeans) { kmeans_ = kmeans; }
+
+  IvfModel GrowCells(size_t cell_count) {
+    kmeans_.GrowCells(cell_count);
+    const size_t point_count =
+        std::max(kMeasuredPointsPerCell * cell_count, kMinMeasuredPointCount);
+    return FitModel(sample_, std::min(sample_.norms.size(), point_count), metric_,
+                    kmeans_.GetCenters());
+  }
+
+  IvfModel RefineCells() {
+    kmeans_.RefineCells();
+    return FitModel(sample_, sample_.norms.size(), metric_, kmeans_.GetCenters());
+  }
+
+ private:
+  const TrainingSample& sample_;
+  QueryMetric metric_;
+  std::vector<float> points_;
+  KMeans kmeans_;
+};
+
+class Trainer {
+ public:
+  explicit Trainer(const TrainingInput& input)
+      : input_(input),
+        query_values_(SelectFittingQueries(input.queries)),
+        sample_(PrepareSample(input.schema, input.rows, GetQueries(), input.total_row_count)),
+        estimator_(input.schema, input.rows, GetQueries(), input.total_row_count),
+        max_cell_count_(
+            std::clamp<size_t>(sample_.norms.size() / kMinPointsPerCell, 1, kMaxCellCount)),
+        bit_count_(input.bit_count.value_or(2)) {}
+
+  IvfModel TrainModel() {
+    const double root = std::sqrt(static_cast<double>(input_.total_row_count));
+    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 2), 1, max_cell_count_);
+    ChooseMetric();
+    if (!input_.cell_count.has_value()) ChooseCellCount();
+    IvfModel model = partitioning_->RefineCells();
+    if (!input_.bit_count.has_value()) ChooseBitCount(model);
+    model.bit_count = bit_count_;
+    return model;
+  }
+
+ private:
+  MatrixView GetQueries() const { return {query_values_, input_.schema.dimension}; }
+
+  CostEstimate EstimateCost(IvfModel model, uint32_t bit_count) {
+    model.bit_count = bit_count;
+    return estimator_.EstimateCost(std::make_shared<const IvfQuantizer>(std::move(model)));
+  }
+
+  void ChooseMetric() {
+    const bool has_choice = !sample_.query_metric.IsIdentity();
+    for (const bool uses_query_metric : {false, true}) {
+      if (uses_query_metric && !has_choice) break;
+      if (has_choice && input_.uses_query_metric == !uses_query_metric) continue;
+      auto partitioning = std::make_unique<Partitioning>(
+          sample_, uses_query_metric ? sample_.query_metric : QueryMetric());
+      const CostEstimate cost = EstimateCost(partitioning->GrowCells(cell_count_), bit_count_);
+      // The plain metric serves unusual queries better, so it wins a near tie.
+      if (partitioning_ != nullptr && cost.nanoseconds > kMinGain * cost_.nanoseconds) continue;
+      partitioning_ = std::move(partitioning);
+      cost_ = cost;
+    }
+  }
+
+  // The cost of clustered data falls only once most clusters have their own cell, so the growth
+  // also continues while it clearly reduces the rows.
+  void ChooseCellCount() {
+    KMeans best_cells = partitioning_->GetCells();
+    CostEstimate last = cost_;
+    while (3 * cell_count_ <= 2 * max_cell_count_) {
+      cell_count_ = std::min(2 * cell_count_, max_cell_count_);
+      const CostEstimate cost = EstimateCost(partitioning_->GrowCells(cell_count_), bit_count_);
+      if (cost.nanoseconds < kMinGain * cost_.nanoseconds) {
+        best_cells = partitioning_->GetCells();
+        cost_ = cost;
+      } else if (cost.scanned_row_count > kMinRowGain * last.scanned_row_count) {
+        break;
+      }
+      last = cost;
+    }
+    partitioning_->RestoreCells(best_cells);
+  }
+
+  void ChooseBitCount(const IvfModel& model) {
+    cost_ = EstimateCost(model, bit_count_);
+    for (const uint32_t bit_count : {4, 1}) {
+      // Longer codes also take more memory.
+      const double cost =
+          EstimateCost(model, bit_count).nanoseconds / (bit_count == 4 ? kMinGain : 1);
+      if (cost >= cost_.nanoseconds) continue;
+      bit_count_ = bit_count;
+      return;
+    }
+  }
+
+  const TrainingInput& input_;
+  std::vector<float> query_values_;
+  TrainingSample sample_;
+  CostEstimator estimator_;
+  size_t max_cell_count_;
+  // The best choice so far, and its cost.
+  std::unique_ptr<Partitioning> partitioning_;
+  size_t cell_count_ = 0;
+  uint32_t bit_count_;
+  CostEstimate cost_;
+};
+
+}  // namespace
+
+size_t GetTrainingRowCount(uint64_t total_row_count, uint32_t dimension) {
+  return std::min<size_t>(
+      total_row_count,
+      kMaxTrainingSizeBytes / (sizeof(float) * GetRotatedDimension(std::max(dimension, 128U))));
+}
+
+absl::StatusOr<std::shared_ptr<const Quantizer>> TrainQuantizer(const TrainingInput& input) {
+  const Schema& schema = input.schema;
+  if (schema.dimension < 1 || schema.dimension > kMaxDimension) {
+    return absl::InvalidArgumentError(
+        fmt::format("dimension {} is not between 1 and {}", schema.dimension, kMaxDimension));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(ValidateRows(schema, input.rows, "training row"));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateRows(schema, input.queries, "sample query"));
+  return std::make_shared<const IvfQuantizer>(Trainer(input).TrainModel());
+}
+
+}  // namespace lockstep::index

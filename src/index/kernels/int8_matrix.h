@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "index/kernels/lanes.h"
+#include "index/types.h"
+
+namespace lockstep::index {
+
+// Writes the integers of magnitude up to `max_code` that are proportional to `values`, and returns
+// the value of the integer 1.
+float RoundToCodes(std::span<const float> values, int max_code, int8_t* codes);
+
+// Rows that are each a scale times 8-bit integers.
+struct Int8Matrix {
+  static Int8Matrix RoundRows(MatrixView rows, int max_code);
+
+  size_t GetRowCount() const { return scales.size(); }
+  std::span<const int8_t> GetCodes(size_t row) const {
+    return {codes.data() + row * dimension, dimension};
+  }
+  void DecodeRow(size_t row, std::span<float> values) const;
+
+  // These two need a dimension that is a multiple of kLaneCount.
+  [[gnu::always_inline]] float MultiplyRow(size_t row, const float* vector) const {
+    Floats sums = 0;
+    for (size_t i = 0; i < dimension; i += kLaneCount) {
+      sums += LoadFloats(&codes[row * dimension + i]) * LoadFloats(vector + i);
+    }
+    return scales[row] * SumLanes(sums);
+  }
+  [[gnu::always_inline]] float ComputeSquaredDistance(size_t row, const float* vector) const {
+    Floats sums = 0;
+    for (size_t i = 0; i < dimension; i += kLaneCount) {
+      const Floats difference =
+          LoadFloats(&codes[row * dimension + i]) * scales[row] - LoadFloats(vector + i);
+      sums += difference * difference;
+    }
+    return SumLanes(sums);
+  }
+
+  void PrefetchRow(size_t row) const {
+    for (size_t i = 0; i < dimension; i += 64) __builtin_prefetch(&codes[row * dimension + i]);
+    __builtin_prefetch(&scales[row]);
+  }
+
+  uint32_t dimension = 0;
+  std::vector<int8_t> codes;
+  std::vector<float> scales;
+};
+
+}  // namespace lockstep::index

@@ -1,0 +1,144 @@
+#include "index/kernels/selection.h"
+
+#include <immintrin.h>
+
+#include <algorithm>
+
+namespace lockstep::index {
+namespace {
+
+// Halving the range of the floats converges sooner, but only halving that of the keys must end.
+constexpr int kFloatBisectionCount = 12;
+
+size_t SelectPortable(std::span<const SortKey> keys, SortKey threshold, uint32_t first_index,
+                      uint32_t* indexes) {
+  size_t count = 0;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    indexes[count] = first_index + i;
+    count += keys[i] >= threshold ? 1 : 0;
+  }
+  return count;
+}
+
+LOCKSTEP_TARGET_AVX2 size_t SelectAvx2(std::span<const SortKey> keys, SortKey threshold,
+                                       uint32_t first_index, uint32_t* indexes) {
+  size_t count = 0;
+  size_t first = 0;
+  for (; first + 64 <= keys.size(); first += 64) {
+    uint64_t below = 0;
+    for (size_t i = 0; i < 64; i += 8) {
+      const __m256i values = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&keys[first + i]));
+      const __m256i mask = _mm256_cmpgt_epi32(_mm256_set1_epi32(threshold), values);
+      below |= static_cast<uint64_t>(_mm256_movemask_ps(_mm256_castsi256_ps(mask))) << i;
+    }
+    for (uint64_t bits = ~below; bits != 0; bits &= bits - 1) {
+      indexes[count++] = first_index + first + std::countr_zero(bits);
+    }
+  }
+  return count +
+         SelectPortable(keys.subspan(first), threshold, first_index + first, indexes + count);
+}
+
+LOCKSTEP_TARGET_AVX512 size_t SelectAvx512(std::span<const SortKey> keys, SortKey threshold,
+                                           uint32_t first_index, uint32_t* indexes) {
+  __m512i lanes =
+      _mm512_add_epi32(_mm512_set1_epi32(first_index),
+                       _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
+  size_t count = 0;
+  size_t first = 0;
+  for (; first + 16 <= keys.size(); first += 16) {
+    const __mmask16 mask =
+        _mm512_cmpge_epi32_mask(_mm512_loadu_si512(&keys[first]), _mm512_set1_epi32(threshold));
+    // The zeroing form has a false dependency on its destination on AMD processors.
+    _mm512_storeu_si512(indexes + count, _mm512_mask_compress_epi32(lanes, mask, lanes));
+    count += std::popcount(mask);
+    lanes = _mm512_add_epi32(lanes, _mm512_set1_epi32(16));
+  }
+  return count +
+         SelectPortable(keys.subspan(first), threshold, first_index + first, indexes + count);
+}
+
+size_t CompactPortable(std::span<SortKey> keys, SortKey threshold, int32_t* first, int32_t* second,
+                       size_t begin, size_t count) {
+  for (size_t i = begin; i < keys.size(); ++i) {
+    const SortKey key = keys[count] = keys[i];
+    first[count] = first[i];
+    second[count] = second[i];
+    count += key >= threshold ? 1 : 0;
+  }
+  return count;
+}
+
+LOCKSTEP_TARGET_AVX512 size_t CompactAvx512(std::span<SortKey> keys, SortKey threshold,
+                                            int32_t* first, int32_t* second) {
+  size_t count = 0;
+  size_t i = 0;
+  for (; i + 16 <= keys.size(); i += 16) {
+    const __mmask16 mask =
+        _mm512_cmpge_epi32_mask(_mm512_loadu_si512(&keys[i]), _mm512_set1_epi32(threshold));
+    for (int32_t* const array : {keys.data(), first, second}) {
+      const __m512i lanes = _mm512_loadu_si512(array + i);
+      _mm512_storeu_si512(array + count, _mm512_mask_compress_epi32(lanes, mask, lanes));
+    }
+    count += std::popcount(mask);
+  }
+  return CompactPortable(keys, threshold, first, second, i, count);
+}
+
+[[gnu::always_inline]] inline uint32_t CountReachingKeys(std::span<const SortKey> keys,
+                                                         SortKey threshold) {
+  uint32_t count = 0;
+  for (const SortKey key : keys) count += key >= threshold ? 1 : 0;
+  return count;
+}
+
+}  // namespace
+
+size_t CountKeys(InstructionSet instruction_set, std::span<const SortKey> keys, SortKey threshold) {
+  return CallVectorized(instruction_set, [=] { return CountReachingKeys(keys, threshold); });
+}
+
+size_t CompactByKey(InstructionSet instruction_set, std::span<SortKey> keys, SortKey threshold,
+                    int32_t* first, int32_t* second) {
+  if (instruction_set == InstructionSet::kAvx512)
+    return CompactAvx512(keys, threshold, first, second);
+  return CompactPortable(keys, threshold, first, second, 0, 0);
+}
+
+SortKey FindThreshold(InstructionSet instruction_set, std::span<const SortKey> keys, size_t count,
+                      size_t slack, SortKey min_threshold) {
+  return CallVectorized(instruction_set, [=] {
+    SortKey minimum = std::numeric_limits<SortKey>::max();
+    SortKey maximum = kLowestKey;
+    for (const SortKey key : keys) {
+      minimum = std::min(minimum, key);
+      maximum = std::max(maximum, key);
+    }
+    // At least `count` keys reach `low`, and fewer exceed `high`.
+    int64_t low = std::max(minimum, min_threshold);
+    int64_t high = maximum;
+    size_t low_count = keys.size();
+    for (int step = 0; low < high && low_count > count + slack; ++step) {
+      SortKey middle = EncodeSortKey(DecodeSortKey(low) / 2 + DecodeSortKey(high) / 2);
+      if (step >= kFloatBisectionCount || middle <= low || middle > high) {
+        middle = high - (high - low) / 2;
+      }
+      const uint32_t middle_count = CountReachingKeys(keys, middle);
+      if (middle_count >= count) {
+        low = middle;
+        low_count = middle_count;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return static_cast<SortKey>(low);
+  });
+}
+
+size_t SelectKeys(InstructionSet instruction_set, std::span<const SortKey> keys, SortKey threshold,
+                  uint32_t first_index, uint32_t* indexes) {
+  return SelectKernel(instruction_set, SelectPortable, SelectAvx2, SelectAvx512)(
+      keys, threshold, first_index, indexes);
+}
+
+}  // namespace lockstep::index
