@@ -58,8 +58,10 @@ class CoordinatedMember final : public Member {
           has_read_etcd_ = true;
           publisher_.RepublishReports();
         }};
+    const auto watch_table =
+        options_.is_router && !options_.is_server ? WatchTableKey : WatchTableCopy;
     watcher_ = scheduler_.StartTask(
-        "table-watch", std::bind_front(WatchTable, std::ref(*coordinator_), callbacks));
+        "table-watch", std::bind_front(watch_table, std::ref(*coordinator_), callbacks));
   }
 
   TablePointer GetTable() const override {

@@ -20,6 +20,8 @@ struct MemberOptions {
   //
   // A router's key appears only after this callback has returned for etcd's current table.
   std::function<void(TablePointer)> on_table;
+  // The router is a node too, and follows the table as nodes do.
+  bool is_server = false;
 };
 
 // Where a member keeps the table between restarts. The errors are those of cluster/table_file.h.

@@ -49,13 +49,14 @@ class MemberTest : public testing::Test {
     ASSERT_TRUE(WaitUntil([&] { return etcd_.ListPrefix(kKeyPrefix).ok(); }));
   }
 
-  std::unique_ptr<Member> StartRouter() {
+  std::unique_ptr<Member> StartRouter(bool is_server = false) {
     return *Member::Start(
         {.server = {.name = "a",
                     .data_directory = directory_.GetPath() / "router",
                     .etcd_endpoints = {address_}},
          .is_router = true,
-         .on_table = [this](const TablePointer& table) { delivered_epoch_ = table->epoch(); }});
+         .on_table = [this](const TablePointer& table) { delivered_epoch_ = table->epoch(); },
+         .is_server = is_server});
   }
 
   void WriteTable(uint64_t epoch) {
@@ -195,7 +196,7 @@ TEST_F(MemberTest, FollowsTheCopyOnlyWhileTheLeaderWritesIt) {
     ASSERT_OK(etcd_.PutAllIf({}, entries));
   };
   write_copy(1, true);
-  const std::unique_ptr<Member> member = StartRouter();
+  const std::unique_ptr<Member> member = StartRouter(/*is_server=*/true);
   ASSERT_TRUE(WaitForEpoch(1));
   // The higher epoch of the table key would supersede the copy's.
   WriteTable(4);

@@ -61,10 +61,11 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
 
 absl::Status Runtime::StartRoles() {
   const ServerOptions& server = options_.server;
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      member_, Member::Start({.server = server,
-                              .is_router = options_.has_router,
-                              .on_table = std::bind_front(&Runtime::AdoptTable, this)}));
+  LOCKSTEP_ASSIGN_OR_RETURN(member_,
+                            Member::Start({.server = server,
+                                           .is_router = options_.has_router,
+                                           .on_table = std::bind_front(&Runtime::AdoptTable, this),
+                                           .is_server = options_.is_server}));
   has_joined_ = true;
   std::vector<HttpRoute> routes;
   for (Role* role : roles_) {

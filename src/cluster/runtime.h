@@ -45,6 +45,7 @@ struct RuntimeOptions {
   // The port of PeerService; 0 takes a free one.
   uint16_t peer_port = 0;
   bool has_router = false;
+  bool is_server = false;
   uint32_t http_thread_count = 1;
   // The time between Role::AnnounceStop and Role::DrainQueries. SIGINT skips it.
   Duration drain_delay{};

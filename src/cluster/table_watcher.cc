@@ -3,7 +3,6 @@
 #include "cluster/keys.h"
 
 namespace lockstep::cluster {
-namespace {
 
 void WatchTableKey(Coordinator& coordinator, const TableCallbacks& callbacks,
                    const std::stop_token& stop_token) {
@@ -17,10 +16,8 @@ void WatchTableKey(Coordinator& coordinator, const TableCallbacks& callbacks,
   coordinator.WatchPrefix(kTableKey, stop_token, on_listing, on_change);
 }
 
-}  // namespace
-
-void WatchTable(Coordinator& coordinator, const TableCallbacks& callbacks,
-                const std::stop_token& stop_token) {
+void WatchTableCopy(Coordinator& coordinator, const TableCallbacks& callbacks,
+                    const std::stop_token& stop_token) {
   // Of the last leader that was seen, whose tables the copy may lack even after it has gone.
   int64_t leader_revision = 0;
   // 0 while the copy is absent or empty.

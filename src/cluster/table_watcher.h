@@ -14,12 +14,14 @@ struct TableCallbacks {
   std::function<void()> on_listing;
 };
 
-// Follows the routing table in etcd until `stop_token` is stopped.
-//
-// etcd sends a watched value to every watcher, so a member watches the compressed copy. A leader
-// writes that with its leader key and with every table. If the copy is empty, or older than the
-// leader key because a controller of release 0.1.0 leads, the member watches the table itself too.
-void WatchTable(Coordinator& coordinator, const TableCallbacks& callbacks,
-                const std::stop_token& stop_token);
+// Both follow the routing table in etcd until `stop_token` is stopped.
+void WatchTableKey(Coordinator& coordinator, const TableCallbacks& callbacks,
+                   const std::stop_token& stop_token);
+
+// etcd sends a watched value to every watcher, so nodes watch the compressed copy. A leader writes
+// that with its leader key, and with or shortly after every table. If the copy is empty, or older
+// than the leader key because a controller of release 0.1.0 leads, this watches the table key too.
+void WatchTableCopy(Coordinator& coordinator, const TableCallbacks& callbacks,
+                    const std::stop_token& stop_token);
 
 }  // namespace lockstep::cluster

@@ -9,6 +9,7 @@ absl::Status RunServer(const ServerOptions& server, uint16_t peer_port,
       const auto runtime, cluster::Runtime::Open({.server = server,
                                                   .peer_port = peer_port,
                                                   .has_router = true,
+                                                  .is_server = true,
                                                   .http_thread_count = router_options.thread_count,
                                                   .drain_delay = router_options.drain_delay}));
   // The node outlives the router, whose event loops may still hold tasks that pin its replicas.

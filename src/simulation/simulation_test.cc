@@ -55,6 +55,16 @@ TEST(SimulationTest, EqualSeedsGiveEqualRuns) {
   EXPECT_EQ(first->simulated_seconds, second->simulated_seconds);
 }
 
+// Above 16 nodes, members and the leader spread and defer their work.
+TEST(SimulationTest, RollsOutOnAClusterThatSpreadsItsWork) {
+  const absl::StatusOr<Outcome> outcome =
+      RunSimulation({.seed = flags.first_seed,
+                     .shape = {.node_count = 36, .shard_count = 72, .memory_factor = 1.45},
+                     .duration = std::chrono::seconds(60)});
+  ASSERT_OK(outcome);
+  EXPECT_GT(outcome->epoch, 1);
+}
+
 TEST(SimulationTest, RollsOutOnAThousandNodes) {
   if (!flags.runs_large_cluster) GTEST_SKIP() << "needs --large";
   const absl::StatusOr<Outcome> outcome =

@@ -16,8 +16,20 @@ using namespace std::chrono_literals;
 
 // The resolution of the core's timers.
 constexpr Duration kTickInterval = 100ms;
+// Below the time after which a node asks a router for a newer table.
+constexpr Duration kMaxCopyDelay = 150ms;
 constexpr Duration kMirrorTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 5s;
+
+// etcd serves its watchers in no particular order, and an activation waits only for the routers. In
+// a large cluster the nodes therefore get it with the next table, which follows the confirmation.
+bool ShouldReachRoutersFirst(const EtcdView& view, const internal::RoutingTable& table) {
+  const auto is_server = [&](const auto& router) {
+    return cluster::FindNode(table, router.first) != nullptr;
+  };
+  return table.epoch() != view.table->epoch() && cluster::GetSpreadPeriod(table) > Duration() &&
+         !view.router_lease_ids.empty() && std::ranges::none_of(view.router_lease_ids, is_server);
+}
 
 }  // namespace
 
@@ -213,6 +225,10 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
     LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, *decision.table));
     RecordTableChange(*step.snapshot.table, *decision.table);
     step.snapshot.table = std::make_shared<internal::RoutingTable>(*std::move(decision.table));
+  } else if (term_->copy_time && scheduler_.GetTime() >= *term_->copy_time) {
+    LOCKSTEP_RETURN_IF_ERROR(WriteEntries(
+        step.view, {{cluster::kTableCopyKey, cluster::EncodeTable(*step.view.table).copy}}));
+    term_->copy_time.reset();
   }
   PublishState(std::make_shared<LeaderState>(term_->leader_revision, std::move(step.snapshot),
                                              std::move(decision.progress)));
@@ -227,9 +243,24 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
 absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTable& table) {
   cluster::EncodedTable encoded = cluster::EncodeTable(table);
   // A mirror takes the revision from the first entry, so that must be the table.
-  const std::vector<cluster::EtcdEntry> entries = {
-      {cluster::kTableKey, std::move(encoded.value)},
-      {cluster::kTableCopyKey, std::move(encoded.copy)}};
+  std::vector<cluster::EtcdEntry> entries = {{cluster::kTableKey, std::move(encoded.value)},
+                                             {cluster::kTableCopyKey, std::move(encoded.copy)}};
+  const bool defers_copy = ShouldReachRoutersFirst(view, table);
+  if (defers_copy) {
+    entries.pop_back();
+    // Before the write, which may be applied even if it fails.
+    term_->copy_time = scheduler_.GetTime() + kMaxCopyDelay;
+  }
+  LOCKSTEP_RETURN_IF_ERROR(WriteEntries(view, entries));
+  if (!defers_copy) term_->copy_time.reset();
+  write_pacer_.RecordWrite(table.ByteSizeLong(),
+                           (defers_copy ? 0 : table.nodes_size()) + view.router_lease_ids.size(),
+                           scheduler_.GetTime());
+  return absl::OkStatus();
+}
+
+absl::Status Leader::WriteEntries(const EtcdView& view,
+                                  const std::vector<cluster::EtcdEntry>& entries) {
   const absl::StatusOr<int64_t> revision = coordinator_.PutAllIf(
       {{cluster::kLeaderKey, view.leader.revision}, {cluster::kTableKey, view.table_revision}},
       entries);
@@ -237,8 +268,6 @@ absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTa
     return absl::UnavailableError(fmt::format("cannot write the table: {}", revision.status()));
   }
   term_->written_revision = *revision;
-  write_pacer_.RecordWrite(table.ByteSizeLong(), table.nodes_size() + view.router_lease_ids.size(),
-                           scheduler_.GetTime());
   return absl::OkStatus();
 }
 

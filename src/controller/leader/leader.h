@@ -69,6 +69,8 @@ class Leader {
     // Decisions wait until the mirror has reached the term's last write.
     int64_t written_revision = 0;
     bool has_asked_peers = false;
+    // Set while the copy of the table is behind: when to write it.
+    std::optional<TimePoint> copy_time;
   };
   struct Step {
     EtcdView view;
@@ -85,6 +87,9 @@ class Leader {
   absl::StatusOr<bool> AdoptIfAhead(const EtcdView& view, internal::RoutingTable found)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   absl::Status FinishStep(Step step, Decision decision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  // Writes if this controller still leads and the table is still that of `view`.
+  absl::Status WriteEntries(const EtcdView& view, const std::vector<cluster::EtcdEntry>& entries)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   absl::Status CommitTable(const EtcdView& view, const internal::RoutingTable& table)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   void PublishState(LeaderStatePointer state);
