@@ -115,7 +115,7 @@ absl::Status BlobCache::FillBuffer(const BlobRequest& request, LoadedBlob& blob)
     LOCKSTEP_RETURN_IF_ERROR(check_cancellation(receiver));
     // The modification time orders the files for TrimCache.
     futimens(file->GetDescriptor(), nullptr);
-    if (status.ok()) return status;
+    if (status.ok()) return absl::OkStatus();
     spdlog::warn("discarding the cached file {}: {}", file->GetPath().string(), status);
     unlink(file->GetPath().c_str());
   }

@@ -73,10 +73,10 @@ void BlobReceiver::RunStream(const RangeReader& read_range, const std::stop_toke
     const auto pending = std::ranges::find(ranges_, RangeState::kPending, &Range::state);
     if (pending == ranges_.end()) break;
     pending->state = RangeState::kReading;
-    const Range range = *pending;
+    Range range = *pending;
     const size_t index = pending - ranges_.begin();
     mutex_.Unlock();
-    const absl::Status status = CopyRange(read_range, index, range, stop_token);
+    const absl::Status status = CopyRange(read_range, index, std::move(range), stop_token);
     mutex_.Lock();
     pending->status = status;
     pending->state = status.ok() ? RangeState::kComplete : RangeState::kPending;

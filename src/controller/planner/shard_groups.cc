@@ -35,6 +35,7 @@ std::vector<NodeIndex> ListPreferredNodes(const PlacementSegment& segment,
   const uint64_t point =
       ((2 * cluster::GetShardPosition(segment.shard, segment.shard_count)) + 1) * replicas;
   std::vector<NodeIndex> preferred;
+  preferred.reserve(replicas);
   for (uint64_t copy = 0; copy < min_replicas; ++copy) {
     preferred.push_back(nodes[((copy * length) + point) * nodes.size() / (min_replicas * length)]);
   }

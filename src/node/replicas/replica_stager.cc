@@ -108,7 +108,8 @@ class ReplicaStager {
 
   // Called by every thread of the fetch, each of which ends with the load.
   absl::Status PaceChunk(size_t chunk_bytes) {
-    if ((fetched_bytes_ += chunk_bytes) % kHeadroomCheckIntervalBytes < chunk_bytes) {
+    const uint64_t fetched_bytes = fetched_bytes_ += chunk_bytes;
+    if (fetched_bytes % kHeadroomCheckIntervalBytes < chunk_bytes) {
       LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(chunk_bytes));
     }
     thread_local Duration charged_cpu_time{};
