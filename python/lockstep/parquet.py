@@ -124,7 +124,7 @@ def _convert_columns(
 def build_version_from_parquet(
     store: FilePath,
     version: str,
-    space: str,
+    space: str | None,
     source: FilePath | Sequence[FilePath],
     *,
     vector_column: str | None = "vector",
@@ -138,8 +138,8 @@ def build_version_from_parquet(
     """Publishes a version from a Parquet file, a list of files or a directory of files.
 
     The values of tag_column are tags, and those of prefixed_tag_columns give the tags COLUMN=VALUE.
-    vector_column is None for an upsert without vectors. The columns stream through files in TMPDIR.
-    build_options are the keyword arguments of build_version.
+    For an upsert, space may be None, and so may vector_column. The columns stream through files in
+    TMPDIR. build_options are the keyword arguments of build_version.
     """
     name_lists = map(_list_names, (tag_column, prefixed_tag_columns, attribute_columns))
     with _convert_columns(source, vector_column, id_column, shard_column, *name_lists) as files:

@@ -113,6 +113,10 @@ v1::EpochInfo DescribeEpoch(const internal::RoutingTable& table) {
   if (table.has_active()) DescribeVersion(table.active(), *info.mutable_active());
   if (table.has_next()) DescribeVersion(table.next(), *info.mutable_next());
   if (table.has_previous()) DescribeVersion(table.previous(), *info.mutable_previous());
+  if (!table.has_next() && table.has_next_upsert())
+    DescribeVersion(table.next_upsert(), *info.mutable_next());
+  if (!table.has_previous() && table.has_previous_upsert())
+    DescribeVersion(table.previous_upsert(), *info.mutable_previous());
   return info;
 }
 
