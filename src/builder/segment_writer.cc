@@ -68,14 +68,16 @@ absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uin
   EncodedSegment encoded;
   LOCKSTEP_ASSIGN_OR_RETURN(
       encoded.bytes,
-      index::BuildSegment({.schema = manifest::GetSchema(builder.manifest),
-                           .shard = shard,
-                           .ids = rows.ids,
-                           .vectors = {ViewFloats(vectors), builder.manifest.dimension()},
-                           .vector_type = vector_type,
-                           .tags = &rows.tags,
-                           .quantizer = builder.quantizer.get(),
-                           .columns = &rows.columns}));
+      index::BuildSegment(
+          {.schema = manifest::GetSchema(builder.manifest),
+           .shard = shard,
+           .ids = rows.ids,
+           .vectors = {ViewFloats(vectors), builder.manifest.dimension()},
+           .vector_type = vector_type,
+           .tags = &rows.tags,
+           .has_vector_checksums = !rows.tags.names.empty() || !rows.columns.attributes.empty(),
+           .quantizer = builder.quantizer.get(),
+           .columns = &rows.columns}));
   LOCKSTEP_ASSIGN_OR_RETURN(encoded.segment, index::Segment::Open(encoded.bytes.GetBytes()));
   return encoded;
 }

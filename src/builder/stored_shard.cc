@@ -1,13 +1,22 @@
 #include "builder/stored_shard.h"
 
+#include <algorithm>
+#include <functional>
+
 namespace lockstep::builder {
 namespace {
 
-absl::StatusOr<PageBuffer> ReadAlignedBlob(store::Store& store,
-                                           const internal::BlobReference& blob) {
-  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(blob.size_bytes()));
-  LOCKSTEP_RETURN_IF_ERROR(store::ReadBlobInto(store, blob, buffer.GetBytes()));
-  return buffer;
+absl::Status FillRange(store::Store& store, const std::string& digest, uint64_t offset,
+                       std::span<std::byte> output) {
+  if (output.empty()) return absl::OkStatus();
+  const absl::Status status = store.ReadObject(
+      store::GetBlobKey(digest), {offset, output.size()}, [&](std::string_view chunk) {
+        std::ranges::copy(std::as_bytes(std::span(chunk)), output.begin());
+        output = output.subspan(chunk.size());
+        return absl::OkStatus();
+      });
+  if (!absl::IsNotFound(status) && (!status.ok() || output.empty())) return status;
+  return absl::DataLossError("it is missing or truncated");
 }
 
 }  // namespace
@@ -15,11 +24,8 @@ absl::StatusOr<PageBuffer> ReadAlignedBlob(store::Store& store,
 absl::StatusOr<manifest::ShardLayer> StoredShard::LoadLayer(size_t layer) {
   Layer& loaded = layers_[layer];
   if (loaded.segment == nullptr) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        loaded.buffer,
-        ReadAlignedBlob(
-            store_, layer == 0 ? reference_.blob()
-                               : reference_.changes().deltas(static_cast<int>(layer) - 1).blob()));
+    LOCKSTEP_ASSIGN_OR_RETURN(loaded.buffer, PageBuffer::Allocate(GetBlob(layer).size_bytes()));
+    LOCKSTEP_RETURN_IF_ERROR(store::ReadBlobInto(store_, GetBlob(layer), loaded.buffer.GetBytes()));
     manifest::ParsedDelta content{.segment_bytes = loaded.buffer.GetBytes()};
     if (layer > 0) {
       LOCKSTEP_ASSIGN_OR_RETURN(content, manifest::ParseDelta(loaded.buffer.GetBytes()));
@@ -31,18 +37,41 @@ absl::StatusOr<manifest::ShardLayer> StoredShard::LoadLayer(size_t layer) {
   return manifest::ShardLayer{loaded.segment.get(), loaded.deleted_ids};
 }
 
+const internal::BlobReference& StoredShard::GetBlob(size_t layer) const {
+  return layer == 0 ? reference_.blob()
+                    : reference_.changes().deltas(static_cast<int>(layer) - 1).blob();
+}
+
+// Removes the ids that the layer has from `ids`.
+absl::StatusOr<StoredShard::LayerRows> StoredShard::TakeLayerRows(size_t layer,
+                                                                  std::vector<uint64_t>& ids,
+                                                                  bool needs_vectors) {
+  Layer& loaded = layers_[layer];
+  const bool is_partial = loaded.segment == nullptr;
+  if (is_partial && !loaded.partial.has_value()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        loaded.partial, index::PartialSegment::Open(
+                            std::bind_front(FillRange, std::ref(store_), GetBlob(layer).digest()),
+                            GetBlob(layer).size_bytes()));
+  }
+  LayerRows found{.segment = is_partial ? &loaded.partial->GetSegment() : loaded.segment.get()};
+  std::erase_if(ids, [&](uint64_t id) {
+    const std::optional<size_t> row = found.segment->FindRow(id);
+    if (row.has_value()) found.rows.push_back(*row);
+    return row.has_value();
+  });
+  if (is_partial && needs_vectors && !found.rows.empty())
+    LOCKSTEP_RETURN_IF_ERROR(loaded.partial->LoadVectors(found.rows));
+  return found;
+}
+
 absl::StatusOr<std::vector<StoredShard::LayerRows>> StoredShard::FindLiveRows(
-    std::vector<uint64_t> ids) {
+    std::vector<uint64_t> ids, bool needs_vectors) {
   std::vector<LayerRows> found;
   for (size_t layer = layers_.size(); layer-- > 0 && !ids.empty();) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer loaded, LoadLayer(layer));
-    LayerRows layer_rows{.segment = loaded.segment};
-    std::erase_if(ids, [&](uint64_t id) {
-      const std::optional<size_t> row = loaded.segment->FindRow(id);
-      if (row.has_value()) layer_rows.rows.push_back(*row);
-      return row.has_value();
-    });
-    if (!layer_rows.rows.empty()) found.push_back(std::move(layer_rows));
+    absl::StatusOr<LayerRows> layer_rows = TakeLayerRows(layer, ids, needs_vectors);
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(layer_rows.status(), "blob " + GetBlob(layer).digest()));
+    if (!layer_rows->rows.empty()) found.push_back(*std::move(layer_rows));
   }
   if (ids.empty()) return found;
   return absl::DataLossError(

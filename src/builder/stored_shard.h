@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "common/page_buffer.h"
 #include "common/status.h"
+#include "index/segment/partial_segment.h"
 #include "manifest/delta.h"
 #include "store/store.h"
 
@@ -28,15 +30,23 @@ class StoredShard {
     const index::Segment* segment = nullptr;
     std::vector<uint32_t> rows;
   };
-  // Finds `ids`, which must be live in the shard. Reads no layer older than the last one needed.
-  absl::StatusOr<std::vector<LayerRows>> FindLiveRows(std::vector<uint64_t> ids);
+  // Finds `ids`, which must be live in the shard. Reads no layer older than the last one needed,
+  // and of a layer that LoadLayer has not loaded, no vectors but those of `ids`, if
+  // `needs_vectors`.
+  absl::StatusOr<std::vector<LayerRows>> FindLiveRows(std::vector<uint64_t> ids,
+                                                      bool needs_vectors = true);
 
  private:
   struct Layer {
     PageBuffer buffer;
     std::unique_ptr<const index::Segment> segment;
     std::vector<uint64_t> deleted_ids;
+    std::optional<index::PartialSegment> partial;
   };
+
+  const internal::BlobReference& GetBlob(size_t layer) const;
+  absl::StatusOr<LayerRows> TakeLayerRows(size_t layer, std::vector<uint64_t>& ids,
+                                          bool needs_vectors);
 
   store::Store& store_;
   const internal::SegmentReference& reference_;

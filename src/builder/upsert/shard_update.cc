@@ -84,7 +84,7 @@ absl::Status AddRowsWithKeptFields(StoredShard& stored, const BuildInput& input,
     ids.push_back(input.ids[row]);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<LayerRows> found,
-                            stored.FindLiveRows(std::move(ids)));
+                            stored.FindLiveRows(std::move(ids), /*needs_vectors=*/values.empty()));
   for (const LayerRows& layer : found) {
     std::vector<uint32_t> positions;
     positions.reserve(layer.rows.size());

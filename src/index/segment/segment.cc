@@ -33,6 +33,12 @@ absl::StatusOr<std::unique_ptr<const SegmentIndex>> OpenIndex(const SegmentFile&
 
 absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte> bytes) {
   LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file, SegmentFile::Parse(bytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(std::unique_ptr<Segment> segment, OpenRows(file));
+  LOCKSTEP_ASSIGN_OR_RETURN(segment->index_, OpenIndex(file));
+  return segment;
+}
+
+absl::StatusOr<std::unique_ptr<Segment>> Segment::OpenRows(const SegmentFile& file) {
   std::unique_ptr<Segment> segment(new Segment);
   segment->properties_ = file.GetProperties();
   segment->size_bytes_ = bytes.size();
@@ -48,7 +54,6 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte
   LOCKSTEP_RETURN_IF_ERROR(ValidateIdLookup(segment->rows_by_id_, segment->ids_));
   LOCKSTEP_ASSIGN_OR_RETURN(segment->filter_index_, FilterIndex::Open(file));
   LOCKSTEP_ASSIGN_OR_RETURN(segment->string_ids_, StringIdList::Open(file));
-  LOCKSTEP_ASSIGN_OR_RETURN(segment->index_, OpenIndex(file));
   return segment;
 }
 

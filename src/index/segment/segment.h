@@ -25,6 +25,9 @@ class Segment {
   // a search relies on; a damaged file gives DATA_LOSS.
   static absl::StatusOr<std::unique_ptr<Segment>> Open(std::span<const std::byte> bytes);
 
+  // Opens all but the index, so the result cannot be searched.
+  static absl::StatusOr<std::unique_ptr<Segment>> OpenRows(const SegmentFile& file);
+
   // Returns a view of the same bytes in which `rows`, and no others, are deleted: no search returns
   // them, and FindRow does not find them. The other accessors still include them.
   std::unique_ptr<Segment> WithDeletedRows(std::span<const uint32_t> rows) const;

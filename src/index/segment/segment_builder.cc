@@ -9,6 +9,7 @@
 #include "index/exact/exact_index.h"
 #include "index/kernels/score.h"
 #include "index/quantizer.h"
+#include "index/segment/partial_segment.h"
 #include "index/segment/segment_file.h"
 #include "index/segment/segment_index.h"
 
@@ -83,6 +84,10 @@ absl::StatusOr<PageBuffer> WriteFile(const SegmentInput& input, const EncodedInd
     sizes.push_back({section.kind, section.bytes.size()});
   sizes.push_back(
       {SectionKind::kVectors, input.vectors.values.size() * GetValueSizeBytes(input.vector_type)});
+  if (input.has_vector_checksums) {
+    sizes.push_back(
+        {SectionKind::kVectorChecksums, GetVectorChecksumBytes(sizes.back().size_bytes)});
+  }
   const SegmentProperties properties = {.schema = input.schema,
                                         .shard = input.shard,
                                         .row_count = static_cast<uint32_t>(input.ids.size()),
@@ -100,6 +105,10 @@ absl::StatusOr<PageBuffer> WriteFile(const SegmentInput& input, const EncodedInd
       std::ranges::copy(std::as_bytes(vector), output);
     }
     output += vector.size() * GetValueSizeBytes(input.vector_type);
+  }
+  if (input.has_vector_checksums) {
+    ComputeVectorChecksums(writer.GetSectionBytes(index.sections.size()),
+                           writer.GetSectionBytes(index.sections.size() + 1));
   }
   return writer.FinishFile();
 }

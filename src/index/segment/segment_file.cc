@@ -124,7 +124,7 @@ absl::StatusOr<SegmentProperties> ParseProperties(const Header& header) {
 }
 
 // The sections must tile the file, so that a checksum covers every byte.
-absl::Status ValidateSections(std::span<const std::byte> bytes) {
+absl::Status ValidateLayout(std::span<const std::byte> bytes) {
   size_t offset = GetTableEnd(GetHeader(bytes).section_count);
   for (const TableEntry& entry : GetTable(bytes)) {
     const auto kind = static_cast<uint32_t>(entry.kind);
@@ -134,15 +134,18 @@ absl::Status ValidateSections(std::span<const std::byte> bytes) {
     if (!IsInsideFile(entry, bytes.size())) {
       return MakeDataLoss("section {} of {} bytes ends after the segment", kind, entry.size_bytes);
     }
-    if (entry.checksum != ComputeSectionChecksum(bytes, entry)) {
-      return MakeDataLoss("the checksum of section {} does not match", kind);
-    }
     offset += AlignSize(entry.size_bytes);
   }
   if (offset != bytes.size()) {
     return MakeDataLoss("the segment has {} bytes after its last section", bytes.size() - offset);
   }
   return absl::OkStatus();
+}
+
+absl::Status VerifySection(std::span<const std::byte> bytes, const TableEntry& entry) {
+  if (entry.checksum == ComputeSectionChecksum(bytes, entry)) return absl::OkStatus();
+  return MakeDataLoss("the checksum of section {} does not match",
+                      static_cast<uint32_t>(entry.kind));
 }
 
 }  // namespace
@@ -225,7 +228,38 @@ absl::StatusOr<SegmentFile> SegmentFile::Parse(std::span<const std::byte> bytes)
   SegmentFile file;
   file.bytes_ = bytes;
   LOCKSTEP_ASSIGN_OR_RETURN(file.properties_, ParseProperties(GetHeader(bytes)));
-  LOCKSTEP_RETURN_IF_ERROR(ValidateSections(bytes));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateLayout(bytes));
+  for (const TableEntry& entry : GetTable(bytes))
+    LOCKSTEP_RETURN_IF_ERROR(VerifySection(bytes, entry));
+  return file;
+}
+
+absl::StatusOr<SegmentFile> SegmentFile::LoadSections(
+    std::span<std::byte> bytes, const RangeFiller& fill_range,
+    const std::function<bool(SectionKind)>& is_needed) {
+  if (bytes.size() >= sizeof(Header)) {
+    LOCKSTEP_RETURN_IF_ERROR(fill_range(0, bytes.first(sizeof(Header))));
+    const Header header = GetHeader(bytes);
+    bytes = bytes.first(std::min<size_t>(bytes.size(), header.file_size_bytes));
+    LOCKSTEP_RETURN_IF_ERROR(
+        fill_range(0, bytes.first(std::min(bytes.size(), GetTableEnd(header.section_count)))));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(ValidateHeader(bytes));
+  SegmentFile file;
+  file.bytes_ = bytes;
+  LOCKSTEP_ASSIGN_OR_RETURN(file.properties_, ParseProperties(GetHeader(bytes)));
+  LOCKSTEP_RETURN_IF_ERROR(ValidateLayout(bytes));
+  // Adjacent sections share one read.
+  const std::span<const TableEntry> table = GetTable(bytes);
+  for (auto first = table.begin();
+       (first = std::ranges::find_if(first, table.end(), is_needed, &TableEntry::kind)) !=
+       table.end();) {
+    const auto last = std::ranges::find_if_not(first, table.end(), is_needed, &TableEntry::kind);
+    const uint64_t end_offset = last == table.end() ? bytes.size() : last->offset;
+    LOCKSTEP_RETURN_IF_ERROR(
+        fill_range(first->offset, bytes.subspan(first->offset, end_offset - first->offset)));
+    for (; first != last; ++first) LOCKSTEP_RETURN_IF_ERROR(VerifySection(bytes, *first));
+  }
   return file;
 }
 

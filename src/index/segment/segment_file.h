@@ -29,8 +29,10 @@ enum class SectionKind : uint32_t {
   kTagNames = 5,
   kTagRows = 6,
   kTagBitmaps = 7,
+  kVectorChecksums = 8,
   kStringIdOffsets = 12,
   kStringIdBytes = 13,
+  // From here to kFirstAttribute: the sections that only a search needs.
   kExactCenter = 16,
   kExactTileBounds = 17,
   kExactCodes = 18,
@@ -97,6 +99,9 @@ void UpdateChecksums(std::span<std::byte> bytes);
 using RangeReader =
     std::function<absl::StatusOr<std::string>(uint64_t offset, uint64_t size_bytes)>;
 
+// Fills all of `output` with the bytes of a file from `offset` on.
+using RangeFiller = std::function<absl::Status(uint64_t offset, std::span<std::byte> output)>;
+
 // Reads and verifies one section of a file that is not in memory.
 absl::StatusOr<std::string> ReadSection(const RangeReader& read_range, SectionKind kind);
 
@@ -112,6 +117,12 @@ class SegmentFile {
   // `bytes` outlives the view. It is aligned to kSectionAlignment, or the error is
   // INVALID_ARGUMENT.
   static absl::StatusOr<SegmentFile> Parse(std::span<const std::byte> bytes);
+
+  // Like Parse, for a file that starts at offset 0 of `fill_range` and is no larger than `bytes`.
+  // Fills and verifies only the header and the needed sections; the others keep their content.
+  static absl::StatusOr<SegmentFile> LoadSections(
+      std::span<std::byte> bytes, const RangeFiller& fill_range,
+      const std::function<bool(SectionKind)>& is_needed);
 
   const SegmentProperties& GetProperties() const { return properties_; }
 
