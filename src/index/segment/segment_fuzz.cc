@@ -7,6 +7,7 @@
 
 #include "index/columns/segment_columns.h"
 #include "index/searcher.h"
+#include "index/segment/partial_segment.h"
 #include "index/segment/segment.h"
 #include "index/testing/test_ivf_version.h"
 
@@ -99,6 +100,13 @@ void FuzzSegment(FuzzedDataProvider& input) {
   const auto segment = Segment::Open(bytes);
   LOCKSTEP_CHECK(segment.ok() || absl::IsDataLoss(segment.status()));
   if (segment.ok()) UseSegment(segment->get());
+  const auto fill_range = [&](uint64_t offset, std::span<std::byte> output) {
+    std::ranges::copy(bytes.subspan(offset, output.size()), output.begin());
+    return absl::OkStatus();
+  };
+  auto partial = PartialSegment::Open(fill_range, bytes.size());
+  LOCKSTEP_CHECK(partial.ok() || absl::IsDataLoss(partial.status()));
+  if (partial.ok()) partial->LoadVectors(partial->GetSegment().GetRowsById()).IgnoreError();
 }
 
 }  // namespace
