@@ -49,6 +49,8 @@ def test_upsert_shares_memory_and_is_rolled_back_without_a_fetch(base, start_clu
             max(node["peak_index_bytes"] for node in status["nodes"])
             == status["active"]["index_bytes"]
         )
+        query = QUERIES["model-a"][0]
+        check_answer(cluster.search(query, 300, version="u1"), first, query, 300)
         fetch_count = count_fetches(cluster)
         cluster.run_command("rollback")
         check_served(cluster, first)

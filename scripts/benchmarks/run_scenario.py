@@ -18,6 +18,7 @@ from pathlib import Path
 from scenario import config, probe, report, servers, versions
 from scenario.context import Context
 from scenario.timeline import Timeline
+from scenario.upserts import UpsertTimeline, summarize_upserts
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # Lets the load generators write their queries and connect.
@@ -36,6 +37,7 @@ SETUP_STEPS: dict[str, Step] = {
 TIMED_STEPS: dict[str, Callable[[float, Context], None]] = {
     "control": probe.run_control,
     "run": lambda start_time, context: Timeline(context, start_time).run_tasks(),
+    "upsert": lambda start_time, context: UpsertTimeline(context, start_time).run_tasks(),
 }
 TEARDOWN_STEPS: dict[str, Step] = {
     "stop-cluster": servers.stop_cluster,
@@ -109,7 +111,10 @@ def run_locally(arguments: argparse.Namespace, settings: config.Settings) -> Non
         for step in SETUP_STEPS.values():
             run_on_all_hosts(step)
         run_on_all_hosts(
-            functools.partial(TIMED_STEPS["run"], time.time() + LOCAL_START_DELAY_SECONDS)
+            functools.partial(
+                TIMED_STEPS["upsert" if "upserts" in settings else "run"],
+                time.time() + LOCAL_START_DELAY_SECONDS,
+            )
         )
     finally:
         for step in TEARDOWN_STEPS.values():
@@ -121,6 +126,8 @@ def write_report(arguments: argparse.Namespace, settings: config.Settings) -> bo
     result = report.create_report(settings, arguments.lockstep, arguments.output_directory)
     (arguments.output_directory / "report.json").write_text(json.dumps(result))
     print(report.format_report(result))
+    if "upserts" in settings:
+        print(summarize_upserts(settings, arguments.output_directory))
     if arguments.chart:
         from scenario.chart import draw_chart  # The hosts need not have Matplotlib.
 

@@ -54,6 +54,10 @@ void AddModelFlags(CLI::App& command, GenerateFlags& flags) {
       .add_option("--change-fraction", generator.change_fraction,
                   "Fraction of the items that --change-seed changes")
       ->check(CLI::Range(0.0, 1.0));
+  command
+      .add_flag("--only-changed", flags.dataset.only_changed,
+                "Write only the items that --change-seed changes, as input for an upsert")
+      ->needs("--change-seed");
 }
 
 CommandRunner ConfigureGenerate(CLI::App& command) {

@@ -30,6 +30,11 @@ REFRESH = Version("refresh", "model-a", space_seed=1, change_seed=1)
 NEW_SPACE = Version("new-space", "model-b", space_seed=2)
 
 
+def get_upsert_name(number: int) -> str:
+    """Number 0 is the base of the first upsert."""
+    return f"upsert-{number}" if number > 0 else INITIAL.name
+
+
 def read_settings(paths: list[Path], overrides: list[str]) -> Settings:
     """Merges TOML files and then TOML assignments. A later list replaces an earlier one."""
     settings: Settings = {}

@@ -70,6 +70,13 @@ class Context:
             text=True,
         )
 
+    def read_manifest(self, name: str) -> dict[str, Any]:
+        prefix = self.settings["catalog"]["store_prefix"]
+        reply = self.request_store("GET", f"/{prefix}/versions/{name}.json")
+        if reply.returncode != 0:
+            raise RuntimeError(f"cannot read version {name}: {reply.stderr}")
+        return dict(json.loads(reply.stdout))
+
     def run_lockstep(self, *arguments: object) -> str:
         """Returns the command's standard output."""
         command = [str(self.lockstep_binary), *map(str, arguments)]

@@ -115,11 +115,7 @@ def make_etcd_command(context: Context) -> list[str]:
 
 def get_memory_limit_bytes(context: Context) -> int:
     """Scales the mean bytes per node, which is at most the fullest node's."""
-    prefix = context.settings["catalog"]["store_prefix"]
-    reply = context.request_store("GET", f"/{prefix}/versions/{INITIAL.name}.json")
-    if reply.returncode != 0:
-        raise RuntimeError(f"cannot read version {INITIAL.name}: {reply.stderr}")
-    segments = json.loads(reply.stdout)["segments"]
+    segments = context.read_manifest(INITIAL.name)["segments"]
     version_bytes = sum(int(segment["blob"]["size_bytes"]) for segment in segments)
     cluster = context.settings["cluster"]
     steady_bytes = version_bytes * cluster["replicas"] / len(context.list_hosts(*NODE_ROLES))

@@ -96,6 +96,9 @@ class Timeline:
         self.context.run_admin_command("rollout", version.name, retain_flag)
         self.record_event(f"{version.name} active")
 
+    def has_rollouts(self) -> bool:
+        return bool(self.schedule["enabled"])
+
     def roll_out_versions(self) -> None:
         self.roll_out_version(REFRESH, self.schedule["refresh_at_seconds"])
         self.roll_out_version(NEW_SPACE, self.schedule["rollout_at_seconds"])
@@ -160,7 +163,7 @@ class Timeline:
             tasks.append(self.send_load)
         if context.get_rank("operator") == 0:
             tasks.append(self.sample_status)
-        if self.schedule["enabled"] and context.get_rank("operator") == 0:
+        if self.has_rollouts() and context.get_rank("operator") == 0:
             tasks.append(self.roll_out_versions)
         with ThreadPoolExecutor(len(tasks)) as executor:
             futures = [executor.submit(task) for task in tasks]

@@ -11,8 +11,8 @@ from scenario.timeline import Timeline
 
 
 class UpsertTimeline(Timeline):
-    def fail_node(self, role: str) -> None:
-        """No node fails in this run."""
+    def has_rollouts(self) -> bool:
+        return True
 
     def roll_out_versions(self) -> None:
         settings = self.context.settings["upserts"]

@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from scenario.config import INITIAL, NEW_SPACE, REFRESH, Version
+from scenario.config import INITIAL, NEW_SPACE, REFRESH, Version, get_upsert_name
 from scenario.context import Context
 
 WHOLE_VERSIONS = (INITIAL, NEW_SPACE)
@@ -118,5 +118,20 @@ def write_bench_inputs(context: Context) -> list[str]:
     }
     refresh_shards = list(range(catalog["refreshed_shards"]))
     entries[REFRESH] |= {"base": INITIAL.name, "refresh_shards": refresh_shards}
-    catalogs_path.write_text(json.dumps({"versions": list(entries.values())}))
+    upsert_entries = []
+    if upserts := context.settings.get("upserts"):
+        initial = entries[INITIAL]
+        changes = {
+            "change_seed": 1,
+            "change_count": upserts["count"],
+            "change_fraction": upserts["fraction"],
+        }
+        upsert_entries.append(
+            initial
+            | {
+                "version": get_upsert_name(upserts["count"]),
+                "generator": initial["generator"] | changes,
+            }
+        )
+    catalogs_path.write_text(json.dumps({"versions": [*entries.values(), *upsert_entries]}))
     return flags

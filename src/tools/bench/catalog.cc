@@ -28,6 +28,7 @@ absl::StatusOr<generator::GeneratorOptions> ParseGeneratorOptions(const json& ge
   options.seed = generator.value("seed", options.seed);
   options.space_seed = generator.value("space_seed", options.space_seed);
   options.change_seed = generator.value("change_seed", options.change_seed);
+  options.change_count = generator.value("change_count", options.change_count);
   options.change_fraction = generator.value("change_fraction", options.change_fraction);
   return options;
 }

@@ -92,6 +92,7 @@ std::vector<uint64_t> SelectIds(const DatasetOptions& options) {
   for (const uint32_t shard : options.only_shards) selected[shard] = true;
   std::vector<uint64_t> ids;
   for (uint64_t id = options.first_row; id != options.first_row + options.row_count; ++id) {
+    if (options.only_changed && !FindChangedRowSeed(options.generator, id)) continue;
     if (options.only_shards.empty() ||
         selected[manifest::GetDefaultShard(id, options.shard_count)]) {
       ids.push_back(id);

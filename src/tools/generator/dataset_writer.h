@@ -17,6 +17,8 @@ struct DatasetOptions {
   // If not empty, only the rows whose default shard, of `shard_count`, is listed are written.
   std::vector<uint32_t> only_shards;
   uint32_t shard_count = 0;
+  // Writes only the rows that `generator` changes.
+  bool only_changed = false;
   // Also writes tags.txt.
   bool writes_tags = false;
 };

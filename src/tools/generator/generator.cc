@@ -93,6 +93,15 @@ absl::StatusOr<Distribution> ParseDistribution(std::string_view name) {
       fmt::format("distribution \"{}\" is unknown; expected two-tower, trained or gaussian", name));
 }
 
+std::optional<uint64_t> FindChangedRowSeed(const GeneratorOptions& options, uint64_t row) {
+  if (options.change_seed == 0) return std::nullopt;
+  for (uint64_t change = options.change_count; change-- > 0;) {
+    RandomEngine engine(options.change_seed + change, Stream::kChange, row);
+    if (engine.DrawUniform() < options.change_fraction) return engine();
+  }
+  return std::nullopt;
+}
+
 std::span<const std::string_view> ListRowTags(const GeneratorOptions& options, uint64_t row) {
   static constexpr std::array<std::string_view, 4> kNames = {"random-50", "random-10", "random-1",
                                                              "random-0.1"};

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -26,7 +27,12 @@ struct GeneratorOptions {
   // Each nonzero `change_seed` replaces another `change_fraction` of the items with new vectors.
   uint64_t change_seed = 0;
   double change_fraction = 0.03;
+  // The changes of this many consecutive seeds, from `change_seed` on, are applied in order.
+  uint64_t change_count = 1;
 };
+
+// Returns the seed of the item's latest change, or nothing if it has its original vector.
+std::optional<uint64_t> FindChangedRowSeed(const GeneratorOptions& options, uint64_t row);
 
 // The two kinds of queries are independent draws from one distribution.
 enum class RowKind : uint8_t { kItem, kQuery, kCalibrationQuery };

@@ -64,9 +64,8 @@ class Generator : public builder::RowSource {
   virtual void DrawRow(RandomEngine& engine, std::span<float> output) const = 0;
 
   uint64_t GetRowSeed(uint64_t row) const {
-    if (kind_ != RowKind::kItem || options_.change_seed == 0) return options_.seed;
-    RandomEngine engine(options_.change_seed, Stream::kChange, row);
-    return engine.DrawUniform() < options_.change_fraction ? engine() : options_.seed;
+    if (kind_ != RowKind::kItem) return options_.seed;
+    return FindChangedRowSeed(options_, row).value_or(options_.seed);
   }
 
   GeneratorOptions options_;
