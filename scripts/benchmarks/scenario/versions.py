@@ -42,10 +42,15 @@ def run_build(context: Context, version: Version, directory: Path | None, *flags
     print(context.run_lockstep(*command), end="")
 
 
+def list_built_versions(context: Context) -> tuple[Version, ...]:
+    return (INITIAL,) if "upserts" in context.settings else WHOLE_VERSIONS
+
+
 def list_own_versions(context: Context) -> list[Version]:
     """Returns the versions that this host trains and publishes."""
     rank = context.get_rank("build")
-    return [] if rank is None else list(WHOLE_VERSIONS[rank :: len(context.list_hosts("build"))])
+    host_count = len(context.list_hosts("build"))
+    return [] if rank is None else list(list_built_versions(context)[rank::host_count])
 
 
 def train_versions(context: Context) -> None:
@@ -72,7 +77,7 @@ def build_shards(context: Context) -> None:
         return
     shards = range(rank, catalog["shards"], len(context.list_hosts("build")))
     shard_flag = f"--only-shards={','.join(map(str, shards))}"
-    for version in WHOLE_VERSIONS:
+    for version in list_built_versions(context):
         with generate_input(context, version, f"--items={catalog['items']}", shard_flag) as files:
             run_build(context, version, files, "--step=shards", shard_flag)
 
@@ -81,7 +86,7 @@ def publish_versions(context: Context) -> None:
     catalog = context.settings["catalog"]
     for version in list_own_versions(context):
         run_build(context, version, None, "--step=publish")
-    if INITIAL in list_own_versions(context):
+    if INITIAL in list_own_versions(context) and "upserts" not in context.settings:
         shards = f"0-{catalog['refreshed_shards'] - 1}"
         input_flags = (f"--items={catalog['items']}", f"--only-shards={shards}")
         with generate_input(context, REFRESH, *input_flags) as directory:
