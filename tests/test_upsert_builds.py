@@ -69,7 +69,7 @@ def test_chain_of_upserts_serves_the_changed_catalog_and_is_merged(cluster, metr
         check_whole_version(cluster, version)
         manifest = read_manifest(cluster.store, version.name)
         merged_counts.append(len(manifest["upsert"].get("merged_shards", [])))
-        assert max(map(len, list_deltas(manifest))) <= 5
+        assert max(map(len, list_deltas(manifest))) <= 7
     assert merged_counts[0] == 0 and max(merged_counts) == 1 and sum(merged_counts) >= 6
 
 

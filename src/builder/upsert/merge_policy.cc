@@ -1,6 +1,7 @@
 #include "builder/upsert/merge_policy.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 
@@ -11,6 +12,10 @@ namespace {
 constexpr double kSmallDeltaFraction = 0.001;
 // A shard with deltas of this fraction is merged even if the other shards have none.
 constexpr double kMaxShardDeltaFraction = 0.5;
+// The most deltas of a shard, by shard in turn, not counting a small newest one. With one limit,
+// all shards would merge their deltas in the same upsert, and nodes would hold the old and new
+// ones.
+constexpr std::array<size_t, 3> kMaxDeltaCounts = {4, 5, 6};
 
 uint64_t SumDeltaSizes(const ShardSizes& shard) {
   return std::reduce(shard.delta_sizes.begin(), shard.delta_sizes.end(), shard.change_size);
@@ -51,7 +56,8 @@ std::vector<ShardMerge> PlanMerges(std::span<const ShardSizes> shards, const Mer
   double delta_size = 0;
   double change_size = 0;
   for (const ShardSizes& shard : shards) {
-    merges.push_back({.merged_delta_count = CountMergedDeltas(shard, policy.max_delta_count)});
+    const size_t max_delta_count = kMaxDeltaCounts[merges.size() % kMaxDeltaCounts.size()];
+    merges.push_back({.merged_delta_count = CountMergedDeltas(shard, max_delta_count)});
     base_size += shard.base_size;
     delta_size += SumDeltaSizes(shard);
     change_size += shard.change_size;

@@ -30,8 +30,6 @@ struct MergePolicy {
   // Base segments are merged while the deltas of all shards exceed this fraction of them. A query
   // scans that many more rows.
   double max_delta_fraction = 0.15;
-  // Of one shard, not counting a newest delta of at most a thousandth of the base segment.
-  size_t max_delta_count = 4;
   // Unset: the number that keeps up with upserts of this size, and at least 1.
   std::optional<uint32_t> max_merged_shard_count;
 };

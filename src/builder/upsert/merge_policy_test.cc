@@ -56,7 +56,7 @@ TEST(MergePolicyTest, HourlyUpsertsWriteATenthOfAVersionAndMergeFewShards) {
     const StepResult result = ApplyUpsert(shards, kBaseSize / 50);
     written_fractions.push_back(result.written_fraction);
     EXPECT_LE(result.merged_shard_count, 3);
-    EXPECT_LE(result.delta_fraction, 0.25);
+    EXPECT_LE(result.delta_fraction + result.written_fraction, 0.35);
     if (step == 24) {
       EXPECT_LE(ComputeMedian(written_fractions), 0.1);
     }

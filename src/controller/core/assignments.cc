@@ -93,12 +93,19 @@ void AddUpsertSegments(const internal::RoutingTable& table, SegmentList& list) {
 // A replica holds the deltas of all versions that list its segment, each once.
 void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
   absl::flat_hash_set<std::string_view> delta_digests;
-  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+  const internal::VersionEntry* final_version = table.has_next()          ? &table.next()
+                                                : table.has_next_upsert() ? &table.next_upsert()
+                                                                          : &table.active();
+  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
+  versions.insert(versions.begin(), final_version);
+  for (const internal::VersionEntry* version : versions) {
     for (const internal::SegmentEntry& entry : version->segments()) {
       for (int delta = 0; delta < entry.deltas_size(); ++delta) {
         if (!delta_digests.insert(entry.deltas(delta).digest()).second) continue;
-        list.segments[list.indexes.at(entry.digest())].size_bytes +=
-            cluster::GetIndexBytes(entry, delta);
+        PlacementSegment& segment = list.segments[list.indexes.at(entry.digest())];
+        const uint64_t size_bytes = cluster::GetIndexBytes(entry, delta);
+        segment.size_bytes += size_bytes;
+        if (version != final_version) segment.transient_bytes += size_bytes;
       }
     }
   }

@@ -76,6 +76,18 @@ TEST_F(UpsertsTest, RefusesDeltasThatDoNotFit) {
   EXPECT_THAT(std::string(result.status().message()), HasSubstr("shortfall"));
 }
 
+TEST_F(UpsertsTest, AdmitsDeltasThatFitOnceThoseThatTheyReplaceAreFreed) {
+  cluster_.RationMemory(1.25);
+  const Candidate first_upsert = MakeUpsert("u1", first_, {}, 0.15);
+  RunRollout(first_upsert);
+  Candidate replacing = MakeUpsert("u2", first_upsert, {}, 0.15);
+  for (auto& segment : *replacing.version.mutable_segments())
+    segment.mutable_deltas()->DeleteSubrange(0, 1);
+  ASSERT_OK(cluster_.CompleteRollout(replacing));
+  EXPECT_EQ(cluster_.fewest_active_replicas, 2);
+  EXPECT_EQ(cluster_.GetStatus().active().min_serving_replica_count(), 3);
+}
+
 TEST_F(UpsertsTest, EvictsOnlyExtraReplicasOfAHeldVersion) {
   cluster_.RationMemory(1.6);
   RunRollout(second_, MakeHoldOptions());

@@ -50,6 +50,7 @@ class Prediction {
     for (PlacementSegment& segment : segments) {
       segment.in_previous = activating && segment.in_active;
       if (activating) segment.in_active = std::exchange(segment.in_next, false);
+      if (!activating) segment.size_bytes -= std::exchange(segment.transient_bytes, 0);
     }
     placement_ = FinishLoads(placement_, placement_.GetNodes(), std::move(segments));
   }

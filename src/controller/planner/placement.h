@@ -59,6 +59,8 @@ struct PlacementNode {
 struct PlacementSegment {
   std::string digest;
   uint64_t size_bytes = 0;
+  // The part of `size_bytes` for deltas that are freed when the rollouts have finished.
+  uint64_t transient_bytes = 0;
   // In the first version that lists the segment. The count is 0 for an obsolete one.
   uint32_t shard = 0;
   uint32_t shard_count = 0;
