@@ -1,0 +1,74 @@
+# Upserts
+
+## Problem
+
+When 2% of 45M listings change in an hour, they fall in all 48 shards. A refresh then needs every row as
+input and rewrites 23.5 GiB for a change of 0.47 GiB. The targets: input to active in 60 s, a median of at
+most 10% of a version's bytes, at most 1.25 times the cost per query after 24 upserts, and about a second
+for a few rows.
+
+## How many deltas a shard has
+
+The starting design had one delta per shard, rewritten by every upsert. That cannot meet the byte target:
+if a shard is merged every T upserts, an upsert writes 1/T for merges plus 2% x (T + 1)/2 for the deltas,
+which is at least 20%. An upsert of a few rows would also rewrite up to 15% of the catalog.
+
+The table is a simulation of the policy for 48 shards and upserts of 2%. "Peak" is the memory of the
+active version plus what the next upsert adds, averaged over the shards.
+
+| Most deltas per shard | Merge above | Median bytes, first 24 | Median, first 240 | Largest | Extra rows after 24 | Peak |
+|---|---|---|---|---|---|---|
+| 1 | 15% | 21.5% | 20.6% | 23.2% | 14% | |
+| 1 | 8% | 18.3% | 18.2% | 21.5% | 8% | |
+| 2 | 15% | 11.5% | 11.9% | 22.2% | 15% | |
+| 4 | 10% | 11.9% | 11.4% | 15.6% | 10% | |
+| 4 | 20% | 6.4% | 8.3% | 25.2% | 26% | |
+| 4 | 15% | 8.9% | 9.8% | 21.2% | 15% | 1.39 |
+| 6 | 15% | 8.2% | 9.4% | 14.4% | 14% | 1.32 |
+| **4, 5 or 6 by shard** | **15%** | **8.7%** | **9.7%** | **11.6%** | **14%** | **1.30** |
+
+Only a threshold near 15% meets both the byte target and the cost target. I first used one limit of 4. All
+shards fill up together, so they merged their deltas in the same upsert, and a run at a memory limit of
+1.4 was refused there. That run also showed that the dry run counted the replaced deltas in the final
+state, and so refused exactly the upserts that free memory.
+
+The threshold applies to the sum over all shards, not to each one. With a threshold per shard, hashed
+shards reach it together, and an upsert has to merge all 48 or let some run far over.
+
+## No tombstone lists
+
+A row is dead if a later delta has or deletes its id, and a node derives the dead rows when it joins a
+shard. Stored tombstones would have to be rewritten for every older segment in every upsert. The manifest
+states the live row count, and a node that computes another one rejects the version.
+
+## Deltas have no assignments
+
+As ordinary segments, deltas would need a co-location rule in the planner's bin packing, and four times the
+assignments in the table. Instead an assignment of a base segment includes its deltas in all versions of
+the table, and the planner sees only a larger size. The cost: deltas cannot drain like replicas, so the
+controller keeps the version before an upsert until the routers' queries on it have finished, and a node
+reports per manifest which shards still lack deltas.
+
+## Two more slots in the table
+
+With only `next` and `previous`, an upsert would be busy while the nightly version is held, would evict a
+previous space that clients still use, and would replace the rollback target within a minute. Upserts
+therefore have `next_upsert`, `previous_upsert` and their own rollback target, and share the state machine.
+Their merged shards are placed as repairs while a full version stages, because a wave can take minutes.
+
+## The space check
+
+The check of a refresh demands that common ids barely move. The rows of an upsert are exactly those that
+moved, so it would refuse ordinary input. Another model differs in that the items keep their similarities
+to one another while their coordinates become unrelated; the upsert check tests both. It cannot tell a
+model with unrelated similarities from edited items. Above a quarter of the catalog the content gate
+refuses those.
+
+## Changes without a vector
+
+The first version read and verified each changed shard's whole segment to copy a few vectors: 1.26 s for
+100 prices in two shards of 750,000 rows on a loaded machine, and the whole version for 45M items. Ranged
+reads could not be verified, because a segment had one checksum for all vectors. With a checksum per
+16 KiB (0.05% more bytes) the same build takes 0.15 s. It still reads the ids, tags and attributes of the
+shard, because tags are stored by tag and not by row. Attribute overlays in the node would avoid that, but
+would add a lookup to every filter.
