@@ -25,7 +25,7 @@ ProgressBar::~ProgressBar() {
 }
 
 void ProgressBar::AddWork(uint64_t work) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   finished_work_ = std::min(finished_work_ + work, total_work_);
   const TimePoint now = Clock::now();
   if (now - last_output_time_ < (on_terminal_ ? kTerminalInterval : kLogInterval)) return;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <string>
 
+#include "absl/synchronization/mutex.h"
 #include "common/time.h"
 
 namespace lockstep::builder {
@@ -23,9 +23,9 @@ class ProgressBar {
   const bool on_terminal_;
   const TimePoint start_time_ = Clock::now();
 
-  std::mutex mutex_;
-  uint64_t finished_work_ = 0;
-  TimePoint last_output_time_ = start_time_;
+  absl::Mutex mutex_;
+  uint64_t finished_work_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint last_output_time_ ABSL_GUARDED_BY(mutex_) = start_time_;
 };
 
 }  // namespace lockstep::builder

@@ -9,7 +9,7 @@ namespace {
 absl::Status FillRange(store::Store& store, const std::string& digest, uint64_t offset,
                        std::span<std::byte> output) {
   if (output.empty()) return absl::OkStatus();
-  const absl::Status status = store.ReadObject(
+  absl::Status status = store.ReadObject(
       store::GetBlobKey(digest), {offset, output.size()}, [&](std::string_view chunk) {
         std::ranges::copy(std::as_bytes(std::span(chunk)), output.begin());
         output = output.subspan(chunk.size());

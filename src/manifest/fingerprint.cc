@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "absl/container/flat_hash_set.h"
 #include "manifest/content_summary.h"
@@ -103,10 +104,10 @@ absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
   }
   internal::Fingerprint result;
   absl::flat_hash_set<uint64_t> later_ids;
-  for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
-    AddLiveRows(*part, hash_limit, later_ids, manifest.dimension(), result);
-    later_ids.insert(part->ids().begin(), part->ids().end());
-    later_ids.insert(part->deleted_ids().begin(), part->deleted_ids().end());
+  for (const internal::Fingerprint& part : std::views::reverse(parts)) {
+    AddLiveRows(part, hash_limit, later_ids, manifest.dimension(), result);
+    later_ids.insert(part.ids().begin(), part.ids().end());
+    later_ids.insert(part.deleted_ids().begin(), part.deleted_ids().end());
   }
   if (!parts.front().has_summary()) result.clear_summary();
   return result;

@@ -1,0 +1,46 @@
+// Decides whether a rollout may start, and records it in the next table.
+
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "controller/core/draft.h"
+#include "lockstep/v1/admin.pb.h"
+
+namespace lockstep::controller {
+
+// What the store says about the version of a rollout.
+struct Candidate {
+  internal::VersionEntry version;
+  // Set for a refresh and for an upsert.
+  std::string base_name;
+  std::string base_manifest_digest;
+  // The outcome of verifying its metadata and its space label against the table of this epoch.
+  absl::Status content_check;
+  uint64_t checked_epoch = 0;
+  // The comparison with the active version, and the refusal that accept_content_change overrides.
+  std::vector<v1::ContentCheck> content_checks;
+  absl::Status content_gate;
+};
+
+// A version whose content is at fault is recorded as a rejected rollout.
+absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
+                                      const v1::RolloutOptions& options);
+absl::StatusOr<v1::RolloutPlan> PlanRollout(Draft& draft, const Candidate& candidate,
+                                            const v1::RolloutOptions& options);
+
+// Returns whether StartRollout is busy only until the previous version is idle.
+bool IsWaitingForIdle(Draft& draft, const Candidate& candidate);
+
+// Fails with ABORTED if a rollout with this value of Rollout.upsert is not yet active.
+absl::Status CheckNoPendingRollout(Draft& draft, bool upsert = false);
+// Like CheckNoPendingRollout. An upsert and a refresh of the same base exclude each other: the
+// later activation would undo the earlier one.
+absl::Status CheckMayStage(Draft& draft, const internal::VersionEntry& version, bool upsert);
+// Adds a rollout of `version`, unless it does not fit or a process cannot read it.
+absl::StatusOr<v1::Rollout*> BeginStaging(Draft& draft, const internal::VersionEntry& version,
+                                          const v1::RolloutOptions& options, bool upsert);
+
+}  // namespace lockstep::controller
