@@ -75,9 +75,9 @@ absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uin
            .vectors = {ViewFloats(vectors), builder.manifest.dimension()},
            .vector_type = vector_type,
            .tags = &rows.tags,
-           .has_vector_checksums = !rows.tags.names.empty() || !rows.columns.attributes.empty(),
            .quantizer = builder.quantizer.get(),
-           .columns = &rows.columns}));
+           .columns = &rows.columns,
+           .has_vector_checksums = !rows.tags.names.empty() || !rows.columns.attributes.empty()}));
   LOCKSTEP_ASSIGN_OR_RETURN(encoded.segment, index::Segment::Open(encoded.bytes.GetBytes()));
   return encoded;
 }

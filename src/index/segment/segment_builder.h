@@ -22,11 +22,11 @@ struct SegmentInput {
   // For kFloat16, all `vectors` must fit it exactly (see RoundToFloat16).
   VectorType vector_type = VectorType::kFloat32;
   const RowTags* tags = nullptr;
-  // Lets a PartialSegment read single vectors.
-  bool has_vector_checksums = false;
   // Required for `ivf`.
   const Quantizer* quantizer = nullptr;
   const Columns* columns = nullptr;
+  // Lets a PartialSegment read single vectors.
+  bool has_vector_checksums = false;
 };
 
 // Returns the bytes of a segment file, which do not depend on the order of the input rows.
