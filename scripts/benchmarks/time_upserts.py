@@ -103,9 +103,7 @@ def main() -> None:
                 store, "base", "a", **inputs, index="ivf", queries=queries, binary=BINARY
             )
         )
-        print(
-            "| Change | Rows | CLI: build | rollout | rollback | Python: build | rollout | rollback |"
-        )
+        print("| Change | Rows | Build, rollout and rollback by the CLI | and by Python |")
         with start_cluster(directory / "cluster", store, "--servers=3") as cluster:
             cluster.run_command("rollout", "base", "--wait-for=complete")
             numbers = itertools.count()
