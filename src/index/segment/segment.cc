@@ -34,6 +34,7 @@ absl::StatusOr<std::unique_ptr<const SegmentIndex>> OpenIndex(const SegmentFile&
 absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte> bytes) {
   LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file, SegmentFile::Parse(bytes));
   LOCKSTEP_ASSIGN_OR_RETURN(std::unique_ptr<Segment> segment, OpenRows(file));
+  segment->size_bytes_ = bytes.size();
   LOCKSTEP_ASSIGN_OR_RETURN(segment->index_, OpenIndex(file));
   return segment;
 }
@@ -41,7 +42,6 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte
 absl::StatusOr<std::unique_ptr<Segment>> Segment::OpenRows(const SegmentFile& file) {
   std::unique_ptr<Segment> segment(new Segment);
   segment->properties_ = file.GetProperties();
-  segment->size_bytes_ = bytes.size();
   const size_t row_count = segment->properties_.row_count;
   segment->vector_size_bytes_ =
       segment->GetSchema().dimension * GetValueSizeBytes(segment->GetVectorType());
