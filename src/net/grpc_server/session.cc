@@ -102,8 +102,9 @@ struct Session::Callbacks {
   }
 
   // A client that is still sending to a finished call is told to stop.
-  static int FinishSend(nghttp2_session* session, const nghttp2_frame* frame, void*) {
+  static int FinishSend(nghttp2_session* session, const nghttp2_frame* frame, void* user_data) {
     const nghttp2_frame_hd& header = frame->hd;
+    if (header.stream_id == GetSession(user_data).http_error_stream_id_) return 0;
     if (header.type == NGHTTP2_HEADERS && (header.flags & NGHTTP2_FLAG_END_STREAM) != 0 &&
         nghttp2_session_get_stream_remote_close(session, header.stream_id) == 0) {
       nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, header.stream_id, NGHTTP2_NO_ERROR);
@@ -269,6 +270,12 @@ void Session::FinishCall(int32_t stream_id, const absl::Status& status,
   Stream* stream = FindStream(stream_id);
   if (stream == nullptr || std::exchange(stream->is_finished, true)) return;
   if (absl::IsInvalidArgument(status)) query_surplus_ -= 2;
+  if (http_status != "200") {
+    const int32_t previous_id = std::exchange(http_error_stream_id_, stream_id);
+    if (streams_.contains(previous_id)) {
+      nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, previous_id, NGHTTP2_NO_ERROR);
+    }
+  }
   stream->accepts_input = false;
   if (!stream->input.empty()) std::string().swap(stream->input);
   if (stream->has_sent_headers) {

@@ -103,6 +103,9 @@ class Session final : public ProtocolSession, public std::enable_shared_from_thi
   // The part of that for public methods.
   size_t public_bytes_ = 0;
   MemoryReservation memory_;
+  // The last request that got an HTTP error. It may finish its upload, because curl discards a
+  // response that is followed by a reset.
+  int32_t http_error_stream_id_ = 0;
   int query_surplus_ = 0;
   bool has_settings_ = false;
   TimePoint receive_time_;

@@ -54,6 +54,7 @@ class SessionTest : public testing::Test {
       const auto* frame = reinterpret_cast<const uint8_t*>(rest.data());
       std::span block(frame + 9, frame[1] << 8 | frame[2]);
       rest.remove_prefix(9 + block.size());
+      if (frame[3] == NGHTTP2_RST_STREAM) reset_stream_ids_.push_back(frame[8]);
       if (frame[3] != NGHTTP2_HEADERS) continue;
       for (int flags = 0; (flags & NGHTTP2_HD_INFLATE_FINAL) == 0;) {
         nghttp2_nv field;
@@ -74,6 +75,7 @@ class SessionTest : public testing::Test {
   std::shared_ptr<Session> session_;
   nghttp2_hd_inflater* inflater_ = nullptr;
   int stream_id_ = -1;
+  std::vector<int> reset_stream_ids_;
 };
 
 TEST_F(SessionTest, RequestThatIsNotGrpcGetsAnHttpError) {
@@ -86,6 +88,15 @@ TEST_F(SessionTest, RequestThatIsNotGrpcGetsAnHttpError) {
   EXPECT_TRUE(calls_.empty());
   StartCall({{":path", "/query"}, {"content-type", "application/grpc+proto"}});
   EXPECT_EQ(calls_.size(), 1);
+}
+
+TEST_F(SessionTest, OnlyTheLastRequestWithAnHttpErrorMayFinishItsUpload) {
+  const Headers headers = {{":path", "/query"}, {"content-type", "text/plain"}};
+  StartCall(headers, "", false);
+  EXPECT_TRUE(reset_stream_ids_.empty());
+  StartCall(headers, "", false);
+  StartCall({{":path", "/private"}}, "", false);
+  EXPECT_THAT(reset_stream_ids_, testing::ElementsAre(1, 5));
 }
 
 TEST_F(SessionTest, CompressedMessageNeedsASupportedEncoding) {
