@@ -21,8 +21,9 @@ def test_names_cannot_forge_lines_or_drive_the_terminal(start_cluster):
     cluster = start_cluster(nodes=1, replicas=1)
     node = cluster.nodes[0]
     argv = [flag for flag in node.argv if not flag.startswith(("--name", "--zone"))]
-    result = run_lockstep(*argv[1:], f"--name=node{FORGED_LINE}", expected_status=1)
-    assert "without control characters" in result.stderr
+    for flag, status in [("--name", 1), ("--zone", 2)]:
+        result = run_lockstep(*argv[1:], f"{flag}=a{FORGED_LINE}", expected_status=status)
+        assert "without control characters" in result.stderr
 
     node.argv = [*argv, "--name=node\u009b2J", "--zone=zone\u202e"]
     node.erase_data()

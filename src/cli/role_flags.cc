@@ -3,9 +3,12 @@
 #include <map>
 
 #include "common/process.h"
+#include "manifest/names.h"
 
 namespace lockstep::cli {
 namespace {
+
+constexpr size_t kMaxZoneBytes = 255;
 
 using router::FanOut;
 using router::HedgingMode;
@@ -67,7 +70,13 @@ void AddNodeFlags(CLI::App& command, node::NodeOptions& options) {
   options.index_memory_limit_bytes = GetAvailableMemoryBytes() / 5 * 4;
   command.add_option("--query-port", options.query_port,
                      "The port for sub-queries from routers; 0 takes a free one");
-  command.add_option("--zone", options.zone, "The node's failure domain")->capture_default_str();
+  command.add_option("--zone", options.zone, "The node's failure domain")
+      ->check([](const std::string& zone) {
+        return zone.empty()
+                   ? ""
+                   : std::string(manifest::ValidateName("zone", zone, kMaxZoneBytes).message());
+      })
+      ->capture_default_str();
   AddSizeFlag(command, "--index-memory-limit", options.index_memory_limit_bytes,
               "The most index bytes to hold (default: 80% of memory or of the cgroup limit)");
   AddDurationFlag(

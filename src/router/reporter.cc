@@ -34,6 +34,7 @@ WorkerObserver Reporter::MakeObserver(size_t worker_index) {
 void Reporter::NotifyChange() {
   const absl::MutexLock lock(&mutex_);
   has_changed_ = true;
+  changed_.NotifyAll();
 }
 
 void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSource& routes_source,
@@ -41,7 +42,6 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
   prometheus::Gauge& epoch_gauge = GetGauge("lockstep_router_epoch", "The router's epoch.");
   prometheus::Gauge& table_gauge =
       GetGauge("lockstep_router_table_number", "The number of the router's routing table.");
-  const std::stop_callback wake_on_stop(stop_token, [this] { NotifyChange(); });
   uint64_t refused_count = 0;
   while (!stop_token.stop_requested()) {
     if (member.IsInitialized()) routes_source.FollowEmptyTable();
@@ -57,8 +57,10 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
       epoch_gauge.Set(table.epoch());
       table_gauge.Set(table.number());
     }
-    mutex_.AwaitWithTimeout(absl::Condition(&has_changed_), absl::FromChrono(kPollInterval));
-    has_changed_ = false;
+    changed_.WaitUntil(mutex_, stop_token, Clock::now() + kPollInterval,
+                       [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+                         return std::exchange(has_changed_, false);
+                       });
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/member.h"
+#include "common/stoppable_condition.h"
 #include "router/core/report_builder.h"
 #include "router/query_monitor.h"
 #include "router/routes_source.h"
@@ -30,6 +31,7 @@ class Reporter {
   QueryMonitor query_monitor_;
   SlowQueryLog slow_query_log_;
   absl::Mutex mutex_;
+  StoppableCondition changed_;
   bool has_changed_ ABSL_GUARDED_BY(mutex_) = false;
   ReportBuilder builder_ ABSL_GUARDED_BY(mutex_);
 };

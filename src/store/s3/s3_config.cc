@@ -53,8 +53,8 @@ absl::StatusOr<ProfileSettings> ReadProfile() {
 
 absl::StatusOr<Credentials> ReadProfileCredentials() {
   LOCKSTEP_ASSIGN_OR_RETURN(ProfileSettings profile, ReadProfile());
-  const Credentials credentials{profile["aws_access_key_id"], profile["aws_secret_access_key"],
-                                profile["aws_session_token"]};
+  Credentials credentials{profile["aws_access_key_id"], profile["aws_secret_access_key"],
+                          profile["aws_session_token"]};
   LOCKSTEP_RETURN_IF_ERROR(AddContext(ValidateCredentials(credentials), "the AWS profile"));
   return credentials;
 }
@@ -125,9 +125,8 @@ absl::StatusOr<CredentialSource> SelectPlatformSource(const S3Config& config) {
 
 absl::StatusOr<CredentialSource> SelectSource(const S3Config& config,
                                               const ProfileSettings& profile) {
-  const Credentials fixed{GetVariable({"AWS_ACCESS_KEY_ID"}),
-                          GetVariable({"AWS_SECRET_ACCESS_KEY"}),
-                          GetVariable({"AWS_SESSION_TOKEN"})};
+  Credentials fixed{GetVariable({"AWS_ACCESS_KEY_ID"}), GetVariable({"AWS_SECRET_ACCESS_KEY"}),
+                    GetVariable({"AWS_SESSION_TOKEN"})};
   if (!fixed.access_key_id.empty() || !fixed.secret_access_key.empty()) {
     LOCKSTEP_RETURN_IF_ERROR(
         AddContext(ValidateCredentials(fixed),

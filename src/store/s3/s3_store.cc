@@ -175,7 +175,7 @@ class S3Store final : public Store {
   // header reports nothing, so only a test reveals it.
   absl::StatusOr<bool> HasPreconditions() {
     for (int attempt = 0; attempt < 2 && !has_preconditions_; ++attempt) {
-      const absl::Status status = SendConditionalPut(kPreconditionProbeKey, "");
+      absl::Status status = SendConditionalPut(kPreconditionProbeKey, "");
       if (absl::IsUnimplemented(status)) break;
       if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
       if (!status.ok()) has_preconditions_ = true;
