@@ -6,16 +6,14 @@ from pathlib import Path
 
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries, wait_until
+from harness.etcd import run_etcdctl
 
 VERSION_COUNT = 4
 SPACES = [f"model-{index}" for index in range(VERSION_COUNT)]
 # The routing table grows until it lists this many commands.
 TABLE_HISTORY_LENGTH = 128
-# Over 200 later cutovers: 20 kB and 5 kB per cutover.
-ALLOWED_STEADY_GROWTH = {
-    ("resident_bytes", "controller-0"): 4 << 20,
-    ("etcd_bytes", "etcd-0"): 1 << 20,
-}
+# Over 200 later cutovers: 20 kB per cutover.
+ALLOWED_STEADY_GROWTH = {("resident_bytes", "controller-0"): 4 << 20}
 
 
 def count_fetched_segments(cluster):
@@ -52,7 +50,10 @@ def measure_resources(cluster):
             path.stat().st_size for path in process.data_directory.glob("blobs/*")
         )
     etcd = cluster.etcd_members[0]
-    figures["etcd_bytes", etcd.name] = etcd.get_metric("etcd_mvcc_db_total_size_in_bytes")
+    # The file also holds up to 10 s of history, which grows with the machine's speed. etcd updates
+    # the pages in use with a write.
+    run_etcdctl(etcd, "put", "/test/key", "")
+    figures["etcd_bytes", etcd.name] = etcd.get_metric("etcd_mvcc_db_total_size_in_use_in_bytes")
     return figures
 
 
@@ -63,7 +64,7 @@ def test_resources_are_flat_over_cutovers(store, start_cluster, cutover_count):
     cluster = start_cluster(controller_flag=["--idle-period=0s"])
     cluster.run_command("rollout", SPACES[0])
     # A leak of one version per cutover would be 100 MB in the short form.
-    allowed_growth = {"threads": 8, "descriptors": 8, "disk_bytes": 0, "etcd_bytes": 3 << 20}
+    allowed_growth = {"threads": 8, "descriptors": 8, "disk_bytes": 0, "etcd_bytes": 1 << 20}
     # AddressSanitizer keeps freed memory in quarantine.
     if "asan" not in cluster.nodes[0].argv[0]:
         allowed_growth["resident_bytes"] = 16 << 20
@@ -90,9 +91,9 @@ def test_resources_are_flat_over_cutovers(store, start_cluster, cutover_count):
     assert load.check_answers() == set(SPACES)
     print("before:", baseline, "halfway:", halfway, "final:", final, sep="\n")
     try:
-        wait_until(lambda: not list_grown_resources(), "flat resources", timeout_s=10)
+        wait_until(lambda: not list_grown_resources(), "flat resources", 20, interval_s=0.5)
     finally:
-        print("idle:", measure_resources(cluster))
+        print("grown:", list_grown_resources())
     if cutover_count // 2 > TABLE_HISTORY_LENGTH:
         for key, allowed_bytes in ALLOWED_STEADY_GROWTH.items():
             if key[0] in allowed_growth:
