@@ -3,6 +3,7 @@
 #include <future>
 
 #include "common/process.h"
+#include "index/columns/string_ids.h"
 #include "node/serving/search_task.h"
 
 namespace lockstep::node {
@@ -14,6 +15,19 @@ absl::Status CheckOutcome(const SearchTask& task) {
     return absl::UnavailableError(fmt::format("shard {} is not resident", task.query.shards(0)));
   }
   return absl::InvalidArgumentError("the query is not valid for the version");
+}
+
+// Routers, not nodes, remove the blocked string ids from an answer. The result has their hashes
+// among its ids; it is null if there are none.
+std::shared_ptr<const cluster::Blocklist> AddStringIdHashes(const cluster::Blocklist* blocklist) {
+  if (blocklist == nullptr || blocklist->string_ids.empty()) return nullptr;
+  auto extended = std::make_shared<cluster::Blocklist>();
+  extended->ids = blocklist->ids;
+  for (const std::string& id : blocklist->string_ids)
+    extended->ids.push_back(index::HashStringId(id));
+  std::ranges::sort(extended->ids);
+  extended->id_set.emplace(extended->ids);
+  return extended;
 }
 
 // Adds the hits or the item vector that `shard` has for each query to the query's reply.
@@ -73,10 +87,13 @@ absl::Status SearchExactly(const internal::ExactSearchRequest& request,
     SetIdleThreadPriority();
     const FaultInjector no_faults;
     TaskSearcher searcher(no_faults);
+    const auto node_blocklist = catalog.GetCatalog()->blocklist;
+    const auto blocklist = AddStringIdHashes(node_blocklist.get());
     for (const uint32_t shard : request.queries(0).shards()) {
       if (is_cancelled()) return absl::CancelledError("the exact search was cancelled");
-      LOCKSTEP_RETURN_IF_ERROR(
-          SearchShard(request, shard, catalog.GetCatalog(), searcher, response));
+      const auto pinned = std::make_shared<Catalog>(*catalog.GetCatalog());
+      if (blocklist != nullptr) pinned->blocklist = blocklist;
+      LOCKSTEP_RETURN_IF_ERROR(SearchShard(request, shard, pinned, searcher, response));
     }
     response.set_cpu_seconds(ToSeconds(GetThreadCpuTime()));
     return absl::OkStatus();
