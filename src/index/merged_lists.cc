@@ -48,7 +48,8 @@ MergedOrder OrderRows(std::span<const Segment* const> segments) {
   return order;
 }
 
-absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segments) {
+absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segments,
+                                           const ZeroedAllocator& allocate) {
   const QuantizerReference& quantizer = GetListTable(*segments.front()).GetQuantizer();
   MergedOrder order = OrderRows(segments);
   std::vector<MergeSource> sources;
@@ -63,10 +64,10 @@ absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segme
       {SectionKind::kIvfCodeBlocks, GetBlockCount(order.row_count) * format.GetBlockSizeBytes()},
       {SectionKind::kIvfRowSources, order.row_count * sizeof(uint32_t)}};
   for (const Section& section : sections) sizes.push_back({section.kind, section.bytes.size()});
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      SegmentFileWriter writer,
-      SegmentFileWriter::Create(
-          {.schema = segments.front()->GetSchema(), .row_count = order.row_count}, sizes));
+  LOCKSTEP_ASSIGN_OR_RETURN(SegmentFileWriter writer,
+                            SegmentFileWriter::Create({.schema = segments.front()->GetSchema(),
+                                                       .row_count = order.row_count},
+                                                      sizes, allocate));
   for (size_t i = 0; i < sections.size(); ++i) {
     std::ranges::copy(sections[i].bytes, writer.GetSectionBytes(i + 2).begin());
   }
@@ -101,10 +102,10 @@ uint64_t MergedLists::EstimateSizeBytes(const Segment& segment) {
   return segment.GetSizeBytes() - segment.GetRowCount() * row_bytes;
 }
 
-absl::StatusOr<std::shared_ptr<const MergedLists>> MergedLists::Merge(
-    std::span<const Segment* const> segments) {
+absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
+    std::span<const Segment* const> segments, const ZeroedAllocator& allocate) {
   LOCKSTEP_CHECK(!segments.empty() && segments.size() <= kMaxSegmentCount);
-  auto merged = std::make_shared<MergedLists>();
+  auto merged = std::make_unique<MergedLists>();
   for (const Segment* segment : segments) {
     LOCKSTEP_CHECK(CanMerge(*segment));
     if (GetListTable(*segment).GetQuantizer() != GetListTable(*segments[0]).GetQuantizer()) {
@@ -116,7 +117,7 @@ absl::StatusOr<std::shared_ptr<const MergedLists>> MergedLists::Merge(
     const uint64_t serial_number = segment->GetIndex<IvfIndex>().serial_number;
     LOCKSTEP_CHECK(merged->segment_indexes_.emplace(serial_number, index).second);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(merged->buffer_, WriteMergedFile(segments));
+  LOCKSTEP_ASSIGN_OR_RETURN(merged->buffer_, WriteMergedFile(segments, allocate));
   LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file, SegmentFile::Parse(merged->buffer_.GetBytes()));
   LOCKSTEP_ASSIGN_OR_RETURN(merged->table_, ListTable::Open(file));
   LOCKSTEP_ASSIGN_OR_RETURN(merged->filter_index_, FilterIndex::Open(file));

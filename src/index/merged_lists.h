@@ -31,8 +31,13 @@ class MergedLists {
   static uint64_t EstimateSizeBytes(const Segment& segment);
 
   // Takes 1 to kMaxSegmentCount segments that CanMerge accepts, and about 30 ns per row.
-  static absl::StatusOr<std::shared_ptr<const MergedLists>> Merge(
-      std::span<const Segment* const> segments);
+  static absl::StatusOr<std::unique_ptr<MergedLists>> Merge(
+      std::span<const Segment* const> segments,
+      const ZeroedAllocator& allocate = PageBuffer::Allocate);
+  // Destroys `lists`, and returns the memory that Merge allocated.
+  static PageBuffer TakeBuffer(std::unique_ptr<MergedLists> lists) {
+    return std::move(lists->buffer_);
+  }
 
   size_t GetSizeBytes() const { return buffer_.GetBytes().size(); }
   size_t GetSegmentCount() const { return segment_indexes_.size(); }

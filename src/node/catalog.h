@@ -72,6 +72,8 @@ struct ServedVersion {
   std::shared_ptr<const LoadedVersion> loaded;
   // Indexed by shard. Null where the node has no warm replica.
   std::vector<std::shared_ptr<const Replica>> replicas;
+  // For SearchQuery::merged_lists.
+  std::vector<std::shared_ptr<const index::MergedLists>> merged_lists;
 };
 
 // Immutable. A query pins its replicas by holding the catalog.

@@ -151,7 +151,8 @@ absl::Status VerifySection(std::span<const std::byte> bytes, const TableEntry& e
 }  // namespace
 
 absl::StatusOr<SegmentFileWriter> SegmentFileWriter::Create(const SegmentProperties& properties,
-                                                            std::span<const SectionSize> sections) {
+                                                            std::span<const SectionSize> sections,
+                                                            const ZeroedAllocator& allocate) {
   std::vector<TableEntry> table;
   size_t offset = GetTableEnd(sections.size());
   for (const SectionSize& section : sections) {
@@ -159,7 +160,7 @@ absl::StatusOr<SegmentFileWriter> SegmentFileWriter::Create(const SegmentPropert
     offset += AlignSize(section.size_bytes);
   }
   SegmentFileWriter writer;
-  LOCKSTEP_ASSIGN_OR_RETURN(writer.buffer_, PageBuffer::Allocate(offset));
+  LOCKSTEP_ASSIGN_OR_RETURN(writer.buffer_, allocate(offset));
   *reinterpret_cast<Header*>(writer.buffer_.GetBytes().data()) = {
       .magic = kMagic,
       .format_version = kFormatVersion,

@@ -77,11 +77,15 @@ struct SectionSize {
   size_t size_bytes;
 };
 
+// Returns zero-filled memory.
+using ZeroedAllocator = std::function<absl::StatusOr<PageBuffer>(size_t size_bytes)>;
+
 // Lays out a file whose sections the caller then fills in place. Not thread-safe.
 class SegmentFileWriter {
  public:
-  static absl::StatusOr<SegmentFileWriter> Create(const SegmentProperties& properties,
-                                                  std::span<const SectionSize> sections);
+  static absl::StatusOr<SegmentFileWriter> Create(
+      const SegmentProperties& properties, std::span<const SectionSize> sections,
+      const ZeroedAllocator& allocate = PageBuffer::Allocate);
 
   // The zero-filled memory of the section at `index` of Create's `sections`.
   std::span<std::byte> GetSectionBytes(size_t index);

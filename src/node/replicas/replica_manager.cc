@@ -57,6 +57,8 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                    .catalog = catalog,
                    .get_table = [this] { return GetTable(); }},
       reconciler_(options.node_name, options.index_memory_limit_bytes),
+      list_merger_({options.node_name, reconciler_, page_pool_, unmapper_,
+                    std::bind_front(&ReplicaManager::ApplyChange, this)}),
       cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {
   boost::asio::post(unmapper_, [] {
     SetThreadName("unmap");
@@ -66,6 +68,7 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
 
 ReplicaManager::~ReplicaManager() {
   catalog_.PublishCatalog(std::make_shared<Catalog>());
+  list_merger_.WaitForMerge();
   {
     const absl::MutexLock lock(&mutex_);
     for (auto& [digest, thread] : staging_threads_) thread.request_stop();
@@ -74,6 +77,7 @@ ReplicaManager::~ReplicaManager() {
         [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return staging_threads_.empty(); });
     warm_replicas_.clear();
     shard_joiner_ = {};
+    list_merger_.DropAllLists();
   }
   unmapper_.join();
 }
@@ -159,14 +163,16 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
     }
   }
   const auto versions = versions_.RetainVersions(*table_, now);
-  const auto catalog = std::make_shared<const Catalog>(
-      Catalog{.versions = JoinVersions(versions, warm_replicas_, shard_joiner_),
-              .blocklist = blocklist_,
-              .table_number = table_->number()});
-  catalog_.PublishCatalog(catalog);
+  list_merger_.RunStep(*table_, warm_replicas_, now);
+  Catalog catalog{.versions = JoinVersions(versions, warm_replicas_, shard_joiner_),
+                  .blocklist = blocklist_,
+                  .table_number = table_->number()};
+  for (ServedVersion& version : catalog.versions) list_merger_.AttachLists(version);
+  catalog_.PublishCatalog(std::make_shared<const Catalog>(std::move(catalog)));
 
   internal::NodeReport report;
   reconciler_.FillReport(report);
+  list_merger_.AmendReport(report);
   for (const auto& version : versions) {
     internal::ManifestReport& manifest = *report.add_manifests() =
         ReportManifest(*version, *table_, now);
@@ -174,7 +180,8 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
     shard_joiner_.FillReport(manifest);
   }
   report.set_fetched_segment_count(fetched_segment_count_);
-  caught_up_ = caught_up_ || (blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_));
+  caught_up_ = caught_up_ || (blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_) &&
+                              !list_merger_.IsAwaitingMerge(table_->active()));
   return report;
 }
 
@@ -220,6 +227,7 @@ void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_
     reconciler_.SetState(digest, internal::REPLICA_STATE_WARM);
     if (reconciler_.GetState(digest) == internal::REPLICA_STATE_WARM) {
       warm_replicas_[digest] = std::move(replica);
+      list_merger_.HoldReplica(digest, Clock::now());
     }
   });
 }

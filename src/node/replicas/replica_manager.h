@@ -7,6 +7,7 @@
 
 #include "common/stoppable_condition.h"
 #include "node/core/disk_retention.h"
+#include "node/replicas/list_merger.h"
 #include "node/replicas/replica_stager.h"
 #include "node/shard_joiner.h"
 
@@ -20,8 +21,8 @@ struct ReplicaManagerOptions {
 };
 
 // Carries out the Reconciler's decisions. Low-priority threads do the work: one per replica that is
-// being staged, one that unmaps replicas, and one that loads manifests and trims the disk cache.
-// Thread-safe, except that RunStep calls must not overlap.
+// being staged, one that merges lists, one that unmaps memory, and one that loads manifests and
+// trims the disk cache. Thread-safe, except that RunStep calls must not overlap.
 class ReplicaManager {
  public:
   // The referenced objects outlive the manager.
@@ -39,7 +40,8 @@ class ReplicaManager {
   // of that catalog.
   internal::NodeReport RunStep(TimePoint deadline, const std::stop_token& stop_token);
 
-  // Returns whether Reconciler::IsLoadingVersionInUse has been false at least once.
+  // Returns whether Reconciler::IsLoadingVersionInUse has been false at least once, with the lists
+  // of the active version merged.
   bool HasCaughtUp() const;
 
  private:
@@ -82,6 +84,7 @@ class ReplicaManager {
   // Joined by the next step.
   std::vector<std::jthread> ended_threads_ ABSL_GUARDED_BY(mutex_);
   boost::asio::thread_pool unmapper_{1};
+  ListMerger list_merger_;
   std::jthread cache_thread_;
 };
 

@@ -227,6 +227,7 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
       if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now) * segments.size();
     }
     queries_.push_back(MakeSearchQuery(*task, std::span(segments_).subspan(first_index)));
+    queries_.back().merged_lists = task->version->merged_lists;
     if (is_inline)
       queries_.back().max_scanned_row_count = kShortIvfScanValues / task->query.vector_size();
   }

@@ -1,0 +1,131 @@
+#include "node/replicas/list_merger.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+#include "common/metrics.h"
+#include "common/process.h"
+#include "common/units.h"
+#include "index/merged_lists.h"
+
+namespace lockstep::node {
+namespace {
+
+absl::StatusOr<std::unique_ptr<index::MergedLists>> MergeReplicas(
+    const std::vector<std::shared_ptr<const Replica>>& replicas, PagePool& page_pool) {
+  const auto allocate_zeros = [&](size_t size_bytes) {
+    absl::StatusOr<PageBuffer> buffer = page_pool.AllocateBuffer(size_bytes);
+    if (buffer.ok()) std::ranges::fill(buffer->GetBytes(), std::byte{0});
+    return buffer;
+  };
+  try {
+    std::vector<const index::Segment*> segments(replicas.size());
+    std::ranges::transform(replicas, segments.begin(), &Replica::segment);
+    if (!std::ranges::all_of(
+            segments, [](auto* segment) { return index::MergedLists::CanMerge(*segment); })) {
+      return absl::DataLossError("a segment with merged_size_bytes has no lists to merge");
+    }
+    return index::MergedLists::Merge(segments, allocate_zeros);
+  } catch (const std::bad_alloc&) {
+    return absl::ResourceExhaustedError("out of memory: an allocation failed");
+  }
+}
+
+}  // namespace
+
+ListMerger::ListMerger(Environment environment) : environment_(std::move(environment)) {
+  boost::asio::post(worker_, [] {
+    SetThreadName("merge");
+    LowerThreadPriority();
+  });
+}
+
+void ListMerger::HoldReplica(const std::string& digest, TimePoint now) {
+  hold_deadlines_[digest] = now + kMaxHoldTime;
+}
+
+void ListMerger::RunStep(const internal::RoutingTable& table, const ReplicaMap& warm_replicas,
+                         TimePoint now) {
+  const std::string& node_name = environment_.node_name;
+  MergePlanner::Actions actions =
+      planner_.PlanMerges(ListMergeGroups(table, node_name), environment_.reconciler, now);
+  for (const uint64_t id : actions.dropped_ids) lists_.erase(id);
+  if (actions.merge) {
+    std::vector<std::shared_ptr<const Replica>> replicas;
+    for (const auto& [digest, size_bytes] : actions.merge->segments) {
+      replicas.push_back(warm_replicas.at(digest));
+    }
+    boost::asio::post(worker_, std::bind_front(&ListMerger::RunMerge, this,
+                                               *std::move(actions.merge), std::move(replicas)));
+  }
+  std::erase_if(hold_deadlines_, [&](const auto& hold) {
+    return now >= hold.second || !planner_.IsAwaitingMerge(hold.first) ||
+           IsSoleReplica(table, node_name, hold.first);
+  });
+}
+
+void ListMerger::RunMerge(const MergePlanner::Merge& merge,
+                          const std::vector<std::shared_ptr<const Replica>>& replicas) {
+  const TimePoint start_time = Clock::now();
+  auto merged = MergeReplicas(replicas, environment_.page_pool);
+  if (merged.ok()) {
+    spdlog::info("merged the lists of {} segments into {} in {:.3f} s", replicas.size(),
+                 FormatSize((*merged)->GetSizeBytes()), ToSeconds(Clock::now() - start_time));
+  } else {
+    spdlog::warn("cannot merge the lists of {} segments: {}", replicas.size(), merged.status());
+  }
+  GetCounter("lockstep_node_list_merges_total", "Merges of segments' lists, by outcome.",
+             {{"outcome", merged.ok() ? "merged" : "failed"}})
+      .Increment();
+  environment_.apply_change([&] {
+    planner_.FinishMerge(merged.ok(), Clock::now());
+    if (!merged.ok()) return environment_.reconciler.ReleaseMergedBytes(merge.size_bytes);
+    lists_[merge.id] = {merge.segments, ShareLists(*std::move(merged), merge.size_bytes)};
+  });
+}
+
+std::shared_ptr<const index::MergedLists> ListMerger::ShareLists(
+    std::unique_ptr<index::MergedLists> lists, uint64_t reserved_bytes) const {
+  const auto free_lists = [this, reserved_bytes](std::unique_ptr<index::MergedLists> dropped) {
+    environment_.page_pool.RecycleBuffer(index::MergedLists::TakeBuffer(std::move(dropped)));
+    environment_.apply_change([&] { environment_.reconciler.ReleaseMergedBytes(reserved_bytes); });
+  };
+  return {lists.release(), [this, free_lists](index::MergedLists* dropped) {
+            boost::asio::post(environment_.unmapper, [free_lists, dropped] {
+              free_lists(std::unique_ptr<index::MergedLists>(dropped));
+            });
+          }};
+}
+
+void ListMerger::AttachLists(ServedVersion& version) const {
+  for (const auto& [id, lists] : lists_) {
+    const auto is_merged = [&](const auto& reference) {
+      return lists.segments.contains(reference.blob().digest());
+    };
+    const auto has_merged_part = [&](const internal::SegmentReference& segment) {
+      return is_merged(segment) || std::ranges::any_of(segment.changes().deltas(), is_merged);
+    };
+    if (std::ranges::any_of(version.loaded->manifest.segments(), has_merged_part)) {
+      version.merged_lists.push_back(lists.lists);
+    }
+  }
+}
+
+void ListMerger::AmendReport(internal::NodeReport& report) const {
+  for (internal::ReplicaReport& replica : *report.mutable_replicas()) {
+    if (replica.state() == internal::REPLICA_STATE_WARM &&
+        hold_deadlines_.contains(replica.segment_digest())) {
+      replica.set_state(internal::REPLICA_STATE_WARMING);
+    }
+  }
+}
+
+bool ListMerger::IsAwaitingMerge(const internal::VersionEntry& version) const {
+  return std::ranges::any_of(version.segments(), [&](const internal::SegmentEntry& segment) {
+    return planner_.IsAwaitingMerge(segment.digest());
+  });
+}
+
+}  // namespace lockstep::node
