@@ -67,3 +67,20 @@ capacity of 19,688 QPS, so it does not prove it. Both on a third, faster machine
 threads and 101% (94-102) with eight, so the machine matters more than the thread count. With eight threads, about
 60,000 queries per run timed out instead of being shed, and `--overload-latency=20ms` was unstable (63 to 97%). The
 cause is not isolated; the generators of 72,500 QPS share the servers' cores. Next: run them on another machine.
+
+## Deferring before shedding
+
+Design 5 used one threshold for two decisions. A low one would have failed queries after every stall, so it was
+250 ms, and under overload the answered queries waited that long in each queue: p99 650 ms.
+
+The decisions are now apart. The limit on queries in flight applies at a queue delay of 10 ms, which is safe because
+the excess is only deferred, newest first. Shedding begins when a deferred call has waited for half its timeout.
+
+- **Hidden queues as service time.** A limit from the whole latency, against its minimum, would also see a congested
+  network. It was rejected because a lasting rise in the round trip would collapse the limit. Only the nodes' reported
+  queue time and the loop's own turn count.
+- **A hold time of 500 ms was too long.** A router at 88% of its capacity, with a burst each second, shed 0.6% of its
+  calls once a slow start had put it into shedding. It is 100 ms.
+- **Batches feed on the target.** The target is at least one batch's search time, and a pool thread takes its share
+  of the queue, so both grew until batches had 64 queries: search 15 ms, queue 22 ms, p50 66 ms. An `ivf` batch is now
+  limited to 6 ms, or 16 queries if that is more.

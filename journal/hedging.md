@@ -42,3 +42,11 @@ A node that leaves a ping unanswered is hedged outside the budget, so that a pau
 `test_hedges_reach_the_third_replica` delayed two of three nodes and required a winning hedge. In 14 of 60 runs
 the router sent no hedge, because it chose the undelayed node first and that node stayed the cheapest. With each
 node in turn as the undelayed one, 60 of 60 runs passed. The test makes a second hedge likely, but does not assert it.
+
+## Without `--hedge-quantile`
+
+The margins (1.25 times p95, twice the mean) exist because hedges lengthen the queues that they react to. They were
+applied to the round trip too, which hedges do not lengthen. Nodes now report their queue and search time. The delay
+is at least twice that part plus 1.25 times the rest, and its quantile moves from 1.25 x p95 to p93 as the network's
+share grows. Its gain was not measured alone. With 1% stragglers on six servers, 3% of the sub-queries are hedges, and
+the hedge delay is still the largest stage of the slowest 1%: about 10 of 21 ms.

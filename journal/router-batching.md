@@ -28,3 +28,22 @@ throughput; that was not measured.
 
 In a profile of a saturated router, planning was about a third of the time, the kernel 15%, copying and
 allocation 17%, the merge 6%, and nghttp2 and protobuf 4% each.
+
+## An interval that follows the latency
+
+The fixed millisecond slept the whole loop, so a query paid it as a request and again as a reply, and in a server
+its peers' sub-queries would have paid it too. It was also wrong for every network but one: 144 nodes needed 6 ms.
+Now only new calls wait, for at most half of the measured sub-query latency. A congested network raises that latency
+and so lowers the packet rate.
+
+The larger gain was in the client, which sent each call to the next router in its own packet. On six servers at
+80,000 QPS (single runs of 20 s; the hosts' noise changes between runs):
+
+| Client | p50 ms | p99 ms | p99 of a bare round trip beside the load, ms |
+|---|---|---|---|
+| One packet per call | 16.2 | 47 | 14 to 18 |
+| Groups of an eighth of the latency, each to one router | 11.3 | 32 | 9 to 11 |
+| The same, with one client per generator instead of two | 13.3 | 35 | 11 to 13 |
+
+The second row also has the cover change of [server.md](server.md), which lowered the sub-queries per query from
+2.53 to 2.27; the two were not separated.
