@@ -32,7 +32,7 @@ run_unit() {
 }
 
 run_cluster() {
-  build_preset release lockstep
+  build_preset release lockstep round_trip_probe
   # Run together, the two groups can exceed the kernel's default limit of 32,768 threads.
   run_pytest --ignore=tests/faults/test_scenarios.py
   run_pytest tests/faults/test_scenarios.py
