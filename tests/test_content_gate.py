@@ -11,7 +11,7 @@ from harness import make_catalog
 ITEM_COUNT = 6000
 ROWS = np.arange(ITEM_COUNT)
 RANDOM = np.random.default_rng(7)
-TAGS = [["adult"] * (row % 10 == 0) + [f"category-{row % 7}", f"seller-{row}"] for row in ROWS]
+TAGS = [["adult"] * int(row % 10 == 0) + [f"category-{row % 7}", f"seller-{row}"] for row in ROWS]
 GOOD = make_catalog(ITEM_COUNT, ids=ROWS.astype(np.uint64) + 10**6, tags=TAGS)
 RETRAINED = replace(GOOD, vectors=make_catalog(ITEM_COUNT, seed=1).vectors, space="model-b")
 

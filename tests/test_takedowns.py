@@ -76,7 +76,17 @@ def test_fails_while_a_router_cannot_load_the_list(cluster):
     os.mkfifo(pipe_path)
     result = update_list(cluster, "add", [best_id, *BULK_IDS], expected_status=BUSY_EXIT_STATUS)
     assert router.name in result.stderr
+
+    # Once it has lost its lease, it takes no new one with the old list.
+    router.pause()
+    cluster.wait_for_status(lambda status: len(status["routers"]) == 1)
+    router.resume()
+    wait_until(lambda: router.get_metric("lockstep_lost_leases_total") > 0, "the lost lease")
+    for _ in range(3):
+        update_list(cluster, "add", [best_id])
+        assert len(cluster.get_status()["routers"]) == 1
     pipe_path.write_bytes(b"")
+    cluster.wait_for_status(lambda status: len(status["routers"]) == 2)
     update_list(cluster, "add", [best_id])
     assert find_best_ids(cluster) == {second_id}
 

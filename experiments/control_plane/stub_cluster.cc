@@ -188,10 +188,10 @@ void MeasureActivations(Flags flags) {
   for (const std::string name : {"v1", "v2"}) {
     std::this_thread::sleep_for(3s);
     const TimePoint start_time = Clock::now();
-    RunCommand(leader, [&](controller::Draft& draft) {
+    RunCommand(leader, [&](controller::TableUpdate& update) {
       controller::Candidate candidate = MakeVersion(name, flags.shard_count);
-      candidate.checked_epoch = draft.table.epoch();
-      return controller::StartRollout(draft, candidate, {});
+      candidate.checked_epoch = update.table.epoch();
+      return controller::StartRollout(update, candidate, {});
     });
     fmt::print("rollout of {}: {:.2f} s\n", name, ToSeconds(Clock::now() - start_time));
   }
@@ -202,9 +202,9 @@ void MeasureActivations(Flags flags) {
   for (uint32_t round = 0; round < flags.rollback_count; ++round) {
     std::this_thread::sleep_for(3s);
     const TimePoint start_time = Clock::now();
-    RunCommand(leader, [&](controller::Draft& draft) {
+    RunCommand(leader, [&](controller::TableUpdate& update) {
       start_times.push_back(Clock::now() - start_time);
-      return controller::StartRollbackFrom(draft, draft.table.active().name());
+      return controller::StartRollbackFrom(update, update.table.active().name());
     });
     command_times.push_back(Clock::now() - start_time);
     first_switch_times.push_back(
@@ -219,7 +219,7 @@ void MeasureActivations(Flags flags) {
                snapshot.table->ByteSizeLong() / 1000);
     return true;
   });
-  PrintTimes("command to its draft", start_times);
+  PrintTimes("command to its update", start_times);
   PrintTimes("command to the first router", first_switch_times);
   PrintTimes("command to the last router", switch_times);
   PrintTimes("command to active", command_times);

@@ -98,7 +98,8 @@ int32_t FindNormQuantile(const ContentProfile& profile, double quantile) {
     remaining_count += quantile * bucket->second;
   }
   for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
-    if ((remaining_count -= bucket->second) <= 0) return bucket->first;
+    remaining_count -= bucket->second;
+    if (remaining_count <= 0) return bucket->first;
   }
   return 0;
 }

@@ -72,16 +72,16 @@ absl::StatusOr<std::string> SimulatedCoordinator::FetchPeerBlob(
   return peer->ReadCachedBlob(blob);
 }
 
-absl::Status SimulatedCoordinator::SendRequest(std::function<void()> apply, bool is_write) {
+absl::Status SimulatedCoordinator::SendRequest(const std::function<void()>& apply, bool is_write) {
   Scheduler& scheduler = process_.GetScheduler();
   incarnation_.SleepFor(scheduler.DrawDuration(200us, 20ms), {});
   if (!CanReachEtcd()) return WaitForTimeout();
   if (is_write && scheduler.DrawChance(kLateWriteProbability)) {
-    scheduler.ScheduleEvent(
-        scheduler.DrawDuration(1ms, 8s),
-        [&etcd = etcd_, restore_count = etcd_.GetRestoreCount(), apply = std::move(apply)] {
-          if (etcd.IsAvailable() && etcd.GetRestoreCount() == restore_count) apply();
-        });
+    scheduler.ScheduleEvent(scheduler.DrawDuration(1ms, 8s),
+                            [&etcd = etcd_, restore_count = etcd_.GetRestoreCount(), apply] {
+                              if (etcd.IsAvailable() && etcd.GetRestoreCount() == restore_count)
+                                apply();
+                            });
     return WaitForTimeout();
   }
   apply();

@@ -62,7 +62,7 @@ class SimulatedCoordinator final : public cluster::MemoryCoordinator {
                                             const internal::BlobReference& blob) override;
 
  private:
-  absl::Status SendRequest(std::function<void()> apply, bool is_write) override;
+  absl::Status SendRequest(const std::function<void()>& apply, bool is_write) override;
   bool ReceiveEvent(TimePoint event_time, const std::stop_token& stop_token) override;
   bool CanReachEtcd() const;
   absl::StatusOr<const SimulatedMember*> ReachPeer(const std::string& peer_address);

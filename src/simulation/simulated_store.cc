@@ -6,12 +6,16 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kClockRate = 600;
+constexpr double kSlowRequestProbability = 0.1;
 
 }  // namespace
 
 SimulatedStore::SimulatedStore(Bucket& bucket, Scheduler& scheduler, Incarnation& incarnation)
     : SimulatedStore(bucket, scheduler, [&] {
-        incarnation.SleepFor(bucket.is_available ? scheduler.DrawDuration(1ms, 100ms) : 2s, {});
+        const Duration longest_delay = scheduler.DrawChance(kSlowRequestProbability) ? 2s : 100ms;
+        incarnation.SleepFor(
+            bucket.is_available ? scheduler.DrawDuration(longest_delay / 100, longest_delay) : 2s,
+            {});
         if (bucket.is_available && incarnation.IsAlive()) return absl::OkStatus();
         return absl::UnavailableError("the store did not answer");
       }) {}

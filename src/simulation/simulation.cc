@@ -50,15 +50,16 @@ absl::Status CompleteRollout(SimulatedCluster& cluster, Operator& user) {
 absl::Status ReturnToSteadyState(SimulatedCluster& cluster, Operator& user) {
   cluster.scheduler.RunUntil([] { return false; }, 10s);
   for (const auto& [name, node] : cluster.nodes) {
-    const auto undrain = [name](controller::Draft& draft) {
-      return controller::SetNodeDraining(draft, name, false);
+    const auto undrain = [name](controller::TableUpdate& update) {
+      return controller::SetNodeDraining(update, name, false);
     };
     LOCKSTEP_RETURN_IF_ERROR(user.RunCommand("undrain " + name, undrain).status());
   }
   const std::string held = cluster.GetTable().has_next() ? cluster.GetTable().next().name()
                                                          : cluster.GetTable().previous().name();
-  user.RunCommand("activate " + held,
-                  [=](controller::Draft& draft) { return controller::ReleaseHoldOf(draft, held); })
+  user.RunCommand(
+          "activate " + held,
+          [=](controller::TableUpdate& update) { return controller::ReleaseHoldOf(update, held); })
       .IgnoreError();
   LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "the interrupted rollout", [&] {
     return std::ranges::all_of(

@@ -119,8 +119,8 @@ void Operator::RunRandomCommand() {
   options.set_retain_ms(scheduler.DrawIndex(10'000));
   const auto set_draining = [&](bool draining) {
     return RunCommand(fmt::format("set draining={} on {}", draining, node),
-                      [=](controller::Draft& draft) {
-                        return controller::SetNodeDraining(draft, node, draining);
+                      [=](controller::TableUpdate& update) {
+                        return controller::SetNodeDraining(update, node, draining);
                       });
   };
   const std::vector<std::pair<double, std::function<absl::StatusOr<uint64_t>()>>> commands = {
@@ -128,8 +128,8 @@ void Operator::RunRandomCommand() {
       {0.15, [&] { return RunCommand("rollback", controller::StartRollback); }},
       {0.15,
        [&] {
-         return RunCommand("rollback --from " + active, [=](controller::Draft& draft) {
-           return controller::StartRollbackFrom(draft, active);
+         return RunCommand("rollback --from " + active, [=](controller::TableUpdate& update) {
+           return controller::StartRollbackFrom(update, active);
          });
        }},
       {0.15, [&] { return CollectGarbage(); }},
@@ -179,10 +179,10 @@ absl::StatusOr<uint64_t> Operator::RollOutVersion(const controller::Candidate& c
                                                   const v1::RolloutOptions& options) {
   cluster_.store.PublishVersion(candidate);
   PublishManifest(cluster_, candidate.version);
-  return RunCommand("rollout " + candidate.version.name(), [=](controller::Draft& draft) {
+  return RunCommand("rollout " + candidate.version.name(), [=](controller::TableUpdate& update) {
     controller::Candidate checked = candidate;
-    checked.checked_epoch = draft.table.epoch();
-    return controller::StartRollout(draft, checked, options);
+    checked.checked_epoch = update.table.epoch();
+    return controller::StartRollout(update, checked, options);
   });
 }
 

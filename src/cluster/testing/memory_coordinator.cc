@@ -24,11 +24,11 @@ absl::StatusOr<EtcdListing> MemoryCoordinator::ListPrefix(const std::string& pre
 absl::StatusOr<int64_t> MemoryCoordinator::PutAllIf(const std::vector<EtcdCondition>& conditions,
                                                     std::span<const EtcdEntry> entries) {
   const auto result = std::make_shared<absl::StatusOr<int64_t>>();
-  auto apply = [&etcd = etcd_, result, conditions,
-                copies = std::vector(entries.begin(), entries.end())] {
+  const auto apply = [&etcd = etcd_, result, conditions,
+                      copies = std::vector(entries.begin(), entries.end())] {
     *result = etcd.PutAllIf(conditions, copies);
   };
-  LOCKSTEP_RETURN_IF_ERROR(SendRequest(std::move(apply), true));
+  LOCKSTEP_RETURN_IF_ERROR(SendRequest(apply, true));
   return *result;
 }
 
@@ -69,7 +69,7 @@ absl::StatusOr<std::string> MemoryCoordinator::FetchPeerBlob(
   return absl::UnavailableError("no peer has the address " + peer_address);
 }
 
-absl::Status MemoryCoordinator::SendRequest(std::function<void()> apply, bool /*is_write*/) {
+absl::Status MemoryCoordinator::SendRequest(const std::function<void()>& apply, bool /*is_write*/) {
   apply();
   return absl::OkStatus();
 }

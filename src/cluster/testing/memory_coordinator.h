@@ -28,7 +28,7 @@ class MemoryCoordinator : public Coordinator {
 
  protected:
   // Calls `apply` when the request reaches etcd. If `is_write`, that may be after an error.
-  virtual absl::Status SendRequest(std::function<void()> apply, bool is_write);
+  virtual absl::Status SendRequest(const std::function<void()>& apply, bool is_write);
   // Returns once a watch event of `event_time` has arrived, or false if the stream breaks instead.
   virtual bool ReceiveEvent(TimePoint event_time, const std::stop_token& stop_token);
 

@@ -72,7 +72,7 @@ absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
     const std::string version = manifest::ValidateName("version", request.version()).ok()
                                     ? request.version()
                                     : "(invalid name)";
-    const auto command = [&](Draft& draft) { return RecordRefusedRollout(draft, version); };
+    const auto command = [&](TableUpdate& update) { return RecordRefusedRollout(update, version); };
     leader_.RunInternalCommand("refusal", command).IgnoreError();
   }
   return rollout_id.status();
@@ -82,9 +82,9 @@ absl::Status AdminService::PlanRollout(const rpc::BlockingCall&,
                                        const v1::StartRolloutRequest& request,
                                        v1::RolloutPlan& response) {
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
-  return leader_.InspectDraft([&](Draft& draft) -> absl::Status {
+  return leader_.InspectUpdate([&](TableUpdate& update) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(response,
-                              controller::PlanRollout(draft, candidate, request.options()));
+                              controller::PlanRollout(update, candidate, request.options()));
     return absl::OkStatus();
   });
 }
@@ -119,7 +119,9 @@ absl::Status AdminService::Activate(const rpc::BlockingCall&, const v1::CommandH
 absl::Status AdminService::ActivateVersion(const rpc::BlockingCall&,
                                            const v1::VersionRequest& request,
                                            v1::CommandResponse& response) {
-  const auto command = [&](Draft& draft) { return ReleaseHoldOf(draft, request.version()); };
+  const auto command = [&](TableUpdate& update) {
+    return ReleaseHoldOf(update, request.version());
+  };
   return RunCommand(request.header(), command, response);
 }
 
@@ -136,22 +138,26 @@ absl::Status AdminService::Rollback(const rpc::BlockingCall&, const v1::CommandH
 absl::Status AdminService::RollbackFromVersion(const rpc::BlockingCall&,
                                                const v1::VersionRequest& request,
                                                v1::CommandResponse& response) {
-  const auto command = [&](Draft& draft) { return StartRollbackFrom(draft, request.version()); };
+  const auto command = [&](TableUpdate& update) {
+    return StartRollbackFrom(update, request.version());
+  };
   return RunCommand(request.header(), command, response);
 }
 
 absl::Status AdminService::RollbackPastUpserts(const rpc::BlockingCall&,
                                                const v1::VersionRequest& request,
                                                v1::CommandResponse& response) {
-  const auto command = [&](Draft& draft) {
-    return StartRollbackPastUpserts(draft, request.version());
+  const auto command = [&](TableUpdate& update) {
+    return StartRollbackPastUpserts(update, request.version());
   };
   return RunCommand(request.header(), command, response);
 }
 
 absl::Status AdminService::AbortVersion(const rpc::BlockingCall&, const v1::VersionRequest& request,
                                         v1::CommandResponse& response) {
-  const auto command = [&](Draft& draft) { return AbortRolloutOf(draft, request.version()); };
+  const auto command = [&](TableUpdate& update) {
+    return AbortRolloutOf(update, request.version());
+  };
   return RunCommand(request.header(), command, response);
 }
 
@@ -162,19 +168,25 @@ absl::Status AdminService::Retire(const rpc::BlockingCall&, const v1::CommandHea
 
 absl::Status AdminService::DrainNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
                                      v1::CommandResponse& response) {
-  const auto command = [&](Draft& draft) { return SetNodeDraining(draft, request.node(), true); };
+  const auto command = [&](TableUpdate& update) {
+    return SetNodeDraining(update, request.node(), true);
+  };
   return RunCommand(request.header(), command, response);
 }
 
 absl::Status AdminService::UndrainNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
                                        v1::CommandResponse& response) {
-  const auto command = [&](Draft& draft) { return SetNodeDraining(draft, request.node(), false); };
+  const auto command = [&](TableUpdate& update) {
+    return SetNodeDraining(update, request.node(), false);
+  };
   return RunCommand(request.header(), command, response);
 }
 
 absl::Status AdminService::RemoveNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
                                       v1::CommandResponse& response) {
-  const auto command = [&](Draft& draft) { return controller::RemoveNode(draft, request.node()); };
+  const auto command = [&](TableUpdate& update) {
+    return controller::RemoveNode(update, request.node());
+  };
   return RunCommand(request.header(), command, response);
 }
 
@@ -237,10 +249,10 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
   // From here on StartRollout compares the epoch, and tolerates upserts during the validation.
   v1::CommandHeader header = request.header();
   if (header.expected_epoch() == candidate.checked_epoch) header.clear_expected_epoch();
-  return leader_.RunCommand(header, [&](Draft& draft) -> absl::StatusOr<uint64_t> {
+  return leader_.RunCommand(header, [&](TableUpdate& update) -> absl::StatusOr<uint64_t> {
     // Another leader would not have protected the version from garbage collection.
     LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
-    return controller::StartRollout(draft, candidate, request.options());
+    return controller::StartRollout(update, candidate, request.options());
   });
 }
 
@@ -257,8 +269,8 @@ absl::Status AdminService::WaitForIdle(const rpc::BlockingCall& call, const Cand
       Clock::now() + std::min(options_.idle_period + kIdleReportDelay, kMaxIdleWait);
   while (!call.IsCancelled()) {
     bool is_waiting = false;
-    LOCKSTEP_RETURN_IF_ERROR(leader_.InspectDraft([&](Draft& draft) {
-      is_waiting = IsWaitingForIdle(draft, candidate);
+    LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
+      is_waiting = IsWaitingForIdle(update, candidate);
       return absl::OkStatus();
     }));
     if (!is_waiting || Clock::now() >= deadline) return absl::OkStatus();

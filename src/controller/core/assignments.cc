@@ -41,15 +41,15 @@ struct SegmentList {
   std::vector<PlacementSegment> segments;
 };
 
-std::vector<PlacementNode> ReadNodes(const Draft& draft) {
+std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
   std::map<std::string, uint32_t> zones;
   std::vector<PlacementNode> nodes;
-  for (const internal::NodeEntry& node : draft.table.nodes()) {
-    const bool lost =
-        draft.observations.GetAbsence(node.name(), draft.now) >= draft.options.repair_grace_period;
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    const bool lost = update.observations.GetAbsence(node.name(), update.now) >=
+                      update.options.repair_grace_period;
     const NodeHealth missing_health = lost ? NodeHealth::kLost : NodeHealth::kSuspect;
-    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
-    const bool is_too_old = report != nullptr && !CanReadVersions(*report, draft.table);
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    const bool is_too_old = report != nullptr && !CanReadVersions(*report, update.table);
     nodes.push_back({.name = node.name(),
                      .zone = zones.try_emplace(node.zone(), zones.size()).first->second,
                      .limit_bytes = node.index_memory_limit_bytes(),
@@ -113,12 +113,12 @@ void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
 
 // A group's node takes the whole load of its partner when that fails during a rollout. That is
 // worth the lower fan-out only while a sub-query's search costs little more than its messages.
-PlacementPolicy ChoosePolicy(const Draft& draft) {
+PlacementPolicy ChoosePolicy(const TableUpdate& update) {
   constexpr double kMaxGroupSearchSeconds = 250e-6;
-  PlacementPolicy policy = draft.options.placement;
-  const internal::VersionEntry& version = draft.table.active();
+  PlacementPolicy policy = update.options.placement;
+  const internal::VersionEntry& version = update.table.active();
   std::vector<double> shard_costs;
-  for (const auto& [name, report] : draft.reports.nodes) {
+  for (const auto& [name, report] : update.reports.nodes) {
     const internal::ManifestReport* manifest = FindManifestReport(*report, version);
     if (manifest != nullptr && manifest->cpu_seconds_per_shard_query() > 0) {
       shard_costs.push_back(manifest->cpu_seconds_per_shard_query());
@@ -126,11 +126,11 @@ PlacementPolicy ChoosePolicy(const Draft& draft) {
   }
   // Nodes that hold every shard share the load of a failed one under any layout.
   if (policy.layout != Layout::kGrouped || shard_costs.empty() ||
-      std::cmp_less_equal(draft.table.nodes_size(), policy.replicas)) {
+      std::cmp_less_equal(update.table.nodes_size(), policy.replicas)) {
     return policy;
   }
-  const double group_shard_count =
-      static_cast<double>(version.segments_size()) * policy.min_replicas / draft.table.nodes_size();
+  const double group_shard_count = static_cast<double>(version.segments_size()) *
+                                   policy.min_replicas / update.table.nodes_size();
   if (ComputeMedian(std::move(shard_costs)) * group_shard_count > kMaxGroupSearchSeconds) {
     policy.layout = Layout::kSpread;
   }
@@ -192,8 +192,8 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
 
 }  // namespace
 
-Placement ReadPlacement(const Draft& draft) {
-  const internal::RoutingTable& table = draft.table;
+Placement ReadPlacement(const TableUpdate& update) {
+  const internal::RoutingTable& table = update.table;
   SegmentList list;
   list.AddVersion(table.active(), &PlacementSegment::in_active);
   list.AddVersion(table.previous(), &PlacementSegment::in_previous);
@@ -205,7 +205,7 @@ Placement ReadPlacement(const Draft& draft) {
 
   std::vector<std::pair<SegmentIndex, Replica>> replicas;
   for (int node = 0; node < table.nodes_size(); ++node) {
-    const internal::NodeReport* report = FindLiveReport(draft.reports, table.nodes(node).name());
+    const internal::NodeReport* report = FindLiveReport(update.reports, table.nodes(node).name());
     for (const internal::Assignment& assignment : table.nodes(node).assignments()) {
       if (assignment.draining()) continue;
       replicas.emplace_back(
@@ -214,14 +214,14 @@ Placement ReadPlacement(const Draft& draft) {
                   assignment.leaving()});
     }
   }
-  Placement placement(ChoosePolicy(draft), ReadNodes(draft), std::move(list.segments));
+  Placement placement(ChoosePolicy(update), ReadNodes(update), std::move(list.segments));
   for (const auto& [segment, replica] : replicas) placement.AddReplica(segment, replica);
   return placement;
 }
 
-void WritePlacement(const Placement& placement, Draft& draft) {
-  for (int node = 0; node < draft.table.nodes_size(); ++node) {
-    WriteNode(placement, node, draft.table.number(), *draft.table.mutable_nodes(node));
+void WritePlacement(const Placement& placement, TableUpdate& update) {
+  for (int node = 0; node < update.table.nodes_size(); ++node) {
+    WriteNode(placement, node, update.table.number(), *update.table.mutable_nodes(node));
   }
 }
 

@@ -34,20 +34,20 @@ struct CostSamples {
 
 // A node measures its versions together, so its speed and its load cancel in its own ratio. Only a
 // node without the active version is compared with the others.
-CostSamples CollectCostSamples(const Draft& draft, const internal::VersionEntry& next) {
+CostSamples CollectCostSamples(const TableUpdate& update, const internal::VersionEntry& next) {
   std::vector<double> active_costs;
-  active_costs.reserve(draft.reports.nodes.size());
-  for (const auto& [name, report] : draft.reports.nodes) {
-    active_costs.push_back(GetCpuSecondsPerQuery(*report, draft.table.active()));
+  active_costs.reserve(update.reports.nodes.size());
+  for (const auto& [name, report] : update.reports.nodes) {
+    active_costs.push_back(GetCpuSecondsPerQuery(*report, update.table.active()));
   }
   std::erase(active_costs, 0);
   if (active_costs.empty()) return {};
   const double median_active_cost = ComputeMedian(std::move(active_costs));
   CostSamples samples;
-  for (const auto& [name, report] : draft.reports.nodes) {
+  for (const auto& [name, report] : update.reports.nodes) {
     const double next_cost = GetCpuSecondsPerQuery(*report, next);
     if (next_cost == 0) continue;
-    const double active_cost = GetCpuSecondsPerQuery(*report, draft.table.active());
+    const double active_cost = GetCpuSecondsPerQuery(*report, update.table.active());
     samples.next_costs.push_back(next_cost);
     samples.ratios.push_back(next_cost / (active_cost > 0 ? active_cost : median_active_cost));
   }
@@ -56,24 +56,24 @@ CostSamples CollectCostSamples(const Draft& draft, const internal::VersionEntry&
 
 // Before the version can be activated, only a majority of all nodes decides, because the nodes that
 // have yet to measure cannot change that outcome.
-bool IsClearlyMoreExpensive(const Draft& draft, const internal::VersionEntry& next,
+bool IsClearlyMoreExpensive(const TableUpdate& update, const internal::VersionEntry& next,
                             const std::vector<double>& ratios) {
   const size_t expensive_count =
       std::ranges::count_if(ratios, [](double ratio) { return ratio >= kMinCostRatio; });
   if (2 * expensive_count <= ratios.size()) return false;
-  return 2 * expensive_count > draft.reports.nodes.size() ||
-         std::ranges::min(CountServingReplicas(draft.table, draft.reports, next)) >=
-             draft.options.placement.min_replicas;
+  return 2 * expensive_count > update.reports.nodes.size() ||
+         std::ranges::min(CountServingReplicas(update.table, update.reports, next)) >=
+             update.options.placement.min_replicas;
 }
 
 }  // namespace
 
-void RecordPeakLoad(Draft& draft) {
+void RecordPeakLoad(TableUpdate& update) {
   double qps = 0;
-  for (const auto& [name, router] : draft.reports.routers) qps += router->query_qps();
+  for (const auto& [name, router] : update.reports.routers) qps += router->query_qps();
   if (qps < kMinRecordedQps) return;
-  const int64_t hour = draft.wall_time_ms / kMillisecondsPerHour;
-  auto& peaks = *draft.GetMutableState().mutable_hourly_peaks();
+  const int64_t hour = update.wall_time_ms / kMillisecondsPerHour;
+  auto& peaks = *update.GetMutableState().mutable_hourly_peaks();
   if (peaks.empty() || peaks.rbegin()->hour() < hour) peaks.Add()->set_hour(hour);
   if (qps > peaks.rbegin()->qps() * kPeakRecordingStep) peaks.rbegin()->set_qps(qps);
   TrimOldest(peaks, kPeakHourCount + 1);
@@ -89,15 +89,15 @@ double GetPeakQps(const internal::ControllerState& state, int64_t wall_time_ms) 
   return peak_qps;
 }
 
-absl::Status CheckCapacity(const Draft& draft, const internal::VersionEntry& next) {
-  const CostSamples samples = CollectCostSamples(draft, next);
-  if (!IsClearlyMoreExpensive(draft, next, samples.ratios)) return absl::OkStatus();
+absl::Status CheckCapacity(const TableUpdate& update, const internal::VersionEntry& next) {
+  const CostSamples samples = CollectCostSamples(update, next);
+  if (!IsClearlyMoreExpensive(update, next, samples.ratios)) return absl::OkStatus();
   const double next_cost = ComputeMedian(samples.next_costs);
   uint32_t thread_count = 0;
-  for (const auto& [name, report] : draft.reports.nodes) {
+  for (const auto& [name, report] : update.reports.nodes) {
     thread_count += report->search_thread_count();
   }
-  const double peak_qps = GetPeakQps(draft.GetState(), draft.wall_time_ms);
+  const double peak_qps = GetPeakQps(update.GetState(), update.wall_time_ms);
   if (peak_qps * next_cost <= thread_count * kMaxUtilization) return absl::OkStatus();
   return absl::ResourceExhaustedError(fmt::format(
       "capacity gate: a query costs {:.2f} ms of CPU ({:.1f}x the active version), so the 24-hour "

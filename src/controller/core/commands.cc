@@ -11,16 +11,16 @@ namespace lockstep::controller {
 namespace {
 
 // Returns the full rollouts that started after the last activated one, latest first.
-auto ListRolloutsSinceActivation(const Draft& draft) {
-  return draft.GetState().rollouts() | std::views::reverse |
+auto ListRolloutsSinceActivation(const TableUpdate& update) {
+  return update.GetState().rollouts() | std::views::reverse |
          std::views::filter([](const v1::Rollout& rollout) { return !rollout.upsert(); }) |
          std::views::take_while([](const v1::Rollout& rollout) { return rollout.epoch() == 0; });
 }
 
 // Returns the version of the last rollout command if that failed, or nothing. A command with the
 // hold option has succeeded by the time that its rollout is aborted.
-std::string FindFailedVersion(const Draft& draft) {
-  const internal::ControllerState& state = draft.GetState();
+std::string FindFailedVersion(const TableUpdate& update) {
+  const internal::ControllerState& state = update.GetState();
   if (!state.refused_version().empty() || state.rollouts().empty()) return state.refused_version();
   const v1::Rollout& last = *state.rollouts().rbegin();
   const bool has_failed = last.phase() == v1::ROLLOUT_PHASE_REJECTED ||
@@ -29,24 +29,24 @@ std::string FindFailedVersion(const Draft& draft) {
 }
 
 // Returns the rollout that has not been activated, or null.
-v1::Rollout* FindPendingRollout(Draft& draft, bool upsert) {
-  v1::Rollout* rollout = FindOpenRollout(draft, upsert);
+v1::Rollout* FindPendingRollout(TableUpdate& update, bool upsert) {
+  v1::Rollout* rollout = FindOpenRollout(update, upsert);
   return rollout != nullptr && rollout->epoch() == 0 ? rollout : nullptr;
 }
 
 // Returns the open upsert if it has `version`, and otherwise the open full rollout or null.
-v1::Rollout* FindNamedRollout(Draft& draft, const std::string& version) {
-  v1::Rollout* upsert = FindOpenRollout(draft, true);
-  return upsert != nullptr && upsert->version() == version ? upsert : FindOpenRollout(draft);
+v1::Rollout* FindNamedRollout(TableUpdate& update, const std::string& version) {
+  v1::Rollout* upsert = FindOpenRollout(update, true);
+  return upsert != nullptr && upsert->version() == version ? upsert : FindOpenRollout(update);
 }
 
 // Returns the rollout that `command` means without a version name, or null. A pipeline's upsert is
 // pending only briefly, so beside a full rollout it counts only if it is held.
-absl::StatusOr<v1::Rollout*> FindUnnamedRollout(Draft& draft, std::string_view command) {
-  v1::Rollout* full = FindPendingRollout(draft, false);
-  v1::Rollout* upsert = FindPendingRollout(draft, true);
+absl::StatusOr<v1::Rollout*> FindUnnamedRollout(TableUpdate& update, std::string_view command) {
+  v1::Rollout* full = FindPendingRollout(update, false);
+  v1::Rollout* upsert = FindPendingRollout(update, true);
   if (upsert == nullptr)
-    return FindOpenRollout(draft, full == nullptr && draft.table.upsert_count() > 0);
+    return FindOpenRollout(update, full == nullptr && update.table.upsert_count() > 0);
   if (full == nullptr) return upsert;
   if (!upsert->options().hold()) return full;
   return absl::FailedPreconditionError(
@@ -54,34 +54,34 @@ absl::StatusOr<v1::Rollout*> FindUnnamedRollout(Draft& draft, std::string_view c
                   full->version(), upsert->version(), command));
 }
 
-absl::Status CheckIsActive(const Draft& draft, const std::string& version) {
-  if (version == draft.table.active().name()) return absl::OkStatus();
+absl::Status CheckIsActive(const TableUpdate& update, const std::string& version) {
+  if (version == update.table.active().name()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the active version is {}, not {:?}",
-                  draft.table.has_active() ? draft.table.active().name() : "none", version));
+                  update.table.has_active() ? update.table.active().name() : "none", version));
 }
 
-absl::StatusOr<uint64_t> BeginRollback(Draft& draft, bool upsert) {
-  const v1::Rollout* pending = FindPendingRollout(draft, upsert);
+absl::StatusOr<uint64_t> BeginRollback(TableUpdate& update, bool upsert) {
+  const v1::Rollout* pending = FindPendingRollout(update, upsert);
   if (pending != nullptr && pending->rollback()) return pending->id();
-  const internal::ControllerState& state = draft.GetState();
+  const internal::ControllerState& state = update.GetState();
   const internal::VersionEntry version =
       (upsert ? state.upsert_rollback_target() : state.rollback_target()).version();
-  LOCKSTEP_RETURN_IF_ERROR(upsert ? CheckMayStage(draft, version, true)
-                                  : CheckNoPendingRollout(draft));
+  LOCKSTEP_RETURN_IF_ERROR(upsert ? CheckMayStage(update, version, true)
+                                  : CheckNoPendingRollout(update));
   if (!version.has_manifest()) {
     return absl::FailedPreconditionError("no other version has been active before");
   }
   v1::RolloutOptions options;
   options.set_force(true);
-  LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(draft, version, options, upsert));
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(update, version, options, upsert));
   rollout->set_rollback(true);
   return rollout->id();
 }
 
 absl::StatusOr<google::protobuf::RepeatedPtrField<internal::NodeEntry>::iterator> GetNode(
-    Draft& draft, const std::string& name) {
-  auto& nodes = *draft.table.mutable_nodes();
+    TableUpdate& update, const std::string& name) {
+  auto& nodes = *update.table.mutable_nodes();
   const auto node = std::ranges::find(nodes, name, &internal::NodeEntry::name);
   if (node == nodes.end()) return absl::NotFoundError(fmt::format("no node is named {:?}", name));
   return node;
@@ -89,15 +89,15 @@ absl::StatusOr<google::protobuf::RepeatedPtrField<internal::NodeEntry>::iterator
 
 }  // namespace
 
-absl::StatusOr<uint64_t> RecordRefusedRollout(Draft& draft, const std::string& version) {
-  draft.GetMutableState().set_refused_version(version);
+absl::StatusOr<uint64_t> RecordRefusedRollout(TableUpdate& update, const std::string& version) {
+  update.GetMutableState().set_refused_version(version);
   return 0;
 }
 
-absl::StatusOr<uint64_t> ReleaseHold(Draft& draft) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* open, FindUnnamedRollout(draft, "activate"));
-  if (open == nullptr) return ReleaseHoldOf(draft, "");
-  for (const v1::Rollout& rollout : ListRolloutsSinceActivation(draft)) {
+absl::StatusOr<uint64_t> ReleaseHold(TableUpdate& update) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* open, FindUnnamedRollout(update, "activate"));
+  if (open == nullptr) return ReleaseHoldOf(update, "");
+  for (const v1::Rollout& rollout : ListRolloutsSinceActivation(update)) {
     if (open->options().hold() && rollout.phase() == v1::ROLLOUT_PHASE_ABORTED &&
         rollout.options().hold() && rollout.version() != open->version()) {
       return absl::FailedPreconditionError(fmt::format(
@@ -106,11 +106,11 @@ absl::StatusOr<uint64_t> ReleaseHold(Draft& draft) {
           open->version(), rollout.version()));
     }
   }
-  return ReleaseHoldOf(draft, open->version());
+  return ReleaseHoldOf(update, open->version());
 }
 
-absl::StatusOr<uint64_t> ReleaseHoldOf(Draft& draft, const std::string& version) {
-  v1::Rollout* rollout = FindNamedRollout(draft, version);
+absl::StatusOr<uint64_t> ReleaseHoldOf(TableUpdate& update, const std::string& version) {
+  v1::Rollout* rollout = FindNamedRollout(update, version);
   if (rollout == nullptr ||
       (rollout->phase() == v1::ROLLOUT_PHASE_ACTIVE && !rollout->options().hold())) {
     return absl::FailedPreconditionError("no rollout is waiting to be activated");
@@ -123,13 +123,13 @@ absl::StatusOr<uint64_t> ReleaseHoldOf(Draft& draft, const std::string& version)
   return rollout->id();
 }
 
-absl::StatusOr<uint64_t> AbortRollout(Draft& draft) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* rollout, FindUnnamedRollout(draft, "abort"));
-  return AbortRolloutOf(draft, rollout == nullptr ? "" : rollout->version());
+absl::StatusOr<uint64_t> AbortRollout(TableUpdate& update) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* rollout, FindUnnamedRollout(update, "abort"));
+  return AbortRolloutOf(update, rollout == nullptr ? "" : rollout->version());
 }
 
-absl::StatusOr<uint64_t> AbortRolloutOf(Draft& draft, const std::string& version) {
-  v1::Rollout* rollout = FindNamedRollout(draft, version);
+absl::StatusOr<uint64_t> AbortRolloutOf(TableUpdate& update, const std::string& version) {
+  v1::Rollout* rollout = FindNamedRollout(update, version);
   if (rollout == nullptr || rollout->version() != version) {
     return absl::FailedPreconditionError(
         version.empty() ? "no rollout is in progress"
@@ -139,84 +139,86 @@ absl::StatusOr<uint64_t> AbortRolloutOf(Draft& draft, const std::string& version
     return absl::FailedPreconditionError(
         fmt::format("version {} is already active; use the rollback command", rollout->version()));
   }
-  FailRollout(draft, *rollout, v1::ROLLOUT_PHASE_ABORTED, "aborted by the abort command");
+  FailRollout(update, *rollout, v1::ROLLOUT_PHASE_ABORTED, "aborted by the abort command");
   return rollout->id();
 }
 
-absl::StatusOr<uint64_t> StartRollback(Draft& draft) {
-  const std::string active = draft.table.active().name();
-  const auto& history = draft.GetState().history();
+absl::StatusOr<uint64_t> StartRollback(TableUpdate& update) {
+  const std::string active = update.table.active().name();
+  const auto& history = update.GetState().history();
   const bool is_rolled_back = !history.empty() && history.rbegin()->rollback();
   std::string cause;
-  if (const std::string failed = FindFailedVersion(draft); !failed.empty()) {
+  if (const std::string failed = FindFailedVersion(update); !failed.empty()) {
     cause = fmt::format("the rollout of version {} failed and activated nothing", failed);
   } else if (is_rolled_back) {
-    for (const v1::Rollout& rollout : draft.GetState().rollouts()) {
-      if (rollout.rollback() && rollout.epoch() == draft.table.epoch()) return rollout.id();
+    for (const v1::Rollout& rollout : update.GetState().rollouts()) {
+      if (rollout.rollback() && rollout.epoch() == update.table.epoch()) return rollout.id();
     }
     cause = "the last activation was a rollback";
   }
-  if (cause.empty() || draft.table.epoch() <= 1) {
-    return StartRollbackFrom(draft, active);
+  if (cause.empty() || update.table.epoch() <= 1) {
+    return StartRollbackFrom(update, active);
   }
   return absl::FailedPreconditionError(
       fmt::format("{0}; to withdraw the active version {1} anyway, name it: rollback --from {1}",
                   cause, active));
 }
 
-absl::StatusOr<uint64_t> StartRollbackFrom(Draft& draft, const std::string& withdrawn_version) {
-  LOCKSTEP_RETURN_IF_ERROR(CheckIsActive(draft, withdrawn_version));
-  return BeginRollback(draft, draft.table.upsert_count() > 0);
+absl::StatusOr<uint64_t> StartRollbackFrom(TableUpdate& update,
+                                           const std::string& withdrawn_version) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckIsActive(update, withdrawn_version));
+  return BeginRollback(update, update.table.upsert_count() > 0);
 }
 
-absl::StatusOr<uint64_t> StartRollbackPastUpserts(Draft& draft,
+absl::StatusOr<uint64_t> StartRollbackPastUpserts(TableUpdate& update,
                                                   const std::string& withdrawn_version) {
   if (!withdrawn_version.empty()) {
-    LOCKSTEP_RETURN_IF_ERROR(CheckIsActive(draft, withdrawn_version));
-    return BeginRollback(draft, false);
+    LOCKSTEP_RETURN_IF_ERROR(CheckIsActive(update, withdrawn_version));
+    return BeginRollback(update, false);
   }
-  if (draft.table.upsert_count() == 0) return StartRollback(draft);
-  const auto history = draft.GetState().history() | std::views::reverse;
+  if (update.table.upsert_count() == 0) return StartRollback(update);
+  const auto history = update.GetState().history() | std::views::reverse;
   const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
-  if (last_full == history.end() || !last_full->rollback()) return BeginRollback(draft, false);
+  if (last_full == history.end() || !last_full->rollback()) return BeginRollback(update, false);
   return absl::FailedPreconditionError(
       fmt::format("the upserts follow a rollback to version {}; to undo that rollback, name the "
                   "active version: "
                   "rollback --past-upserts --from {}",
-                  last_full->version(), draft.table.active().name()));
+                  last_full->version(), update.table.active().name()));
 }
 
-absl::StatusOr<uint64_t> RetireNow(Draft& draft) {
-  if (draft.table.has_previous()) LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft));
-  RetirePreviousVersion(draft);
-  EndUpsertRetention(draft);
+absl::StatusOr<uint64_t> RetireNow(TableUpdate& update) {
+  if (update.table.has_previous()) LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update));
+  RetirePreviousVersion(update);
+  EndUpsertRetention(update);
   for (const bool upsert : {false, true}) {
-    const v1::Rollout* rollout = FindOpenRollout(draft, upsert);
+    const v1::Rollout* rollout = FindOpenRollout(update, upsert);
     if (rollout != nullptr && rollout->epoch() != 0) return rollout->id();
   }
   return 0;
 }
 
-absl::StatusOr<uint64_t> SetNodeDraining(Draft& draft, const std::string& name, bool draining) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(draft, name));
+absl::StatusOr<uint64_t> SetNodeDraining(TableUpdate& update, const std::string& name,
+                                         bool draining) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(update, name));
   node->set_draining(draining);
   const auto remaining_count =
-      std::ranges::count(draft.table.nodes(), false, &internal::NodeEntry::draining);
-  if (draining && remaining_count < draft.options.placement.min_replicas) {
+      std::ranges::count(update.table.nodes(), false, &internal::NodeEntry::draining);
+  if (draining && remaining_count < update.options.placement.min_replicas) {
     return absl::FailedPreconditionError(
         fmt::format("draining node {} would leave {} nodes, fewer than min_replicas={}", name,
-                    remaining_count, draft.options.placement.min_replicas));
+                    remaining_count, update.options.placement.min_replicas));
   }
   return 0;
 }
 
-absl::StatusOr<uint64_t> RemoveNode(Draft& draft, const std::string& name) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(draft, name));
+absl::StatusOr<uint64_t> RemoveNode(TableUpdate& update, const std::string& name) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(update, name));
   if (!node->suspect()) {
     return absl::FailedPreconditionError(
         fmt::format("node {} is live; drain it and stop it before removing it", name));
   }
-  draft.table.mutable_nodes()->erase(node);
+  update.table.mutable_nodes()->erase(node);
   return 0;
 }
 

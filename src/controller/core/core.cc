@@ -27,58 +27,58 @@ bool DiffersOnlyInSuspects(internal::RoutingTable table, const internal::Routing
 }  // namespace
 
 Decision Core::ComputeDecision(const Snapshot& snapshot) {
-  return FinishDraft(snapshot, BeginDraft(snapshot));
+  return FinishUpdate(snapshot, BeginUpdate(snapshot));
 }
 
 absl::StatusOr<Decision> Core::ApplyCommand(const Snapshot& snapshot,
                                             const v1::CommandHeader& header,
                                             const CommandFunction& command) {
-  Draft draft = BeginDraft(snapshot);
+  TableUpdate update = BeginUpdate(snapshot);
   uint64_t rollout_id = 0;
   if (const auto* applied = FindAppliedCommand(*snapshot.table, header.request_id())) {
     rollout_id = applied->rollout_id();
   } else {
     LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(*snapshot.table, header));
-    LOCKSTEP_ASSIGN_OR_RETURN(rollout_id, command(draft));
-    auto& commands = *draft.GetMutableState().mutable_applied_commands();
+    LOCKSTEP_ASSIGN_OR_RETURN(rollout_id, command(update));
+    auto& commands = *update.GetMutableState().mutable_applied_commands();
     internal::AppliedCommand& record = *commands.Add();
     record.set_request_id(header.request_id());
     record.set_rollout_id(rollout_id);
     TrimOldest(commands, kAppliedCommandCount);
   }
-  Decision decision = FinishDraft(snapshot, std::move(draft));
+  Decision decision = FinishUpdate(snapshot, std::move(update));
   decision.rollout_id = rollout_id;
   return decision;
 }
 
-Draft Core::BeginDraft(const Snapshot& snapshot) {
+TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
   observations_.RecordSnapshot(*snapshot.table, snapshot.reports, snapshot.now);
-  Draft draft{*snapshot.table, snapshot.reports, observations_,
-              options_,        snapshot.now,     snapshot.wall_time_ms};
-  draft.table.set_number(draft.table.number() + 1);
-  UpdateNodes(draft);
-  UpdateRoutability(draft);
-  if (!IsFrozen(draft.table)) RemoveDrainedAssignments(draft);
-  RecordPeakLoad(draft);
-  return draft;
+  TableUpdate update{*snapshot.table, snapshot.reports, observations_,
+                     options_,        snapshot.now,     snapshot.wall_time_ms};
+  update.table.set_number(update.table.number() + 1);
+  UpdateNodes(update);
+  UpdateRoutability(update);
+  if (!IsFrozen(update.table)) RemoveDrainedAssignments(update);
+  RecordPeakLoad(update);
+  return update;
 }
 
-Decision Core::FinishDraft(const Snapshot& snapshot, Draft draft) {
-  Decision decision{.progress = AdvanceRollout(draft, planner_)};
+Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
+  Decision decision{.progress = AdvanceRollout(update, planner_)};
   const internal::RoutingTable& current = *snapshot.table;
   if (observations_.GetTableAge(current.controller().activation_table_number(), snapshot.now) >=
       options_.confirmation_timeout) {
     decision.expired_routers = ListUnconfirmedRouters(current, snapshot.reports);
   }
   // The table has no map fields, so equal tables have equal bytes.
-  const uint64_t number = draft.table.number();
-  draft.table.set_number(current.number());
-  if (draft.table.SerializeAsString() != current.SerializeAsString() &&
+  const uint64_t number = update.table.number();
+  update.table.set_number(current.number());
+  if (update.table.SerializeAsString() != current.SerializeAsString() &&
       (observations_.GetTableAge(current.number(), snapshot.now) >=
            cluster::GetSpreadPeriod(current) ||
-       !DiffersOnlyInSuspects(draft.table, current))) {
-    draft.table.set_number(number);
-    decision.table = std::move(draft.table);
+       !DiffersOnlyInSuspects(update.table, current))) {
+    update.table.set_number(number);
+    decision.table = std::move(update.table);
   }
   return decision;
 }

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "common/status.h"
-#include "controller/core/draft.h"
 #include "controller/core/rollout.h"
+#include "controller/core/table_update.h"
 
 namespace lockstep::controller {
 
@@ -23,7 +23,7 @@ struct Decision {
 };
 
 // One of the functions in commands.h.
-using CommandFunction = std::function<absl::StatusOr<uint64_t>(Draft&)>;
+using CommandFunction = std::function<absl::StatusOr<uint64_t>(TableUpdate&)>;
 
 // The decisions of one leader during one term. It does no I/O and reads no clock, and the only
 // state that it keeps between calls is timers and a cache. Not thread-safe.
@@ -38,11 +38,11 @@ class Core {
   absl::StatusOr<Decision> ApplyCommand(const Snapshot& snapshot, const v1::CommandHeader& header,
                                         const CommandFunction& command);
 
-  // Returns a draft that reflects the reports and refers to `snapshot`.
-  Draft BeginDraft(const Snapshot& snapshot);
+  // Returns an update that reflects the reports and refers to `snapshot`.
+  TableUpdate BeginUpdate(const Snapshot& snapshot);
 
  private:
-  Decision FinishDraft(const Snapshot& snapshot, Draft draft);
+  Decision FinishUpdate(const Snapshot& snapshot, TableUpdate update);
 
   CoreOptions options_;
   Observations observations_;

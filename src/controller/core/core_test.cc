@@ -321,7 +321,7 @@ TEST_F(CoreTest, NodesMissingInTwoZonesStopActivation) {
   cluster_.AdvanceTime(1h);
   EXPECT_EQ(GetTable().epoch(), 1);
   EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("node-0, node-4"));
-  RunCommand([](Draft& draft) { return RemoveNode(draft, "node-0"); });
+  RunCommand([](TableUpdate& update) { return RemoveNode(update, "node-0"); });
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
 
@@ -416,8 +416,8 @@ TEST(FirstActivationTest, WaitsForTheRoutersToApplyTheBlocklist) {
   internal::BlocklistRecord record;
   record.set_sequence(1);
   record.mutable_blob()->set_digest("blocklist");
-  ASSERT_OK(cluster.ApplyCommand([&](Draft& draft) {
-    cluster::SetBlocklistRecord(record, draft.table);
+  ASSERT_OK(cluster.ApplyCommand([&](TableUpdate& update) {
+    cluster::SetBlocklistRecord(record, update.table);
     return 0;
   }));
   ASSERT_OK(cluster.BeginRollout(MakeVersion("v1", "a")));

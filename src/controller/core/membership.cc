@@ -17,9 +17,9 @@ bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignme
 
 // Calls `visit` with each assignment on a live node and whether the replica is warm.
 template <typename Visitor>
-void VisitLiveAssignments(Draft& draft, const Visitor& visit) {
-  for (internal::NodeEntry& node : *draft.table.mutable_nodes()) {
-    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+void VisitLiveAssignments(TableUpdate& update, const Visitor& visit) {
+  for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     if (report == nullptr) continue;
     for (internal::Assignment& assignment : *node.mutable_assignments()) {
       if (!assignment.draining()) visit(assignment, IsReportedWarm(*report, assignment));
@@ -29,17 +29,17 @@ void VisitLiveAssignments(Draft& draft, const Visitor& visit) {
 
 }  // namespace
 
-void UpdateNodes(Draft& draft) {
-  auto& nodes = *draft.table.mutable_nodes();
+void UpdateNodes(TableUpdate& update) {
+  auto& nodes = *update.table.mutable_nodes();
   std::set<std::string> known_names;
   for (const internal::NodeEntry& node : nodes) known_names.insert(node.name());
-  for (const auto& [name, report] : draft.reports.nodes) {
+  for (const auto& [name, report] : update.reports.nodes) {
     if (!known_names.contains(name) && !report->stopping()) nodes.Add()->set_name(name);
   }
   std::sort(nodes.pointer_begin(), nodes.pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });
   for (internal::NodeEntry& node : nodes) {
-    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     node.set_suspect(report == nullptr);
     if (report == nullptr) continue;
     node.set_zone(report->zone());
@@ -49,22 +49,22 @@ void UpdateNodes(Draft& draft) {
   }
 }
 
-void UpdateRoutability(Draft& draft) {
-  const ShardsByDigest active = IndexShards(draft.table.active());
-  const ShardsByDigest previous = IndexShards(draft.table.previous());
-  const ShardsByDigest previous_upsert = IndexShards(draft.table.previous_upsert());
+void UpdateRoutability(TableUpdate& update) {
+  const ShardsByDigest active = IndexShards(update.table.active());
+  const ShardsByDigest previous = IndexShards(update.table.previous());
+  const ShardsByDigest previous_upsert = IndexShards(update.table.previous_upsert());
   // The merged shards of an upsert do not wait for a wave of the full rollout.
-  const ShardsByDigest next_upsert = IndexShards(draft.table.next_upsert());
+  const ShardsByDigest next_upsert = IndexShards(update.table.next_upsert());
   const auto is_in_use = [&](const internal::Assignment& assignment) {
     const std::string& digest = assignment.segment_digest();
     return active.contains(digest) || previous.contains(digest) ||
            previous_upsert.contains(digest) || next_upsert.contains(digest);
   };
   bool wave_finished = true;
-  VisitLiveAssignments(draft, [&](const internal::Assignment& assignment, bool warm) {
+  VisitLiveAssignments(update, [&](const internal::Assignment& assignment, bool warm) {
     if (!warm && !is_in_use(assignment)) wave_finished = false;
   });
-  VisitLiveAssignments(draft, [&](internal::Assignment& assignment, bool warm) {
+  VisitLiveAssignments(update, [&](internal::Assignment& assignment, bool warm) {
     const bool in_use = is_in_use(assignment);
     if (!warm && in_use && assignment.routable()) assignment.set_repair(true);
     if (warm) assignment.set_repair(false);
@@ -73,18 +73,18 @@ void UpdateRoutability(Draft& draft) {
   });
 }
 
-void RemoveDrainedAssignments(Draft& draft) {
-  uint64_t drained_number = draft.table.number() - 1;
-  for (const auto& [name, router] : draft.reports.routers) {
+void RemoveDrainedAssignments(TableUpdate& update) {
+  uint64_t drained_number = update.table.number() - 1;
+  for (const auto& [name, router] : update.reports.routers) {
     drained_number = std::min(drained_number, router->drained_table_number());
   }
   const auto is_drained = [&](const internal::Assignment& assignment) {
     return assignment.draining() &&
            (assignment.table_number() <= drained_number ||
-            draft.observations.GetTableAge(assignment.table_number(), draft.now) >=
-                draft.options.drain_timeout);
+            update.observations.GetTableAge(assignment.table_number(), update.now) >=
+                update.options.drain_timeout);
   };
-  for (internal::NodeEntry& node : *draft.table.mutable_nodes()) {
+  for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
     auto& assignments = *node.mutable_assignments();
     assignments.erase(std::remove_if(assignments.begin(), assignments.end(), is_drained),
                       assignments.end());
@@ -99,9 +99,9 @@ bool IsFrozen(const internal::RoutingTable& table) {
   return zones.size() > 1;
 }
 
-bool IsUnloading(const Draft& draft) {
-  return std::ranges::any_of(draft.table.nodes(), [&](const internal::NodeEntry& node) {
-    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+bool IsUnloading(const TableUpdate& update) {
+  return std::ranges::any_of(update.table.nodes(), [&](const internal::NodeEntry& node) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     if (report == nullptr) return false;
     const auto is_unassigned = [&](const internal::ReplicaReport& replica) {
       return replica.state() != internal::REPLICA_STATE_FAILED &&

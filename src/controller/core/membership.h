@@ -6,25 +6,25 @@
 #include <string>
 #include <vector>
 
-#include "controller/core/draft.h"
+#include "controller/core/table_update.h"
 
 namespace lockstep::controller {
 
 // Adds new nodes, copies changed addresses and limits, and marks the nodes without a lease.
-void UpdateNodes(Draft& draft);
+void UpdateNodes(TableUpdate& update);
 
 // Makes a replica on a live node routable exactly while the node reports it warm.
-void UpdateRoutability(Draft& draft);
+void UpdateRoutability(TableUpdate& update);
 
 // Removes the draining assignments to which no router can still send a query.
-void RemoveDrainedAssignments(Draft& draft);
+void RemoveDrainedAssignments(TableUpdate& update);
 
 // Returns whether nodes with replicas are missing in more than one zone. That is more likely a
 // fault of the control plane or the network than of the nodes, so no replica is unloaded.
 bool IsFrozen(const internal::RoutingTable& table);
 
 // Returns whether a live node holds memory for a replica that was removed from it.
-bool IsUnloading(const Draft& draft);
+bool IsUnloading(const TableUpdate& update);
 
 std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table);
 

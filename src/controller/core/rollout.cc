@@ -16,9 +16,9 @@ namespace {
 
 // Returns the first replica report for which `describe` returns a description.
 template <typename Describer>
-std::string DescribeFirstReplica(const Draft& draft, const Describer& describe) {
-  for (const internal::NodeEntry& node : draft.table.nodes()) {
-    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+std::string DescribeFirstReplica(const TableUpdate& update, const Describer& describe) {
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     if (report == nullptr) continue;
     for (const internal::Assignment& assignment : node.assignments()) {
       const internal::ReplicaReport* replica = FindReplicaReport(*report, assignment);
@@ -30,16 +30,16 @@ std::string DescribeFirstReplica(const Draft& draft, const Describer& describe) 
 }
 
 // Returns why the next version must not become active, or nothing.
-std::string FindRejection(const Draft& draft, const v1::Rollout& rollout) {
-  const internal::VersionEntry& version = GetNextVersion(draft.table, rollout.upsert());
-  if (std::string error = FindDeltaError(draft, version); !error.empty()) return error;
-  if (const absl::Status status = CheckFormatSupport(draft.reports, version); !status.ok()) {
+std::string FindRejection(const TableUpdate& update, const v1::Rollout& rollout) {
+  const internal::VersionEntry& version = GetNextVersion(update.table, rollout.upsert());
+  if (std::string error = FindDeltaError(update, version); !error.empty()) return error;
+  if (const absl::Status status = CheckFormatSupport(update.reports, version); !status.ok()) {
     return std::string(status.message());
   }
   const ShardsByDigest next = IndexShards(version);
-  const ShardsByDigest active = IndexShards(draft.table.active());
+  const ShardsByDigest active = IndexShards(update.table.active());
   std::string failure = DescribeFirstReplica(
-      draft, [&](const internal::NodeEntry& node, const internal::ReplicaReport& replica) {
+      update, [&](const internal::NodeEntry& node, const internal::ReplicaReport& replica) {
         const auto shard = next.find(replica.segment_digest());
         if (replica.state() != internal::REPLICA_STATE_FAILED || shard == next.end() ||
             active.contains(replica.segment_digest())) {
@@ -52,7 +52,7 @@ std::string FindRejection(const Draft& draft, const v1::Rollout& rollout) {
       rollout.phase() != v1::ROLLOUT_PHASE_STAGING) {
     return failure;
   }
-  return std::string(CheckCapacity(draft, version).message());
+  return std::string(CheckCapacity(update, version).message());
 }
 
 std::string DescribeFreeze(const internal::RoutingTable& table) {
@@ -62,22 +62,23 @@ std::string DescribeFreeze(const internal::RoutingTable& table) {
 }
 
 // Returns what the planner waits for, or nothing if it has settled.
-std::string DescribePlan(const Draft& draft, const PlanResult& plan,
+std::string DescribePlan(const TableUpdate& update, const PlanResult& plan,
                          const RolloutProgress& progress) {
-  if (IsFrozen(draft.table)) return DescribeFreeze(draft.table);
+  if (IsFrozen(update.table)) return DescribeFreeze(update.table);
   if (plan.shortfall.replica_count > 0) {
-    const std::vector<std::string> missing_nodes = ListMissingNodes(draft.table);
+    const std::vector<std::string> missing_nodes = ListMissingNodes(update.table);
     return fmt::format("{} of index memory for {} replicas{}{}",
                        FormatSize(plan.shortfall.size_bytes), plan.shortfall.replica_count,
                        missing_nodes.empty() ? "" : ", or the return of ",
                        FormatNames(missing_nodes));
   }
   if (plan.settled) return "";
-  const std::string error = DescribeFirstReplica(draft, [](const internal::NodeEntry& node,
-                                                           const internal::ReplicaReport& replica) {
-    return replica.error().empty() ? "" : fmt::format(" ({}: {})", node.name(), replica.error());
-  });
-  if (progress.warm_replica_count == progress.planned_replica_count && IsUnloading(draft)) {
+  const std::string error = DescribeFirstReplica(
+      update, [](const internal::NodeEntry& node, const internal::ReplicaReport& replica) {
+        return replica.error().empty() ? ""
+                                       : fmt::format(" ({}: {})", node.name(), replica.error());
+      });
+  if (progress.warm_replica_count == progress.planned_replica_count && IsUnloading(update)) {
     return "replicas to drain";
   }
   return fmt::format("replicas to become warm{}", error);
@@ -95,21 +96,23 @@ void CountProgress(const Placement& placement, RolloutProgress& progress) {
 }
 
 // Returns what `version` lacks to have `required_count` serving replicas of each shard.
-std::string DescribeMissingReplicas(const Draft& draft, const internal::VersionEntry& version,
+std::string DescribeMissingReplicas(const TableUpdate& update,
+                                    const internal::VersionEntry& version,
                                     uint32_t required_count) {
-  const std::vector<uint32_t> counts = CountServingReplicas(draft.table, draft.reports, version);
+  const std::vector<uint32_t> counts = CountServingReplicas(update.table, update.reports, version);
   const auto fewest = std::ranges::min_element(counts);
   if (*fewest >= required_count) return "";
   return fmt::format("{} warm replicas of shard {}, which has {}", required_count,
                      fewest - counts.begin(), *fewest);
 }
 
-std::string DescribeUnpreparedRouters(const Draft& draft, const internal::VersionEntry& version) {
+std::string DescribeUnpreparedRouters(const TableUpdate& update,
+                                      const internal::VersionEntry& version) {
   std::vector<std::string> names;
-  for (const auto& [name, router] : draft.reports.routers) {
+  for (const auto& [name, router] : update.reports.routers) {
     // An inherited blocklist must apply to the first query.
     const bool lacks_blocklist =
-        draft.table.epoch() == 0 && !cluster::AppliesBlocklist(*router, draft.table);
+        update.table.epoch() == 0 && !cluster::AppliesBlocklist(*router, update.table);
     if (lacks_blocklist ||
         std::ranges::count(router->prepared_manifest_digests(), version.manifest().digest()) == 0) {
       names.push_back(name);
@@ -120,41 +123,41 @@ std::string DescribeUnpreparedRouters(const Draft& draft, const internal::Versio
 }
 
 // Returns what keeps the rollout's version from being activated now.
-std::string DescribeStagingWait(const Draft& draft, bool upsert,
+std::string DescribeStagingWait(const TableUpdate& update, bool upsert,
                                 const std::string& plan_waiting_for) {
-  const uint32_t min_replicas = draft.options.placement.min_replicas;
+  const uint32_t min_replicas = update.options.placement.min_replicas;
   if (!plan_waiting_for.empty()) return plan_waiting_for;
-  if (const auto& next = GetNextVersion(draft.table, upsert); next.has_manifest()) {
+  if (const auto& next = GetNextVersion(update.table, upsert); next.has_manifest()) {
     // Routers choose among all replicas of a base segment, so each needs the deltas.
     std::string waiting_for =
-        next.upsert() || upsert ? MeasureDeltaProgress(draft, next).waiting_for : "";
-    return waiting_for.empty() ? DescribeMissingReplicas(draft, next, min_replicas) : waiting_for;
+        next.upsert() || upsert ? MeasureDeltaProgress(update, next).waiting_for : "";
+    return waiting_for.empty() ? DescribeMissingReplicas(update, next, min_replicas) : waiting_for;
   }
 
   // A return to the resident version needs no more replicas than the active version has.
   const uint32_t active_count =
-      std::ranges::min(CountServingReplicas(draft.table, draft.reports, draft.table.active()));
-  return DescribeMissingReplicas(draft, GetPreviousVersion(draft.table, upsert),
+      std::ranges::min(CountServingReplicas(update.table, update.reports, update.table.active()));
+  return DescribeMissingReplicas(update, GetPreviousVersion(update.table, upsert),
                                  std::clamp(active_count, 1U, min_replicas));
 }
 
-std::string AdvanceStaging(Draft& draft, v1::Rollout& rollout,
+std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
                            const std::string& plan_waiting_for) {
-  if (std::string waiting_for = DescribeStagingWait(draft, rollout.upsert(), plan_waiting_for);
+  if (std::string waiting_for = DescribeStagingWait(update, rollout.upsert(), plan_waiting_for);
       !waiting_for.empty()) {
     return waiting_for;
   }
   rollout.set_phase(v1::ROLLOUT_PHASE_STAGED);
   if (rollout.options().hold()) return "the activate command";
   if (std::string waiting_for =
-          DescribeUnpreparedRouters(draft, GetTargetVersion(draft.table, rollout.upsert()));
+          DescribeUnpreparedRouters(update, GetTargetVersion(update.table, rollout.upsert()));
       !waiting_for.empty()) {
     return waiting_for;
   }
-  ActivateVersion(draft, rollout);
-  if (v1::Rollout* upsert = FindOpenRollout(draft, true);
+  ActivateVersion(update, rollout);
+  if (v1::Rollout* upsert = FindOpenRollout(update, true);
       upsert != nullptr && upsert->epoch() == 0) {
-    FailRollout(draft, *upsert, v1::ROLLOUT_PHASE_REJECTED,
+    FailRollout(update, *upsert, v1::ROLLOUT_PHASE_REJECTED,
                 fmt::format("version {} replaced its base; rebuild it on the active version",
                             rollout.version()));
   }
@@ -162,109 +165,110 @@ std::string AdvanceStaging(Draft& draft, v1::Rollout& rollout,
 }
 
 // With no router under a lease, the others learn the epoch from a node.
-bool HasReceivedActivation(const Draft& draft) {
+bool HasReceivedActivation(const TableUpdate& update) {
   const auto has_table = [&](const auto& entry) {
-    return entry.second->table_number() >= draft.GetState().activation_table_number();
+    return entry.second->table_number() >= update.GetState().activation_table_number();
   };
-  return std::ranges::any_of(draft.reports.routers, has_table) ||
-         std::ranges::any_of(draft.reports.nodes, has_table);
+  return std::ranges::any_of(update.reports.routers, has_table) ||
+         std::ranges::any_of(update.reports.nodes, has_table);
 }
 
 // Applies the changes that alter which versions the planner sees. Returns what they wait for.
-std::string UpdateVersions(Draft& draft, bool upsert) {
-  v1::Rollout* rollout = FindOpenRollout(draft, upsert);
-  if (rollout != nullptr && GetNextVersion(draft.table, upsert).has_manifest()) {
-    if (const std::string reason = FindRejection(draft, *rollout); !reason.empty()) {
-      FailRollout(draft, *rollout, v1::ROLLOUT_PHASE_REJECTED, reason);
+std::string UpdateVersions(TableUpdate& update, bool upsert) {
+  v1::Rollout* rollout = FindOpenRollout(update, upsert);
+  if (rollout != nullptr && GetNextVersion(update.table, upsert).has_manifest()) {
+    if (const std::string reason = FindRejection(update, *rollout); !reason.empty()) {
+      FailRollout(update, *rollout, v1::ROLLOUT_PHASE_REJECTED, reason);
     }
   } else if (rollout != nullptr && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE) {
     // A return to the resident version is activated before planning, so that the planner
     // gives priority to the replicas of the version that is then active.
-    if (rollout->epoch() == 0) return AdvanceStaging(draft, *rollout, DescribeFreeze(draft.table));
-    const std::vector<std::string> routers = ListUnconfirmedRouters(draft.table, draft.reports);
+    if (rollout->epoch() == 0)
+      return AdvanceStaging(update, *rollout, DescribeFreeze(update.table));
+    const std::vector<std::string> routers = ListUnconfirmedRouters(update.table, update.reports);
     if (!routers.empty()) {
       return fmt::format("routers to confirm the epoch: {}", FormatNames(routers));
     }
-    if (!HasReceivedActivation(draft)) return "a router or a node to receive the epoch";
+    if (!HasReceivedActivation(update)) return "a router or a node to receive the epoch";
     rollout->set_phase(v1::ROLLOUT_PHASE_ACTIVE);
   }
-  if (IsFrozen(draft.table)) return "";
-  if (upsert) return ApplyUpsertRetention(draft);
-  return draft.table.has_previous() ? ApplyRetention(draft) : "";
+  if (IsFrozen(update.table)) return "";
+  if (upsert) return ApplyUpsertRetention(update);
+  return update.table.has_previous() ? ApplyRetention(update) : "";
 }
 
 // `plan_waiting_for` is empty if the planner has nothing left to do for `rollout`.
-void AdvancePhase(Draft& draft, v1::Rollout& rollout, const std::string& plan_waiting_for,
+void AdvancePhase(TableUpdate& update, v1::Rollout& rollout, const std::string& plan_waiting_for,
                   RolloutProgress& progress) {
   if (!progress.waiting_for.empty()) return;
   progress.waiting_for = plan_waiting_for;
   if (rollout.epoch() == 0) {
-    progress.waiting_for = AdvanceStaging(draft, rollout, plan_waiting_for);
+    progress.waiting_for = AdvanceStaging(update, rollout, plan_waiting_for);
   } else if (plan_waiting_for.empty()) {
     rollout.set_phase(v1::ROLLOUT_PHASE_COMPLETE);
   }
 }
 
-void AdvanceUpsert(Draft& draft, const PlanResult& plan, RolloutProgress& progress) {
-  v1::Rollout* rollout = FindOpenRollout(draft, true);
+void AdvanceUpsert(TableUpdate& update, const PlanResult& plan, RolloutProgress& progress) {
+  v1::Rollout* rollout = FindOpenRollout(update, true);
   if (rollout == nullptr) return;
-  const internal::RoutingTable& table = draft.table;
+  const internal::RoutingTable& table = update.table;
   const DeltaProgress deltas = MeasureDeltaProgress(
-      draft, rollout->epoch() == 0 ? GetTargetVersion(table, true) : table.active());
+      update, rollout->epoch() == 0 ? GetTargetVersion(table, true) : table.active());
   progress.warm_replica_count = deltas.complete_count;
   progress.planned_replica_count = deltas.replica_count;
   // The waves belong to the full rollout while it stages a version.
   const bool needs_plan = !table.has_next() && (rollout->epoch() != 0 || HasMergedShards(table));
-  AdvancePhase(draft, *rollout, needs_plan ? DescribePlan(draft, plan, {}) : DescribeFreeze(table),
-               progress);
+  AdvancePhase(update, *rollout,
+               needs_plan ? DescribePlan(update, plan, {}) : DescribeFreeze(table), progress);
 }
 
 }  // namespace
 
 bool HasEnded(const v1::Rollout& rollout) { return rollout.phase() >= v1::ROLLOUT_PHASE_COMPLETE; }
 
-v1::Rollout* FindOpenRollout(Draft& draft, bool upsert) {
-  for (v1::Rollout& rollout : *draft.GetMutableState().mutable_rollouts()) {
+v1::Rollout* FindOpenRollout(TableUpdate& update, bool upsert) {
+  for (v1::Rollout& rollout : *update.GetMutableState().mutable_rollouts()) {
     if (!HasEnded(rollout) && rollout.upsert() == upsert) return &rollout;
   }
   return nullptr;
 }
 
-void FailRollout(Draft& draft, v1::Rollout& rollout, v1::RolloutPhase phase,
+void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason) {
   rollout.set_phase(phase);
   rollout.set_reason(reason);
   if (rollout.upsert()) {
-    draft.table.clear_next_upsert();
+    update.table.clear_next_upsert();
   } else {
-    draft.table.clear_next();
+    update.table.clear_next();
     // An upsert that started later does not hide the failure from StartRollback.
     if (phase == v1::ROLLOUT_PHASE_REJECTED && !rollout.rollback())
-      draft.GetMutableState().set_refused_version(rollout.version());
+      update.GetMutableState().set_refused_version(rollout.version());
   }
 }
 
-Progress AdvanceRollout(Draft& draft, CachingPlanner& planner) {
+Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
   Progress progress;
-  progress.waiting_for = UpdateVersions(draft, false);
-  progress.upsert.waiting_for = UpdateVersions(draft, true);
+  progress.waiting_for = UpdateVersions(update, false);
+  progress.upsert.waiting_for = UpdateVersions(update, true);
 
-  Placement placement = ReadPlacement(draft);
+  Placement placement = ReadPlacement(update);
   // A node that stays above its limit reports that it is waiting for memory.
-  if (!IsFrozen(draft.table)) EvictForDeltas(draft.table, placement).IgnoreError();
+  if (!IsFrozen(update.table)) EvictForDeltas(update.table, placement).IgnoreError();
   const PlanResult plan = planner.PlanNextWave(
-      placement, {.frozen = IsFrozen(draft.table), .unloading = IsUnloading(draft)});
-  WritePlacement(placement, draft);
+      placement, {.frozen = IsFrozen(update.table), .unloading = IsUnloading(update)});
+  WritePlacement(placement, update);
 
-  if (plan.shortfall.replica_count > 0) EndUpsertRetention(draft);
+  if (plan.shortfall.replica_count > 0) EndUpsertRetention(update);
 
-  const uint64_t epoch = draft.table.epoch();
-  if (v1::Rollout* rollout = FindOpenRollout(draft)) {
+  const uint64_t epoch = update.table.epoch();
+  if (v1::Rollout* rollout = FindOpenRollout(update)) {
     CountProgress(placement, progress);
-    AdvancePhase(draft, *rollout, DescribePlan(draft, plan, progress), progress);
+    AdvancePhase(update, *rollout, DescribePlan(update, plan, progress), progress);
   }
   // After an activation, `plan` is that of other versions.
-  if (draft.table.epoch() == epoch) AdvanceUpsert(draft, plan, progress.upsert);
+  if (update.table.epoch() == epoch) AdvanceUpsert(update, plan, progress.upsert);
   return progress;
 }
 

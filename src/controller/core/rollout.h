@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/core/draft.h"
+#include "controller/core/table_update.h"
 #include "controller/planner/planner.h"
 #include "lockstep/v1/admin.pb.h"
 
@@ -25,14 +25,14 @@ struct Progress : RolloutProgress {
 bool HasEnded(const v1::Rollout& rollout);
 
 // Returns the rollout with this value of Rollout.upsert that has not ended, or null.
-v1::Rollout* FindOpenRollout(Draft& draft, bool upsert = false);
+v1::Rollout* FindOpenRollout(TableUpdate& update, bool upsert = false);
 
 // Ends a rollout that has not been activated. The planner then restores the active version.
-void FailRollout(Draft& draft, v1::Rollout& rollout, v1::RolloutPhase phase,
+void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason);
 
 // Plans the replicas, and takes the rollout in progress as far as the reports allow.
-Progress AdvanceRollout(Draft& draft, CachingPlanner& planner);
+Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner);
 
 // Returns the routers that hold a lease and may still start a query on an older epoch.
 std::vector<std::string> ListUnconfirmedRouters(const internal::RoutingTable& table,

@@ -21,28 +21,28 @@ constexpr uint64_t kCompressedBytesPerEntry = 36;
 // 100 years, so that adding it to a time cannot overflow.
 constexpr uint64_t kMaxRetainMs = 100ULL * 366 * 24 * 3'600'000;
 
-v1::Rollout& AddRollout(Draft& draft, const std::string& version, const v1::RolloutOptions& options,
-                        v1::RolloutPhase phase, bool upsert) {
-  auto& rollouts = *draft.GetMutableState().mutable_rollouts();
+v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
+                        const v1::RolloutOptions& options, v1::RolloutPhase phase, bool upsert) {
+  auto& rollouts = *update.GetMutableState().mutable_rollouts();
   const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
   if (rollouts.size() >= kRolloutHistorySize) {
     rollouts.erase(std::ranges::find_if(rollouts, HasEnded));
   }
-  draft.GetMutableState().clear_refused_version();
+  update.GetMutableState().clear_refused_version();
   v1::Rollout& rollout = *rollouts.Add();
   rollout.set_id(id);
   rollout.set_version(version);
   rollout.set_phase(phase);
   rollout.set_upsert(upsert);
   *rollout.mutable_options() = options;
-  rollout.set_start_time_ms(draft.wall_time_ms);
+  rollout.set_start_time_ms(update.wall_time_ms);
   return rollout;
 }
 
 // Returns whether `version` is an upsert of the version that the full rollout holds.
-bool IsUpsertOfHeldVersion(Draft& draft, const internal::VersionEntry& version) {
-  return version.upsert() && draft.table.has_next() && FindOpenRollout(draft)->options().hold() &&
-         version.base_manifest_digest() == draft.table.next().manifest().digest();
+bool IsUpsertOfHeldVersion(TableUpdate& update, const internal::VersionEntry& version) {
+  return version.upsert() && update.table.has_next() && FindOpenRollout(update)->options().hold() &&
+         version.base_manifest_digest() == update.table.next().manifest().digest();
 }
 
 absl::Status CheckOptions(const v1::RolloutOptions& options) {
@@ -52,10 +52,10 @@ absl::Status CheckOptions(const v1::RolloutOptions& options) {
       "retain_ms and max_retain_ms must not exceed {}, but one is {}", kMaxRetainMs, longest_ms));
 }
 
-absl::Status CheckContent(Draft& draft, const Candidate& candidate,
+absl::Status CheckContent(TableUpdate& update, const Candidate& candidate,
                           const v1::RolloutOptions& options) {
-  const internal::VersionEntry& active = draft.table.active();
-  if (IsUpsertOfHeldVersion(draft, candidate.version)) {
+  const internal::VersionEntry& active = update.table.active();
+  if (IsUpsertOfHeldVersion(update, candidate.version)) {
     if (!options.hold()) {
       return absl::FailedPreconditionError(fmt::format(
           "version {} is an upsert of the held version {}; use --hold to hold it in its place",
@@ -67,7 +67,7 @@ absl::Status CheckContent(Draft& draft, const Candidate& candidate,
         "version {} is {} of base {}, which is not the active version ({}); rebuild it on "
         "the active version or use --force",
         candidate.version.name(), candidate.version.upsert() ? "an upsert" : "a refresh",
-        candidate.base_name, draft.table.has_active() ? active.name() : "none"));
+        candidate.base_name, update.table.has_active() ? active.name() : "none"));
   }
   LOCKSTEP_RETURN_IF_ERROR(candidate.content_check);
   return options.accept_content_change() ? absl::OkStatus() : candidate.content_gate;
@@ -75,16 +75,16 @@ absl::Status CheckContent(Draft& draft, const Candidate& candidate,
 
 // A table that etcd refuses would block repairs too. The estimate is for two versions of this size
 // with all their replicas, so that a version that is admitted can also be replaced.
-absl::Status CheckTableSize(const Draft& draft, const internal::VersionEntry& version) {
+absl::Status CheckTableSize(const TableUpdate& update, const internal::VersionEntry& version) {
   const uint64_t shard_count =
-      std::max(version.segments_size(), draft.table.active().segments_size());
-  const uint64_t replicas = draft.options.placement.replicas;
+      std::max(version.segments_size(), update.table.active().segments_size());
+  const uint64_t replicas = update.options.placement.replicas;
   // A process that reads a later format also reads a compressed table.
   const bool may_compress =
-      std::max(version.format_version(), draft.table.active().format_version()) >
+      std::max(version.format_version(), update.table.active().format_version()) >
       manifest::kFirstFormatVersion;
   const uint64_t entry_bytes = may_compress ? kCompressedBytesPerEntry : kPlainBytesPerEntry;
-  const uint64_t node_bytes = draft.table.nodes_size() * 2 * entry_bytes;
+  const uint64_t node_bytes = update.table.nodes_size() * 2 * entry_bytes;
   uint64_t entry_count = (3 + (2 * replicas)) * shard_count;
   // An upsert is listed as the next, active and previous one and as a rollback target.
   for (const auto& segment : version.segments()) {
@@ -97,130 +97,133 @@ absl::Status CheckTableSize(const Draft& draft, const internal::VersionEntry& ve
   return absl::ResourceExhaustedError(fmt::format(
       "with {} replicas on {} nodes, etcd accepts a routing table of at most {} shards, not {}; "
       "build the version with fewer --shards, or lower --replicas",
-      replicas, draft.table.nodes_size(), max_shard_count, shard_count));
+      replicas, update.table.nodes_size(), max_shard_count, shard_count));
 }
 
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.
-absl::StatusOr<v1::RolloutPlan> StageVersion(Draft& draft, const internal::VersionEntry& version,
-                                             bool upsert) {
-  LOCKSTEP_RETURN_IF_ERROR(CheckFormatSupport(draft.reports, version));
+absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
+                                             const internal::VersionEntry& version, bool upsert) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckFormatSupport(update.reports, version));
   v1::RolloutPlan plan;
-  if (!IsSameVersion(version, GetPreviousVersion(draft.table, upsert)) &&
-      !IsSameVersion(version, draft.table.active())) {
-    LOCKSTEP_RETURN_IF_ERROR(CheckTableSize(draft, version));
+  if (!IsSameVersion(version, GetPreviousVersion(update.table, upsert)) &&
+      !IsSameVersion(version, update.table.active())) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckTableSize(update, version));
     if (upsert) {
-      EndUpsertRetention(draft);
-      *draft.table.mutable_next_upsert() = version;
+      EndUpsertRetention(update);
+      *update.table.mutable_next_upsert() = version;
     } else {
-      RetirePreviousVersion(draft);
+      RetirePreviousVersion(update);
       internal::VersionEntry next = version;
       // It replaces the held version, and so depends on that one's base.
-      if (IsUpsertOfHeldVersion(draft, version))
-        next.set_base_manifest_digest(draft.table.next().base_manifest_digest());
-      *draft.table.mutable_next() = std::move(next);
+      if (IsUpsertOfHeldVersion(update, version))
+        next.set_base_manifest_digest(update.table.next().base_manifest_digest());
+      *update.table.mutable_next() = std::move(next);
     }
-    LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(draft));
+    LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(update));
   }
   plan.set_version(version.name());
   plan.set_shard_count(version.segments_size());
-  const ShardsByDigest active = IndexShards(draft.table.active());
+  const ShardsByDigest active = IndexShards(update.table.active());
   plan.set_changed_segment_count(std::ranges::count_if(
       version.segments(), [&](const auto& segment) { return !active.contains(segment.digest()); }));
   return plan;
 }
 
 // A rollout of the active version has nothing to do but to follow the one that activated it.
-uint64_t RepeatRollout(Draft& draft, const v1::RolloutOptions& options, bool upsert) {
-  if (const v1::Rollout* open = FindOpenRollout(draft, upsert)) return open->id();
+uint64_t RepeatRollout(TableUpdate& update, const v1::RolloutOptions& options, bool upsert) {
+  if (const v1::Rollout* open = FindOpenRollout(update, upsert)) return open->id();
   v1::Rollout& rollout =
-      AddRollout(draft, draft.table.active().name(), options, v1::ROLLOUT_PHASE_ACTIVE, upsert);
-  rollout.set_epoch(draft.table.epoch());
+      AddRollout(update, update.table.active().name(), options, v1::ROLLOUT_PHASE_ACTIVE, upsert);
+  rollout.set_epoch(update.table.epoch());
   return rollout.id();
 }
 
 }  // namespace
 
-absl::Status CheckNoPendingRollout(Draft& draft, bool upsert) {
-  const v1::Rollout* rollout = FindOpenRollout(draft, upsert);
+absl::Status CheckNoPendingRollout(TableUpdate& update, bool upsert) {
+  const v1::Rollout* rollout = FindOpenRollout(update, upsert);
   if (rollout == nullptr || rollout->phase() == v1::ROLLOUT_PHASE_ACTIVE) return absl::OkStatus();
   return absl::AbortedError(
       fmt::format("busy: the rollout of version {} is not yet active; wait for it or abort it",
                   rollout->version()));
 }
 
-absl::Status CheckMayStage(Draft& draft, const internal::VersionEntry& version, bool upsert) {
-  const std::string& active_digest = draft.table.active().manifest().digest();
-  const internal::VersionEntry& full = upsert ? draft.table.next() : version;
+absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& version,
+                           bool upsert) {
+  const std::string& active_digest = update.table.active().manifest().digest();
+  const internal::VersionEntry& full = upsert ? update.table.next() : version;
   if (!active_digest.empty() && full.base_manifest_digest() == active_digest) {
-    LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(draft, !upsert));
+    LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update, !upsert));
   }
-  return IsUpsertOfHeldVersion(draft, version) ? absl::OkStatus()
-                                               : CheckNoPendingRollout(draft, upsert);
+  return IsUpsertOfHeldVersion(update, version) ? absl::OkStatus()
+                                                : CheckNoPendingRollout(update, upsert);
 }
 
-absl::StatusOr<v1::Rollout*> BeginStaging(Draft& draft, const internal::VersionEntry& version,
+absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,
+                                          const internal::VersionEntry& version,
                                           const v1::RolloutOptions& options, bool upsert) {
-  LOCKSTEP_RETURN_IF_ERROR(StageVersion(draft, version, upsert).status());
-  if (v1::Rollout* superseded = FindOpenRollout(draft, upsert)) {
+  LOCKSTEP_RETURN_IF_ERROR(StageVersion(update, version, upsert).status());
+  if (v1::Rollout* superseded = FindOpenRollout(update, upsert)) {
     superseded->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
   }
-  return &AddRollout(draft, version.name(), options, v1::ROLLOUT_PHASE_STAGING, upsert);
+  return &AddRollout(update, version.name(), options, v1::ROLLOUT_PHASE_STAGING, upsert);
 }
 
-absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
+absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& candidate,
                                       const v1::RolloutOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
-  const bool upsert = UsesUpsertSlots(draft, candidate.version);
-  if (IsSameVersion(candidate.version, GetNextVersion(draft.table, upsert))) {
-    v1::Rollout& rollout = *FindOpenRollout(draft, upsert);
+  const bool upsert = UsesUpsertSlots(update, candidate.version);
+  if (IsSameVersion(candidate.version, GetNextVersion(update.table, upsert))) {
+    v1::Rollout& rollout = *FindOpenRollout(update, upsert);
     *rollout.mutable_options() = options;
     return rollout.id();
   }
-  LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(draft, candidate.version, upsert));
-  if (IsSameVersion(candidate.version, draft.table.active())) {
-    return RepeatRollout(draft, options, upsert);
+  LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate.version, upsert));
+  if (IsSameVersion(candidate.version, update.table.active())) {
+    return RepeatRollout(update, options, upsert);
   }
   // Frequent upserts must not keep a full version from ever being admitted.
-  if (candidate.checked_epoch + (upsert ? 0 : draft.table.upsert_count()) < draft.table.epoch()) {
+  if (candidate.checked_epoch + (upsert ? 0 : update.table.upsert_count()) < update.table.epoch()) {
     return absl::AbortedError("busy: another version became active during validation");
   }
-  if (const absl::Status status = CheckContent(draft, candidate, options); !status.ok()) {
+  if (const absl::Status status = CheckContent(update, candidate, options); !status.ok()) {
     v1::Rollout& rollout =
-        AddRollout(draft, candidate.version.name(), options, v1::ROLLOUT_PHASE_REJECTED, upsert);
+        AddRollout(update, candidate.version.name(), options, v1::ROLLOUT_PHASE_REJECTED, upsert);
     rollout.set_reason(std::string(status.message()));
     return rollout.id();
   }
-  if (IsWaitingForIdle(draft, candidate)) {
+  if (IsWaitingForIdle(update, candidate)) {
     return absl::AbortedError(fmt::format(
         "busy: the previous version {} (space {}) has been in use within the last {}; move its "
         "clients to the active space, or free it with the retire command",
-        draft.table.previous().name(), draft.table.previous().space(),
-        FormatDuration(draft.options.idle_period)));
+        update.table.previous().name(), update.table.previous().space(),
+        FormatDuration(update.options.idle_period)));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* rollout,
-                            BeginStaging(draft, candidate.version, options, upsert));
+                            BeginStaging(update, candidate.version, options, upsert));
   return rollout->id();
 }
 
-absl::StatusOr<v1::RolloutPlan> PlanRollout(Draft& draft, const Candidate& candidate,
+absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate& candidate,
                                             const v1::RolloutOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
-  const bool upsert = UsesUpsertSlots(draft, candidate.version);
-  LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(draft, candidate.version, upsert));
-  if (!IsSameVersion(candidate.version, draft.table.active())) {
-    LOCKSTEP_RETURN_IF_ERROR(CheckContent(draft, candidate, options));
+  const bool upsert = UsesUpsertSlots(update, candidate.version);
+  LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate.version, upsert));
+  if (!IsSameVersion(candidate.version, update.table.active())) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckContent(update, candidate, options));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan, StageVersion(draft, candidate.version, upsert));
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan, StageVersion(update, candidate.version, upsert));
   plan.mutable_content_checks()->Add(candidate.content_checks.begin(),
                                      candidate.content_checks.end());
   return plan;
 }
 
-bool IsWaitingForIdle(Draft& draft, const Candidate& candidate) {
-  return draft.table.has_previous() && !UsesUpsertSlots(draft, candidate.version) &&
-         CheckNoPendingRollout(draft).ok() &&
-         !IsSameVersion(candidate.version, draft.table.active()) &&
-         !IsSameVersion(candidate.version, draft.table.previous()) && !IsPreviousVersionIdle(draft);
+bool IsWaitingForIdle(TableUpdate& update, const Candidate& candidate) {
+  return update.table.has_previous() && !UsesUpsertSlots(update, candidate.version) &&
+         CheckNoPendingRollout(update).ok() &&
+         !IsSameVersion(candidate.version, update.table.active()) &&
+         !IsSameVersion(candidate.version, update.table.previous()) &&
+         !IsPreviousVersionIdle(update);
 }
 
 }  // namespace lockstep::controller

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "controller/core/draft.h"
+#include "controller/core/table_update.h"
 #include "lockstep/v1/admin.pb.h"
 
 namespace lockstep::controller {
@@ -26,21 +26,22 @@ struct Candidate {
 };
 
 // A version whose content is at fault is recorded as a rejected rollout.
-absl::StatusOr<uint64_t> StartRollout(Draft& draft, const Candidate& candidate,
+absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& candidate,
                                       const v1::RolloutOptions& options);
-absl::StatusOr<v1::RolloutPlan> PlanRollout(Draft& draft, const Candidate& candidate,
+absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate& candidate,
                                             const v1::RolloutOptions& options);
 
 // Returns whether StartRollout is busy only until the previous version is idle.
-bool IsWaitingForIdle(Draft& draft, const Candidate& candidate);
+bool IsWaitingForIdle(TableUpdate& update, const Candidate& candidate);
 
 // Fails with ABORTED if a rollout with this value of Rollout.upsert is not yet active.
-absl::Status CheckNoPendingRollout(Draft& draft, bool upsert = false);
+absl::Status CheckNoPendingRollout(TableUpdate& update, bool upsert = false);
 // Like CheckNoPendingRollout. An upsert and a refresh of the same base exclude each other: the
 // later activation would undo the earlier one.
-absl::Status CheckMayStage(Draft& draft, const internal::VersionEntry& version, bool upsert);
+absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& version, bool upsert);
 // Adds a rollout of `version`, unless it does not fit or a process cannot read it.
-absl::StatusOr<v1::Rollout*> BeginStaging(Draft& draft, const internal::VersionEntry& version,
+absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,
+                                          const internal::VersionEntry& version,
                                           const v1::RolloutOptions& options, bool upsert);
 
 }  // namespace lockstep::controller

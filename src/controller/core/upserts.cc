@@ -38,25 +38,25 @@ void EvictUntilFits(Placement& placement, NodeIndex node) {
   }
 }
 
-bool HaveQueriesDrained(const Draft& draft) {
-  const uint64_t activation_number = draft.GetState().activation_table_number();
+bool HaveQueriesDrained(const TableUpdate& update) {
+  const uint64_t activation_number = update.GetState().activation_table_number();
   const auto has_drained = [&](const auto& entry) {
     return entry.second->drained_table_number() >= activation_number;
   };
-  return std::ranges::all_of(draft.reports.routers, has_drained) ||
-         draft.observations.GetTableAge(activation_number, draft.now) >=
-             draft.options.drain_timeout;
+  return std::ranges::all_of(update.reports.routers, has_drained) ||
+         update.observations.GetTableAge(activation_number, update.now) >=
+             update.options.drain_timeout;
 }
 
 }  // namespace
 
-bool UsesUpsertSlots(const Draft& draft, const internal::VersionEntry& version) {
-  const internal::RoutingTable& table = draft.table;
+bool UsesUpsertSlots(const TableUpdate& update, const internal::VersionEntry& version) {
+  const internal::RoutingTable& table = update.table;
   if (IsSameVersion(version, table.next()) || IsSameVersion(version, table.previous()))
     return false;
   if (IsSameVersion(version, table.active())) return table.upsert_count() > 0;
   return IsSameVersion(version, table.next_upsert()) ||
-         IsSameVersion(version, draft.GetState().upsert_rollback_target().version()) ||
+         IsSameVersion(version, update.GetState().upsert_rollback_target().version()) ||
          (version.upsert() && version.base_manifest_digest() == table.active().manifest().digest());
 }
 
@@ -85,31 +85,32 @@ absl::Status EvictForDeltas(const internal::RoutingTable& table, Placement& plac
       FormatSize(shortfall_bytes), shortfall_bytes, FormatNames(node_names)));
 }
 
-absl::StatusOr<v1::RolloutPlan> PredictStaging(Draft draft) {
-  const bool has_previous_upsert = draft.table.has_previous_upsert();
-  draft.table.clear_previous_upsert();
-  Placement placement = ReadPlacement(draft);
+absl::StatusOr<v1::RolloutPlan> PredictStaging(TableUpdate update) {
+  const bool has_previous_upsert = update.table.has_previous_upsert();
+  update.table.clear_previous_upsert();
+  Placement placement = ReadPlacement(update);
   if (has_previous_upsert) ReleaseReplicas(placement);
-  LOCKSTEP_RETURN_IF_ERROR(EvictForDeltas(draft.table, placement));
+  LOCKSTEP_RETURN_IF_ERROR(EvictForDeltas(update.table, placement));
   return PredictRollout(placement);
 }
 
-void EndUpsertRetention(Draft& draft) { draft.GetMutableState().clear_upsert_retention(); }
+void EndUpsertRetention(TableUpdate& update) { update.GetMutableState().clear_upsert_retention(); }
 
-std::string ApplyUpsertRetention(Draft& draft) {
-  if (!draft.table.has_previous_upsert()) return "";
-  const std::string& name = draft.table.previous_upsert().name();
-  std::string waiting_for = DescribeRetentionTime(draft, draft.GetState().upsert_retention(), name);
+std::string ApplyUpsertRetention(TableUpdate& update) {
+  if (!update.table.has_previous_upsert()) return "";
+  const std::string& name = update.table.previous_upsert().name();
+  std::string waiting_for =
+      DescribeRetentionTime(update, update.GetState().upsert_retention(), name);
   if (!waiting_for.empty()) return waiting_for;
   // Deltas have no assignments to drain: nodes unload them when the version leaves the table.
-  if (!HaveQueriesDrained(draft)) return fmt::format("the queries on version {} to finish", name);
-  draft.table.clear_previous_upsert();
-  EndUpsertRetention(draft);
+  if (!HaveQueriesDrained(update)) return fmt::format("the queries on version {} to finish", name);
+  update.table.clear_previous_upsert();
+  EndUpsertRetention(update);
   return "";
 }
 
-std::string FindDeltaError(const Draft& draft, const internal::VersionEntry& version) {
-  for (const auto& [name, report] : draft.reports.nodes) {
+std::string FindDeltaError(const TableUpdate& update, const internal::VersionEntry& version) {
+  for (const auto& [name, report] : update.reports.nodes) {
     const internal::ManifestReport* manifest = FindManifestReport(*report, version);
     if (manifest != nullptr && !manifest->delta_error().empty()) {
       return fmt::format("a delta failed on node {}: {}", name, manifest->delta_error());
@@ -118,11 +119,12 @@ std::string FindDeltaError(const Draft& draft, const internal::VersionEntry& ver
   return "";
 }
 
-DeltaProgress MeasureDeltaProgress(const Draft& draft, const internal::VersionEntry& version) {
+DeltaProgress MeasureDeltaProgress(const TableUpdate& update,
+                                   const internal::VersionEntry& version) {
   const ShardsByDigest shards = IndexShards(version);
   DeltaProgress progress;
-  for (const internal::NodeEntry& node : draft.table.nodes()) {
-    const internal::NodeReport* report = FindLiveReport(draft.reports, node.name());
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     if (report == nullptr) continue;
     for (const internal::Assignment& assignment : node.assignments()) {
       const auto shard = shards.find(assignment.segment_digest());

@@ -8,14 +8,14 @@
 #include <string>
 
 #include "common/status.h"
-#include "controller/core/draft.h"
+#include "controller/core/table_update.h"
 #include "controller/planner/placement.h"
 #include "lockstep/v1/admin.pb.h"
 
 namespace lockstep::controller {
 
 // Returns whether a rollout of `version` has Rollout.upsert set.
-bool UsesUpsertSlots(const Draft& draft, const internal::VersionEntry& version);
+bool UsesUpsertSlots(const TableUpdate& update, const internal::VersionEntry& version);
 
 // Returns whether the next upsert has base segments that the active version does not have.
 bool HasMergedShards(const internal::RoutingTable& table);
@@ -25,15 +25,15 @@ bool HasMergedShards(const internal::RoutingTable& table);
 absl::Status EvictForDeltas(const internal::RoutingTable& table, Placement& placement);
 
 // Predicts the waves of the staged versions, once the previous upsert has been retired.
-absl::StatusOr<v1::RolloutPlan> PredictStaging(Draft draft);
+absl::StatusOr<v1::RolloutPlan> PredictStaging(TableUpdate update);
 
 // Makes ApplyUpsertRetention wait only for the queries in flight.
-void EndUpsertRetention(Draft& draft);
+void EndUpsertRetention(TableUpdate& update);
 // Retires previous_upsert if its retention has ended, or returns what that waits for.
-std::string ApplyUpsertRetention(Draft& draft);
+std::string ApplyUpsertRetention(TableUpdate& update);
 
 // Returns why a live node cannot use a delta of `version`, or nothing.
-std::string FindDeltaError(const Draft& draft, const internal::VersionEntry& version);
+std::string FindDeltaError(const TableUpdate& update, const internal::VersionEntry& version);
 
 // The routable replicas of a version's base segments on live nodes.
 struct DeltaProgress {
@@ -43,6 +43,7 @@ struct DeltaProgress {
   // Names a node that has not, with its error. Empty if there is none.
   std::string waiting_for;
 };
-DeltaProgress MeasureDeltaProgress(const Draft& draft, const internal::VersionEntry& version);
+DeltaProgress MeasureDeltaProgress(const TableUpdate& update,
+                                   const internal::VersionEntry& version);
 
 }  // namespace lockstep::controller

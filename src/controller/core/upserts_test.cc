@@ -117,7 +117,7 @@ TEST_F(UpsertsTest, IsRejectedWhenItsBaseIsReplaced) {
   RunRollout(second_, MakeHoldOptions());
   RunRollout(MakeUpsert("u1", first_), MakeHoldOptions());
   EXPECT_EQ(cluster_.ApplyCommand(ReleaseHold).status().code(), StatusCode::kFailedPrecondition);
-  RunCommand([](Draft& draft) { return ReleaseHoldOf(draft, "v2"); });
+  RunCommand([](TableUpdate& update) { return ReleaseHoldOf(update, "v2"); });
   EXPECT_EQ(GetActiveName(), "v2");
   EXPECT_EQ(cluster_.GetStatus().upsert_rollout().phase(), v1::ROLLOUT_PHASE_REJECTED);
   EXPECT_FALSE(GetTable().has_next_upsert());
@@ -158,7 +158,7 @@ TEST_F(UpsertsTest, ManyUpsertsKeepTheFullRollbackAndItsHistory) {
   cluster_.AdvanceTime(1h);
   EXPECT_THAT(ListStoreReferences(GetTable()).versions(), Contains("v1"));
   EXPECT_THAT(ListStoreReferences(GetTable()).versions(), Contains("u38"));
-  const auto roll_back = [](Draft& draft) { return StartRollbackPastUpserts(draft, ""); };
+  const auto roll_back = [](TableUpdate& update) { return StartRollbackPastUpserts(update, ""); };
   for (int repeat = 0; repeat < 2; ++repeat) {
     RunCommand(roll_back);
     EXPECT_EQ(GetActiveName(), "v1");

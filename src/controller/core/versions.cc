@@ -29,18 +29,18 @@ internal::CachedVersion RecordHolders(const internal::RoutingTable& table,
   return cached;
 }
 
-internal::Retention ComputeRetention(const Draft& draft, const v1::Rollout& rollout) {
+internal::Retention ComputeRetention(const TableUpdate& update, const v1::Rollout& rollout) {
   internal::Retention retention;
   // Clients that know only the withdrawn space are answered until an operator decides otherwise.
   if (rollout.rollback() && !rollout.upsert() &&
-      draft.table.previous().space() != draft.table.active().space()) {
+      update.table.previous().space() != update.table.active().space()) {
     return retention;
   }
   const v1::RolloutOptions& options = rollout.options();
   retention.set_earliest_time_ms(
-      draft.wall_time_ms + (options.has_retain_ms() ? options.retain_ms() : kDefaultRetainMs));
+      update.wall_time_ms + (options.has_retain_ms() ? options.retain_ms() : kDefaultRetainMs));
   if (options.has_max_retain_ms()) {
-    retention.set_latest_time_ms(draft.wall_time_ms + options.max_retain_ms());
+    retention.set_latest_time_ms(update.wall_time_ms + options.max_retain_ms());
   }
   return retention;
 }
@@ -111,15 +111,15 @@ const internal::VersionEntry& GetTargetVersion(const internal::RoutingTable& tab
   return next.has_manifest() ? next : GetPreviousVersion(table, upsert);
 }
 
-void ActivateVersion(Draft& draft, v1::Rollout& rollout) {
-  internal::RoutingTable& table = draft.table;
-  internal::ControllerState& state = draft.GetMutableState();
+void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
+  internal::RoutingTable& table = update.table;
+  internal::ControllerState& state = update.GetMutableState();
   internal::VersionEntry version = GetTargetVersion(table, rollout.upsert());
   if (rollout.upsert()) {
     table.clear_next_upsert();
     *state.mutable_upsert_rollback_target() = RecordHolders(table, table.active());
     *table.mutable_previous_upsert() = table.active();
-    *state.mutable_upsert_retention() = ComputeRetention(draft, rollout);
+    *state.mutable_upsert_retention() = ComputeRetention(update, rollout);
     table.set_upsert_count(table.upsert_count() + 1);
   } else {
     table.clear_next();
@@ -140,27 +140,27 @@ void ActivateVersion(Draft& draft, v1::Rollout& rollout) {
   state.clear_refused_version();
   state.set_activation_table_number(table.number());
   if (table.has_previous() && !rollout.upsert())
-    *state.mutable_retention() = ComputeRetention(draft, rollout);
+    *state.mutable_retention() = ComputeRetention(update, rollout);
   v1::Activation& activation = *state.add_history();
   activation.set_epoch(table.epoch());
   activation.set_version(table.active().name());
   activation.set_space(table.active().space());
-  activation.set_time_ms(draft.wall_time_ms);
+  activation.set_time_ms(update.wall_time_ms);
   activation.set_rollback(rollout.rollback());
   activation.set_upsert(rollout.upsert());
   TrimHistory(*state.mutable_history());
 }
 
-void RetirePreviousVersion(Draft& draft) {
-  draft.table.clear_previous();
-  draft.GetMutableState().clear_retention();
+void RetirePreviousVersion(TableUpdate& update) {
+  update.table.clear_previous();
+  update.GetMutableState().clear_retention();
 }
 
-bool IsPreviousVersionIdle(const Draft& draft) {
+bool IsPreviousVersionIdle(const TableUpdate& update) {
   // A router falls back only for a space that the active version does not have.
-  if (draft.table.previous().space() == draft.table.active().space()) return true;
-  const uint64_t activation_number = draft.GetState().activation_table_number();
-  const Duration idle_period = draft.options.idle_period;
+  if (update.table.previous().space() == update.table.active().space()) return true;
+  const uint64_t activation_number = update.GetState().activation_table_number();
+  const Duration idle_period = update.options.idle_period;
   const auto is_router_idle = [&](const auto& entry) {
     return entry.second->table_number() >= activation_number &&
            entry.second->fallback_idle_seconds() >= ToSeconds(idle_period);
@@ -168,41 +168,41 @@ bool IsPreviousVersionIdle(const Draft& draft) {
   // A router without a lease still sends queries, which only the nodes can report.
   const auto is_node_idle = [&](const auto& entry) {
     const internal::ManifestReport* manifest =
-        FindManifestReport(*entry.second, draft.table.previous());
+        FindManifestReport(*entry.second, update.table.previous());
     return manifest == nullptr || manifest->idle_seconds() >= ToSeconds(idle_period);
   };
-  return !IsFrozen(draft.table) && !draft.reports.nodes.empty() &&
-         draft.observations.GetTableAge(activation_number, draft.now) >= idle_period &&
-         std::ranges::all_of(draft.reports.routers, is_router_idle) &&
-         std::ranges::all_of(draft.reports.nodes, is_node_idle);
+  return !IsFrozen(update.table) && !update.reports.nodes.empty() &&
+         update.observations.GetTableAge(activation_number, update.now) >= idle_period &&
+         std::ranges::all_of(update.reports.routers, is_router_idle) &&
+         std::ranges::all_of(update.reports.nodes, is_node_idle);
 }
 
-std::string DescribeRetentionTime(const Draft& draft, const internal::Retention& retention,
+std::string DescribeRetentionTime(const TableUpdate& update, const internal::Retention& retention,
                                   const std::string& name) {
   const int64_t end_time_ms =
       std::min(retention.earliest_time_ms(),
                retention.has_latest_time_ms() ? retention.latest_time_ms() : INT64_MAX);
-  if (draft.wall_time_ms >= end_time_ms) return "";
-  const std::chrono::milliseconds remaining(end_time_ms - draft.wall_time_ms);
+  if (update.wall_time_ms >= end_time_ms) return "";
+  const std::chrono::milliseconds remaining(end_time_ms - update.wall_time_ms);
   return fmt::format("the retention of version {} to end in {}", name,
                      FormatDuration(std::chrono::ceil<std::chrono::seconds>(remaining)));
 }
 
-std::string ApplyRetention(Draft& draft) {
-  const internal::Retention& retention = draft.GetState().retention();
-  const std::string& name = draft.table.previous().name();
-  if (!retention.has_latest_time_ms() || draft.wall_time_ms < retention.latest_time_ms()) {
+std::string ApplyRetention(TableUpdate& update) {
+  const internal::Retention& retention = update.GetState().retention();
+  const std::string& name = update.table.previous().name();
+  if (!retention.has_latest_time_ms() || update.wall_time_ms < retention.latest_time_ms()) {
     if (!retention.has_earliest_time_ms()) {
       return fmt::format("the retire command to free the withdrawn version {}", name);
     }
-    if (std::string time = DescribeRetentionTime(draft, retention, name); !time.empty())
+    if (std::string time = DescribeRetentionTime(update, retention, name); !time.empty())
       return time;
-    if (!IsPreviousVersionIdle(draft)) {
+    if (!IsPreviousVersionIdle(update)) {
       return fmt::format("version {} to receive no query for {}", name,
-                         FormatDuration(draft.options.idle_period));
+                         FormatDuration(update.options.idle_period));
     }
   }
-  RetirePreviousVersion(draft);
+  RetirePreviousVersion(update);
   return "";
 }
 

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "absl/container/flat_hash_map.h"
-#include "controller/core/draft.h"
+#include "controller/core/table_update.h"
 #include "lockstep/internal/manifest.pb.h"
 #include "lockstep/v1/admin.pb.h"
 
@@ -32,18 +32,18 @@ const internal::VersionEntry& GetPreviousVersion(const internal::RoutingTable& t
 const internal::VersionEntry& GetTargetVersion(const internal::RoutingTable& table, bool upsert);
 
 // Starts a new epoch with the target version of `rollout`.
-void ActivateVersion(Draft& draft, v1::Rollout& rollout);
+void ActivateVersion(TableUpdate& update, v1::Rollout& rollout);
 
-void RetirePreviousVersion(Draft& draft);
+void RetirePreviousVersion(TableUpdate& update);
 
 // Requires a previous version. Returns whether the reports show no query for it within idle_period.
-bool IsPreviousVersionIdle(const Draft& draft);
+bool IsPreviousVersionIdle(const TableUpdate& update);
 
 // Returns the time that `retention` keeps version `name` resident for, or nothing if it has passed.
-std::string DescribeRetentionTime(const Draft& draft, const internal::Retention& retention,
+std::string DescribeRetentionTime(const TableUpdate& update, const internal::Retention& retention,
                                   const std::string& name);
 
 // Retires the previous version if its retention has ended, or returns what that waits for.
-std::string ApplyRetention(Draft& draft);
+std::string ApplyRetention(TableUpdate& update);
 
 }  // namespace lockstep::controller

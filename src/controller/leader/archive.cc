@@ -83,8 +83,8 @@ absl::StatusOr<v1::ListReferencesResponse> Archive::ListReferences() {
   LOCKSTEP_RETURN_IF_ERROR(ReconcileBlocklist().status());
   v1::ListReferencesResponse response;
   // The write proves leadership, and makes any earlier write whose outcome is unknown fail.
-  LOCKSTEP_RETURN_IF_ERROR(leader_.RunInternalCommand("references", [&](const Draft& draft) {
-    response = ListStoreReferences(draft.table);
+  LOCKSTEP_RETURN_IF_ERROR(leader_.RunInternalCommand("references", [&](const TableUpdate& update) {
+    response = ListStoreReferences(update.table);
     return 0;
   }));
   return response;

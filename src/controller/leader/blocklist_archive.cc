@@ -194,14 +194,14 @@ absl::Status BlocklistArchive::AppendRecord(const LeaderState& state,
 
 absl::Status BlocklistArchive::CommitList(const LeaderState& state, const LoadedList& list,
                                           const v1::CommandHeader& header) {
-  const auto apply_record = [&](Draft& draft) -> absl::StatusOr<uint64_t> {
-    if (draft.table.cluster_id() != state.snapshot.table->cluster_id() ||
-        draft.GetState().blocklist_sequence() >= list.record.sequence()) {
+  const auto apply_record = [&](TableUpdate& update) -> absl::StatusOr<uint64_t> {
+    if (update.table.cluster_id() != state.snapshot.table->cluster_id() ||
+        update.GetState().blocklist_sequence() >= list.record.sequence()) {
       return absl::UnavailableError("the controller has recovered a newer table");
     }
-    cluster::SetBlocklistRecord(list.record, draft.table);
+    cluster::SetBlocklistRecord(list.record, update.table);
     if (list.record.blob().size_bytes() <= max_inline_bytes_) {
-      draft.table.set_blocklist_content(cluster::SerializeBlockedIds(list.base.ids));
+      update.table.set_blocklist_content(cluster::SerializeBlockedIds(list.base.ids));
     }
     return 0;
   };

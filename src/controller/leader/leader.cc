@@ -85,11 +85,11 @@ absl::Status Leader::RunInternalCommand(std::string_view purpose, const CommandF
   return RunCommand(header, command).status();
 }
 
-absl::Status Leader::InspectDraft(const std::function<absl::Status(Draft&)>& inspect) {
+absl::Status Leader::InspectUpdate(const std::function<absl::Status(TableUpdate&)>& inspect) {
   const TaskMutexLock lock(&step_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(const Step step, BeginStep());
-  Draft draft = term_->core.BeginDraft(step.snapshot);
-  return inspect(draft);
+  TableUpdate update = term_->core.BeginUpdate(step.snapshot);
+  return inspect(update);
 }
 
 absl::Status Leader::OfferTable(internal::RoutingTable table) {

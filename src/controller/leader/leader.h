@@ -47,8 +47,8 @@ class Leader {
                                       const CommandFunction& command);
   // Like RunCommand, for a command that no client repeats. `purpose` starts its request id.
   absl::Status RunInternalCommand(std::string_view purpose, const CommandFunction& command);
-  // Calls `inspect` with a draft that is then discarded.
-  absl::Status InspectDraft(const std::function<absl::Status(Draft&)>& inspect);
+  // Calls `inspect` with an update that is then discarded.
+  absl::Status InspectUpdate(const std::function<absl::Status(TableUpdate&)>& inspect);
   // Adopts `table` if it is ahead of etcd's.
   absl::Status OfferTable(internal::RoutingTable table);
 

@@ -128,10 +128,10 @@ class LeaderThreadsTest : public ::testing::Test {
     v1::CommandHeader header;
     header.set_request_id(name);
     EXPECT_OK(CallLeader([&](TestController& controller) {
-      const auto command = [&](Draft& draft) {
+      const auto command = [&](TableUpdate& update) {
         Candidate candidate = MakeCandidate(name, "space", MakeEvenSizes(6));
-        candidate.checked_epoch = draft.table.epoch();
-        return StartRollout(draft, candidate, {});
+        candidate.checked_epoch = update.table.epoch();
+        return StartRollout(update, candidate, {});
       };
       return controller.leader.RunCommand(header, command).status();
     }));

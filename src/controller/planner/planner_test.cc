@@ -63,7 +63,8 @@ size_t MeasureFanOut(const TestCluster& cluster) {
 }
 
 absl::StatusOr<uint64_t> DrainNode(TestCluster& cluster, const std::string& name) {
-  return cluster.ApplyCommand([&](Draft& draft) { return SetNodeDraining(draft, name, true); });
+  return cluster.ApplyCommand(
+      [&](TableUpdate& update) { return SetNodeDraining(update, name, true); });
 }
 
 TEST(PlannerTest, PlacesBalancedReplicasInDistinctZones) {

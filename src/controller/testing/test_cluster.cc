@@ -85,13 +85,14 @@ absl::StatusOr<uint64_t> TestCluster::ApplyCommand(const CommandFunction& comman
 absl::StatusOr<uint64_t> TestCluster::BeginRollout(Candidate candidate,
                                                    const v1::RolloutOptions& options) {
   candidate.checked_epoch = GetTable().epoch();
-  return ApplyCommand([&](Draft& draft) { return StartRollout(draft, candidate, options); });
+  return ApplyCommand(
+      [&](TableUpdate& update) { return StartRollout(update, candidate, options); });
 }
 
 absl::StatusOr<v1::RolloutPlan> TestCluster::PredictWaves(const Candidate& candidate) {
   CollectReports();
-  Draft draft = core_.BeginDraft(snapshot_);
-  return PlanRollout(draft, candidate, {});
+  TableUpdate update = core_.BeginUpdate(snapshot_);
+  return PlanRollout(update, candidate, {});
 }
 
 absl::Status TestCluster::CompleteRollout(const Candidate& candidate) {

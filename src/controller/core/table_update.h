@@ -6,7 +6,7 @@
 namespace lockstep::controller {
 
 // The next table while it is being computed, with everything that its editors read.
-struct Draft {
+struct TableUpdate {
   // Already has the next number.
   internal::RoutingTable table;
   const Reports& reports;
