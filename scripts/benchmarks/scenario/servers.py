@@ -116,7 +116,10 @@ def make_etcd_command(context: Context) -> list[str]:
 def get_memory_limit_bytes(context: Context) -> int:
     """Scales the mean bytes per node, which is at most the fullest node's."""
     segments = context.read_manifest(INITIAL.name)["segments"]
-    version_bytes = sum(int(segment["blob"]["size_bytes"]) for segment in segments)
+    version_bytes = sum(
+        int(segment["blob"]["size_bytes"]) + int(segment.get("merged_size_bytes", 0))
+        for segment in segments
+    )
     cluster = context.settings["cluster"]
     steady_bytes = version_bytes * cluster["replicas"] / len(context.list_hosts(*NODE_ROLES))
     return int(steady_bytes * cluster["memory_limit_ratio"])
