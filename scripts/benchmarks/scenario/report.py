@@ -84,7 +84,10 @@ def create_report(settings: Settings, lockstep_binary: Path, directory: Path) ->
         "control_by_server": probe.merge_results(directory, "control", "server"),
         "load": merge_load_results(settings, lockstep_binary, directory),
     }
-    return report | {"criteria": judge_criteria(settings, report)}
+    criteria = judge_criteria(settings, report)
+    if "upserts" in settings and settings["load"]["samples"] == 0:
+        del criteria["recall"]  # The step `run` measures it afterwards.
+    return report | {"criteria": criteria}
 
 
 def format_windows(name: str, windows: list[Report]) -> str:

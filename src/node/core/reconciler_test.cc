@@ -67,6 +67,28 @@ TEST_F(ReconcilerTest, LoadWaitsUntilUnloadedBytesAreFree) {
   EXPECT_EQ(GetReport().peak_index_bytes(), 300);
 }
 
+TEST_F(ReconcilerTest, DeltasFollowTheirBaseSegmentAndOnlyActiveOnesDelayIt) {
+  LoadAll({"a0"});
+  *table_.mutable_next_upsert() = table_.active();
+  internal::BlobReference& delta = *table_.mutable_next_upsert()->mutable_segments(0)->add_deltas();
+  delta.set_digest("delta");
+  delta.set_size_bytes(10);
+  EXPECT_THAT(StartLoads(), ElementsAre("delta"));
+  EXPECT_EQ(GetReport().index_bytes(), 110);
+  ASSERT_EQ(GetReport().replicas_size(), 1);
+  EXPECT_EQ(GetReport().replicas(0).state(), internal::REPLICA_STATE_WARM);
+
+  table_.mutable_active()->Swap(table_.mutable_next_upsert());
+  StartLoads();
+  EXPECT_EQ(GetReport().replicas(0).state(), internal::REPLICA_STATE_LOADING);
+  reconciler_.SetState("delta", internal::REPLICA_STATE_WARM);
+  EXPECT_EQ(GetReport().replicas(0).state(), internal::REPLICA_STATE_WARM);
+
+  AssignSegments(table_, {});
+  StartLoads();
+  EXPECT_THAT(unloaded_digests_, ElementsAre("a0", "delta"));
+}
+
 TEST_F(ReconcilerTest, ReplicasWithoutAKnownAssignmentAreKept) {
   LoadAll({"a0"});
   table_.clear_active();
