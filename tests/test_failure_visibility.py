@@ -100,13 +100,16 @@ def test_failures_of_rollouts_and_the_store(mock_s3, start_cluster, browser, tmp
             view.expect_problem("critical", f"takedowns fail: .*{code}", "StoreUnwritable")
 
         manifest = json.loads(mock_s3.objects["versions/v2.json"][0])
-        segment_keys = {"blobs/" + segment["blob"]["digest"] for segment in manifest["segments"]}
+        segment_path = "/bucket/blobs/" + manifest["segments"][-1]["blob"]["digest"]
         mock_s3.intercept_request = lambda request: (
-            request.path.removeprefix("/bucket/") in segment_keys
-            and make_error(403, "AccessDenied")
+            request.path == segment_path and make_error(403, "AccessDenied")
         )
         rollout = cluster.start_command("rollout", "v2")
         view.expect_problem("warning", "cannot load a replica: .*AccessDenied", "ReplicaErrors")
+        # The other replicas wait for the rest of their wave.
+        cluster.wait_for_status(lambda status: status["rollout"]["warm_replica_count"] == 15)
+        assert "v2 warm\n" in view.read_status() and "warming" not in view.read_status()
+        wait_until(lambda: list_texts(browser, "#grid .next.warm"), "warm replicas on the page")
         mock_s3.intercept_request = lambda request: None
         assert rollout.wait(timeout=120) == 0, rollout.communicate()
         view.expect_healthy()

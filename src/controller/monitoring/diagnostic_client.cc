@@ -19,6 +19,11 @@ constexpr Duration kSearchTimeout = std::chrono::seconds(50);
 // Restarted processes may have new ports, so the stubs of old addresses accumulate.
 constexpr size_t kMaxStubCount = 4096;
 
+absl::Status ConvertStatus(const grpc::Status& status) {
+  if (status.error_code() != grpc::StatusCode::UNIMPLEMENTED) return FromGrpcStatus(status);
+  return absl::UnimplementedError("the process is too old to measure recall");
+}
+
 // Gives each shard to the serving replica whose node has the fewest shards so far.
 absl::StatusOr<std::map<std::string, std::vector<uint32_t>>> ChooseCover(
     const Snapshot& snapshot, const internal::VersionEntry& version) {
@@ -76,7 +81,7 @@ absl::StatusOr<internal::ListQuerySamplesResponse> DiagnosticClient::ListQuerySa
   internal::ListQuerySamplesResponse response;
   const grpc::Status status =
       GetStub(router.peer_address())->ListQuerySamples(&context, request, &response);
-  LOCKSTEP_RETURN_IF_ERROR(AddContext(FromGrpcStatus(status), "router " + router.name()));
+  LOCKSTEP_RETURN_IF_ERROR(AddContext(ConvertStatus(status), "router " + router.name()));
   return response;
 }
 
@@ -131,7 +136,7 @@ absl::StatusOr<std::vector<internal::ExactSearchResponse>> DiagnosticClient::Sca
     const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
     internal::ExactSearchResponse response;
     absl::Status status =
-        FromGrpcStatus(GetStub(entry.first)->SearchExactly(&context, request, &response));
+        ConvertStatus(GetStub(entry.first)->SearchExactly(&context, request, &response));
     if (status.ok() && response.replies_size() != request.queries_size()) {
       status = absl::InternalError("the number of replies differs from that of the queries");
     }
