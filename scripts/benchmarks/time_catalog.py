@@ -28,6 +28,7 @@ BATCH_SIZE = 16
 MEASURED_QUERY_COUNT = 1600
 RECALL_QUERY_COUNT = 96
 ROUND_COUNT = 3
+PARTS = ["costs", "latencies"]
 SELLER_LIMIT = GroupLimit("seller", 3)
 PLAIN_CASE = Case("integer ids, no attributes")
 
@@ -96,7 +97,7 @@ class Catalog:
         return selected
 
 
-def build_catalog(dataset: Path, store: Path) -> Catalog:
+def build_catalog(dataset: Path, store: Path, attributes_file: Path) -> None:
     """A brand is the nearest of 2,000 random items, so few brands fill the top of an answer."""
     vectors = np.load(dataset / "vectors.npy", mmap_mode="r")
     row_count, dimension = vectors.shape
@@ -105,7 +106,7 @@ def build_catalog(dataset: Path, store: Path) -> Catalog:
     centers = centers / np.linalg.norm(centers, axis=1, keepdims=True)
     chunks = np.array_split(vectors, row_count // 20_000 + 1)
     projection = vectors @ random.standard_normal(dimension, dtype=np.float32)
-    attributes = {
+    attributes: dict[str, Any] = {
         "price": (random.integers(10_000, size=row_count) / 100).astype(np.float32),
         "seller": np.exp(random.uniform(0, np.log(100_000), row_count)).astype(np.int64),
         "brand": np.concatenate([np.argmax(chunk @ centers.T, axis=1) for chunk in chunks]),
@@ -124,7 +125,7 @@ def build_catalog(dataset: Path, store: Path) -> Catalog:
             store, "shop", SPACE, dataset / "vectors.npy", attributes=attributes, **options
         )
     )
-    return Catalog(vectors, attributes)
+    np.savez(attributes_file, **attributes)
 
 
 def search_queries(
@@ -189,11 +190,18 @@ def print_latencies(cluster: LocalCluster, dataset: Path, directory: Path) -> No
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dataset", type=Path)
-    dataset = parser.parse_args().dataset
+    parser.add_argument("--directory", type=Path, required=True, help="Keeps the built versions")
+    parser.add_argument("--parts", nargs="*", choices=PARTS, default=PARTS)
+    arguments = parser.parse_args()
+    dataset = arguments.dataset
+    store, attributes_file = arguments.directory / "store", arguments.directory / "attributes.npz"
+    if not attributes_file.exists():
+        build_catalog(dataset, store, attributes_file)
+    catalog = Catalog(
+        np.load(dataset / "vectors.npy", mmap_mode="r"), dict(np.load(attributes_file))
+    )
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
-        store = directory / "store"
-        catalog = build_catalog(dataset, store)
         flags = ["--servers=2", "--replicas=1", "--server-flag=--threads=2"]
         with (
             start_cluster(directory / "plain", store, *flags) as plain,
@@ -201,10 +209,11 @@ def main() -> None:
         ):
             plain.run_command("rollout", "plain", "--wait-for=complete")
             shop.run_command("rollout", "shop", "--wait-for=complete")
-            print_costs(
-                plain, shop, catalog, np.load(dataset / "queries.npy")[:MEASURED_QUERY_COUNT]
-            )
-            print_latencies(shop, dataset, directory)
+            if "costs" in arguments.parts:
+                queries = np.load(dataset / "queries.npy")[:MEASURED_QUERY_COUNT]
+                print_costs(plain, shop, catalog, queries)
+            if "latencies" in arguments.parts:
+                print_latencies(shop, dataset, directory)
 
 
 if __name__ == "__main__":

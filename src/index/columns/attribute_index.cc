@@ -25,36 +25,29 @@ bool AreOffsetsValid(std::span<const Offset> offsets, size_t total_size) {
          std::ranges::is_sorted(offsets);
 }
 
-// Returns the distinct values in ascending order, and sets the code of each row.
-std::vector<std::string_view> AssignCodes(const ValueList& values,
-                                          std::span<const uint32_t> input_rows,
-                                          std::span<uint32_t> codes) {
-  absl::flat_hash_map<std::string_view, uint32_t> first_seen_indexes = {{"", 0}};
-  for (size_t row = 0; row < input_rows.size(); ++row) {
-    codes[row] =
-        first_seen_indexes.try_emplace(values.GetValue(input_rows[row]), first_seen_indexes.size())
-            .first->second;
-  }
-  std::vector<std::pair<std::string_view, uint32_t>> sorted(first_seen_indexes.begin(),
-                                                            first_seen_indexes.end());
-  std::ranges::sort(sorted);
+// Values with their indexes, in any order and with repetitions. One of them is the missing value.
+using IndexedValues = std::vector<std::pair<std::string_view, uint32_t>>;
+
+// Returns the distinct values in ascending order, and replaces each of `codes`, an index of
+// `values`, by the index of that value in the result.
+std::vector<std::string_view> SortDictionary(IndexedValues values, std::span<uint32_t> codes) {
+  std::ranges::sort(values);
   std::vector<std::string_view> dictionary;
-  std::vector<uint32_t> sorted_indexes(sorted.size());
-  for (const auto& [value, first_seen_index] : sorted) {
-    sorted_indexes[first_seen_index] = dictionary.size();
-    dictionary.push_back(value);
+  std::vector<uint32_t> sorted_indexes(values.size());
+  for (const auto& [value, index] : values) {
+    if (dictionary.empty() || dictionary.back() != value) dictionary.push_back(value);
+    sorted_indexes[index] = dictionary.size() - 1;
   }
   for (uint32_t& code : codes) code = sorted_indexes[code];
   return dictionary;
 }
 
-}  // namespace
-
-void EncodeAttribute(const Attribute& attribute, size_t position,
-                     std::span<const uint32_t> input_rows, std::vector<Section>& sections) {
-  const size_t row_count = input_rows.size();
-  std::vector<uint32_t> codes(64 * GetWordCount(row_count));
-  const std::vector<std::string_view> dictionary = AssignCodes(attribute.values, input_rows, codes);
+// `codes` has each row's index of `values`.
+void EncodeSections(std::string_view name, ValueType type, size_t position, IndexedValues values,
+                    std::vector<uint32_t> codes, std::vector<Section>& sections) {
+  const size_t row_count = codes.size();
+  const std::vector<std::string_view> dictionary = SortDictionary(std::move(values), codes);
+  codes.resize(64 * GetWordCount(row_count), AttributeIndex::kMissingCode);
 
   std::vector<uint32_t> row_offsets(dictionary.size() + 1);
   for (size_t row = 0; row < row_count; ++row) ++row_offsets[codes[row] + 1];
@@ -68,17 +61,48 @@ void EncodeAttribute(const Attribute& attribute, size_t position,
   for (const std::string_view value : dictionary) {
     value_offsets.push_back(value_bytes.append(value).size());
   }
-  if (attribute.type != ValueType::kString) value_offsets.clear();
+  if (type != ValueType::kString) value_offsets.clear();
 
-  const auto add_section = [&](Part part, const auto& values) {
-    sections.push_back(MakeSection(GetKind(position, part), values));
+  const auto add_section = [&](Part part, const auto& elements) {
+    sections.push_back(MakeSection(GetKind(position, part), elements));
   };
-  add_section(Part::kHeader, static_cast<char>(attribute.type) + attribute.name);
+  add_section(Part::kHeader, static_cast<char>(type) + std::string(name));
   add_section(Part::kCodes, codes);
   add_section(Part::kRows, rows);
   add_section(Part::kRowOffsets, row_offsets);
   add_section(Part::kValueOffsets, value_offsets);
   add_section(Part::kValueBytes, value_bytes);
+}
+
+}  // namespace
+
+void EncodeAttribute(const Attribute& attribute, size_t position,
+                     std::span<const uint32_t> input_rows, std::vector<Section>& sections) {
+  absl::flat_hash_map<std::string_view, uint32_t> indexes = {{"", 0}};
+  std::vector<uint32_t> codes(input_rows.size());
+  std::ranges::transform(input_rows, codes.begin(), [&](uint32_t row) {
+    return indexes.try_emplace(attribute.values.GetValue(row), indexes.size()).first->second;
+  });
+  EncodeSections(attribute.name, attribute.type, position, {indexes.begin(), indexes.end()},
+                 std::move(codes), sections);
+}
+
+void MergeAttribute(std::span<const AttributeSource> sources, size_t position, size_t row_count,
+                    std::vector<Section>& sections) {
+  IndexedValues values = {{"", 0}};
+  std::vector<uint32_t> codes(row_count);
+  for (const auto& [attribute, merged_rows] : sources) {
+    const uint32_t first_index = values.size();
+    for (uint32_t code = 0; code < attribute->GetCodeCount(); ++code) {
+      values.emplace_back(attribute->GetCodeValue(code), first_index + code);
+    }
+    for (size_t row = 0; row < merged_rows.size(); ++row) {
+      codes[merged_rows[row]] = first_index + attribute->GetCodes()[row];
+    }
+  }
+  const AttributeIndex& first = *sources.front().attribute;
+  EncodeSections(first.GetName(), first.GetType(), position, std::move(values), std::move(codes),
+                 sections);
 }
 
 absl::StatusOr<std::vector<AttributeIndex>> AttributeIndex::OpenAll(const SegmentFile& file) {

@@ -65,6 +65,16 @@ class AttributeIndex {
   std::span<const char> value_bytes_;
 };
 
+struct AttributeSource {
+  const AttributeIndex* attribute;
+  // The merged row of each of its rows.
+  std::span<const uint32_t> merged_rows;
+};
+
+// As EncodeAttribute, for the rows of at least one source. Any other row has no value.
+void MergeAttribute(std::span<const AttributeSource> sources, size_t position, size_t row_count,
+                    std::vector<Section>& sections);
+
 // Returns null if there is no such attribute.
 const AttributeIndex* FindAttribute(std::span<const AttributeIndex> attributes,
                                     std::string_view name);

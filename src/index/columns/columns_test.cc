@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
-#include <numeric>
 #include <random>
 
 #include "index/columns/hit_record.h"
@@ -87,6 +87,35 @@ TEST(ColumnsTest, MasksOfAnyRangeOfRowsFollowTheValues) {
                           GetSeller(id) != filter.excluded_values[0];
       ASSERT_EQ(HasBit(masks, row - 64 * first_word), passes) << "seed " << seed << ", id " << id;
     }
+  }
+}
+
+TEST(ColumnsTest, MergedAttributeHasTheValuesOfItsSources) {
+  const TestSegment first = BuildShop(0, 0);
+  const TestSegment second = BuildShop(kRowCount, 1);
+  // The rows interleave, and every third merged row has no source.
+  std::array<std::vector<uint32_t>, 2> merged_rows;
+  for (uint32_t row = 0; row < 2 * kRowCount; ++row) merged_rows[row % 2].push_back(row + row / 2);
+  const std::array<MergeSource, 2> sources = {
+      {{&first.segment->GetFilterIndex(), merged_rows[0]},
+       {&second.segment->GetFilterIndex(), merged_rows[1]}}};
+  const std::vector<Section> sections = MergeFilterIndexes(sources, 3 * kRowCount);
+  std::vector<SectionSize> sizes(sections.size());
+  std::ranges::transform(sections, sizes.begin(), [](const Section& section) {
+    return SectionSize{section.kind, section.bytes.size()};
+  });
+  auto writer =
+      SegmentFileWriter::Create({.schema = {.dimension = 1}, .row_count = 3 * kRowCount}, sizes)
+          .value();
+  for (size_t i = 0; i < sections.size(); ++i)
+    std::ranges::copy(sections[i].bytes, writer.GetSectionBytes(i).begin());
+  const PageBuffer bytes = writer.FinishFile();
+  const FilterIndex merged =
+      FilterIndex::Open(SegmentFile::Parse(bytes.GetBytes()).value()).value();
+  for (size_t row = 0; row < kRowCount; ++row) {
+    EXPECT_EQ(merged.attributes[0].GetValue(3 * row), GetPrice(first.segment->GetIds()[row]));
+    EXPECT_EQ(merged.attributes[1].GetValue(3 * row + 1), GetSeller(second.segment->GetIds()[row]));
+    EXPECT_EQ(merged.attributes[0].GetValue(3 * row + 2), "");
   }
 }
 

@@ -1,29 +1,22 @@
 #include "index/filter/filter_index.h"
 
 #include <algorithm>
+#include <map>
 
 namespace lockstep::index {
 namespace {
 
-// The sources are of one version, so they have the same attributes.
 void MergeAttributes(std::span<const MergeSource> sources, size_t row_count,
                      std::vector<Section>& sections) {
-  if (sources.empty()) return;
-  const std::vector<AttributeIndex>& attributes = sources.front().index->attributes;
-  for (size_t position = 0; position < attributes.size(); ++position) {
-    Attribute merged = {std::string(attributes[position].GetName()),
-                        attributes[position].GetType()};
-    // Merged rows that no source has get this missing value.
-    merged.values.AppendValue("");
-    std::vector<uint32_t> input_rows(row_count);
-    for (const MergeSource& source : sources) {
-      const AttributeIndex* const attribute = FindAttribute(source.index->attributes, merged.name);
-      for (size_t row = 0; attribute != nullptr && row < source.merged_rows.size(); ++row) {
-        input_rows[source.merged_rows[row]] = merged.values.GetRowCount();
-        merged.values.AppendValue(attribute->GetValue(row));
-      }
+  std::map<std::string_view, std::vector<AttributeSource>> sources_by_name;
+  for (const MergeSource& source : sources) {
+    for (const AttributeIndex& attribute : source.index->attributes) {
+      sources_by_name[attribute.GetName()].push_back({&attribute, source.merged_rows});
     }
-    EncodeAttribute(merged, position, input_rows, sections);
+  }
+  size_t position = 0;
+  for (const auto& [name, attribute_sources] : sources_by_name) {
+    MergeAttribute(attribute_sources, position++, row_count, sections);
   }
 }
 
