@@ -1,6 +1,7 @@
 #include "index/columns/attribute_matcher.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "index/filter/bitmap.h"
@@ -11,6 +12,16 @@ namespace {
 
 // Setting the bit of one listed row costs about as much as comparing the codes of this many rows.
 constexpr size_t kListedRowCost = 16;
+
+// Returns the mask of those of 64 `codes` that are from `begin` up to `begin + count`.
+[[gnu::always_inline]] inline uint64_t FindCodesInRange(const uint32_t* codes, uint32_t begin,
+                                                        uint32_t count) {
+  using Codes = uint32_t __attribute__((ext_vector_type(64)));
+  using Mask = bool __attribute__((ext_vector_type(64)));
+  Codes block;
+  std::memcpy(&block, codes, sizeof(block));
+  return __builtin_bit_cast(uint64_t, __builtin_convertvector(block - begin < count, Mask));
+}
 
 }  // namespace
 
@@ -39,12 +50,15 @@ size_t AttributeMatcher::StartFilter(std::span<const AttributeIndex> attributes,
 
 size_t AttributeMatcher::ExcludeValues(const AttributeIndex& attribute,
                                        std::span<const std::string> values) {
-  excluded_codes_.assign(GetWordCount(attribute.GetCodeCount()), 0);
+  excluded_codes_.assign(attribute.GetCodeCount() / 32 + 1, 0);
   size_t row_count = 0;
   for (const std::string& value : values) {
     const CodeRange codes = attribute.FindCodes(value, value);
-    if (codes.begin == codes.end || HasBit(excluded_codes_, codes.begin)) continue;
-    SetBits({&codes.begin, 1}, excluded_codes_);
+    if (codes.begin == codes.end) continue;
+    uint32_t& word = excluded_codes_[codes.begin / 32];
+    const uint32_t bit = 1U << (codes.begin % 32);
+    if ((word & bit) != 0) continue;
+    word |= bit;
     row_count += attribute.GetRows(codes).size();
     excluded_attribute_ = &attribute;
   }
@@ -64,14 +78,9 @@ void AttributeMatcher::ApplyRange(const Range& range, size_t first_word,
   const uint32_t begin = range.codes.begin;
   const uint32_t code_count = range.codes.end - begin;
   CallVectorized(GetInstructionSet(), [&] {
-    using Codes = uint32_t __attribute__((ext_vector_type(64)));
-    using Mask = bool __attribute__((ext_vector_type(64)));
     for (size_t i = 0; i < masks.size(); ++i) {
-      if (masks[i] == 0) continue;
-      Codes block;
-      std::memcpy(&block, &codes[64 * (first_word + i)], sizeof(block));
-      masks[i] &=
-          __builtin_bit_cast(uint64_t, __builtin_convertvector(block - begin < code_count, Mask));
+      if (masks[i] != 0)
+        masks[i] &= FindCodesInRange(&codes[64 * (first_word + i)], begin, code_count);
     }
   });
 }
@@ -79,15 +88,19 @@ void AttributeMatcher::ApplyRange(const Range& range, size_t first_word,
 void AttributeMatcher::ClearMasks(size_t first_word, std::span<uint64_t> masks) {
   for (const Range& range : ranges_) ApplyRange(range, first_word, masks);
   if (excluded_attribute_ == nullptr) return;
-  for (size_t i = 0; i < masks.size(); ++i) {
-    if (masks[i] == 0) continue;
-    const uint32_t* const codes = &excluded_attribute_->GetCodes()[64 * (first_word + i)];
-    uint64_t excluded_rows = 0;
-    for (size_t bit = 0; bit < 64; ++bit) {
-      excluded_rows |= uint64_t{HasBit(excluded_codes_, codes[bit])} << bit;
+  const uint32_t* const codes = &excluded_attribute_->GetCodes()[64 * first_word];
+  const uint32_t* const excluded_codes = excluded_codes_.data();
+  CallVectorized(GetInstructionSet(), [&] {
+    for (size_t i = 0; i < masks.size(); ++i) {
+      if (masks[i] == 0) continue;
+      std::array<uint32_t, 64> flags;
+      for (size_t bit = 0; bit < 64; ++bit) {
+        const uint32_t code = codes[64 * i + bit];
+        flags[bit] = (excluded_codes[code / 32] >> (code % 32)) & 1;
+      }
+      masks[i] &= FindCodesInRange(flags.data(), 0, 1);
     }
-    masks[i] &= ~excluded_rows;
-  }
+  });
 }
 
 }  // namespace lockstep::index

@@ -33,8 +33,8 @@ class AttributeMatcher {
   std::vector<Range> ranges_;
   // Null unless a row has an excluded value.
   const AttributeIndex* excluded_attribute_ = nullptr;
-  // A bitmap over the codes of `excluded_attribute_`.
-  std::vector<uint64_t> excluded_codes_;
+  // A bitmap over the codes of `excluded_attribute_`, in words that a gather can load.
+  std::vector<uint32_t> excluded_codes_;
   std::vector<uint64_t> range_bitmap_;
 };
 

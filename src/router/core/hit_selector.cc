@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/flat_hash_map.h"
+#include "common/text.h"
 #include "index/columns/hit_record.h"
 #include "manifest/column_schema.h"
 #include "router/core/attribute_values.h"
@@ -18,8 +19,11 @@ constexpr uint64_t kMinSpareHitCount = 8;
 // Returns k plus the number of hits that the first pass is likely to skip.
 uint32_t ChooseFirstPassK(const HitSelector::Options& options) {
   const uint64_t k = options.request.k();
+  uint64_t spare_count = 0;
   // Clients exclude what they have shown, which tends to rank first.
-  uint64_t spare_count = std::min<uint64_t>(options.excluded_string_ids.size(), 4 * k);
+  if (options.schema.id_type() == v1::ID_TYPE_STRING) {
+    spare_count = std::min<uint64_t>(options.request.exclude_string_ids_size(), 4 * k);
+  }
   if (options.request.has_group_limit()) spare_count += k / 2 + kMinSpareHitCount;
   if (options.blocked_string_ids != nullptr) {
     const uint64_t expected_count =
@@ -56,11 +60,22 @@ void HitSelector::StoreRecords(const internal::SubReply& reply, std::span<Hit> h
   }
 }
 
-bool HitSelector::IsExcluded(const Hit& hit) const {
-  const auto& excluded = options_.excluded_string_ids;
-  return (!excluded.empty() && excluded.contains(GetField(hit, 0))) ||
-         (options_.blocked_string_ids != nullptr &&
-          options_.blocked_string_ids->contains(GetField(hit, 0)));
+// The set holds the hits, which fit in the cache, and not the exclusions, which may not.
+StringIdSet HitSelector::FindExcludedStringIds(std::span<const Hit> hits) const {
+  StringIdSet excluded;
+  if (!HasStringIds() || options_.request.exclude_string_ids().empty()) return excluded;
+  StringIdSet string_ids(hits.size());
+  for (const Hit& hit : hits) string_ids.insert(GetField(hit, 0));
+  for (const std::string& text : options_.request.exclude_string_ids()) {
+    const std::string_view string_id = TrimText(text);
+    if (string_ids.contains(string_id)) excluded.insert(string_id);
+  }
+  return excluded;
+}
+
+bool HitSelector::IsBlocked(const Hit& hit) const {
+  return options_.blocked_string_ids != nullptr &&
+         options_.blocked_string_ids->contains(GetField(hit, 0));
 }
 
 bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t> missing_shards,
@@ -73,6 +88,7 @@ bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t
   const int max_count = options_.request.group_limit().max_count();
   absl::flat_hash_map<std::string_view, int> group_counts(max_count > 0 ? hits.size() : 0);
   absl::flat_hash_set<std::string_view> overfull_groups;
+  const StringIdSet excluded = FindExcludedStringIds(hits);
   selected_hits_.clear();
   selected_hits_.reserve(std::min(k, hits.size() + full_group_hits_.size()));
   auto next_kept = full_group_hits_.begin();
@@ -81,7 +97,7 @@ bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t
       selected_hits_.push_back(*next_kept);
     }
     if (selected_hits_.size() >= k) break;
-    if (IsExcluded(hit)) {
+    if (IsBlocked(hit) || (!excluded.empty() && excluded.contains(GetField(hit, 0)))) {
       exclude_ids.push_back(hit.id);
     } else if (max_count > 0 && !GetGroup(hit).empty() &&
                ++group_counts[GetGroup(hit)] > max_count) {

@@ -27,7 +27,6 @@ class HitSelector {
     const v1::SearchRequest& request;
     const internal::ColumnSchema& schema;
     internal::AttributeQuery attribute_query;
-    StringIdSet excluded_string_ids;
     // May be null.
     const StringIdSet* blocked_string_ids = nullptr;
     uint64_t row_count = 0;
@@ -57,7 +56,9 @@ class HitSelector {
 
  private:
   bool HasStringIds() const { return options_.schema.id_type() == v1::ID_TYPE_STRING; }
-  bool IsExcluded(const index::Hit& hit) const;
+  // Returns the string ids of those `hits` that the request excludes.
+  StringIdSet FindExcludedStringIds(std::span<const index::Hit> hits) const;
+  bool IsBlocked(const index::Hit& hit) const;
   std::string_view GetField(const index::Hit& hit, size_t field) const {
     return fields_[hit.location + field];
   }

@@ -21,17 +21,12 @@ absl::Status ResolveItem(Query& query, v1::IdType id_type) {
   return manifest::ValidateStringId(text);
 }
 
-// A hash could be that of another item, so strings are compared with those of the hits.
-absl::Status ResolveExclusions(Query& query, v1::IdType id_type, StringIdSet& excluded_string_ids) {
-  const auto& texts = query.task.request->exclude_string_ids();
-  if (id_type == v1::ID_TYPE_STRING) excluded_string_ids.reserve(texts.size());
-  for (const std::string& text : texts) {
-    if (id_type == v1::ID_TYPE_STRING) {
-      excluded_string_ids.insert(TrimText(text));
-    } else {
-      LOCKSTEP_ASSIGN_OR_RETURN(query.exclude_ids.emplace_back(),
-                                manifest::ParseIntegerId(TrimText(text), id_type));
-    }
+// A hash could be that of another item, so the selector compares strings with those of the hits.
+absl::Status ResolveExclusions(Query& query, v1::IdType id_type) {
+  if (id_type == v1::ID_TYPE_STRING) return absl::OkStatus();
+  for (const std::string& text : query.task.request->exclude_string_ids()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(query.exclude_ids.emplace_back(),
+                              manifest::ParseIntegerId(TrimText(text), id_type));
   }
   return absl::OkStatus();
 }
@@ -44,8 +39,7 @@ absl::Status CreateSelector(Query& query, const internal::ColumnSchema& schema) 
   if (task.request->has_string_item_id()) {
     LOCKSTEP_RETURN_IF_ERROR(AddContext(ResolveItem(query, schema.id_type()), "item id"));
   }
-  LOCKSTEP_RETURN_IF_ERROR(AddContext(
-      ResolveExclusions(query, schema.id_type(), options.excluded_string_ids), "excluded ids"));
+  LOCKSTEP_RETURN_IF_ERROR(AddContext(ResolveExclusions(query, schema.id_type()), "excluded ids"));
   if (schema.id_type() == v1::ID_TYPE_STRING) {
     options.blocked_string_ids = task.routes->blocked_string_ids.get();
   }
