@@ -1,12 +1,15 @@
 """String ids, negative ids, attributes and group limits on a running cluster."""
 
 import json
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import lockstep
 import numpy as np
 import pytest
 from harness import make_queries
-from harness.binary import BINARY
+from harness.binary import BINARY, run_lockstep
 from harness.shop import COLLIDING_IDS, make_shop
 from lockstep import GroupLimit, Range, TagFilter
 
@@ -226,6 +229,69 @@ def test_upserts_tell_colliding_ids_apart(store, start_cluster):
             answer = client.search([1.0], 300, space=SPACE, return_attributes=["price"])
             prices = dict(zip(answer.string_ids, answer.attributes["price"].tolist(), strict=True))
             assert prices == dict.fromkeys(ids[1:], 1) | expected_prices
+
+
+def test_ivf_keeps_its_recall_and_the_limits(store, start_cluster):
+    shop = make_shop(40_000, dimension=32)
+    queries = make_queries(410)
+    summary = shop.build_version(store, "v1", shard_count=4, index="ivf", queries=queries[10:])
+    assert "ivf index" in summary
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    with connect(cluster) as client:
+        for conditions in (
+            {"filter": TagFilter(ranges=[Range("price", 19.99, 29.99)])},
+            {"group_limit": GroupLimit("seller", 3)},
+        ):
+            found_count = 0
+            for query in queries[:10]:
+                answer = client.search(
+                    query, 100, space=SPACE, return_attributes=["price", "seller"], **conditions
+                )
+                found_count += len(
+                    {*answer.string_ids} & {*shop.search_ids(query, 100, **conditions)}
+                )
+                if "filter" in conditions:
+                    assert all(19.9 < price < 30 for price in answer.attributes["price"].tolist())
+                else:
+                    assert max(Counter(filter(None, answer.attributes["seller"])).values()) <= 3
+            assert found_count >= 950, conditions
+
+
+def test_split_build_equals_a_whole_one(store, tmp_path):
+    np.save(tmp_path / "vectors.npy", SHOP.vectors[:7])
+    (tmp_path / "ids.txt").write_bytes("\r\n".join([*SHOP.ids[:7], "", " "]).encode("utf-8-sig"))
+    (tmp_path / "price.txt").write_text("19.99\n\n" + "5\n" * 5)
+    inputs = ["--vectors=vectors.npy", "--string-ids=ids.txt", "--attribute=price=price.txt"]
+
+    def run_build(*flags, **options):
+        common_flags = ["--store", store.uri, "--version=v1", "--space=a", "--shards=2"]
+        return run_lockstep("build", *common_flags, *flags, cwd=tmp_path, **options)
+
+    run_build("--step=prepare", *inputs)
+    result = run_build("--step=shards", "--only-shards=0", *inputs[:2], expected_status=1)
+    assert "--attribute price=FILE is required" in result.stderr
+    for shard in range(2):
+        run_build("--step=shards", f"--only-shards={shard}", *inputs)
+    summary = run_build("--step=publish").stdout
+    assert "7 items" in summary and "string ids and the attributes price (float64)" in summary
+    # A name can be published again only with the same content.
+    assert run_build(*inputs).stdout == summary
+
+
+def test_client_refuses_the_answer_of_a_router_that_ignored_a_field():
+    with ThreadPoolExecutor(1) as executor:
+        methods = {"Search": grpc.unary_unary_rpc_method_handler(lambda request, context: b"")}
+        server = grpc.server(
+            executor, [grpc.method_handlers_generic_handler("lockstep.v1.SearchService", methods)]
+        )
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        with lockstep.Client(f"127.0.0.1:{port}", timeout_s=30) as client:
+            assert len(client.search_similar(7, 1).ids) == 0
+            with pytest.raises(lockstep.LockstepError, match="UNIMPLEMENTED"):
+                client.search_similar(7, 1, filter=TagFilter(any_of_groups=[["a"]]))
+        server.stop(None).wait()
 
 
 def test_negative_ids(store, start_cluster):

@@ -64,7 +64,15 @@ absl::StatusOr<IdList> ReadIntegerIdFile(const std::string& path) {
 absl::StatusOr<IdList> ReadStringIdFile(const std::string& path) {
   IdList list = {.type = v1::ID_TYPE_STRING};
   index::ValueList& string_ids = list.string_ids.emplace();
+  // Empty lines may end the file.
+  bool has_empty_line = false;
   LOCKSTEP_RETURN_IF_ERROR(ReadTextLines(path, [&](std::string_view line) {
+    if (line.empty()) {
+      has_empty_line = true;
+      return absl::OkStatus();
+    }
+    if (has_empty_line)
+      return absl::InvalidArgumentError("the previous line is empty, expected an id");
     string_ids.AppendValue(line);
     return manifest::ValidateStringId(line);
   }));
