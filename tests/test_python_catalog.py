@@ -163,6 +163,12 @@ def test_bad_request_names_the_cause(cluster, fields, expected_message):
     assert error["code"] == "INVALID_ARGUMENT" and expected_message in error["message"]
 
 
+def test_batch_whose_values_exceed_a_message_is_refused(client):
+    queries = np.tile(QUERIES[:1], (60, 1))
+    with pytest.raises(lockstep.InvalidArgumentError, match="the responses exceed"):
+        client.search_batch(queries, 10_000, space=SPACE, return_attributes=["weight"] * 16)
+
+
 def test_absent_id_with_the_hash_of_a_present_one_names_nothing(store, start_cluster):
     absent_id, present_id = COLLIDING_IDS
     SHOP.build_version(store, "v1", rows=np.arange(1, 50), shard_count=3)

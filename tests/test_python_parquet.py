@@ -147,3 +147,15 @@ def test_command_passes_other_flags_to_the_builder(store, tmp_path):
         "id_type": "ID_TYPE_STRING",
         "attributes": [{"name": "price", "type": "float64"}],
     }
+
+
+def test_upsert_of_one_attribute_needs_no_vectors(store, tmp_path):
+    source = write_parts(tmp_path / "all", {"id": ["a", "b"], "price": [1.5, 2.5]})
+    options = {"attribute_columns": ["price"], "binary": BINARY}
+    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options)
+    pq.write_table(pa.table({"id": ["b"], "price": [3]}), tmp_path / "changes.parquet")
+    options |= {"vector_column": None, "base": "v1", "upsert": True}
+    summary = parquet.build_version_from_parquet(
+        store.uri, "v2", "a", tmp_path / "changes.parquet", **options
+    )
+    assert "0 added, 1 replaced" in summary and "price (float64)" in summary
