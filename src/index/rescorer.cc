@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 #include "index/filter/excluded_ids.h"
 
@@ -16,12 +17,11 @@ constexpr size_t kMaxEarlyRowCount = 1024;
 // The hardware prefetcher takes over for the rest of a longer vector.
 constexpr size_t kMaxPrefetchedBytes = 1024;
 
-void PrefetchRow(const RowReference& row) {
+void PrefetchVector(const RowReference& row) {
   const std::span<const std::byte> bytes = row.GetVectorBytes();
   const size_t size = std::min(bytes.size(), kMaxPrefetchedBytes);
   for (size_t i = 0; i < size; i += kCacheLineBytes) __builtin_prefetch(&bytes[i]);
   if (size % kCacheLineBytes != 0) __builtin_prefetch(&bytes[size - 1]);
-  __builtin_prefetch(&row.GetId());
 }
 
 // A closure, unlike a function pointer, is inlined into the algorithms.
@@ -72,27 +72,50 @@ void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSe
   selected_count_ = 0;
 }
 
-void Rescorer::AddHits(std::span<const RowReference> rows) {
+void Rescorer::ComputeScores(std::span<const RowReference> rows) {
   const std::span<const float> vector = query_->vector;
-  const size_t required_count = GetRequiredHitCount();
-  // Nearly every row needs page walks, and a tight loop overlaps the most of them.
+  score_keys_.resize(rows.size());
+  // Nearly every row needs a page walk, and a tight loop overlaps the most of them.
   for (const RowReference& row : rows.first(std::min(rows.size(), kMaxEarlyRowCount))) {
-    __builtin_prefetch(row.GetVectorBytes().data());
-    __builtin_prefetch(&row.GetId());
+    __builtin_prefetch(row.GetVectorBytes().data(), 0, 2);
   }
-  for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) {
-    PrefetchRow(rows[i]);
-  }
+  for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) PrefetchVector(rows[i]);
   for (size_t i = 0; i < rows.size(); ++i) {
-    if (i + kPrefetchDistance < rows.size()) PrefetchRow(rows[i + kPrefetchDistance]);
+    if (i + kPrefetchDistance < rows.size()) PrefetchVector(rows[i + kPrefetchDistance]);
     const ScoreFunction compute_score =
         score_functions_[static_cast<size_t>(rows[i].segment->GetVectorType())];
-    const Hit hit = {rows[i].GetId(),
-                     compute_score(vector.data(), rows[i].GetVectorBytes().data(), vector.size())};
-    if (!CanChangeResult(hit)) continue;
-    hits_.emplace_back(hit.id, hit.score, rows[i].GetLocation());
-    if (hits_.size() >= 2 * required_count + kIdBatchSize) SelectBestHits();
+    // The addition makes -0 equal to 0 as a key too.
+    score_keys_[i] = EncodeSortKey(
+        compute_score(vector.data(), rows[i].GetVectorBytes().data(), vector.size()) + 0.0F);
   }
+}
+
+void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key) {
+  indexes_.resize(rows.size() + kSelectionPadding);
+  indexes_.resize(SelectKeys(instruction_set_, score_keys_, min_key, 0, indexes_.data()));
+  for (const uint32_t i : indexes_) __builtin_prefetch(&rows[i].GetId());
+  for (const uint32_t i : indexes_) {
+    const Hit hit = {rows[i].GetId(), DecodeSortKey(std::exchange(score_keys_[i], kLowestKey)),
+                     rows[i].GetLocation()};
+    if (!CanChangeResult(hit)) continue;
+    hits_.push_back(hit);
+    if (hits_.size() >= 2 * GetRequiredHitCount() + kIdBatchSize) SelectBestHits();
+  }
+}
+
+void Rescorer::AddHits(std::span<const RowReference> rows) {
+  ComputeScores(rows);
+  const SortKey cutoff_key = EncodeSortKey(cutoff_.score + 0.0F);
+  const size_t required_count = GetRequiredHitCount();
+  if (rows.size() <= required_count) return AddScoredRows(rows, cutoff_key);
+  // Only the best rows need their ids, unless the query excludes too many of them.
+  const size_t spare_count = HasExclusions(*query_) ? required_count / 8 : 0;
+  const SortKey min_key = FindThreshold(instruction_set_, score_keys_, required_count + spare_count,
+                                        required_count / 16, cutoff_key);
+  AddScoredRows(rows, min_key);
+  if (min_key == cutoff_key || !HasExclusions(*query_)) return;
+  SelectBestHits();
+  AddScoredRows(rows, EncodeSortKey(cutoff_.score + 0.0F));
 }
 
 void Rescorer::RescoreRows(std::span<const RowReference> rows) {

@@ -7,6 +7,7 @@
 
 #include "index/kernels/instruction_set.h"
 #include "index/kernels/score.h"
+#include "index/kernels/selection.h"
 #include "index/segment/segment.h"
 #include "index/types.h"
 
@@ -48,6 +49,9 @@ class Rescorer {
 
  private:
   void AddHits(std::span<const RowReference> rows);
+  void ComputeScores(std::span<const RowReference> rows);
+  // Adds those of the `rows` of ComputeScores that reach `min_key`, each at most once.
+  void AddScoredRows(std::span<const RowReference> rows, SortKey min_key);
   void SelectBestHits();
 
   const SearchQuery* query_ = nullptr;
@@ -59,6 +63,8 @@ class Rescorer {
   // Unordered. The first `selected_count_` are known not to be excluded.
   std::vector<Hit> hits_;
   size_t selected_count_ = 0;
+  std::vector<SortKey> score_keys_;
+  std::vector<uint32_t> indexes_;
 };
 
 }  // namespace lockstep::index

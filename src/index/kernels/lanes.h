@@ -25,6 +25,12 @@ template <typename Value>
   std::memcpy(output, &values, sizeof(values));
 }
 
+// Returns bit i set for each true lane i of a comparison's result.
+[[gnu::always_inline]] inline uint32_t GetLaneBits(const Integers& comparison) {
+  using Booleans = bool __attribute__((ext_vector_type(kLaneCount)));
+  return __builtin_bit_cast(uint16_t, __builtin_convertvector(comparison, Booleans));
+}
+
 // Adds the lanes pairwise.
 [[gnu::always_inline]] inline float SumLanes(const Floats& values) {
   const auto four = (values.lo + values.hi).lo + (values.lo + values.hi).hi;

@@ -9,6 +9,7 @@
 #include "index/ivf/format/ivf_quantizer.h"
 #include "index/ivf/planning/cell_ranker.h"
 #include "index/ivf/planning/cell_scores.h"
+#include "index/ivf/planning/list_priorities.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/ivf/search/block_kernel.h"
 
@@ -42,26 +43,13 @@ struct ScanProgress {
 class ProbeSelector {
  public:
   // Scratch memory that the selectors of one thread share.
-  class Workspace {
-   public:
+  struct Workspace {
     explicit Workspace(InstructionSet instruction_set)
-        : instruction_set_(instruction_set), ranker_(instruction_set) {}
+        : instruction_set(instruction_set), ranker(instruction_set), priorities(instruction_set) {}
 
-   private:
-    friend class ProbeSelector;
-
-    // The lists of one cell. Those that were scanned have no rows and no hits.
-    struct alignas(64) Lists {
-      // Lists with higher values are scanned first.
-      BandValues priorities;
-      // As fractions of the catalog's rows.
-      BandValues rows;
-      BandValues hits;
-    };
-
-    InstructionSet instruction_set_;
-    CellRanker ranker_;
-    std::vector<Lists> lists_;
+    InstructionSet instruction_set;
+    CellRanker ranker;
+    ListPriorities priorities;
   };
 
   // The arguments outlive the following calls. `vector` is in the quantizer's space.
@@ -78,26 +66,17 @@ class ProbeSelector {
   size_t GetProbedCellCount() const { return probed_cell_count_; }
 
  private:
-  // Fractions of the catalog's rows.
-  struct Totals {
-    float scanned_hits = 0;
-    float unscanned_hits = 0;
-    float unscanned_rows = 0;
-    float min_priority = 0;
-    float max_priority = 0;
-  };
-
   // Makes `cells_` the best `count` cells, followed by a sample of the others.
   void RankCells(size_t count, Workspace& workspace);
-  Totals RateLists(std::optional<float> threshold, Workspace& workspace) const;
-  // Returns the lowest priority to scan in this round, or nothing if the search is complete.
-  std::optional<float> ChooseMinPriority(const ScanProgress& progress, Workspace& workspace) const;
-  // Returns the highest priority at which the selected lists have `max_rows`, or leave at most
-  // `max_missed_hits`.
-  float FindMinPriority(const Totals& totals, float max_rows, float max_missed_hits,
-                        const Workspace& workspace) const;
-  bool NeedsMoreCells(float min_priority, const Workspace& workspace) const;
-  void AddProbes(float min_priority, const Workspace& workspace);
+  // Returns the lists of this round, or null if the search is complete.
+  const ListPriorities::Selection* SelectLists(const ScanProgress& progress,
+                                               ListPriorities& priorities) const;
+  // The hits that the search may miss, as a fraction of the catalog's rows.
+  float ComputeMaxMissedHits(const ScanProgress& progress, float scanned_hits) const;
+  // Returns whether cells that are not ranked may be as good as the selected ones.
+  bool NeedsMoreCells(const ListPriorities::Selection* selection,
+                      const ScanProgress& progress) const;
+  void AddProbes(const ListPriorities::Selection& selection);
   void AddProbe(const CellScores& scores, uint32_t first_band, uint32_t end_band);
 
   const IvfQuantizer* quantizer_ = nullptr;

@@ -90,7 +90,7 @@ class Trainer {
 
   IvfModel TrainModel() {
     const double root = std::sqrt(static_cast<double>(input_.total_row_count));
-    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 2), 1, max_cell_count_);
+    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 8), 1, max_cell_count_);
     ChooseMetric();
     if (!input_.cell_count.has_value()) ChooseCellCount();
     IvfModel model = partitioning_->RefineCells();

@@ -1,0 +1,147 @@
+#include "index/ivf/planning/list_priorities.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "index/kernels/lanes.h"
+
+namespace lockstep::index {
+namespace {
+
+// Without a threshold, lists are ordered by their mean score plus this many standard deviations.
+constexpr float kOptimism = 2.5F;
+// Lists that are more standard deviations from the threshold are alike.
+constexpr float kMaxDistance = 9;
+constexpr float kMaxPriority = 1e37F;
+constexpr float kScannedPriority = -2 * kMaxPriority;
+// The natural logarithm of the factor by which a selection may miss its goal.
+constexpr float kGoalTolerance = 0.1F;
+constexpr int kMaxStepCount = 24;
+
+// NaN becomes `minimum`.
+[[gnu::always_inline]] inline Floats ClampLanes(const Floats& values, float minimum,
+                                                float maximum) {
+  const Floats raised = values > minimum ? values : minimum;
+  return raised < maximum ? raised : maximum;
+}
+
+// Returns the probability that a standard normal value is below `z`, within 10% for z from -4 to 0.
+// `z` is at least -kMaxDistance.
+[[gnu::always_inline]] inline Floats ComputeProbabilityBelow(const Floats& z) {
+  const Floats bounded = z < 1 ? z : 1;
+  // The bits of a float are nearly linear in its logarithm, which is -1 + 1.15 z - 0.55 z^2.
+  const Floats bits = 125.95F * 0x1p23F + bounded * (1.15F * 0x1p23F - 0.55F * 0x1p23F * bounded);
+  return __builtin_bit_cast(Floats, __builtin_convertvector(bits, Integers));
+}
+
+}  // namespace
+
+void ListPriorities::RateLists(const IvfModel& model, std::span<const CellScores> cells,
+                               std::span<const uint16_t> scanned_bands,
+                               std::optional<float> threshold) {
+  count_ = cells.size();
+  lists_.resize(std::max(lists_.size(), count_));
+  CallVectorized(instruction_set_, [&, lists = lists_.data(),
+                                    fractions = model.list_fractions.data()] {
+    const Integers band_bits = Integers(1)
+                               << Integers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    const Floats norms = LoadFloats(model.bands.typical_norms.data());
+    const bool has_threshold = threshold.has_value();
+    const Floats thresholds = threshold.value_or(0) / norms;
+    Floats scanned_hits = 0;
+    Floats unscanned_hits = 0;
+    Floats unscanned_rows = 0;
+    Floats min_priority = kMaxPriority;
+    Floats max_priority = -kMaxPriority;
+    for (size_t i = 0; i < cells.size(); ++i) {
+      const CellScores scores = cells[i];
+      const Floats rows = LoadFloats(fractions[scores.cell].data()) * scores.weight;
+      const Floats priorities =
+          has_threshold ? ClampLanes((scores.mean - thresholds) * scores.inverse_deviation,
+                                     -kMaxDistance, kMaxDistance)
+                        : ClampLanes(norms * (scores.mean + kOptimism / scores.inverse_deviation),
+                                     -kMaxPriority, kMaxPriority);
+      const Floats hits = has_threshold ? rows * ComputeProbabilityBelow(priorities) : rows;
+      const Integers is_open = (band_bits & scanned_bands[scores.cell]) == 0 && rows > 0;
+      scanned_hits = is_open ? scanned_hits : scanned_hits + hits;
+      unscanned_hits = is_open ? unscanned_hits + hits : unscanned_hits;
+      unscanned_rows = is_open ? unscanned_rows + rows : unscanned_rows;
+      min_priority = (is_open & (priorities < min_priority)) ? priorities : min_priority;
+      max_priority = (is_open & (priorities > max_priority)) ? priorities : max_priority;
+      StoreFloats(is_open ? priorities : kScannedPriority, lists[i].priorities.data());
+      StoreFloats(rows, lists[i].rows.data());
+      StoreFloats(is_open ? hits : 0, lists[i].hits.data());
+    }
+    scanned_hits_ = SumLanes(scanned_hits);
+    unscanned_hits_ = SumLanes(unscanned_hits);
+    unscanned_rows_ = SumLanes(unscanned_rows);
+    min_priority_ = __builtin_reduce_min(min_priority);
+    max_priority_ = __builtin_reduce_max(max_priority);
+  });
+}
+
+// The logarithms of the rows and of the missed hits are nearly linear in the priority, so
+// interpolation needs half the passes of a bisection.
+float ListPriorities::FindMinPriority(float max_rows, float max_missed_hits) const {
+  constexpr float kInfinity = std::numeric_limits<float>::infinity();
+  return CallVectorized(instruction_set_, [&] {
+    // The excess is the logarithm of the factor by which a selection exceeds its goal. It is
+    // positive at `low`, and negative above `high`.
+    float low = min_priority_;
+    float high = max_priority_;
+    float low_excess = kInfinity;
+    float high_excess = -kInfinity;
+    float low_rows = unscanned_rows_;
+    float high_rows = 0;
+    for (int step = 0; step < kMaxStepCount && low < high && low_rows > 1.05F * high_rows; ++step) {
+      const bool can_interpolate = low_excess < 8 && high_excess > -8;
+      const float fraction = can_interpolate
+                                 ? std::clamp(low_excess / (low_excess - high_excess), 0.15F, 0.85F)
+                                 : 0.5F;
+      const float middle = low + fraction * (high - low);
+      Floats row_sums = 0;
+      Floats missed_sums = 0;
+      for (const Lists& lists : std::span(lists_).first(count_)) {
+        const Integers is_selected = LoadFloats(lists.priorities.data()) >= middle;
+        row_sums = is_selected ? row_sums + LoadFloats(lists.rows.data()) : row_sums;
+        missed_sums = is_selected ? missed_sums : missed_sums + LoadFloats(lists.hits.data());
+      }
+      const float rows = SumLanes(row_sums);
+      const float excess =
+          std::log(std::max(rows / max_rows, max_missed_hits / (SumLanes(missed_sums) + 1e-37F)));
+      if (std::abs(excess) < kGoalTolerance) return middle;
+      // A step that moves no list is near a long list, which no priority divides.
+      const bool is_stalled =
+          rows == (excess > 0 ? low_rows : high_rows) && high_rows > 0 && step >= 8;
+      (excess > 0 ? low : high) = middle;
+      (excess > 0 ? low_excess : high_excess) = excess;
+      (excess > 0 ? low_rows : high_rows) = rows;
+      if (is_stalled && low_rows < 2 * max_rows) break;
+    }
+    return low;
+  });
+}
+
+const ListPriorities::Selection& ListPriorities::SelectLists(float max_rows,
+                                                             float max_missed_hits) {
+  const float min_priority = FindMinPriority(max_rows, max_missed_hits);
+  selection_.cells.resize(count_);
+  CallVectorized(instruction_set_, [&, lists = lists_.data(), cells = selection_.cells.data(),
+                                    count = count_] {
+    Floats rows = 0;
+    size_t selected_count = 0;
+    for (uint32_t i = 0; i < count; ++i) {
+      const Integers is_selected = LoadFloats(lists[i].priorities.data()) >= min_priority;
+      rows = is_selected ? rows + LoadFloats(lists[i].rows.data()) : rows;
+      const uint32_t bands = GetLaneBits(is_selected);
+      cells[selected_count] = {i, bands};
+      selected_count += bands != 0 ? 1 : 0;
+    }
+    selection_.cells.resize(selected_count);
+    selection_.rows = SumLanes(rows);
+  });
+  return selection_;
+}
+
+}  // namespace lockstep::index
