@@ -53,7 +53,8 @@ absl::Status VerifyRefreshRecall(store::Store& store, std::span<const uint32_t> 
                             CalibrateVersion(store, shards, builder));
   if (calibration.meets_gates) return absl::OkStatus();
   return absl::FailedPreconditionError(
-      fmt::format("with the quantizer of base \"{}\", the refresh cannot reach recall {}; "
+      fmt::format("with the quantizer of base \"{}\" and at a similar cost, the refresh cannot "
+                  "reach recall {}; "
                   "build a full version",
                   builder.manifest.base_name(), builder.manifest.recall().target()));
 }

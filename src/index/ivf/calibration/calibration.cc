@@ -1,6 +1,7 @@
 #include "index/ivf/calibration/calibration.h"
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 
 #include "index/ivf/calibration/parameter_fit.h"
@@ -18,6 +19,10 @@ constexpr size_t kMinItemQueryCount = 150;
 constexpr size_t kMaxItemQueryCount = 1500;
 // Scanning more than this costs as much as an exact search, which shares all reads in a batch.
 constexpr double kMaxScannedFraction = 0.5;
+// A refresh that scans this many times the rows of its base, and this much of the catalog, has
+// outgrown the quantizer.
+constexpr double kMaxRefreshCostFactor = 3;
+constexpr double kMinRefusedScannedFraction = 0.25;
 constexpr int kMaxTighteningCount = 8;
 
 struct ItemQueries {
@@ -155,6 +160,7 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
   Calibrator vectors(searched, input.queries, {}, input.target_recall);
   Calibrator by_id(searched, item_vectors, std::move(items.ids), input.target_recall);
   Calibration calibration;
+  double max_scanned_fraction = std::numeric_limits<double>::infinity();
   if (input.quantizer->GetFormatVersion() == IvfQuantizer::kFormatVersion) {
     std::optional<CalibratedParameters> base;
     if (!input.base_calibration.empty()) {
@@ -165,6 +171,11 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
                               by_id.FitLevels(base ? &base->item_queries : nullptr),
                               static_cast<float>(1 - input.target_recall)});
     calibration.meets_gates = vectors.MeetsGates() && by_id.MeetsGates();
+    if (base.has_value()) {
+      max_scanned_fraction =
+          std::max(kMinRefusedScannedFraction,
+                   kMaxRefreshCostFactor * base->vector_queries[kReportedLevel].scanned_fraction);
+    }
   } else {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto planner,
                               input.quantizer->CreatePlanner(input.base_calibration));
@@ -187,6 +198,7 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
   for (const Segment* segment : input.segments) row_count += segment->GetRowCount();
   calibration.scanned_fraction =
       reported.work.scanned_row_count / static_cast<double>(std::max<size_t>(row_count, 1));
+  calibration.meets_gates &= calibration.scanned_fraction <= max_scanned_fraction;
   calibration.beats_exact =
       calibration.meets_gates && calibration.scanned_fraction <= kMaxScannedFraction;
   return calibration;

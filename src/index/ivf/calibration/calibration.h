@@ -41,7 +41,8 @@ struct Calibration {
   HeldOutRecall recall;
   // The mean fraction of the catalog that a query scans at `recall.k`.
   double scanned_fraction = 0;
-  // On the held-out queries and items, at every calibrated k.
+  // On the held-out queries and items, at every calibrated k, and for a refresh at a cost like
+  // that of its base.
   bool meets_gates = false;
   // False if an exact index is the better choice: the gates need most of the catalog scanned, or
   // no parameters meet them.

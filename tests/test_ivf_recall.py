@@ -1,0 +1,169 @@
+"""The recall of ivf on a running cluster, for requests that are unlike its sample queries."""
+
+import re
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from harness import SearchError, check_answer, make_catalog, make_queries, measure_recall
+
+ITEM_COUNT = 30_000
+DIMENSION = 96
+K = 100
+CLUSTER_COUNT = 150
+
+
+def make_clustered_rows(count, components, seed):
+    """Returns rows that are clustered in the components of the slice, and small in the others."""
+    random = np.random.default_rng(seed)
+    rows = 0.02 * random.standard_normal((count, DIMENSION), dtype=np.float32)
+    width = components.stop - components.start
+    centers = np.random.default_rng(components.start).standard_normal((CLUSTER_COUNT, width))
+    noise = 0.35 * random.standard_normal((count, width))
+    rows[:, components] = centers[random.integers(CLUSTER_COUNT, size=count)] + noise
+    return rows
+
+
+def make_version_catalog(vectors, **fields):
+    return replace(make_catalog(len(vectors), 1, **fields), vectors=vectors)
+
+
+def build_ivf_version(cluster, name, catalog, queries, **flags):
+    catalog = replace(catalog, space=name)
+    version = cluster.store.build_version(
+        name, catalog, queries, index="ivf", require_index=True, **flags
+    )
+    cluster.run_command("rollout", name, "--accept-content-change")
+    return version
+
+
+def measure_vector_recall(cluster, version, queries, **conditions):
+    recalls = []
+    for query in queries:
+        answer = cluster.search(query, K, space=version.catalog.space, **conditions)
+        check_answer(answer, version, query, K, **conditions)
+        recalls.append(measure_recall(answer, version, query, K, **conditions))
+    return np.mean(recalls)
+
+
+def measure_item_recall(cluster, version, item_ids):
+    recalls = []
+    for item_id in map(int, item_ids):
+        answer = cluster.search(None, K, item_id=item_id)
+        vector = version.catalog.vectors[item_id]
+        recalls.append(measure_recall(answer, version, vector, K, exclude_ids=[item_id]))
+    return np.mean(recalls)
+
+
+def measure_scanned_percentage(store, name, vectors, queries):
+    catalog = make_version_catalog(vectors)
+    result = store.run_build(name, catalog, queries, index="ivf", require_index=True, shards=6)
+    return float(re.search(r"a query scans (\S+)%", result.stderr)[1])
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(servers=3)
+
+
+def test_filter_of_rows_that_differ_only_in_small_components(cluster):
+    def make_rows(count, seed):
+        rows = make_clustered_rows(count, slice(0, 32), seed)
+        rows[:, 32:] *= 5
+        return rows
+
+    vectors = make_rows(ITEM_COUNT, 1)
+    is_new = np.arange(ITEM_COUNT) % 11 == 0
+    vectors[is_new, :32] = 0
+    catalog = make_version_catalog(vectors, tags=[[] if new else ["old"] for new in is_new])
+    version = build_ivf_version(cluster, "cold-start", catalog, make_rows(600, 2))
+    tag_filter = {"none_of": ["old"]}
+    assert measure_vector_recall(cluster, version, make_rows(40, 3), filter=tag_filter) >= 0.95
+
+
+def test_items_that_differ_in_components_that_queries_lack(cluster):
+    vectors = make_clustered_rows(ITEM_COUNT, slice(0, 24), 1)
+    vectors += 0.7 * make_clustered_rows(ITEM_COUNT, slice(24, 96), 2)
+    queries = make_clustered_rows(600, slice(0, 24), 3)
+    catalog = make_version_catalog(vectors, metric="cosine")
+    version = build_ivf_version(cluster, "cross-modal", catalog, queries)
+    assert measure_item_recall(cluster, version, range(100)) >= 0.95
+
+
+def test_query_file_that_is_sorted_by_language(cluster):
+    def make_sorted_rows(count, seed):
+        languages = [slice(first, first + 32) for first in (0, 32, 64)]
+        return np.vstack([make_clustered_rows(count, language, seed) for language in languages])
+
+    catalog = make_version_catalog(make_sorted_rows(ITEM_COUNT // 3, 1))
+    version = build_ivf_version(cluster, "languages", catalog, make_sorted_rows(3000, 2))
+    assert measure_vector_recall(cluster, version, make_sorted_rows(50, 3)[50:]) >= 0.95
+
+
+def test_refresh_that_adds_a_category(cluster):
+    old_rows = make_clustered_rows(ITEM_COUNT, slice(0, 32), 1)
+    new_rows = make_clustered_rows(3000, slice(48, 80), 2)
+    shards = np.concatenate([np.arange(ITEM_COUNT) % 5, np.full(len(new_rows), 5)])
+    catalog = make_version_catalog(np.vstack([old_rows, new_rows]), shards=shards, space="old")
+    old_catalog = catalog.select_rows(np.arange(ITEM_COUNT))
+    base = build_ivf_version(cluster, "old", old_catalog, make_clustered_rows(600, slice(0, 32), 3))
+    queries = make_clustered_rows(340, slice(48, 80), 4)
+    version = cluster.store.build_refresh("new", base, catalog, [5], queries[40:], trust_space=True)
+    cluster.run_command("rollout", "new", "--accept-content-change")
+    assert measure_vector_recall(cluster, version, queries[:40]) >= 0.95
+    assert measure_item_recall(cluster, version, range(ITEM_COUNT, ITEM_COUNT + 40)) >= 0.95
+
+
+def test_unusual_rows_do_not_multiply_the_scanned_rows(store):
+    vectors = make_clustered_rows(ITEM_COUNT, slice(0, 32), 1)
+    queries = make_clustered_rows(600, slice(0, 32), 2)
+    expected_percentage = measure_scanned_percentage(store, "plain", vectors, queries)
+    vectors[:30] *= 10
+    vectors[30:3000] = 0
+    vectors[3000:6000] = vectors[3000]
+    assert measure_scanned_percentage(store, "unusual", vectors, queries) <= 2 * expected_percentage
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_float16_storage_returns_the_scores_of_the_rounded_vectors(cluster, index):
+    catalog = make_version_catalog(make_clustered_rows(ITEM_COUNT, slice(0, 32), 1), space=index)
+    queries = make_clustered_rows(600, slice(0, 32), 2)
+    version = cluster.store.build_version(
+        index, catalog, queries, index=index, vector_type="float16"
+    )
+    cluster.run_command("rollout", index, "--accept-content-change")
+    rounded = replace(catalog, vectors=catalog.vectors.astype(np.float16).astype(np.float32))
+    assert measure_vector_recall(cluster, replace(version, catalog=rounded), queries[:40]) >= 0.95
+
+
+def test_default_storage_is_float16_only_without_loss(store):
+    def get_size(name, catalog, **flags):
+        output = store.run_build(name, catalog, shards=6, **flags).stdout
+        return float(re.search(r"([\d.]+) ?MiB", output)[1])
+
+    catalog = make_catalog(10_000, 128)
+    rounded = replace(catalog, vectors=catalog.vectors.astype(np.float16))
+    float32_size = get_size("v1", rounded, vector_type="float32")
+    assert get_size("v2", catalog) == float32_size
+    assert get_size("v3", rounded) < 0.65 * float32_size
+
+
+@pytest.mark.parametrize(
+    ("factor", "flags", "message"),
+    [
+        (1e-25, {}, "would underflow"),
+        (1e6, {"vector_type": "float16"}, "above the float16 maximum"),
+        (1e-6, {"vector_type": "float16"}, "float16 loses its precision"),
+    ],
+)
+def test_vectors_outside_the_range_of_their_type_are_refused(store, factor, flags, message):
+    catalog = make_catalog()
+    catalog = replace(catalog, vectors=catalog.vectors * np.float32(factor))
+    assert message in store.run_build("v1", catalog, None, 1, shards=6, **flags).stderr
+
+
+def test_query_whose_scores_underflow_is_refused(cluster):
+    cluster.store.build_version("small", make_catalog(space="small"))
+    cluster.run_command("rollout", "small", "--accept-content-change")
+    with pytest.raises(SearchError, match="would underflow"):
+        cluster.search(make_queries(1)[0] * 1e-25, K, space="small")
