@@ -52,6 +52,7 @@ class Benchmark {
       }
       fmt::print("tolerance, spread factor and rows by k\n");
     }
+    std::fflush(stdout);
     planner_ = catalog.quantizer->CreatePlanner(calibration.bytes).value();
     if (!options.skips_merge)
       merged_lists_.push_back(index::MergedLists::Merge(catalog.segments).value());

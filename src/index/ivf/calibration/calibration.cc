@@ -76,12 +76,17 @@ class Calibrator {
   ParametersByK FitLevels(const ParametersByK* base) {
     meter_.FindTrueHits(searched_, kCalibratedKs.back(), GetThoroughPlan());
     ParametersByK levels;
-    SearchParameters hint;
+    const RecallGates gates = gates_.AddMargin();
+    const float spread_factor =
+        base != nullptr ? (*base)[kReportedLevel].spread_factor
+                        : FitParametersAndSpread(meter_, searched_, kCalibratedKs[kReportedLevel],
+                                                 gates, QuerySubset::kFitting)
+                              .parameters.spread_factor;
+    SearchParameters hint = {.spread_factor = spread_factor};
     for (size_t level = 0; level < levels.size(); ++level) {
       const uint32_t k = kCalibratedKs[level];
       SearchParameters& parameters = levels[level];
       if (base != nullptr) parameters = (*base)[level];
-      const RecallGates gates = gates_.AddMargin();
       if (base == nullptr || !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting,
                                                                ConstantPlan{parameters}))) {
         hint = FitParameters(meter_, searched_, k, gates, QuerySubset::kFitting, hint).parameters;

@@ -13,6 +13,10 @@ namespace {
 // search scans all lists.
 constexpr double kMinLevel = -0.7;
 constexpr double kMaxLevel = 15;
+constexpr float kSpreadStep = 1.18F;
+constexpr float kMinSpreadFactor = 0.4F;
+constexpr float kMaxSpreadFactor = 2;
+constexpr double kMinSpreadGain = 0.98;
 constexpr double kLevelResolution = 0.13;
 
 double GetAllowedMiss(const RecallGates& gates) { return std::max(1 - gates.mean, 1e-4); }
@@ -94,6 +98,28 @@ ParameterFit FitParameters(const RecallMeter& meter, const SearchedSegments& sea
     ParameterFit fit = measure_level(middle);
     (fit.meets_gates ? high : low) = middle;
     if (fit.meets_gates) best = std::move(fit);
+  }
+  return best;
+}
+
+ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegments& searched,
+                                    uint32_t k, const RecallGates& gates, QuerySubset subset,
+                                    const SearchParameters& hint) {
+  const auto estimate_cost = [&](const ParameterFit& fit) {
+    return EstimateSearchCost(static_cast<const IvfQuantizer&>(*searched.quantizer),
+                              fit.measurement.work);
+  };
+  ParameterFit best = FitParameters(meter, searched, k, gates, subset, hint);
+  for (const float step : {1 / kSpreadStep, kSpreadStep}) {
+    if (best.parameters.spread_factor != hint.spread_factor) break;
+    while (true) {
+      SearchParameters next = best.parameters;
+      next.spread_factor *= step;
+      if (next.spread_factor < kMinSpreadFactor || next.spread_factor > kMaxSpreadFactor) break;
+      ParameterFit fit = FitParameters(meter, searched, k, gates, subset, next);
+      if (!fit.meets_gates || estimate_cost(fit) > kMinSpreadGain * estimate_cost(best)) break;
+      best = std::move(fit);
+    }
   }
   return best;
 }

@@ -55,6 +55,12 @@ ParameterFit FitParameters(const RecallMeter& meter, const SearchedSegments& sea
                            const RecallGates& gates, QuerySubset subset,
                            const SearchParameters& hint = {});
 
+// As FitParameters, but also changes the spread factor as long as that lowers the cost. Real scores
+// are not normally distributed, and the factor makes the model's tails fit theirs.
+ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegments& searched,
+                                    uint32_t k, const RecallGates& gates, QuerySubset subset,
+                                    const SearchParameters& hint = {});
+
 // Returns the nanoseconds that `work` takes in a batch of a loaded node, on the hardware of
 // journal/ivf-partitioning.md.
 double EstimateSearchCost(const IvfQuantizer& quantizer, const SearchWork& work);

@@ -45,7 +45,9 @@ CostEstimate CostEstimator::EstimateCost(const std::shared_ptr<const IvfQuantize
   const SearchedSegments searched = {quantizer.get(), segments};
   if (!meter_.HasTrueHits()) meter_.FindTrueHits(searched, k_, GetThoroughPlan());
   const ParameterFit fit =
-      FitParameters(meter_, searched, k_, RecallGates::ForMean(kRecall), QuerySubset::kAll);
+      FitParametersAndSpread(meter_, searched, k_, RecallGates::ForMean(kRecall), QuerySubset::kAll,
+                             {.spread_factor = spread_factor_});
+  spread_factor_ = fit.parameters.spread_factor;
   const double scale = static_cast<double>(total_row_count_) / static_cast<double>(ids_.size());
   const SearchWork work = {.scanned_row_count = fit.measurement.work.scanned_row_count * scale,
                            .rescored_row_count = fit.measurement.work.rescored_row_count * kK / k_,

@@ -37,6 +37,8 @@ class CostEstimator {
   // The part of the top 300 that `rows_` holds.
   uint32_t k_;
   RecallMeter meter_;
+  // That of the last candidate, from which the next one starts.
+  float spread_factor_ = 1;
 };
 
 }  // namespace lockstep::index

@@ -22,8 +22,9 @@ constexpr size_t kMinPointsPerCell = 32;
 constexpr size_t kMeasuredPointsPerCell = 64;
 constexpr size_t kMinMeasuredPointCount = 200'000;
 // A candidate with more cells or longer codes must lower the cost by this factor.
-constexpr double kMinGain = 0.96;
+constexpr double kMinGain = 0.98;
 constexpr double kMinRowGain = 0.75;
+constexpr double kMaxScannedFraction = 0.25;
 
 absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_view role) {
   if (rows.dimension != schema.dimension || rows.values.empty()) {
@@ -123,17 +124,26 @@ class Trainer {
   }
 
   // The cost of clustered data falls only once most clusters have their own cell, so the growth
-  // also continues while it clearly reduces the rows.
+  // also continues while it clearly reduces the rows, or they are too many to beat an exact search.
   void ChooseCellCount() {
+    const auto scans_many_rows = [&](const CostEstimate& cost) {
+      return cost.scanned_row_count >
+             kMaxScannedFraction * static_cast<double>(input_.total_row_count);
+    };
     KMeans best_cells = partitioning_->GetCells();
     CostEstimate last = cost_;
+    int failure_count = 0;
     while (3 * cell_count_ <= 2 * max_cell_count_) {
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
       const CostEstimate cost = EstimateCost(partitioning_->GrowCells(cell_count_), bit_count_);
-      if (cost.nanoseconds < kMinGain * cost_.nanoseconds) {
+      // The build prefers an exact index to one that scans most rows, however few they are.
+      if (cost.nanoseconds < kMinGain * cost_.nanoseconds ||
+          (scans_many_rows(cost_) &&
+           cost.scanned_row_count < kMinRowGain * cost_.scanned_row_count)) {
         best_cells = partitioning_->GetCells();
         cost_ = cost;
-      } else if (cost.scanned_row_count > kMinRowGain * last.scanned_row_count) {
+      } else if (cost.scanned_row_count > kMinRowGain * last.scanned_row_count &&
+                 !scans_many_rows(cost) && ++failure_count == 2) {
         break;
       }
       last = cost;
