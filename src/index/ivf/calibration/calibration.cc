@@ -1,5 +1,7 @@
 #include "index/ivf/calibration/calibration.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 #include <optional>
@@ -94,6 +96,7 @@ class Calibrator {
       }
       for (int i = 0; !VerifyLevel(level, ConstantPlan{parameters}); ++i) {
         if (i == kMaxTighteningCount) {
+          spdlog::warn("no search parameters meet the recall gates at k={}", k);
           meets_gates_ = false;
           break;
         }

@@ -151,12 +151,12 @@ void SmoothStatistics(std::span<const std::vector<uint32_t>> members, size_t poi
   }
 }
 
-float ChooseMaxResidualRatio(std::vector<float> ratios, uint64_t total_row_count) {
+// Returns the value that only the sample's share of the allowed outliers exceed.
+float FindOutlierLimit(std::vector<float> values, uint64_t total_row_count) {
   const double fraction = std::min(kMaxOutlierFraction, kMaxOutlierCount / total_row_count);
-  const auto limit = ratios.begin() + static_cast<ptrdiff_t>(fraction * ratios.size());
-  std::ranges::nth_element(ratios, limit, std::greater());
-  // The margin is for the rows outside the sample.
-  return std::max(1.1F * *limit, kMinOutlierResidualRatio);
+  const auto limit = values.begin() + static_cast<ptrdiff_t>(fraction * values.size());
+  std::ranges::nth_element(values, limit, std::greater());
+  return *limit;
 }
 
 // Returns the points of each cell, and removes the cells that have none.
@@ -199,7 +199,10 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
     sample.norms[row] = transform.TransformRow(
         rows.GetRow(row), std::span(sample.points).subspan(row * dimension, dimension));
   });
-  sample.bands = ChooseNormBands(sample.norms);
+  sample.max_norm = kOutlierNormRatio * FindOutlierLimit(sample.norms, total_row_count);
+  std::vector<float> norms = sample.norms;
+  std::erase_if(norms, [&](float norm) { return norm > sample.max_norm; });
+  sample.bands = ChooseNormBands(std::move(norms));
   if (schema.metric != Metric::kL2 && schema.dimension <= kMaxQueryMetricDimension) {
     sample.query_metric = FitQueryMetric(sample, queries);
   }
@@ -212,7 +215,7 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryM
                              centers.dimension};
   IvfModel model = {.metric = sample.schema.metric,
                     .dimension = sample.schema.dimension,
-                    .max_norm = kOutlierNormRatio * std::ranges::max(sample.norms),
+                    .max_norm = sample.max_norm,
                     .bands = sample.bands,
                     .origin = sample.origin};
   SetAssigner(metric, centers, model);
@@ -243,7 +246,9 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryM
       ratios[point] /= std::max(model.cells[cell].residual_norm, 1e-30F);
     }
   }
-  model.max_residual_ratio = ChooseMaxResidualRatio(std::move(ratios), sample.total_row_count);
+  // The margin is for the rows outside the sample.
+  model.max_residual_ratio = std::max(
+      1.1F * FindOutlierLimit(std::move(ratios), sample.total_row_count), kMinOutlierResidualRatio);
   return model;
 }
 

@@ -24,6 +24,8 @@ struct TrainingSample {
   std::vector<float> points;
   // The results of TransformRow.
   std::vector<float> norms;
+  // Longer rows are outliers.
+  float max_norm = 0;
   NormBands bands;
   // The identity for l2, and above kMaxQueryMetricDimension.
   QueryMetric query_metric;

@@ -23,8 +23,11 @@ constexpr size_t kMeasuredPointsPerCell = 64;
 constexpr size_t kMinMeasuredPointCount = 200'000;
 // A candidate with more cells or longer codes must lower the cost by this factor.
 constexpr double kMinGain = 0.98;
-constexpr double kMinRowGain = 0.75;
-constexpr double kMaxScannedFraction = 0.25;
+// One that lowers the scanned rows by the first factor may raise the cost by the second, or by any
+// while a query scans more of the catalog than the third.
+constexpr double kMinRowGain = 0.8;
+constexpr double kMaxLoss = 1.1;
+constexpr double kMaxScannedFraction = 0.2;
 
 absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_view role) {
   if (rows.dimension != schema.dimension || rows.values.empty()) {
@@ -123,29 +126,32 @@ class Trainer {
     }
   }
 
+  bool ScansManyRows(const CostEstimate& cost) const {
+    return cost.scanned_row_count >
+           kMaxScannedFraction * static_cast<double>(input_.total_row_count);
+  }
+
   // The cost of clustered data falls only once most clusters have their own cell, so the growth
-  // also continues while it clearly reduces the rows, or they are too many to beat an exact search.
+  // continues as long as the rows fall.
   void ChooseCellCount() {
-    const auto scans_many_rows = [&](const CostEstimate& cost) {
-      return cost.scanned_row_count >
-             kMaxScannedFraction * static_cast<double>(input_.total_row_count);
-    };
     KMeans best_cells = partitioning_->GetCells();
+    double min_nanoseconds = cost_.nanoseconds;
     CostEstimate last = cost_;
-    int failure_count = 0;
-    while (3 * cell_count_ <= 2 * max_cell_count_) {
+    for (int failure_count = 0; failure_count < 2 && 3 * cell_count_ <= 2 * max_cell_count_;) {
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
       const CostEstimate cost = EstimateCost(partitioning_->GrowCells(cell_count_), bit_count_);
-      // The build prefers an exact index to one that scans most rows, however few they are.
-      if (cost.nanoseconds < kMinGain * cost_.nanoseconds ||
-          (scans_many_rows(cost_) &&
-           cost.scanned_row_count < kMinRowGain * cost_.scanned_row_count)) {
+      // Fewer rows are worth a slightly higher cost: filters and idle queries read more of them.
+      const bool is_affordable =
+          cost.nanoseconds < kMaxLoss * min_nanoseconds || ScansManyRows(cost_);
+      if (cost.nanoseconds < kMinGain * min_nanoseconds ||
+          (is_affordable && cost.scanned_row_count < kMinRowGain * cost_.scanned_row_count)) {
         best_cells = partitioning_->GetCells();
         cost_ = cost;
       } else if (cost.scanned_row_count > kMinRowGain * last.scanned_row_count &&
-                 !scans_many_rows(cost) && ++failure_count == 2) {
-        break;
+                 !ScansManyRows(cost)) {
+        ++failure_count;
       }
+      min_nanoseconds = std::min(min_nanoseconds, cost.nanoseconds);
       last = cost;
     }
     partitioning_->RestoreCells(best_cells);
