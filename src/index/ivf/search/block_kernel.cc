@@ -3,6 +3,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <cstring>
@@ -16,10 +17,8 @@ namespace {
 
 constexpr int kMaxQueryCode = 127;
 
-struct BlockValues {
-  Floats upper_bounds;
-  // As sort keys.
-  Integers upper_bound_keys;
+struct BlockKeys {
+  Integers upper_bounds;
   Integers keys;
 };
 
@@ -34,22 +33,21 @@ struct BlockValues {
   return group;
 }
 
-[[gnu::always_inline]] inline size_t WriteMaskedRows(const BlockValues& values, uint32_t row_mask,
-                                                     uint32_t first_row, const ScanOutput& output,
-                                                     size_t count) {
-  for (; row_mask != 0; row_mask &= row_mask - 1, ++count) {
-    const int i = std::countr_zero(row_mask);
-    output.rows[count] = first_row + i;
-    output.upper_bounds[count] = values.upper_bound_keys[i];
-    output.keys[count] = values.keys[i];
-  }
-  return count;
-}
-
 // Each instruction set has two functions. MultiplyCodes writes the products of the query's codes
-// with those of a block's rows. WriteRows appends the rows of `row_mask` that reach `threshold` to
-// the `count` rows of `output`, and returns the new count.
-struct Portable {
+// with those of a block's rows. WriteRows writes the rows of `row_mask` to the start of `output`.
+struct ScalarWriter {
+  static void WriteRows(const BlockKeys& values, uint32_t row_mask, uint32_t first_row,
+                        ScanOutput output) {
+    for (; row_mask != 0; row_mask &= row_mask - 1) {
+      const int i = std::countr_zero(row_mask);
+      *output.rows++ = first_row + i;
+      *output.upper_bounds++ = values.upper_bounds[i];
+      *output.keys++ = values.keys[i];
+    }
+  }
+};
+
+struct Portable : ScalarWriter {
   template <uint32_t kBitCount>
   static void MultiplyCodes(const uint8_t* block, const int8_t* query, size_t dimension,
                             Integers& products) {
@@ -71,17 +69,9 @@ struct Portable {
     }
     products = (sums.even + sums.odd).even + (sums.even + sums.odd).odd;
   }
-
-  static size_t WriteRows(const BlockValues& values, float threshold, uint32_t row_mask,
-                          uint32_t first_row, const ScanOutput& output, size_t count) {
-    uint32_t reached = 0;
-    for (size_t i = 0; i < kBlockRowCount; ++i)
-      reached |= uint32_t{values.upper_bounds[i] >= threshold} << i;
-    return WriteMaskedRows(values, row_mask & reached, first_row, output, count);
-  }
 };
 
-struct Avx2 {
+struct Avx2 : ScalarWriter {
   template <uint32_t kBitCount>
   LOCKSTEP_TARGET_AVX2 static void MultiplyCodes(const uint8_t* block, const int8_t* query,
                                                  size_t dimension, Integers& products) {
@@ -109,15 +99,6 @@ struct Avx2 {
       }
     }
     std::memcpy(&products, sums, sizeof(products));
-  }
-
-  LOCKSTEP_TARGET_AVX2 static size_t WriteRows(const BlockValues& values, float threshold,
-                                               uint32_t row_mask, uint32_t first_row,
-                                               const ScanOutput& output, size_t count) {
-    const auto low = __builtin_bit_cast(__m256, values.upper_bounds.lo >= threshold);
-    const auto high = __builtin_bit_cast(__m256, values.upper_bounds.hi >= threshold);
-    row_mask &= _mm256_movemask_ps(low) | _mm256_movemask_ps(high) << 8;
-    return WriteMaskedRows(values, row_mask, first_row, output, count);
   }
 };
 
@@ -150,18 +131,12 @@ struct Avx512 {
     products = __builtin_bit_cast(Integers, total);
   }
 
-  LOCKSTEP_TARGET_AVX512 static size_t WriteRows(const BlockValues& values, float threshold,
-                                                 uint32_t row_mask, uint32_t first_row,
-                                                 const ScanOutput& output, size_t count) {
-    const __mmask16 mask =
-        _mm512_mask_cmp_ps_mask(row_mask, __builtin_bit_cast(__m512, values.upper_bounds),
-                                _mm512_set1_ps(threshold), _CMP_GE_OQ);
-    // A few percent of the rows pass, so a branch on the mask would be unpredictable.
+  LOCKSTEP_TARGET_AVX512 static void WriteRows(const BlockKeys& values, uint32_t row_mask,
+                                               uint32_t first_row, ScanOutput output) {
     const Integers lanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-    WriteLanes(lanes | static_cast<int32_t>(first_row), mask, output.rows + count);
-    WriteLanes(values.upper_bound_keys, mask, output.upper_bounds + count);
-    WriteLanes(values.keys, mask, output.keys + count);
-    return count + std::popcount(mask);
+    WriteLanes(lanes | static_cast<int32_t>(first_row), row_mask, output.rows);
+    WriteLanes(values.upper_bounds, row_mask, output.upper_bounds);
+    WriteLanes(values.keys, row_mask, output.keys);
   }
 
   LOCKSTEP_TARGET_AVX512 static void WriteLanes(const Integers& lanes, __mmask16 mask,
@@ -186,25 +161,43 @@ template <typename Instructions, uint32_t kBitCount, uint32_t kDimension>
   const float offset = query.GetOffset() + copy.terms.upper_bound_offset;
   const float key_offset = copy.terms.key_offset - copy.terms.upper_bound_offset;
   auto [next_prefetch, end_prefetch] = queue;
-  size_t count = 0;
-  for (const BlockReference reference : copy.references) {
+  const auto get_scales = [&](size_t index) {
+    return reinterpret_cast<const float*>(copy.blocks +
+                                          (copy.references[index].block + size_t{1}) * block_size) -
+           2 * kBlockRowCount;
+  };
+  // No address in this loop depends on a score. Where the hypervisor disables speculative store
+  // bypass, such a store would make each block wait for the one before it.
+  std::array<Floats, kMaxScannedBlockCount> upper_bounds;
+  std::array<uint32_t, kMaxScannedBlockCount> row_masks;
+  uint64_t matching_blocks = 0;
+  for (size_t i = 0; i < copy.references.size(); ++i) {
     if (next_prefetch < end_prefetch) PrefetchBlock(*next_prefetch++, block_size);
-    const uint8_t* const block = copy.blocks + reference.block * block_size;
+    const BlockReference reference = copy.references[i];
     Integers products;
-    Instructions::template MultiplyCodes<kBitCount>(block, query_codes, format.dimension, products);
-    const auto* const factors =
-        reinterpret_cast<const float*>(block + block_size) - 2 * kBlockRowCount;
-    const Floats scales = LoadFloats(factors);
-    const Floats upper_bounds =
-        scales * (__builtin_convertvector(products, Floats) * step + offset) +
-        (LoadFloats(factors + kBlockRowCount) * copy.terms.bias_weight + copy.terms.base);
-    count =
-        Instructions::WriteRows({upper_bounds, EncodeSortKeys(upper_bounds),
-                                 EncodeSortKeys(upper_bounds + scales * key_offset)},
-                                copy.threshold, reference.row_mask,
-                                copy.first_row + reference.block * kBlockRowCount, output, count);
+    Instructions::template MultiplyCodes<kBitCount>(copy.blocks + reference.block * block_size,
+                                                    query_codes, format.dimension, products);
+    const float* const scales = get_scales(i);
+    const Floats values =
+        LoadFloats(scales) * (__builtin_convertvector(products, Floats) * step + offset) +
+        (LoadFloats(scales + kBlockRowCount) * copy.terms.bias_weight + copy.terms.base);
+    const uint32_t row_mask = GetLaneBits(values >= copy.threshold) & reference.row_mask;
+    upper_bounds[i] = values;
+    row_masks[i] = row_mask;
+    matching_blocks |= uint64_t{row_mask != 0} << i;
   }
   queue.next = next_prefetch;
+  size_t count = 0;
+  for (; matching_blocks != 0; matching_blocks &= matching_blocks - 1) {
+    const int i = std::countr_zero(matching_blocks);
+    const Floats keys = upper_bounds[i] + LoadFloats(get_scales(i)) * key_offset;
+    const uint32_t row_mask = row_masks[i];
+    Instructions::WriteRows(
+        {EncodeSortKeys(upper_bounds[i]), EncodeSortKeys(keys)}, row_mask,
+        copy.first_row + copy.references[i].block * kBlockRowCount,
+        {output.rows + count, output.upper_bounds + count, output.keys + count});
+    count += std::popcount(row_mask);
+  }
   return count;
 }
 

@@ -59,10 +59,13 @@ struct ListTerms {
   float key_offset = 0;
 };
 
+inline constexpr size_t kMaxScannedBlockCount = 64;
+
 struct BlockScan {
   const QueryCodes* query_codes;
   // Aligned to 64 bytes.
   const uint8_t* blocks;
+  // At most kMaxScannedBlockCount.
   std::span<const BlockReference> references;
   ListTerms terms;
   // Rows with a lower upper bound are omitted.

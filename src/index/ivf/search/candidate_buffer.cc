@@ -6,8 +6,6 @@
 namespace lockstep::index {
 namespace {
 
-// The threshold is checked between scans of this many blocks.
-constexpr size_t kBlocksPerCall = 32;
 constexpr SortKey kHighestKey = std::numeric_limits<SortKey>::max();
 
 }  // namespace
@@ -21,9 +19,9 @@ void CandidateBuffer::StartQuery(size_t hit_count, float min_threshold, RowVerif
 
 void CandidateBuffer::ScanBlocks(BlockScan scan, PrefetchQueue& prefetch_queue) {
   for (auto remaining = scan.references; !remaining.empty();) {
-    scan.references = remaining.first(std::min(remaining.size(), kBlocksPerCall));
+    scan.references = remaining.first(std::min(remaining.size(), kMaxScannedBlockCount));
     remaining = remaining.subspan(scan.references.size());
-    if (const size_t capacity = size_ + kBlocksPerCall * kBlockRowCount + kSelectionPadding;
+    if (const size_t capacity = size_ + kMaxScannedBlockCount * kBlockRowCount + kSelectionPadding;
         rows_.size() < capacity) {
       rows_.resize(2 * capacity);
       upper_bounds_.resize(rows_.size());

@@ -110,18 +110,22 @@ void RowSet::ResolveRows(std::span<const uint32_t> rows,
                          std::vector<RowReference>& references) const {
   references.resize(rows.size());
   const auto tables = std::span(tables_).first(table_count_);
-  const Table* table = tables.data();
-  for (size_t i = 0; i < rows.size(); ++i) {
-    if (rows[i] - table->first_row >= table->lists->GetRowCount()) {
-      table = &std::ranges::upper_bound(tables, rows[i], {}, &Table::first_row)[-1];
+  RowReference* const output = references.data();
+  for (size_t first = 0, end = 0; first < rows.size(); first = end) {
+    const Table& table = std::ranges::upper_bound(tables, rows[first], {}, &Table::first_row)[-1];
+    const uint32_t first_row = table.first_row;
+    const uint32_t row_count = table.lists->GetRowCount();
+    const Segment* const* const segments = &segments_[table.first_segment];
+    const uint32_t* const sources = table.row_sources.data();
+    for (; end < rows.size() && rows[end] - first_row < row_count; ++end) {
+      if (sources != nullptr) __builtin_prefetch(sources + (rows[end] - first_row), 0, 2);
     }
-    const uint32_t row = rows[i] - table->first_row;
-    if (table->row_sources.empty()) {
-      references[i] = {segments_[table->first_segment], row};
-    } else {
+    for (size_t i = first; i < end; ++i) {
       constexpr uint32_t kRowCount = MergedLists::kMaxSegmentRowCount;
-      const uint32_t source = table->row_sources[row];
-      references[i] = {segments_[table->first_segment + source / kRowCount], source % kRowCount};
+      const uint32_t row = rows[i] - first_row;
+      output[i] = sources == nullptr
+                      ? RowReference{segments[0], row}
+                      : RowReference{segments[sources[row] / kRowCount], sources[row] % kRowCount};
     }
   }
 }
