@@ -100,8 +100,10 @@ class Calibrator {
           meets_gates_ = false;
           break;
         }
-        parameters.miss_tolerance *= 0.6F;
-        parameters.upper_bound_offset += 0.1F;
+        // The last attempt scans all lists.
+        parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? 0.7F : 0;
+        parameters.spread_factor *= 1 + 0.02F * static_cast<float>(i);
+        parameters.upper_bound_offset += 0.05F * static_cast<float>(i + 1);
       }
     }
     return levels;

@@ -127,9 +127,9 @@ ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegm
 double EstimateSearchCost(const IvfQuantizer& quantizer, const SearchWork& work) {
   constexpr double kScannedByteCost = 0.03;
   constexpr double kRankedByteCost = 0.02;
-  constexpr double kRescoredValueCost = 0.25;
-  constexpr double kRescoredRowCost = 12;
-  constexpr double kProbeCost = 200;
+  constexpr double kRescoredValueCost = 0.35;
+  constexpr double kRescoredRowCost = 20;
+  constexpr double kProbeCost = 400;
   const IvfModel& model = quantizer.GetModel();
   return kScannedByteCost * work.scanned_row_count * model.GetCodeFormat().GetRowSizeBytes() +
          kRankedByteCost * model.GetCellCount() * quantizer.GetCellCodeFormat().GetRowSizeBytes() +

@@ -130,16 +130,19 @@ const ListPriorities::Selection& ListPriorities::SelectLists(float max_rows,
   CallVectorized(instruction_set_, [&, lists = lists_.data(), cells = selection_.cells.data(),
                                     count = count_] {
     Floats rows = 0;
+    Floats missed_hits = 0;
     size_t selected_count = 0;
     for (uint32_t i = 0; i < count; ++i) {
       const Integers is_selected = LoadFloats(lists[i].priorities.data()) >= min_priority;
       rows = is_selected ? rows + LoadFloats(lists[i].rows.data()) : rows;
+      missed_hits = is_selected ? missed_hits : missed_hits + LoadFloats(lists[i].hits.data());
       const uint32_t bands = GetLaneBits(is_selected);
       cells[selected_count] = {i, bands};
       selected_count += bands != 0 ? 1 : 0;
     }
     selection_.cells.resize(selected_count);
     selection_.rows = SumLanes(rows);
+    selection_.missed_hits = SumLanes(missed_hits);
   });
   return selection_;
 }

@@ -36,6 +36,8 @@ class ListPriorities {
   struct Selection {
     std::vector<CellBands> cells;
     float rows = 0;
+    // Of the unscanned lists that are not selected.
+    float missed_hits = 0;
   };
 
   // Selects the best unscanned lists, and at least one, until they have about `max_rows` or the

@@ -11,15 +11,16 @@ namespace lockstep::index {
 namespace {
 
 // The ranking is approximate, so it lists this many times the cells that a search scans.
-constexpr size_t kRankedCellsPerProbe = 3;
+constexpr size_t kRankedCellsPerProbe = 2;
+constexpr size_t kRankingGrowthFactor = 3;
 constexpr size_t kMinRankedCellCount = 96;
 // A search that probes more of the ranked cells than this ranks more.
-constexpr float kMaxProbedFraction = 0.6F;
+constexpr float kMaxProbedFraction = 0.8F;
 constexpr size_t kSampledCellCount = 48;
 // The first round scans this fraction of a typical search, and at least this many rows per hit.
 // Each later one multiplies the rows scanned by at most the growth factor, so that the threshold of
 // the last is near the final one.
-constexpr float kFirstRoundFraction = 0.3F;
+constexpr float kFirstRoundFraction = 0.4F;
 constexpr float kMinFirstRoundRowsPerHit = 3;
 constexpr float kRoundGrowthFactor = 4;
 // Far fewer hits than predicted mean that a filter removes the best rows of the scanned lists,
@@ -38,6 +39,7 @@ void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const fl
   query_codes_ = &query_codes;
   parameters_ = &parameters;
   residual_cosine_.reset();
+  is_complete_ = false;
   scanned_bands_.assign(quantizer.GetModel().GetCellCount(), 0);
   probed_cell_count_ = round_count_ = 0;
   scanned_rows_ = last_rows_ = passing_row_count_ = 0;
@@ -76,16 +78,23 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
   const IvfModel& model = quantizer_->GetModel();
   passing_row_count_ += progress.last_row_count;
   probes_.clear();
+  if (is_complete_) return probes_;
   last_density_ = last_rows_ > 0 ? progress.last_row_count / last_rows_ : 0;
   last_rows_ = 0;
   while (true) {
     workspace.priorities.RateLists(model, cells_, scanned_bands_, progress.threshold);
     const ListPriorities::Selection* const selection = SelectLists(progress, workspace.priorities);
     if (!NeedsMoreCells(selection, progress)) {
-      if (selection != nullptr) AddProbes(*selection);
+      if (selection == nullptr) break;
+      // The threshold can only rise, so only the unknown density of a filter needs another check.
+      is_complete_ = !progress.has_filter && progress.threshold.has_value() && round_count_ > 0 &&
+                     selection->missed_hits <
+                         kToleranceSlack *
+                             ComputeMaxMissedHits(progress, workspace.priorities.GetScannedHits());
+      AddProbes(*selection);
       break;
     }
-    RankCells(kRankedCellsPerProbe * ranked_cell_count_ + kMinRankedCellCount, workspace);
+    RankCells(kRankingGrowthFactor * ranked_cell_count_ + kMinRankedCellCount, workspace);
   }
   if (round_count_++ == 0) {
     CellScores outliers = {model.GetOutlierCell()};

@@ -25,6 +25,7 @@ struct Probe {
 // What a search knows before a round. Scores are in the quantizer's space.
 struct ScanProgress {
   size_t hit_count = 0;
+  bool has_filter = false;
   // An estimate of the searched rows that pass the filter.
   float passing_row_count = 0;
   // The score that a hit must reach; nothing until `hit_count` rows are found.
@@ -90,6 +91,7 @@ class ProbeSelector {
   std::vector<uint16_t> scanned_bands_;
   size_t probed_cell_count_ = 0;
   size_t round_count_ = 0;
+  bool is_complete_ = false;
   // The lists returned so far, and last: as fractions of the catalog, and their passing rows.
   float scanned_rows_ = 0;
   float last_rows_ = 0;

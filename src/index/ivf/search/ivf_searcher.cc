@@ -133,6 +133,7 @@ void IvfSearcher::StartScan(const IvfQuantizer& quantizer, float min_score, Quer
                               static_cast<float>(std::clamp(threshold, -kLimit, kLimit)),
                               state.rows.NeedsVerification() ? &state.rows : nullptr);
   state.progress = {.hit_count = state.progress.hit_count,
+                    .has_filter = state.rows.HasFilter(),
                     .passing_row_count = state.rows.EstimatePassingCount()};
   state.selector.StartQuery(quantizer, state.vector, state.query_codes, state.parameters,
                             workspace_);

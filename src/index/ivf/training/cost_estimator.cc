@@ -59,7 +59,9 @@ CostEstimate CostEstimator::EstimateCost(const std::shared_ptr<const IvfQuantize
       "{:.0f}, in about {:.0f} us",
       model.GetCellCount(), model.bit_count, work.scanned_row_count, work.probed_cell_count,
       work.rescored_row_count, cost / 1000);
-  return {cost, work.scanned_row_count};
+  return {cost, work.scanned_row_count,
+          EstimateSearchCost(*quantizer, {.scanned_row_count = work.scanned_row_count}) -
+              EstimateSearchCost(*quantizer, {})};
 }
 
 }  // namespace lockstep::index

@@ -15,6 +15,8 @@ namespace lockstep::index {
 struct CostEstimate {
   double nanoseconds = 0;
   double scanned_row_count = 0;
+  // The part of the time that more cells could save.
+  double scan_nanoseconds = 0;
 };
 
 // Predicts what a query of the whole catalog costs with a candidate quantizer, by searching a part

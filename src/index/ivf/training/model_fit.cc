@@ -16,6 +16,8 @@ namespace lockstep::index {
 namespace {
 
 constexpr int kMaxCode = 127;
+// Of an average list. A search reads whole blocks, and a shorter list would only add to its probes.
+constexpr double kMinListRowCount = 12;
 constexpr size_t kMaxSpreadSampleCount = 64;
 // Every search scans the outliers, so training makes at most this many rows, or this fraction, so.
 constexpr double kMaxOutlierCount = 1000;
@@ -200,9 +202,9 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
         rows.GetRow(row), std::span(sample.points).subspan(row * dimension, dimension));
   });
   sample.max_norm = kOutlierNormRatio * FindOutlierLimit(sample.norms, total_row_count);
-  std::vector<float> norms = sample.norms;
-  std::erase_if(norms, [&](float norm) { return norm > sample.max_norm; });
-  sample.bands = ChooseNormBands(std::move(norms));
+  sample.sorted_norms = sample.norms;
+  std::erase_if(sample.sorted_norms, [&](float norm) { return norm > sample.max_norm; });
+  std::ranges::sort(sample.sorted_norms, std::greater());
   if (schema.metric != Metric::kL2 && schema.dimension <= kMaxQueryMetricDimension) {
     sample.query_metric = FitQueryMetric(sample, queries);
   }
@@ -213,11 +215,14 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryM
                   MatrixView centers) {
   const MatrixView points = {sample.GetPoints().values.first(point_count * centers.dimension),
                              centers.dimension};
-  IvfModel model = {.metric = sample.schema.metric,
-                    .dimension = sample.schema.dimension,
-                    .max_norm = sample.max_norm,
-                    .bands = sample.bands,
-                    .origin = sample.origin};
+  IvfModel model = {
+      .metric = sample.schema.metric,
+      .dimension = sample.schema.dimension,
+      .max_norm = sample.max_norm,
+      .bands = ChooseNormBands(sample.sorted_norms,
+                               kMinListRowCount * static_cast<double>(centers.GetRowCount()) /
+                                   static_cast<double>(sample.total_row_count)),
+      .origin = sample.origin};
   SetAssigner(metric, centers, model);
   std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
   const size_t cell_count = members.size();

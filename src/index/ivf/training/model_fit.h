@@ -26,7 +26,8 @@ struct TrainingSample {
   std::vector<float> norms;
   // Longer rows are outliers.
   float max_norm = 0;
-  NormBands bands;
+  // Descending, and without the outliers.
+  std::vector<float> sorted_norms;
   // The identity for l2, and above kMaxQueryMetricDimension.
   QueryMetric query_metric;
   uint64_t total_row_count = 0;

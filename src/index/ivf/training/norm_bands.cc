@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
-#include <span>
+#include <vector>
 
 namespace lockstep::index {
 namespace {
@@ -18,7 +18,8 @@ constexpr double kMaxBandFraction = 0.25;
 constexpr float kMinTypicalNorm = 1e-30F;
 
 // Returns the end of each band in the descending `norms`.
-std::vector<size_t> FindBandEnds(std::span<const float> norms, double exponent) {
+std::vector<size_t> FindBandEnds(std::span<const float> norms, double min_fraction,
+                                 double exponent) {
   std::vector<size_t> ends;
   const auto find_end = [&](size_t begin, double ratio) -> size_t {
     const auto min_norm = static_cast<float>(norms[begin] / std::pow(ratio, exponent));
@@ -33,20 +34,22 @@ std::vector<size_t> FindBandEnds(std::span<const float> norms, double exponent) 
     const double max_ratio = begin < size / 8 ? kMaxNormRatio : 2 * kMaxNormRatio;
     ends.push_back(std::clamp(find_end(doubled_end, 1), find_end(begin, kMinNormRatio),
                               find_end(begin, max_ratio)));
+    const size_t min_end = std::min<size_t>(begin + min_fraction * size, norms.size() - 1);
+    ends.back() = std::max(ends.back(), find_end(min_end, 1));
   }
   return ends;
 }
 
 }  // namespace
 
-NormBands ChooseNormBands(std::vector<float> norms) {
-  std::ranges::sort(norms, std::greater());
-  std::vector<size_t> ends = FindBandEnds(norms, 1);
+NormBands ChooseNormBands(std::span<const float> norms, double min_fraction) {
+  std::vector<size_t> ends = FindBandEnds(norms, min_fraction, 1);
   // The last band takes the few shortest rows, however far their norms spread.
   const auto is_too_fine = [&] {
     return ends.size() > kBandCount && ends[kBandCount - 2] < norms.size() * 0.9;
   };
-  for (double exponent = 1.2; is_too_fine(); exponent *= 1.2) ends = FindBandEnds(norms, exponent);
+  for (double exponent = 1.2; is_too_fine(); exponent *= 1.2)
+    ends = FindBandEnds(norms, min_fraction, exponent);
   ends.resize(std::min<size_t>(ends.size(), kBandCount));
   ends.back() = norms.size();
   NormBands bands;

@@ -1,13 +1,13 @@
 #pragma once
 
-#include <vector>
+#include <span>
 
 #include "index/ivf/format/ivf_model.h"
 
 namespace lockstep::index {
 
-// Returns bands for a sample of `norms`, which is not empty. They are narrowest among the longest
-// rows, which hold most hits, and a few rows of a much higher norm get a band of their own.
-NormBands ChooseNormBands(std::vector<float> norms);
+// Returns bands for a descending sample of `norms`, which is not empty. They are narrowest among
+// the longest rows, which hold most hits, but each has at least `min_fraction` of the rows.
+NormBands ChooseNormBands(std::span<const float> norms, double min_fraction);
 
 }  // namespace lockstep::index

@@ -28,6 +28,8 @@ constexpr double kMinGain = 0.98;
 constexpr double kMinRowGain = 0.8;
 constexpr double kMaxLoss = 1.1;
 constexpr double kMaxScannedFraction = 0.2;
+// More cells cannot gain if the scan takes less of the time.
+constexpr double kMinScanShare = 0.06;
 
 absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_view role) {
   if (rows.dimension != schema.dimension || rows.values.empty()) {
@@ -138,6 +140,7 @@ class Trainer {
     double min_nanoseconds = cost_.nanoseconds;
     CostEstimate last = cost_;
     for (int failure_count = 0; failure_count < 2 && 3 * cell_count_ <= 2 * max_cell_count_;) {
+      if (last.scan_nanoseconds < kMinScanShare * last.nanoseconds && !ScansManyRows(last)) break;
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
       const CostEstimate cost = EstimateCost(partitioning_->GrowCells(cell_count_), bit_count_);
       // Fewer rows are worth a slightly higher cost: filters and idle queries read more of them.
