@@ -36,7 +36,7 @@ std::shared_ptr<const index::Quantizer> LoadOrTrainQuantizer(const CatalogOption
   input.schema = catalog.schema;
   input.rows = {sample, rows.dimension};
   input.queries = {catalog.calibration_queries, rows.dimension};
-  input.total_row_count = catalog.row_count;
+  input.total_row_count = std::max(input.total_row_count, catalog.row_count);
   auto quantizer = index::TrainQuantizer(input).value();
   if (!options.quantizer_file.empty())
     std::ofstream(options.quantizer_file) << quantizer->Serialize();

@@ -37,11 +37,13 @@ class Benchmark {
     const size_t shard_count = options.calibrated_shard_count > 0 ? options.calibrated_shard_count
                                                                   : catalog.segments.size();
     const index::Calibration calibration =
-        index::CalibrateIndex({.quantizer = catalog.quantizer.get(),
-                               .segments = std::span(catalog.segments).first(shard_count),
-                               .item_segment_count = shard_count,
-                               .queries = {catalog.calibration_queries, catalog.schema.dimension},
-                               .target_recall = 0.95})
+        index::CalibrateIndex(
+            {.quantizer = catalog.quantizer.get(),
+             .segments = std::span(catalog.segments).first(shard_count),
+             .item_segment_count = shard_count,
+             .row_fraction = static_cast<double>(shard_count) / catalog.segments.size(),
+             .queries = {catalog.calibration_queries, catalog.schema.dimension},
+             .target_recall = 0.95})
             .value();
     const index::CalibratedParameters parameters =
         index::ParseCalibration(calibration.bytes).value();
@@ -155,6 +157,8 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--cells", options.catalog.training.cell_count);
   app.add_option("--bits", options.catalog.training.bit_count);
   app.add_option("--query-metric", options.catalog.training.uses_query_metric);
+  app.add_option("--total-items", options.catalog.training.total_row_count,
+                 "Trains as for a larger catalog");
   app.add_option("--calibrated-shards", options.calibrated_shard_count);
   app.add_option("--k", options.ks);
   app.add_option("--batch-sizes", options.batch_sizes);

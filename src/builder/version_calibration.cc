@@ -108,14 +108,22 @@ absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
     segments[i] = base_layer.segment;
     return absl::OkStatus();
   }));
+  uint64_t row_count = 0;
+  uint64_t searched_row_count = 0;
+  for (const internal::SegmentReference& segment : manifest.segments())
+    row_count += segment.row_count();
+  for (const index::Segment* segment : segments) searched_row_count += segment->GetRowCount();
   internal::MeasuredRecall& recall = *manifest.mutable_recall();
-  LOCKSTEP_ASSIGN_OR_RETURN(index::Calibration calibration,
-                            index::CalibrateIndex({.quantizer = builder.quantizer.get(),
-                                                   .segments = segments,
-                                                   .item_segment_count = item_segment_count,
-                                                   .queries = builder.GetQueries(),
-                                                   .target_recall = recall.target(),
-                                                   .base_calibration = manifest.calibration()}));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      index::Calibration calibration,
+      index::CalibrateIndex({.quantizer = builder.quantizer.get(),
+                             .segments = segments,
+                             .item_segment_count = item_segment_count,
+                             .row_fraction = static_cast<double>(searched_row_count + 1) /
+                                             static_cast<double>(row_count + 1),
+                             .queries = builder.GetQueries(),
+                             .target_recall = recall.target(),
+                             .base_calibration = manifest.calibration()}));
   manifest.set_calibration(calibration.bytes);
   recall.set_k(calibration.recall.k);
   recall.set_query_count(calibration.recall.query_count);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <optional>
 
@@ -25,6 +26,7 @@ constexpr double kMaxScannedFraction = 0.5;
 // outgrown the quantizer.
 constexpr double kMaxRefreshCostFactor = 3;
 constexpr double kMinRefusedScannedFraction = 0.25;
+constexpr uint32_t kMinSearchedK = 40;
 constexpr int kMaxTighteningCount = 8;
 
 struct ItemQueries {
@@ -69,24 +71,25 @@ absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeSegments(
 class Calibrator {
  public:
   Calibrator(const SearchedSegments& searched, MatrixView queries,
-             std::vector<uint64_t> excluded_ids, double target_recall)
+             std::vector<uint64_t> excluded_ids, const CalibrationInput& input)
       : searched_(searched),
         meter_(queries, std::move(excluded_ids)),
-        gates_(RecallGates::ForTarget(target_recall)) {}
+        gates_(RecallGates::ForTarget(input.target_recall)),
+        row_fraction_(input.row_fraction) {}
 
   // `base` may be null.
   ParametersByK FitLevels(const ParametersByK* base) {
-    meter_.FindTrueHits(searched_, kCalibratedKs.back(), GetThoroughPlan());
+    meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1), GetThoroughPlan());
     ParametersByK levels;
     const RecallGates gates = gates_.AddMargin();
     const float spread_factor =
         base != nullptr ? (*base)[kReportedLevel].spread_factor
-                        : FitParametersAndSpread(meter_, searched_, kCalibratedKs[kReportedLevel],
+                        : FitParametersAndSpread(meter_, searched_, GetSearchedK(kReportedLevel),
                                                  gates, QuerySubset::kFitting)
                               .parameters.spread_factor;
     SearchParameters hint = {.spread_factor = spread_factor};
     for (size_t level = 0; level < levels.size(); ++level) {
-      const uint32_t k = kCalibratedKs[level];
+      const uint32_t k = GetSearchedK(level);
       SearchParameters& parameters = levels[level];
       if (base != nullptr) parameters = (*base)[level];
       if (base == nullptr || !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting,
@@ -96,7 +99,7 @@ class Calibrator {
       }
       for (int i = 0; !VerifyLevel(level, ConstantPlan{parameters}); ++i) {
         if (i == kMaxTighteningCount) {
-          spdlog::warn("no search parameters meet the recall gates at k={}", k);
+          spdlog::warn("no search parameters meet the recall gates at k={}", kCalibratedKs[level]);
           meets_gates_ = false;
           break;
         }
@@ -127,9 +130,16 @@ class Calibrator {
   const RecallMeasurement& GetReportedMeasurement() const { return reported_; }
 
  private:
+  // The hits of a level that the segments hold, or enough to judge a single query's recall.
+  uint32_t GetSearchedK(size_t level) const {
+    const uint32_t k = kCalibratedKs[level];
+    return std::max(static_cast<uint32_t>(std::lround(k * row_fraction_)),
+                    std::min(k, kMinSearchedK));
+  }
+
   bool VerifyLevel(size_t level, RecallMeter::GetPlan get_plan) {
     const RecallMeasurement measurement =
-        meter_.MeasureRecall(searched_, kCalibratedKs[level], QuerySubset::kHeldOut, get_plan);
+        meter_.MeasureRecall(searched_, GetSearchedK(level), QuerySubset::kHeldOut, get_plan);
     if (level == kReportedLevel) reported_ = measurement;
     return gates_.IsMet(measurement);
   }
@@ -137,6 +147,7 @@ class Calibrator {
   SearchedSegments searched_;
   RecallMeter meter_;
   RecallGates gates_;
+  double row_fraction_;
   bool meets_gates_ = true;
   RecallMeasurement reported_;
 };
@@ -167,8 +178,8 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
       std::clamp(input.queries.GetRowCount() / 2, kMinItemQueryCount, kMaxItemQueryCount));
   const MatrixView item_vectors =
       items.ids.empty() ? input.queries : MatrixView{items.values, input.queries.dimension};
-  Calibrator vectors(searched, input.queries, {}, input.target_recall);
-  Calibrator by_id(searched, item_vectors, std::move(items.ids), input.target_recall);
+  Calibrator vectors(searched, input.queries, {}, input);
+  Calibrator by_id(searched, item_vectors, std::move(items.ids), input);
   Calibration calibration;
   double max_scanned_fraction = std::numeric_limits<double>::infinity();
   if (input.quantizer->GetFormatVersion() == IvfQuantizer::kFormatVersion) {

@@ -56,6 +56,8 @@ struct CalibrationInput {
   std::span<const Segment* const> segments;
   // The rows of the first this many are searched by id.
   size_t item_segment_count = 0;
+  // The share of the version's rows that `segments` have. They hold that share of a query's hits.
+  double row_fraction = 1;
   MatrixView queries;
   double target_recall = 0;
   // For a refresh, the calibration of its base, which the result only tightens. That of a format 1

@@ -16,6 +16,7 @@ struct Header {
   uint32_t dimension;
   uint32_t bit_count;
   uint32_t cell_count;
+  float row_count;
   float max_norm;
   float max_residual_ratio;
   NormBands bands;
@@ -48,7 +49,8 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
   Header header = {};
   if (!ReadValue(bytes, header) || header.metric > static_cast<uint32_t>(Metric::kL2) ||
       header.dimension < 1 || header.dimension > kMaxDimension || header.cell_count < 1 ||
-      header.cell_count > kMaxCellCount || header.bands.min_norms.back() != 0 ||
+      header.cell_count > kMaxCellCount || !(header.row_count >= 1) ||
+      header.bands.min_norms.back() != 0 ||
       (header.bit_count != 1 && header.bit_count != 2 && header.bit_count != 4)) {
     return MakeDataLoss(
         "the quantizer's header is invalid: metric {}, dimension {}, {} bits, {} cells",
@@ -57,6 +59,7 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
   IvfModel model = {.metric = static_cast<Metric>(header.metric),
                     .dimension = header.dimension,
                     .bit_count = header.bit_count,
+                    .row_count = header.row_count,
                     .max_norm = header.max_norm,
                     .max_residual_ratio = header.max_residual_ratio,
                     .bands = header.bands};
@@ -77,7 +80,7 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
 
 void IvfModel::AppendTo(std::string& bytes) const {
   AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, bit_count, GetCellCount(),
-                            max_norm, max_residual_ratio, bands});
+                            row_count, max_norm, max_residual_ratio, bands});
   AppendArray(bytes, origin);
   AppendMatrix(bytes, centroids);
   AppendMatrix(bytes, assigner_vectors);

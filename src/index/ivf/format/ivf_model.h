@@ -65,6 +65,8 @@ struct IvfModel {
   Metric metric = Metric::kDot;
   uint32_t dimension = 0;
   uint32_t bit_count = 0;
+  // Of the catalog that the model was trained for.
+  float row_count = 0;
   // A row is an outlier if its norm is higher, or its residual this many times that of its cell.
   float max_norm = 0;
   float max_residual_ratio = 0;

@@ -38,6 +38,18 @@ IvfQuantizer::IvfQuantizer(IvfModel model)
       cell_blocks_(GetBlockCount(model_.GetCellCount()) * cell_code_format_.GetBlockSizeBytes()),
       hash_(ComputeHash()) {
   EncodeCells();
+  FindHeadNorm();
+}
+
+void IvfQuantizer::FindHeadNorm() {
+  float fraction = 0;
+  for (uint32_t band = 0; band <= model_.bands.FindBand(0); ++band) {
+    head_norm_ = model_.bands.typical_norms[band];
+    for (const BandValues& fractions : model_.list_fractions) fraction += fractions[band];
+    // The lower half has no long rows to prefer.
+    if (fraction >= std::min(GetProbeCost() * static_cast<float>(model_.GetCellCount()), 0.5F))
+      return;
+  }
 }
 
 void IvfQuantizer::EncodeCells() {

@@ -34,6 +34,10 @@ class IvfQuantizer final : public Quantizer {
   uint64_t GetHash() const { return hash_; }
   const IvfModel& GetModel() const { return model_; }
   const VectorTransform& GetTransform() const { return transform_; }
+  // What it costs to probe a cell besides its rows, as a fraction of the catalog's rows.
+  float GetProbeCost() const { return kProbeCostInRows / model_.row_count; }
+  // The norm of the band up to which an average cell has rows that cost as much as its probe.
+  float GetHeadNorm() const { return head_norm_; }
   // Built on first use, because only builders need it.
   const CellAssigner& GetAssigner() const;
 
@@ -43,14 +47,18 @@ class IvfQuantizer final : public Quantizer {
   const uint8_t* GetCellBlocks() const { return cell_blocks_.GetData(); }
 
  private:
+  static constexpr float kProbeCostInRows = 150;
+
   std::string SerializeContent() const override;
   void EncodeCells();
+  void FindHeadNorm();
 
   IvfModel model_;
   VectorTransform transform_;
   CodeFormat cell_code_format_;
   TableMemory<uint8_t> cell_blocks_;
   uint64_t hash_;
+  float head_norm_ = 0;
   mutable std::once_flag assigner_flag_;
   mutable std::optional<CellAssigner> assigner_;
 };

@@ -1,6 +1,7 @@
 #include "index/ivf/planning/list_priorities.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 
@@ -26,20 +27,31 @@ constexpr int kMaxStepCount = 24;
   return raised < maximum ? raised : maximum;
 }
 
-// Returns the probability that a standard normal value is below `z`, within 10% for z from -4 to 0.
-// `z` is at least -kMaxDistance.
-[[gnu::always_inline]] inline Floats ComputeProbabilityBelow(const Floats& z) {
-  const Floats bounded = z < 1 ? z : 1;
-  // The bits of a float are nearly linear in its logarithm, which is -1 + 1.15 z - 0.55 z^2.
-  const Floats bits = 125.95F * 0x1p23F + bounded * (1.15F * 0x1p23F - 0.55F * 0x1p23F * bounded);
-  return __builtin_bit_cast(Floats, __builtin_convertvector(bits, Integers));
+// Returns the base-2 logarithm of the probability that a standard normal value is below `z`, within
+// 10% of the probability for z from -4 to 0. It keeps rising above that.
+[[gnu::always_inline]] inline Floats ComputeLogProbability(const Floats& z) {
+  return -1 + z * (1.15F - 0.55F * (z < 0 ? z : 0));
+}
+
+// The bits of a float are nearly linear in its logarithm.
+constexpr float kBitsOfOne = 126.95F * 0x1p23F;
+
+// Returns at most 1. `log2` is above -126.
+[[gnu::always_inline]] inline Floats ApproximateProbability(const Floats& log2) {
+  return __builtin_bit_cast(
+      Floats, __builtin_convertvector((log2 < 0 ? log2 : 0) * 0x1p23F + kBitsOfOne, Integers));
+}
+
+float ApproximateLog2(float value) {
+  return (static_cast<float>(std::bit_cast<int32_t>(value)) - kBitsOfOne) * 0x1p-23F;
 }
 
 }  // namespace
 
-void ListPriorities::RateLists(const IvfModel& model, std::span<const CellScores> cells,
+void ListPriorities::RateLists(const IvfQuantizer& quantizer, std::span<const CellScores> cells,
                                std::span<const uint16_t> scanned_bands,
                                std::optional<float> threshold) {
+  const IvfModel& model = quantizer.GetModel();
   count_ = cells.size();
   lists_.resize(std::max(lists_.size(), count_));
   CallVectorized(instruction_set_, [&, lists = lists_.data(),
@@ -47,6 +59,8 @@ void ListPriorities::RateLists(const IvfModel& model, std::span<const CellScores
     const Integers band_bits = Integers(1)
                                << Integers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
     const Floats norms = LoadFloats(model.bands.typical_norms.data());
+    const Floats head_norms = norms < quantizer.GetHeadNorm() ? norms : quantizer.GetHeadNorm();
+    const float inverse_probe_cost = 1 / quantizer.GetProbeCost();
     const bool has_threshold = threshold.has_value();
     const Floats thresholds = threshold.value_or(0) / norms;
     Floats scanned_hits = 0;
@@ -57,12 +71,21 @@ void ListPriorities::RateLists(const IvfModel& model, std::span<const CellScores
     for (size_t i = 0; i < cells.size(); ++i) {
       const CellScores scores = cells[i];
       const Floats rows = LoadFloats(fractions[scores.cell].data()) * scores.weight;
-      const Floats priorities =
-          has_threshold ? ClampLanes((scores.mean - thresholds) * scores.inverse_deviation,
-                                     -kMaxDistance, kMaxDistance)
-                        : ClampLanes(norms * (scores.mean + kOptimism / scores.inverse_deviation),
-                                     -kMaxPriority, kMaxPriority);
-      const Floats hits = has_threshold ? rows * ComputeProbabilityBelow(priorities) : rows;
+      Floats priorities;
+      Floats hits = rows;
+      if (has_threshold) {
+        priorities = ComputeLogProbability(ClampLanes(
+            (scores.mean - thresholds) * scores.inverse_deviation, -kMaxDistance, kMaxDistance));
+        hits *= ApproximateProbability(priorities);
+        const float cell_density = SumLanes(hits) * inverse_probe_cost / scores.weight;
+        const float limit = scanned_bands[scores.cell] == 0 && cell_density < 1
+                                ? ApproximateLog2(cell_density)
+                                : kMaxPriority;
+        priorities = priorities < limit ? priorities : limit;
+      } else {
+        priorities = ClampLanes(head_norms * (scores.mean + kOptimism / scores.inverse_deviation),
+                                -kMaxPriority, kMaxPriority);
+      }
       const Integers is_open = (band_bits & scanned_bands[scores.cell]) == 0 && rows > 0;
       scanned_hits = is_open ? scanned_hits : scanned_hits + hits;
       unscanned_hits = is_open ? unscanned_hits + hits : unscanned_hits;

@@ -6,21 +6,22 @@
 #include <span>
 #include <vector>
 
-#include "index/ivf/format/ivf_model.h"
+#include "index/ivf/format/ivf_quantizer.h"
 #include "index/ivf/planning/cell_scores.h"
 #include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 
 // The predicted hits of the lists of some cells, and the order in which to scan them: by their
-// density of hits. Rows and hits are fractions of the catalog's rows. Not thread-safe.
+// density of hits, which counts the cost of probing a new cell as more rows. Rows and hits are
+// fractions of the catalog's rows. Not thread-safe.
 class ListPriorities {
  public:
   explicit ListPriorities(InstructionSet instruction_set) : instruction_set_(instruction_set) {}
 
   // `scanned_bands` has, for each cell of the model, one bit per list that was scanned. Without a
   // threshold, lists are ordered by an optimistic score, and their hits are unknown.
-  void RateLists(const IvfModel& model, std::span<const CellScores> cells,
+  void RateLists(const IvfQuantizer& quantizer, std::span<const CellScores> cells,
                  std::span<const uint16_t> scanned_bands, std::optional<float> threshold);
 
   float GetScannedHits() const { return scanned_hits_; }

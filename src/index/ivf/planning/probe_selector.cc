@@ -82,7 +82,7 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
   last_density_ = last_rows_ > 0 ? progress.last_row_count / last_rows_ : 0;
   last_rows_ = 0;
   while (true) {
-    workspace.priorities.RateLists(model, cells_, scanned_bands_, progress.threshold);
+    workspace.priorities.RateLists(*quantizer_, cells_, scanned_bands_, progress.threshold);
     const ListPriorities::Selection* const selection = SelectLists(progress, workspace.priorities);
     if (!NeedsMoreCells(selection, progress)) {
       if (selection == nullptr) break;
@@ -113,7 +113,8 @@ const ListPriorities::Selection* ProbeSelector::SelectLists(const ScanProgress& 
                         kMinFirstRoundRowsPerHit * static_cast<float>(progress.hit_count) /
                             progress.passing_row_count);
   }
-  if (!progress.threshold.has_value()) return &priorities.SelectLists(max_rows, 0);
+  if (!progress.threshold.has_value() || round_count_ == 0)
+    return &priorities.SelectLists(max_rows, 0);
   const float max_missed_hits = ComputeMaxMissedHits(progress, priorities.GetScannedHits());
   if (priorities.GetUnscannedHits() < kToleranceSlack * max_missed_hits) return nullptr;
   return &priorities.SelectLists(max_rows, max_missed_hits);
@@ -130,7 +131,9 @@ float ProbeSelector::ComputeMaxMissedHits(const ScanProgress& progress, float sc
     density *= std::max((static_cast<float>(progress.found_hit_count) + 1) / (predicted_count + 1),
                         kMinCorrection);
   }
-  return parameters_->miss_tolerance * static_cast<float>(progress.hit_count) / density;
+  return parameters_->miss_tolerance *
+         static_cast<float>(std::clamp<size_t>(progress.found_hit_count, 1, progress.hit_count)) /
+         density;
 }
 
 bool ProbeSelector::NeedsMoreCells(const ListPriorities::Selection* selection,

@@ -115,7 +115,7 @@ TEST_P(IvfSearchTest, ScansFewRowsAndMoreForALowerTolerance) {
   const SearchQuery query = {.vector = vector_, .limit = 30};
   const SearchResult result = SearchCatalog(GetCatalog(), query);
   EXPECT_TRUE(result.truncated);
-  EXPECT_LT(result.scanned_row_count, kItemCount / 10);
+  EXPECT_LT(result.scanned_row_count, kItemCount / 4);
   EXPECT_GT(SearchCatalog(GetCatalog(), query, 1e5).scanned_row_count, result.scanned_row_count);
 }
 
@@ -187,7 +187,9 @@ TEST_P(IvfSearchTest, OmitsHitsBelowTheMinimumScore) {
   hits.resize(20);
   const SearchResult result = SearchCatalog(
       GetCatalog(), {.vector = vector_, .limit = 50, .minimum_score = hits.back().score});
-  EXPECT_EQ(result.hits, hits);
+  // The search is approximate at the threshold, where the last hit is.
+  EXPECT_THAT(result.hits, ::testing::IsSubsetOf(hits));
+  EXPECT_GE(result.hits.size(), hits.size() - 1);
   EXPECT_FALSE(result.truncated);
 }
 

@@ -13,9 +13,9 @@ namespace lockstep::index {
 namespace {
 
 constexpr size_t kMaxRowCount = 400'000;
-constexpr size_t kMaxQueryCount = 500;
+constexpr size_t kMaxQueryCount = 600;
 constexpr double kK = 300;
-constexpr double kMinK = 16;
+constexpr double kMinK = 8;
 constexpr double kRecall = 0.95;
 
 MatrixView TakeLastRows(MatrixView rows, size_t max_count) {

@@ -218,6 +218,7 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryM
   IvfModel model = {
       .metric = sample.schema.metric,
       .dimension = sample.schema.dimension,
+      .row_count = static_cast<float>(sample.total_row_count),
       .max_norm = sample.max_norm,
       .bands = ChooseNormBands(sample.sorted_norms,
                                kMinListRowCount * static_cast<double>(centers.GetRowCount()) /

@@ -21,6 +21,8 @@ constexpr size_t kMinPointsPerCell = 32;
 // The statistics of a candidate come from this many points per cell, and at least from the second.
 constexpr size_t kMeasuredPointsPerCell = 64;
 constexpr size_t kMinMeasuredPointCount = 200'000;
+// Below this, 1-bit codes leave so many rows to rescore that the sample underestimates them.
+constexpr uint32_t kMinOneBitDimension = 256;
 // A candidate with more cells or longer codes must lower the cost by this factor.
 constexpr double kMinGain = 0.98;
 // One that lowers the scanned rows by the first factor may raise the cost by the second, or by any
@@ -163,6 +165,7 @@ class Trainer {
   void ChooseBitCount(const IvfModel& model) {
     cost_ = EstimateCost(model, bit_count_);
     for (const uint32_t bit_count : {4, 1}) {
+      if (bit_count == 1 && input_.schema.dimension < kMinOneBitDimension) break;
       // Longer codes also take more memory.
       const double cost =
           EstimateCost(model, bit_count).nanoseconds / (bit_count == 4 ? kMinGain : 1);
