@@ -1,5 +1,3 @@
 add_executable(ivf_benchmark ivf_benchmark.cc catalog.cc)
 target_link_libraries(ivf_benchmark PRIVATE lockstep_builder CLI11::CLI11)
-if(NOT LOCKSTEP_SANITIZERS)
-  target_link_libraries(ivf_benchmark PRIVATE PkgConfig::jemalloc)
-endif()
+target_link_libraries(ivf_benchmark PRIVATE PkgConfig::jemalloc)

@@ -12,6 +12,4 @@ add_executable(transport_benchmark transport_benchmark.cc ${stem}.pb.cc ${stem}.
 target_include_directories(transport_benchmark SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(transport_benchmark
   PRIVATE lockstep_net lockstep_proto_grpc benchmark::benchmark_main)
-if(NOT LOCKSTEP_SANITIZERS)
-  target_link_libraries(transport_benchmark PRIVATE PkgConfig::jemalloc)
-endif()
+target_link_libraries(transport_benchmark PRIVATE PkgConfig::jemalloc)

@@ -1,4 +1,5 @@
-lockstep_add_module(index DEPENDENCIES lockstep_common PkgConfig::xxhash Eigen3::Eigen TBB::tbb)
+lockstep_add_module(index DEPENDENCIES lockstep_common PkgConfig::xxhash Eigen3::Eigen TBB::tbb
+  TEST_SHARD_COUNT 6)
 # Sanitizers prevent the vectorization that a pragma in a kernel asks for.
 target_compile_options(lockstep_index PRIVATE -Wno-pass-failed)
 # Lets loops with a square root vectorize; the results stay the same.
@@ -10,5 +11,6 @@ if(LOCKSTEP_SANITIZERS)
   file(GLOB_RECURSE arithmetic_sources ivf/*.cc kernels/*.cc)
   list(FILTER arithmetic_sources EXCLUDE REGEX "/(ivf_index|ivf_model|list_table|plan|quantizer|.*_test)\\.cc$")
   set_source_files_properties(${arithmetic_sources} testing/test_ivf_version.cc
-                              PROPERTIES COMPILE_OPTIONS "-O2;-fno-sanitize=fuzzer-no-link")
+                              PROPERTIES COMPILE_OPTIONS "-O2;-fno-sanitize=fuzzer-no-link"
+                                         SKIP_PRECOMPILE_HEADERS ON)
 endif()

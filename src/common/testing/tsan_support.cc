@@ -80,6 +80,8 @@ extern "C" const char* __tsan_default_suppressions() {
          "race:spdlog::details::registry::registry\n"
          "called_from_lib:libgrpc.so\n"
          "called_from_lib:libgpr.so\n"
+         "called_from_lib:libabsl_cord.so\n"
+         "called_from_lib:libabsl_cord_internal.so\n"
          "called_from_lib:libabsl_graphcycles_internal.so\n"
          "called_from_lib:libabsl_status.so\n"
          "called_from_lib:libabsl_strings.so\n"
