@@ -4,12 +4,15 @@ import shutil
 import tarfile
 from pathlib import Path
 
+import lockstep
 import numpy as np
 import pytest
 from harness import check_answer, measure_recall, wait_until
+from harness.catalog import DEFAULT_SPACE
 from harness.etcd import restore_etcd_member
 
 from compatibility.fixture import BLOCKED_IDS, load_versions
+from compatibility.shop_fixture import ADDED_BLOCKED_IDS, INITIAL_BLOCKED_IDS, make_shop_versions
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 CLUSTER_FLAGS = {"nodes": 1, "replicas": 1, "routers": 1}
@@ -38,13 +41,52 @@ def check_version(cluster, directory, name, blocked_ids):
     assert sorted(everything + blocked_ids) == version.catalog.ids.tolist()
 
 
-def erase_cluster_state(cluster, store):
+def check_shop_version(cluster, directory, name):
+    shop, rows = make_shop_versions(np.load(directory / "vectors.npy"))[name]
+    blocked_ids = set(INITIAL_BLOCKED_IDS + ADDED_BLOCKED_IDS)
+    rows_by_id = {shop.ids[row]: row for row in rows if shop.ids[row] not in blocked_ids}
+    exclude_ids = set(shop.ids) - set(rows_by_id)
+    wait_until(lambda: cluster.try_search(np.ones(8)), f"an answer from {name}")
+    queries = np.load(directory / "queries.npy")[:10]
+    addresses = lockstep.read_router_addresses(cluster.cluster_file)
+    with lockstep.Client(addresses, timeout_s=30) as client:
+        options = {"space": DEFAULT_SPACE, "return_attributes": list(shop.attributes)}
+        answer = client.search(queries[0], 10_000, **options)
+        tag_filter = lockstep.TagFilter(
+            all_of=["category:3"], ranges=[lockstep.Range("price", 20, 80)]
+        )
+        filtered_answers = client.search_batch(queries, 100, filter=tag_filter, **options)
+    assert answer.version == name
+    assert sorted(answer.string_ids) == sorted(rows_by_id)
+    answer_rows = [rows_by_id[item_id] for item_id in answer.string_ids]
+    np.testing.assert_allclose(answer.scores, shop.vectors[answer_rows] @ queries[0], atol=1e-4)
+    for attribute, values in shop.attributes.items():
+        assert answer.attributes[attribute] == values[answer_rows].tolist()
+    found_count = 0
+    for query, answer in zip(queries, filtered_answers, strict=True):
+        assert shop.find_passing_rows(tag_filter)[
+            [rows_by_id[item_id] for item_id in answer.string_ids]
+        ].all()
+        expected_ids = shop.search_ids(query, 100, filter=tag_filter, exclude_ids=exclude_ids)
+        found_count += len(set(answer.string_ids) & set(expected_ids))
+    assert found_count >= 0.9 * 100 * len(queries)
+
+
+def restore_cluster(cluster, directory, source):
+    """Replaces all state with one source of it: "data_directories", "etcd" or "store"."""
     for process in cluster.processes.values():
         process.erase_data()
-    shutil.rmtree(store.path)
-
-
-def restart_processes(cluster):
+    shutil.rmtree(cluster.store.path)
+    if source == "data_directories":
+        for process in cluster.nodes + cluster.routers:
+            shutil.copytree(directory / process.name, process.data_directory)
+    else:
+        shutil.copytree(directory / "store", cluster.store.path)
+    if source == "etcd":
+        restore_etcd_member(cluster.etcd_members[0], directory / "etcd.snapshot")
+    elif source == "store":
+        (control_directory,) = (cluster.store.path / "control").iterdir()
+        cluster.controllers[0].argv.append(f"--recover-cluster-id={control_directory.name}")
     for process in cluster.etcd_members + cluster.controllers + cluster.nodes + cluster.routers:
         process.restart()
 
@@ -67,33 +109,36 @@ def test_versions_roll_out_and_serve_as_a_base(fixture_directory, store, start_c
     assert cluster.get_status()["active"]["version"] == "new"
 
 
-def test_data_directories_serve_with_an_empty_etcd_and_no_store(
-    fixture_directory, store, start_cluster
-):
+def test_data_directories_serve_with_an_empty_etcd_and_no_store(fixture_directory, start_cluster):
     cluster = start_cluster(**CLUSTER_FLAGS)
-    erase_cluster_state(cluster, store)
-    for process in cluster.nodes + cluster.routers:
-        shutil.copytree(fixture_directory / process.name, process.data_directory)
-    restart_processes(cluster)
+    restore_cluster(cluster, fixture_directory, "data_directories")
     for name in ("ivf", "exact"):
         check_version(cluster, fixture_directory, name, BLOCKED_IDS)
 
 
 @pytest.mark.parametrize("source", ["etcd", "store"])
-def test_control_plane_state_resumes(fixture_directory, store, start_cluster, source):
+def test_control_plane_state_resumes(fixture_directory, start_cluster, source):
     cluster = start_cluster(**CLUSTER_FLAGS)
-    erase_cluster_state(cluster, store)
-    shutil.copytree(fixture_directory / "store", store.path)
-    if source == "etcd":
-        restore_etcd_member(cluster.etcd_members[0], fixture_directory / "etcd.snapshot")
-    else:
-        (control_directory,) = (store.path / "control").iterdir()
-        cluster.controllers[0].argv.append(f"--recover-cluster-id={control_directory.name}")
-    restart_processes(cluster)
-
+    restore_cluster(cluster, fixture_directory, source)
     cluster.wait_for_status(lambda status: status["epoch"] == 2)
     assert cluster.run_command("blocklist", "list").stdout.split() == list(map(str, BLOCKED_IDS))
     check_version(cluster, fixture_directory, "ivf", BLOCKED_IDS)
     cluster.run_command("rollback")
     assert cluster.get_status()["epoch"] == 3
     check_version(cluster, fixture_directory, "exact", BLOCKED_IDS)
+
+
+# The archive of release 0.1.0 has no directory `shop`.
+@pytest.mark.parametrize(
+    "fixture_directory", ARCHIVES[1:], ids=lambda path: path.name, indirect=True
+)
+@pytest.mark.parametrize("source", ["data_directories", "etcd", "store"])
+def test_string_ids_attributes_and_deltas_resume(fixture_directory, start_cluster, source):
+    cluster = start_cluster(**CLUSTER_FLAGS)
+    restore_cluster(cluster, fixture_directory / "shop", source)
+    check_shop_version(cluster, fixture_directory, "upsert")
+    if source != "data_directories":
+        listed_ids = cluster.run_command("blocklist", "list").stdout.splitlines()
+        assert sorted(listed_ids) == sorted(INITIAL_BLOCKED_IDS + ADDED_BLOCKED_IDS)
+        cluster.run_command("rollback")
+        check_shop_version(cluster, fixture_directory, "base")

@@ -1,0 +1,178 @@
+"""Upgrades a cluster of the previous release to this one, one process at a time, under load."""
+
+import contextlib
+import math
+import os
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import harness.binary
+import numpy as np
+import pytest
+from harness import (
+    REPOSITORY,
+    BackgroundLoad,
+    check_answer,
+    make_catalog,
+    make_queries,
+    measure_recall,
+    search_by_brute_force,
+)
+from harness.binary import BINARY
+from harness.upserts import build_upsert, draw_changes, read_manifest
+
+PREVIOUS_BINARY = Path(
+    os.environ.get(
+        "LOCKSTEP_PREVIOUS_BINARY", REPOSITORY / "build/previous_release/build/release/lockstep"
+    )
+)
+ITEM_COUNT = 12_000
+DIMENSION = 8
+K = 50
+QUERIES = make_queries(100, DIMENSION)
+LOAD_QUERIES = QUERIES[:8]
+FILTERS = [None, {"all_of": ["category:3"]}, {"any_of": ["size:0", "size:1"], "none_of": ["sale"]}]
+# More than 2,048, so that this release stores a change as a delta.
+INITIAL_BLOCKED_IDS = list(range(0, ITEM_COUNT, 5))
+
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built"),
+]
+
+
+@dataclass
+class Takedown:
+    item_id: int
+    start_time: float
+    end_time: float = math.inf
+
+
+@contextlib.contextmanager
+def use_previous_binary():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(harness.binary, "BINARY", PREVIOUS_BINARY)
+        yield
+
+
+def make_tagged_catalog(space, seed):
+    tags = [
+        [f"category:{row % 7}", f"size:{row % 11}", *(["sale"] if row % 3 == 0 else [])]
+        for row in range(ITEM_COUNT)
+    ]
+    return make_catalog(ITEM_COUNT, DIMENSION, seed, shard_count=3, space=space, tags=tags)
+
+
+def list_blocked_ids(takedowns):
+    return INITIAL_BLOCKED_IDS + [takedown.item_id for takedown in takedowns]
+
+
+def block_best_hit(cluster, takedowns):
+    catalog = cluster.store.versions[cluster.get_status()["active"]["version"]].catalog
+    query = LOAD_QUERIES[len(takedowns) % len(LOAD_QUERIES)]
+    (item_id,), _ = search_by_brute_force(
+        catalog, query, 1, exclude_ids=list_blocked_ids(takedowns)
+    )
+    takedowns.append(Takedown(item_id, time.monotonic()))
+    cluster.run_command("blocklist", "add", item_id)
+    takedowns[-1].end_time = time.monotonic()
+
+
+def check_record(record, versions, takedowns, tag_filter):
+    """Returns the recall. A takedown that overlaps the query may or may not apply to it."""
+    answer = record.answer
+    applied_takedowns = [
+        takedown
+        for takedown in takedowns
+        if takedown.end_time < record.start_time
+        or (takedown.start_time < record.end_time and takedown.item_id not in answer.ids)
+    ]
+    arguments = (answer, versions[answer.version], record.vectors[answer.space], K)
+    conditions = {"filter": tag_filter, "exclude_ids": list_blocked_ids(applied_takedowns)}
+    check_answer(*arguments, **conditions)
+    return measure_recall(*arguments, **conditions)
+
+
+@contextlib.contextmanager
+def run_checked_load(cluster, takedowns, failover=False):
+    """Sends queries with each of FILTERS during the block, and then checks every answer."""
+    queries = {"model-a": LOAD_QUERIES, "model-b": LOAD_QUERIES}
+    with contextlib.ExitStack() as stack:
+        loads = [
+            stack.enter_context(
+                BackgroundLoad(cluster, queries, K, 1, 0.05, failover, filter=tag_filter)
+            )
+            for tag_filter in FILTERS
+        ]
+        yield
+        for load in loads:
+            load.wait_for_queries(len(LOAD_QUERIES))
+    for load, tag_filter in zip(loads, FILTERS, strict=True):
+        assert load.list_errors() == []
+        recalls = [
+            check_record(record, cluster.store.versions, takedowns, tag_filter)
+            for record in load.records
+        ]
+        assert np.mean(recalls) >= 0.9
+
+
+def list_segment_files(node):
+    """Returns the inode of each segment by path; a segment that is fetched again gets a new one."""
+    return {path: path.stat().st_ino for path in node.data_directory.glob("blobs/*")}
+
+
+def upgrade_process(process):
+    segment_files = list_segment_files(process) if process.role == "node" else {}
+    assert segment_files or process.role != "node"
+    process.terminate()
+    assert Path(process.argv[0]).samefile(PREVIOUS_BINARY)
+    flags = [flag for flag in process.argv[1:] if not flag.startswith("--etcd-binary")]
+    process.argv = [str(BINARY), *flags]
+    process.restart()
+    assert segment_files.items() <= list_segment_files(process).items()
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+@pytest.mark.parametrize(
+    "role_order",
+    [("node", "router", "controller", "etcd"), ("router", "etcd", "controller", "node")],
+    ids=["nodes_first", "routers_first"],
+)
+def test_rolling_upgrade_fails_no_query_and_keeps_all_state(
+    store, start_cluster, index, role_order
+):
+    takedowns = []
+    with use_previous_binary():
+        for seed, (name, space) in enumerate([("v1", "model-a"), ("v2", "model-b")]):
+            queries = QUERIES if index == "ivf" else None
+            store.build_version(name, make_tagged_catalog(space, seed), queries, index=index)
+            assert ("quantizer" in read_manifest(store, name)) == (index == "ivf")
+        cluster = start_cluster(controllers=2, etcd_members=3)
+        cluster.run_command("rollout", "v1")
+        cluster.run_command("blocklist", "add", *INITIAL_BLOCKED_IDS)
+
+    for role in role_order:
+        # A query fails over only while routers restart.
+        with run_checked_load(cluster, takedowns, failover=role == "router"):
+            for number, process in enumerate(cluster.list_processes(role)):
+                upgrade_process(process)
+                # Operators use the commands of both releases.
+                with use_previous_binary() if number % 2 else contextlib.nullcontext():
+                    block_best_hit(cluster, takedowns)
+        if role == role_order[0]:
+            with run_checked_load(cluster, takedowns):
+                cluster.run_command("rollout", "v2", "--retain=1h")
+
+    status = cluster.get_status()
+    assert (status["epoch"], status["active"]["version"]) == (2, "v2")
+    listed_ids = map(int, cluster.run_command("blocklist", "list").stdout.split())
+    assert sorted(listed_ids) == sorted(list_blocked_ids(takedowns))
+    base = store.versions["v1"]
+    build_upsert(store, "v3", base, *draw_changes(base.catalog, 0, 20, 20, 20))
+    with run_checked_load(cluster, takedowns):
+        cluster.run_command("rollback")
+        assert cluster.get_status()["active"]["version"] == "v1"
+        cluster.run_command("rollout", "v3")
+        block_best_hit(cluster, takedowns)
+    assert cluster.get_status()["active"]["version"] == "v3"
