@@ -147,6 +147,8 @@ TEST_F(SearchClientTest, BacklogOfCallsDoesNotStarveReplies) {
     for (int call = 0; call < 2000; ++call) submit_expired_call();
     dispatcher->SubmitCall({"/lockstep.v1.SearchService/Search", std::string(5, '\0'), start_time,
                             deadline, [&](const auto& payload, const auto&) {
+                              // After the deadline the queue drains, and any reply gets through.
+                              EXPECT_LT(Clock::now(), deadline);
                               reply_status = payload.status();
                               has_reply = true;
                             }});
@@ -154,6 +156,21 @@ TEST_F(SearchClientTest, BacklogOfCallsDoesNotStarveReplies) {
     dispatcher.reset();
   }
   ASSERT_OK(reply_status.value_or(absl::UnknownError("no reply")));
+}
+
+TEST_F(SearchClientTest, EveryCallOfABacklogGetsOneReply) {
+  constexpr int kCallCount = 2000;
+  int reply_count = 0;
+  {
+    SearchClient client(options_);
+    // Submitting from a callback queues all calls before the client's thread starts any.
+    client.StartSearch(MakeRequest(), [&](const auto&) {
+      for (int call = 0; call < kCallCount; ++call) {
+        client.StartSearch(MakeRequest(), [&](const auto&) { ++reply_count; });
+      }
+    });
+  }
+  EXPECT_EQ(reply_count, kCallCount);
 }
 
 TEST_F(SearchClientTest, CarriesLargeMessagesAndEncodedErrors) {
