@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "absl/synchronization/mutex.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/keys.h"
 #include "cluster/member.h"
@@ -77,7 +78,7 @@ class StubMember {
         {server, is_router, [this](const cluster::TablePointer& table) { PublishReport(*table); }});
     LOCKSTEP_CHECK(member.ok());
     {
-      const std::scoped_lock lock(mutex_);
+      const absl::MutexLock lock(&mutex_);
       member_ = *std::move(member);
     }
     RefreshReport();
@@ -87,13 +88,13 @@ class StubMember {
   void RefreshReport() { PublishReport(*member_->GetTable()); }
 
   TimePoint GetEpochTime() const {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     return epoch_time_;
   }
 
  private:
   void PublishReport(const internal::RoutingTable& table) {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     if (member_ == nullptr || table.number() < table_number_) return;
     table_number_ = table.number();
     if (std::exchange(epoch_, table.epoch()) != table.epoch()) epoch_time_ = Clock::now();
@@ -108,11 +109,11 @@ class StubMember {
   const bool is_router_;
   const uint32_t index_;
   const std::string name_;
-  mutable std::mutex mutex_;
-  uint64_t table_number_ = 0;
-  uint64_t epoch_ = 0;
-  uint64_t report_count_ = 0;
-  TimePoint epoch_time_;
+  mutable absl::Mutex mutex_;
+  uint64_t table_number_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t report_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint epoch_time_ ABSL_GUARDED_BY(mutex_);
   std::unique_ptr<cluster::Member> member_;
 };
 

@@ -11,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kStoreRetryDelay = 2s;
 // A router must start during a store outage, so it waits no longer than this for the store's
 // record.
 constexpr Duration kStoreTimeout = 5s;
@@ -45,21 +43,25 @@ BlocklistFollower::BlocklistFollower(BlocklistSources sources, Role role, Callba
           [this](const TablePointer& table, const std::stop_token& stop_token) {
             if (stop_token.stop_requested()) return;
             const absl::Status status = ApplyTable(*table, stop_token);
-            if (status.ok()) return;
+            if (status.ok()) return list_backoff_.Reset();
             spdlog::warn("cannot load the blocklist: {}", status);
             GetCounter("lockstep_failed_blocklist_loads_total",
                        "Blocklist loads that will be retried.")
                 .Increment();
-            if (scheduler_.SleepFor(kRetryDelay, stop_token)) list_loader_.RetryValue(table);
+            if (scheduler_.SleepFor(list_backoff_.TakeDelay(), stop_token)) {
+              list_loader_.RetryValue(table);
+            }
           },
           scheduler_),
       store_reader_(
           [this](const TablePointer& table, const std::stop_token& stop_token) {
             if (stop_token.stop_requested()) return;
             const absl::Status status = ReadStoredRecord(*table);
-            if (status.ok()) return;
+            if (status.ok()) return store_backoff_.Reset();
             spdlog::warn("cannot compare the blocklist with the one in the store: {}", status);
-            if (scheduler_.SleepFor(kStoreRetryDelay, stop_token)) store_reader_.RetryValue(table);
+            if (scheduler_.SleepFor(store_backoff_.TakeDelay(), stop_token)) {
+              store_reader_.RetryValue(table);
+            }
           },
           scheduler_) {}
 

@@ -9,6 +9,7 @@
 #include "cluster/blocklist.h"
 #include "cluster/latest_value_worker.h"
 #include "cluster/table.h"
+#include "common/backoff.h"
 #include "common/time.h"
 
 namespace lockstep::cluster {
@@ -69,6 +70,10 @@ class BlocklistFollower {
   std::optional<internal::BlocklistRecord> stored_record_ ABSL_GUARDED_BY(mutex_);
   // Until then, the first list waits for that read. Reset when the read ends.
   TimePoint store_deadline_ ABSL_GUARDED_BY(mutex_);
+
+  // Each is used by one of the workers below.
+  Backoff list_backoff_{std::chrono::milliseconds(50), std::chrono::milliseconds(400)};
+  Backoff store_backoff_{std::chrono::milliseconds(500), std::chrono::seconds(2)};
 
   LatestValueWorker<TablePointer> list_loader_;
   LatestValueWorker<TablePointer> store_reader_;

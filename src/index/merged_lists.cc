@@ -53,6 +53,7 @@ absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segme
   const QuantizerReference& quantizer = GetListTable(*segments.front()).GetQuantizer();
   MergedOrder order = OrderRows(segments);
   std::vector<MergeSource> sources;
+  sources.reserve(segments.size());
   for (size_t i = 0; i < segments.size(); ++i) {
     sources.push_back({&segments[i]->GetFilterIndex(), order.merged_rows[i]});
   }

@@ -11,7 +11,6 @@
 namespace lockstep::router {
 namespace {
 
-constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 // Space for the quantizer of the retired version, which a rollback needs.
 constexpr uint64_t kSpareCacheBytes = 64 << 20;
 
@@ -27,25 +26,25 @@ RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
                           [this](const auto& blocklist) { ApplyBlocklist(blocklist); }),
       version_loader_(
           [this](const cluster::TablePointer& table, const std::stop_token& stop_token) {
-            if (stop_token.stop_requested() || LoadVersions(*table)) return;
-            if (SleepFor(kRetryDelay, stop_token)) version_loader_.RetryValue(table);
+            if (stop_token.stop_requested() || LoadVersions(*table)) return backoff_.Reset();
+            if (SleepFor(backoff_.TakeDelay(), stop_token)) version_loader_.RetryValue(table);
           }) {}
 
 void RoutesSource::FollowTable(cluster::TablePointer table) {
-  UpdateRoutes([&] { table_ = table; });
+  UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { table_ = table; });
   blocklist_follower_.FollowTable(table);
   version_loader_.SubmitValue(std::move(table));
 }
 
 void RoutesSource::FollowEmptyTable() {
   if (GetRevision() > 0) return;
-  UpdateRoutes([&] {
+  UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (table_ == nullptr) table_ = std::make_shared<const internal::RoutingTable>();
   });
 }
 
 RoutesSource::Snapshot RoutesSource::GetSnapshot() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return snapshot_;
 }
 
@@ -57,7 +56,7 @@ absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
 
 void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
   {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     change();
     // Without a prepared version queries wait, as they must until the first blocklist is known.
     snapshot_.routes =
@@ -80,7 +79,7 @@ void RoutesSource::ApplyBlocklist(const std::shared_ptr<const cluster::Blocklist
         blocklist, BlockedStringIds(blocklist->string_ids.begin(), blocklist->string_ids.end()));
     string_ids = {owner, &owner->second};
   }
-  UpdateRoutes([&] {
+  UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     has_blocklist_ = true;
     blocklist_record_ = blocklist->record;
     blocked_ids_.swap(ids);
@@ -99,7 +98,9 @@ bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {
     const absl::StatusOr<LoadedVersion> loaded = LoadVersion(*entry, table);
     if (loaded.ok()) {
       loaded_versions_[digest] = *loaded;
-      UpdateRoutes([&] { prepared_versions_[digest] = loaded->prepared; });
+      UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        prepared_versions_[digest] = loaded->prepared;
+      });
     } else {
       spdlog::warn("cannot load version {:?}: {}", entry->name(), loaded.status());
       GetCounter("lockstep_router_failed_manifest_loads_total", "Manifest loads that are retried.")
@@ -110,7 +111,7 @@ bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {
 
   const auto is_unlisted = [&](const auto& entry) { return !listed_digests.contains(entry.first); };
   {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     // A newer table may list a version that `table` does not.
     if (table_.get() != &table) return has_loaded_all;
     std::erase_if(prepared_versions_, is_unlisted);

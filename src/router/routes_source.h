@@ -3,13 +3,14 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <string>
 
+#include "absl/synchronization/mutex.h"
 #include "cluster/blob_cache.h"
 #include "cluster/blocklist_follower.h"
 #include "cluster/latest_value_worker.h"
+#include "common/backoff.h"
 #include "router/core/routes.h"
 
 namespace lockstep::router {
@@ -58,18 +59,19 @@ class RoutesSource {
   const std::function<void()> on_change_;
   std::atomic<uint64_t> revision_ = 0;
 
-  mutable std::mutex mutex_;
-  cluster::TablePointer table_;
-  PreparedVersions prepared_versions_;
-  bool has_blocklist_ = false;
-  internal::BlocklistRecord blocklist_record_;
-  std::shared_ptr<const BlockedIds> blocked_ids_;
-  std::shared_ptr<const BlockedStringIds> blocked_string_ids_;
-  Snapshot snapshot_;
+  mutable absl::Mutex mutex_;
+  cluster::TablePointer table_ ABSL_GUARDED_BY(mutex_);
+  PreparedVersions prepared_versions_ ABSL_GUARDED_BY(mutex_);
+  bool has_blocklist_ ABSL_GUARDED_BY(mutex_) = false;
+  internal::BlocklistRecord blocklist_record_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const BlockedIds> blocked_ids_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const BlockedStringIds> blocked_string_ids_ ABSL_GUARDED_BY(mutex_);
+  Snapshot snapshot_ ABSL_GUARDED_BY(mutex_);
 
   // Used by `version_loader_` only. Keyed by manifest digest.
   std::map<std::string, LoadedVersion> loaded_versions_;
   std::set<std::string> cached_digests_;
+  Backoff backoff_{std::chrono::milliseconds(100), std::chrono::milliseconds(400)};
 
   cluster::BlocklistFollower blocklist_follower_;
   cluster::LatestValueWorker<cluster::TablePointer> version_loader_;

@@ -69,6 +69,7 @@ absl::StatusOr<std::string> MemoryCoordinator::FetchPeerBlob(
   return absl::UnavailableError("no peer has the address " + peer_address);
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep `apply`.
 absl::Status MemoryCoordinator::SendRequest(const std::function<void()>& apply, bool /*is_write*/) {
   apply();
   return absl::OkStatus();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/record_log.h"
+#include "common/backoff.h"
 #include "controller/core/status.h"
 
 namespace lockstep::controller {
@@ -11,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 200ms;
-constexpr Duration kRetryDelay = 2s;
 // The store can be restored, or written by a deposed leader, without any event in etcd.
 constexpr Duration kReconcileInterval = 5s;
 
@@ -115,6 +115,7 @@ absl::Status Archive::GetStoreStatus() const {
 void Archive::RunLoop(const std::stop_token& stop_token) {
   uint64_t saved_epoch = 0;
   TimePoint reconcile_time;
+  Backoff backoff(500ms, 2s);
   const auto has_new_epoch = [&](const LeaderState& state) {
     return state.snapshot.table->epoch() != saved_epoch;
   };
@@ -139,7 +140,11 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
       if (!status.ok() && status != store_status_) spdlog::warn("control state: {}", status);
       store_status_ = status;
     }
-    if (!status.ok()) scheduler_.SleepFor(kRetryDelay, stop_token);
+    if (status.ok()) {
+      backoff.Reset();
+    } else {
+      scheduler_.SleepFor(backoff.TakeDelay(), stop_token);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "cluster/keys.h"
 #include "cluster/table_codec.h"
+#include "common/backoff.h"
 
 namespace lockstep::controller {
 namespace {
@@ -10,7 +11,6 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds kLeaseTimeToLive = 3s;
 constexpr Duration kRenewalInterval = 500ms;
-constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
 
@@ -28,13 +28,15 @@ bool Election::IsElected(const cluster::EtcdEntry& leader) const {
 bool Election::HasLease() const { return scheduler_.GetTime() < lease_deadline_.load(); }
 
 void Election::RunLoop(const std::stop_token& stop_token) {
+  Backoff backoff(25ms, 100ms);
   while (!stop_token.stop_requested()) {
     if (!mirror_.WaitForRevision(1, kRenewalInterval, stop_token)) continue;
     absl::Status status = MaintainLease();
     const cluster::EtcdEntry leader = mirror_.GetLeader();
     if (status.ok()) status = ClaimLeadership(leader);
-    mirror_.WaitForLeaderChange(leader.revision, status.ok() ? kRenewalInterval : kRetryDelay,
-                                stop_token);
+    if (status.ok()) backoff.Reset();
+    mirror_.WaitForLeaderChange(leader.revision,
+                                status.ok() ? kRenewalInterval : backoff.TakeDelay(), stop_token);
   }
   // An unrevoked lease expires by itself.
   if (lease_id_ != 0) coordinator_.RevokeLease(lease_id_).IgnoreError();

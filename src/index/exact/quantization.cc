@@ -3,6 +3,7 @@
 #include <Eigen/Core>
 #include <algorithm>
 
+#include "common/median.h"
 #include "index/exact/scan_kernel.h"
 #include "index/kernels/score.h"
 
@@ -47,9 +48,7 @@ std::vector<double> ComputeCenter(const Schema& schema, MatrixView vectors,
     samples.row(i) = PrepareVector(schema.metric, vectors.GetRow(row));
   }
   for (size_t i = 0; i < center.size(); ++i) {
-    double* const column = samples.col(i).data();
-    std::nth_element(column, column + sample_count / 2, column + sample_count);
-    center[i] = column[sample_count / 2];
+    center[i] = ComputeMedian(std::vector(samples.col(i).begin(), samples.col(i).end()));
   }
   return center;
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <span>
 
+#include "common/median.h"
+
 namespace lockstep::node {
 namespace {
 
@@ -15,17 +17,16 @@ Rounds GetLastWindow(Rounds rounds) {
 }
 
 template <typename Projection>
-double ComputeMedian(Rounds rounds, Projection projection) {
+double ComputeRoundMedian(Rounds rounds, Projection projection) {
   std::vector<double> values(rounds.size());
   std::ranges::transform(rounds, values.begin(), projection);
-  std::ranges::sort(values);
-  return values[values.size() / 2];
+  return ComputeMedian(std::move(values));
 }
 
 bool HasStoppedFalling(Rounds rounds) {
   const size_t half = rounds.size() / 2;
-  return ComputeMedian(rounds.first(half), &WarmRound::search_cost) <=
-         WarmGate::kMaxCostRatio * ComputeMedian(rounds.last(half), &WarmRound::search_cost);
+  return ComputeRoundMedian(rounds.first(half), &WarmRound::search_cost) <=
+         WarmGate::kMaxCostRatio * ComputeRoundMedian(rounds.last(half), &WarmRound::search_cost);
 }
 
 }  // namespace
@@ -49,7 +50,7 @@ bool WarmGate::IsWarm() const {
 double WarmGate::GetScanRatio() const {
   // Interference only adds time. Against the minimum, it can delay a pass but not cause one.
   const Rounds window = GetLastWindow(rounds_);
-  return ComputeMedian(window, &WarmRound::scan_cost) /
+  return ComputeRoundMedian(window, &WarmRound::scan_cost) /
          std::ranges::min(window, {}, &WarmRound::warm_scan_cost).warm_scan_cost;
 }
 
@@ -60,7 +61,7 @@ std::optional<double> WarmGate::GetServingRatio() const {
       })) {
     return std::nullopt;
   }
-  return ComputeMedian(window, [](const WarmRound& round) {
+  return ComputeRoundMedian(window, [](const WarmRound& round) {
     return round.search_cost / *round.serving_search_cost;
   });
 }

@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
+#include "common/backoff.h"
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
@@ -15,7 +16,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kManifestRetryDelay = 1s;
 // Also collects the files of loads that ended after the last table.
 constexpr Duration kTrimInterval = 30s;
 constexpr Duration kMaxReportedIdleTime = 1h;
@@ -251,6 +251,7 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
   SetThreadName("cache");
   LowerThreadPriority();
   DiskRetention retention(environment_.node_name);
+  Backoff backoff(250ms, 1s);
   while (!stop_token.stop_requested()) {
     const cluster::TablePointer table = GetTable();
     const bool loaded = LoadAssignedVersions(*table, retention, stop_token);
@@ -259,9 +260,10 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
         retained && loaded && table == GetTable()) {
       environment_.blob_cache.TrimCache(retained->digests, retained->spare_bytes);
     }
+    if (loaded) backoff.Reset();
     const absl::MutexLock lock(&mutex_);
     table_condition_.WaitUntil(
-        mutex_, stop_token, Clock::now() + (loaded ? kTrimInterval : kManifestRetryDelay),
+        mutex_, stop_token, Clock::now() + (loaded ? kTrimInterval : backoff.TakeDelay()),
         [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return table_ != table; });
   }
 }

@@ -70,12 +70,14 @@ struct SearchPool::Batch {
   // The number of tasks per part.
   double task_share = 0;
   TimePoint start_time;
-  // Guards the tasks' outcomes and `remaining_part_count`.
-  std::mutex mutex;
-  size_t remaining_part_count = 0;
+  size_t part_count = 0;
+  // Also guards the tasks' outcomes.
+  absl::Mutex mutex;
+  size_t finished_part_count ABSL_GUARDED_BY(mutex) = 0;
 };
 
-SearchPool::SearchPool(size_t thread_count, const FaultInjector& faults, Callback on_finished)
+SearchPool::SearchPool(size_t thread_count, const FaultInjector& faults,
+                       const Callback& on_finished)
     : SearchPool(thread_count, faults, on_finished,
                  absl::WrapUnique(new SearchPool(thread_count, faults, on_finished, nullptr))) {}
 
@@ -91,10 +93,10 @@ SearchPool::SearchPool(size_t thread_count, const FaultInjector& faults, Callbac
 
 SearchPool::~SearchPool() {
   {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     stopping_ = true;
   }
-  work_available_.notify_all();
+  work_available_.SignalAll();
 }
 
 void SearchPool::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now) {
@@ -110,7 +112,7 @@ void SearchPool::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now) {
 void SearchPool::EnqueueTasks(std::span<TaskPointer> tasks, TimePoint now) {
   if (tasks.empty()) return;
   {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     if (!bulk_pool_) {
       const TimePoint use_time = tasks.front()->version->loaded->last_ordinary_use_time;
       const bool is_shared = now < use_time + kSharingHoldTime;
@@ -128,7 +130,7 @@ void SearchPool::EnqueueTasks(std::span<TaskPointer> tasks, TimePoint now) {
     }
     UpdateQueueDelay(now);
   }
-  work_available_.notify_one();
+  work_available_.Signal();
 }
 
 // Measured, because an estimate from a few slow searches would make the routers shed queries.
@@ -145,9 +147,9 @@ void SearchPool::RunThread() {
   SetThreadName(bulk_pool_ ? "search" : "search-bulk");
   if (!bulk_pool_) std::ignore = nice(kBulkNiceIncrement);
   TaskSearcher searcher(faults_);
-  std::unique_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   while (true) {
-    work_available_.wait(lock, [this] { return stopping_ || HasRunnableWork(); });
+    while (!stopping_ && !HasRunnableWork()) work_available_.Wait(&mutex_);
     if (stopping_) return;
     ++busy_thread_count_;
     const TimePoint start_time = Clock::now();
@@ -159,13 +161,13 @@ void SearchPool::RunThread() {
       parts_.pop_front();
     }
     const bool work_remains = HasRunnableWork();
-    lock.unlock();
+    mutex_.Unlock();
     // Each thread wakes at most one other, so that only as many wake as there is work for.
-    if (work_remains) work_available_.notify_one();
+    if (work_remains) work_available_.Signal();
     if (!abandoned_tasks.empty()) on_finished_(std::move(abandoned_tasks));
     if (part.batch) SearchPart(part, searcher);
     const Duration busy_time = Clock::now() - start_time;
-    lock.lock();
+    mutex_.Lock();
     --busy_thread_count_;
     if (part.batch) admission_.RecordSearch(part.batch->task_share, busy_time);
   }
@@ -197,7 +199,7 @@ std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
   std::vector<std::vector<bool>> masks(1);
   if (max_part_count > 1) masks = SplitShards(batch->tasks, max_part_count);
   batch->start_time = now;
-  batch->remaining_part_count = masks.size();
+  batch->part_count = masks.size();
   batch->task_share = static_cast<double>(batch->tasks.size()) / masks.size();
   for (std::vector<bool>& mask : masks) parts_.push_back({batch, std::move(mask)});
   return abandoned_tasks;
@@ -207,9 +209,9 @@ void SearchPool::SearchPart(const Part& part, TaskSearcher& searcher) {
   Batch& batch = *part.batch;
   auto results = searcher.SearchTasks(batch.tasks, part.shard_mask);
   {
-    const std::lock_guard lock(batch.mutex);
+    const absl::MutexLock lock(&batch.mutex);
     for (size_t i = 0; i < results.size(); ++i) MergeResult(std::move(results[i]), *batch.tasks[i]);
-    if (--batch.remaining_part_count > 0) return;
+    if (++batch.finished_part_count < batch.part_count) return;
   }
   RecordSearchTimes(batch.tasks, batch.start_time, Clock::now());
   on_finished_(std::move(batch.tasks));

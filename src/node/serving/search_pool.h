@@ -1,14 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "common/metrics.h"
 #include "node/core/admission_control.h"
 #include "node/serving/search_task.h"
@@ -30,7 +29,7 @@ class SearchPool {
   // Receives finished tasks, on a pool thread.
   using Callback = std::function<void(std::vector<TaskPointer>)>;
 
-  SearchPool(size_t thread_count, const FaultInjector& faults, Callback on_finished);
+  SearchPool(size_t thread_count, const FaultInjector& faults, const Callback& on_finished);
   // Discards the queued tasks.
   ~SearchPool();
 
@@ -55,13 +54,12 @@ class SearchPool {
              std::unique_ptr<SearchPool> bulk_pool);
 
   void EnqueueTasks(std::span<TaskPointer> tasks, TimePoint now);
-  // Requires `mutex_`.
-  void UpdateQueueDelay(TimePoint now);
-  // Requires `mutex_`. Returns whether there is work that one more thread may take.
-  bool HasRunnableWork() const;
+  void UpdateQueueDelay(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns whether there is work that one more thread may take.
+  bool HasRunnableWork() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   void RunThread();
-  // Requires `mutex_`. Moves a batch from `queue_` to `parts_`, and returns the abandoned tasks.
-  std::vector<TaskPointer> FormBatch(TimePoint now);
+  // Moves a batch from `queue_` to `parts_`, and returns the abandoned tasks.
+  std::vector<TaskPointer> FormBatch(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SearchPart(const Part& part, TaskSearcher& searcher);
 
   const size_t thread_count_;
@@ -74,16 +72,16 @@ class SearchPool {
   prometheus::Counter& task_counter_ = GetCounter("lockstep_node_pool_sub_queries_total",
                                                   "Sub-queries in the search pool's batches.");
 
-  std::mutex mutex_;
-  std::condition_variable work_available_;
-  AdmissionControl admission_;
-  std::deque<TaskPointer> queue_;
-  size_t queued_bytes_ = 0;
-  std::deque<Part> parts_;
-  size_t busy_thread_count_ = 0;
+  absl::Mutex mutex_;
+  absl::CondVar work_available_;
+  AdmissionControl admission_ ABSL_GUARDED_BY(mutex_);
+  std::deque<TaskPointer> queue_ ABSL_GUARDED_BY(mutex_);
+  size_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::deque<Part> parts_ ABSL_GUARDED_BY(mutex_);
+  size_t busy_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // Below `thread_count_` only in the bulk pool, while ordinary sub-queries arrive.
-  size_t max_busy_thread_count_ = thread_count_;
-  bool stopping_ = false;
+  size_t max_busy_thread_count_ ABSL_GUARDED_BY(mutex_) = thread_count_;
+  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;
 };
 

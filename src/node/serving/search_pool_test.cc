@@ -9,7 +9,7 @@ namespace {
 class SearchPoolTest : public testing::Test {
  protected:
   void CollectTasks(std::vector<TaskPointer> tasks) {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     batch_sizes_.push_back(tasks.size());
     std::ranges::move(tasks, std::back_inserter(finished_tasks_));
   }
@@ -20,7 +20,7 @@ class SearchPoolTest : public testing::Test {
 
   bool WaitForTasks(size_t task_count) {
     return WaitUntil([&] {
-      const std::lock_guard lock(mutex_);
+      const absl::MutexLock lock(&mutex_);
       return finished_tasks_.size() == task_count;
     });
   }
@@ -34,7 +34,8 @@ class SearchPoolTest : public testing::Test {
   const TestVersion version_{"a"};
   const std::shared_ptr<const Catalog> catalog_ = version_.MakeCatalog({0, 1, 2});
   const FaultInjector faults_;
-  std::mutex mutex_;
+  // Guards the members below until WaitForTasks has returned.
+  absl::Mutex mutex_;
   std::vector<TaskPointer> finished_tasks_;
   std::vector<size_t> batch_sizes_;
 };

@@ -31,8 +31,10 @@ void RoundToLevels(const CodeFormat& format, std::span<const float> values, floa
     const float center = format.GetCenterCode();
     const float step = format.GetLevelStep();
     for (size_t i = 0; i < values.size(); ++i) {
+      // NOLINTBEGIN(bugprone-incorrect-roundings): the value is not negative, and this vectorizes.
       const auto code = static_cast<int32_t>(
           std::clamp(values[i] * (factor / step) + center, 0.0F, 2 * center) + 0.5F);
+      // NOLINTEND(bugprone-incorrect-roundings)
       codes[i] = code;
       levels[i] = (static_cast<float>(code) - center) * step;
     }

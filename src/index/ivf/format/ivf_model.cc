@@ -27,7 +27,7 @@ template <typename Value>
 bool ReadFloats(std::string_view& bytes, size_t count, std::vector<Value>& values) {
   if (!ReadArray(bytes, count, values)) return false;
   const std::span floats(reinterpret_cast<const float*>(values.data()),
-                         count * (sizeof(Value) / sizeof(float)));
+                         std::span(values).size_bytes() / sizeof(float));
   return std::ranges::all_of(floats, [](float value) { return std::isfinite(value); });
 }
 

@@ -1,8 +1,8 @@
 #include "index/ivf/format1/blocked_row_cache.h"
 
 #include <algorithm>
-#include <mutex>
 
+#include "absl/synchronization/mutex.h"
 #include "index/kernels/table_memory.h"
 
 namespace lockstep::index::format1 {
@@ -13,10 +13,10 @@ constexpr size_t kHugePageWordCount = (2 << 20) / sizeof(uint64_t);
 // Returns zero-filled words in a huge page that consecutive calls share, so that lookups need no
 // page walks. The page takes no memory until it is written, and is freed with its last user.
 std::shared_ptr<uint64_t[]> AllocateWords(size_t word_count) {
-  static std::mutex mutex;
-  static std::weak_ptr<TableMemory<uint64_t>> last_page;
-  static size_t used_word_count = 0;
-  const std::lock_guard lock(mutex);
+  static absl::Mutex mutex(absl::kConstInit);
+  static std::weak_ptr<TableMemory<uint64_t>> last_page ABSL_GUARDED_BY(mutex);
+  static size_t used_word_count ABSL_GUARDED_BY(mutex) = 0;
+  const absl::MutexLock lock(&mutex);
   std::shared_ptr<TableMemory<uint64_t>> page = last_page.lock();
   if (page == nullptr || used_word_count + word_count > kHugePageWordCount) {
     page = std::make_shared<TableMemory<uint64_t>>(std::max(word_count, kHugePageWordCount));

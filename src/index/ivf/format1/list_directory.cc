@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
-#include <mutex>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "index/kernels/table_memory.h"
 
 namespace lockstep::index::format1 {
@@ -48,9 +48,9 @@ DirectoryColumn::DirectoryColumn(uint64_t quantizer_hash, std::span<const uint32
 DirectoryColumn::~DirectoryColumn() { table_->used_columns &= ~(1U << column_index_); }
 
 void DirectoryColumn::AcquireColumn(uint64_t quantizer_hash, size_t cell_count) {
-  static std::mutex mutex;
-  static std::vector<std::weak_ptr<Table>> tables;
-  const std::scoped_lock lock(mutex);
+  static absl::Mutex mutex(absl::kConstInit);
+  static std::vector<std::weak_ptr<Table>> tables ABSL_GUARDED_BY(mutex);
+  const absl::MutexLock lock(&mutex);
   std::erase_if(tables, [](const std::weak_ptr<Table>& table) { return table.expired(); });
   for (const std::weak_ptr<Table>& reference : tables) {
     const std::shared_ptr<Table> table = reference.lock();

@@ -20,6 +20,7 @@ constexpr uint32_t kRowCount = 512;
 std::vector<float> EstimateScores(InstructionSet instruction_set, const QueryCodes& query_codes,
                                   const uint8_t* blocks, const ListTerms& terms) {
   std::vector<BlockReference> references;
+  references.reserve(GetBlockCount(kRowCount));
   for (uint32_t block = 0; block < GetBlockCount(kRowCount); ++block)
     references.push_back({block, kAllBlockRows});
   std::vector<uint32_t> rows(kRowCount);

@@ -21,6 +21,7 @@ Estimates GetEstimates(const CandidateBuffer& candidates, size_t index) {
 // Returns the estimates that a sample of the candidates has more than once.
 std::vector<Estimates> FindFrequentEstimates(const CandidateBuffer& candidates) {
   std::vector<Estimates> sample;
+  sample.reserve(kSampleCount);
   for (size_t i = 0; i < kSampleCount; ++i) {
     sample.push_back(GetEstimates(candidates, i * candidates.GetRows().size() / kSampleCount));
   }

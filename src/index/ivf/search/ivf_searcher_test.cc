@@ -200,6 +200,7 @@ TEST_P(IvfSearchTest, ScansTheSameRowsInABatch) {
   const PlanRequest request = {vector_, 100};
   const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
   std::vector<SearchQuery> queries;
+  queries.reserve(items.size());
   for (const TestItem& item : items) {
     queries.push_back({.segments = std::span(version.segments).first(1 + item.id % 4),
                        .vector = item.vector,
