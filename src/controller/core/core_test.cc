@@ -7,7 +7,7 @@
 #include "common/digest.h"
 #include "common/testing/assertions.h"
 #include "controller/core/versions.h"
-#include "controller/testing/test_cluster.h"
+#include "controller/testing/rollout_fixture.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::controller {
@@ -23,34 +23,18 @@ Candidate MakeVersion(const std::string& name, const std::string& space) {
   return MakeCandidate(name, space, MakeEvenSizes(12));
 }
 
-v1::RolloutOptions MakeHoldOptions() {
-  v1::RolloutOptions options;
-  options.set_hold(true);
-  return options;
-}
-
-class CoreTest : public testing::Test {
+class CoreTest : public RolloutFixture {
  protected:
   CoreTest() {
     EXPECT_OK(cluster_.CompleteRollout(first_));
     cluster_.RationMemory(3);
   }
 
-  void RunRollout(const Candidate& candidate, const v1::RolloutOptions& options = {}) {
-    ASSERT_OK(cluster_.BeginRollout(candidate, options));
-    cluster_.RunUntilStable();
-  }
-  void RunCommand(const CommandFunction& command) {
-    ASSERT_OK(cluster_.ApplyCommand(command));
-    cluster_.RunUntilStable();
-  }
   v1::RolloutPhase GetPhase() const { return cluster_.GetRollout().phase(); }
-  const internal::RoutingTable& GetTable() const { return cluster_.GetTable(); }
   TestRouter& GetRouter() { return cluster_.routers.at("router-1"); }
 
   const Candidate first_ = MakeVersion("v1", "a");
   const Candidate second_ = MakeVersion("v2", "b");
-  TestCluster cluster_{6};
 };
 
 TEST_F(CoreTest, WritesNothingWhileNothingChanges) {

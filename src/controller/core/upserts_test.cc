@@ -1,7 +1,7 @@
 #include "controller/core/upserts.h"
 
 #include "common/testing/assertions.h"
-#include "controller/testing/test_cluster.h"
+#include "controller/testing/rollout_fixture.h"
 
 namespace lockstep::controller {
 namespace {
@@ -26,30 +26,14 @@ Candidate MakeUpsert(const std::string& name, const Candidate& base,
   return candidate;
 }
 
-v1::RolloutOptions MakeHoldOptions() {
-  v1::RolloutOptions options;
-  options.set_hold(true);
-  return options;
-}
-
-class UpsertsTest : public testing::Test {
+class UpsertsTest : public RolloutFixture {
  protected:
   UpsertsTest() { EXPECT_OK(cluster_.CompleteRollout(first_)); }
 
-  void RunRollout(const Candidate& candidate, const v1::RolloutOptions& options = {}) {
-    ASSERT_OK(cluster_.BeginRollout(candidate, options));
-    cluster_.RunUntilStable();
-  }
-  void RunCommand(const CommandFunction& command) {
-    ASSERT_OK(cluster_.ApplyCommand(command));
-    cluster_.RunUntilStable();
-  }
-  const internal::RoutingTable& GetTable() const { return cluster_.GetTable(); }
   std::string GetActiveName() const { return GetTable().active().name(); }
 
   const Candidate first_ = MakeCandidate("v1", "a", MakeEvenSizes(48));
   const Candidate second_ = MakeCandidate("v2", "b", MakeEvenSizes(48));
-  TestCluster cluster_{6};
 };
 
 TEST_F(UpsertsTest, MovesNoReplicaAndIsRolledBackInOneWrite) {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "common/testing/assertions.h"
-#include "controller/testing/test_cluster.h"
+#include "controller/testing/rollout_fixture.h"
 
 namespace lockstep::controller {
 namespace {
@@ -18,12 +18,6 @@ using ::testing::SizeIs;
 Candidate MakeVersion(uint64_t number) {
   const std::string name = fmt::format("v{}", number);
   return MakeCandidate(name, name, MakeEvenSizes(48, number));
-}
-
-v1::RolloutOptions MakeHoldOptions() {
-  v1::RolloutOptions options;
-  options.set_hold(true);
-  return options;
 }
 
 // Returns the fewest live nodes that have every shard of `version` between them.
