@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "builder/cell_sharding.h"
 #include "builder/input/vector_file.h"
 #include "builder/refresh_check.h"
 #include "builder/shard_builder.h"
@@ -16,10 +17,10 @@ namespace lockstep::builder {
 namespace {
 
 absl::StatusOr<ManifestBuilder> BuildAllShards(store::Store& store, const VersionOptions& version,
-                                               const BuildInput& input,
-                                               uint64_t memory_limit_bytes) {
+                                               BuildInput& input, uint64_t memory_limit_bytes) {
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             CreateManifestBuilder(version, input, input.ids.size()));
+  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, input));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, builder));
   return builder;
@@ -28,7 +29,7 @@ absl::StatusOr<ManifestBuilder> BuildAllShards(store::Store& store, const Versio
 // Returns nothing, and sets `fallback_reason`, if the version needs an exact index instead.
 absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& store,
                                                               const BuildOptions& options,
-                                                              const BuildInput& input,
+                                                              BuildInput& input,
                                                               std::string& fallback_reason) {
   const VersionOptions& version = options.version;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, OpenVectorFile(version.queries_file));
@@ -68,13 +69,15 @@ uint64_t GetDefaultBuildMemoryLimit() {
 absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
                                                       const BuildOptions& options) {
   VersionOptions version = options.version;
-  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
-                            LoadBuildInput(options.files, version.shard_count));
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, version.shard_count));
   std::string fallback_reason;
   if (version.index_type == index::IndexType::kIvf) {
     LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ManifestBuilder> builder,
                               BuildIvfShards(store, options, input, fallback_reason));
     if (builder.has_value()) return PublishVersion(store, *builder);
+    if (version.has_cell_shards) {
+      return absl::FailedPreconditionError(fallback_reason + ", and --sharding cells needs ivf");
+    }
     if (options.requires_index) {
       return absl::FailedPreconditionError(fallback_reason + ", and --require-index is set");
     }
@@ -94,7 +97,8 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       bool trust_space) {
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
-  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, base.manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
+  LOCKSTEP_RETURN_IF_ERROR(AssignRefreshedRows(store, builder, shards, input));
   LOCKSTEP_RETURN_IF_ERROR(
       CheckRefresh(store, base.manifest, builder.manifest, input, shards, trust_space));
   LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "builder/cell_sharding.h"
 #include "builder/vector_storage.h"
 #include "builder/version_calibration.h"
 #include "common/digest.h"
@@ -110,6 +111,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
     }
     manifest.mutable_recall()->set_target(options.target_recall);
     LOCKSTEP_RETURN_IF_ERROR(TrainVersionQuantizer(input, total_row_count, builder));
+    if (options.has_cell_shards) ChooseCellShards(builder);
   }
   return builder;
 }

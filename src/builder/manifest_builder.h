@@ -31,6 +31,8 @@ struct VersionOptions {
   // Required for ivf. Without it, the sample queries are drawn from the items.
   std::string queries_file;
   double target_recall = 0.95;
+  // Shards hold neighbouring cells, and not the ids of one hash. Requires ivf.
+  bool has_cell_shards = false;
 };
 
 // `manifest.segments` and `samples.segment_answers` have one element per shard.

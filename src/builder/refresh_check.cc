@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 
 #include "builder/stored_shard.h"
 #include "manifest/id_list.h"
@@ -45,7 +46,7 @@ absl::StatusOr<BaseShards> FindBaseShards(store::Store& store, const internal::M
                                           const BuildInput& input,
                                           std::span<const uint32_t> shards) {
   LOCKSTEP_ASSIGN_OR_RETURN(BaseShards base_shards, manifest::FindShards(store, base, input.ids));
-  for (size_t row = 0; row < base_shards.size(); ++row) {
+  for (const uint32_t row : input.shard_rows | std::views::join) {
     const std::optional<uint16_t> shard = base_shards[row];
     if (!shard.has_value() || std::ranges::binary_search(shards, *shard)) continue;
     return absl::InvalidArgumentError(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "builder/cell_sharding.h"
 #include "builder/upsert/string_id_resolver.h"
 #include "builder/vector_storage.h"
 #include "index/kernels/score.h"
@@ -87,6 +88,7 @@ absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
   const index::Segment& segment = *encoded.segment;
   internal::SegmentReference reference;
   reference.set_row_count(segment.GetRowCount());
+  reference.set_cells(DescribeSegmentCells(builder, segment));
   LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, reference));
   reference.set_merged_size_bytes(index::MergedLists::EstimateSizeBytes(segment));
   LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_blob(),
@@ -110,6 +112,7 @@ absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
   const index::Segment& segment = *encoded.segment;
   internal::DeltaReference delta;
   delta.set_row_count(segment.GetRowCount());
+  delta.set_cells(DescribeSegmentCells(builder, segment));
   delta.set_merged_size_bytes(index::MergedLists::EstimateSizeBytes(segment));
   delta.set_deleted_id_count(deleted_ids.size());
   LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, delta));

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <optional>
 
+#include "builder/hashed_sample.h"
 #include "builder/input/vector_file.h"
 #include "builder/stored_shard.h"
 #include "common/parallel.h"
 #include "common/process.h"
 #include "index/kernels/score.h"
+#include "manifest/cell_shards.h"
 #include "manifest/id_hash.h"
 
 namespace lockstep::builder {
@@ -35,6 +37,54 @@ std::vector<uint32_t> SelectShards(const internal::Manifest& manifest,
     selected.push_back(shards[i]);
   }
   return selected;
+}
+
+struct CalibrationSegments {
+  // Those with the rows of new shards come first, and are `item_segment_count`.
+  std::vector<const index::Segment*> segments;
+  size_t item_segment_count = 0;
+  // One of these owns them.
+  std::vector<std::optional<StoredShard>> stored_shards;
+  std::vector<EncodedSegment> samples;
+};
+
+absl::Status LoadShards(store::Store& store, const ManifestBuilder& builder,
+                        std::span<const uint32_t> new_shards, std::span<const uint32_t> kept_shards,
+                        uint64_t remaining_bytes, CalibrationSegments& loaded) {
+  const internal::Manifest& manifest = builder.manifest;
+  std::vector<uint32_t> shards = SelectShards(manifest, new_shards, true, remaining_bytes);
+  loaded.item_segment_count = shards.size();
+  std::ranges::copy(SelectShards(manifest, kept_shards, shards.empty(), remaining_bytes),
+                    std::back_inserter(shards));
+  spdlog::info("calibrating on {} of {} shards", shards.size(), manifest.segments_size());
+  loaded.stored_shards = std::vector<std::optional<StoredShard>>(shards.size());
+  loaded.segments.resize(shards.size());
+  return RunInParallel(shards.size(), [&](size_t i) -> absl::Status {
+    StoredShard& stored = loaded.stored_shards[i].emplace(store, manifest.segments(shards[i]));
+    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer base_layer, stored.LoadLayer(0));
+    loaded.segments[i] = base_layer.segment;
+    return absl::OkStatus();
+  });
+}
+
+absl::Status SampleRows(store::Store& store, const ManifestBuilder& builder,
+                        std::span<const uint32_t> new_shards, std::span<const uint32_t> kept_shards,
+                        uint64_t max_bytes, CalibrationSegments& loaded) {
+  spdlog::info("calibrating on a sample of all shards");
+  const auto append_sample = [&](std::span<const uint32_t> shards) -> absl::Status {
+    if (shards.empty()) return absl::OkStatus();
+    const uint64_t size_bytes =
+        max_bytes * shards.size() / (new_shards.size() + kept_shards.size());
+    LOCKSTEP_ASSIGN_OR_RETURN(auto samples, EncodeHashedSample(store, builder, shards, size_bytes,
+                                                               loaded.samples.size()));
+    for (EncodedSegment& sample : samples) {
+      loaded.segments.push_back(loaded.samples.emplace_back(std::move(sample)).segment.get());
+    }
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(append_sample(new_shards));
+  loaded.item_segment_count = loaded.segments.size();
+  return append_sample(kept_shards);
 }
 
 }  // namespace
@@ -94,31 +144,22 @@ absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
     if (manifest.segments(shard).row_count() == 0) continue;
     (std::ranges::binary_search(new_shards, shard) ? filled_shards : kept_shards).push_back(shard);
   }
-  uint64_t remaining_bytes = std::min(kMaxCalibrationBytes, GetAvailableMemoryBytes() / 4);
-  std::vector<uint32_t> shards = SelectShards(manifest, filled_shards, true, remaining_bytes);
-  const size_t item_segment_count = shards.size();
-  std::ranges::copy(SelectShards(manifest, kept_shards, shards.empty(), remaining_bytes),
-                    std::back_inserter(shards));
-  spdlog::info("calibrating on {} of {} shards", shards.size(), manifest.segments_size());
-  std::vector<std::optional<StoredShard>> stored_shards(shards.size());
-  std::vector<const index::Segment*> segments(shards.size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shards.size(), [&](size_t i) -> absl::Status {
-    StoredShard& stored = stored_shards[i].emplace(store, manifest.segments(shards[i]));
-    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer base_layer, stored.LoadLayer(0));
-    segments[i] = base_layer.segment;
-    return absl::OkStatus();
-  }));
+  const uint64_t max_bytes = std::min(kMaxCalibrationBytes, GetAvailableMemoryBytes() / 4);
+  CalibrationSegments loaded;
+  LOCKSTEP_RETURN_IF_ERROR((manifest::HasCellShards(manifest) ? SampleRows : LoadShards)(
+      store, builder, filled_shards, kept_shards, max_bytes, loaded));
   uint64_t row_count = 0;
   uint64_t searched_row_count = 0;
   for (const internal::SegmentReference& segment : manifest.segments())
     row_count += segment.row_count();
-  for (const index::Segment* segment : segments) searched_row_count += segment->GetRowCount();
+  for (const index::Segment* segment : loaded.segments)
+    searched_row_count += segment->GetRowCount();
   internal::MeasuredRecall& recall = *manifest.mutable_recall();
   LOCKSTEP_ASSIGN_OR_RETURN(
       index::Calibration calibration,
       index::CalibrateIndex({.quantizer = builder.quantizer.get(),
-                             .segments = segments,
-                             .item_segment_count = item_segment_count,
+                             .segments = loaded.segments,
+                             .item_segment_count = loaded.item_segment_count,
                              .row_fraction = static_cast<double>(searched_row_count + 1) /
                                              static_cast<double>(row_count + 1),
                              .queries = builder.GetQueries(),

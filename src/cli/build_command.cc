@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/input_flags.h"
 #include "common/units.h"
+#include "manifest/cell_shards.h"
 #include "manifest/column_schema.h"
 #include "store/store_lock.h"
 
@@ -23,6 +24,7 @@ struct BuildFlags {
   std::optional<uint32_t> shard_count;
   std::optional<std::string> metric;
   std::optional<std::string> index_type;
+  std::optional<std::string> sharding;
   std::optional<std::string> vector_type;
   std::optional<double> target_recall;
 
@@ -87,6 +89,9 @@ absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
   const uint32_t shard_count = base.manifest.segments_size();
   LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--shards", flags.shard_count, shard_count));
   LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--metric", flags.metric, base.manifest.metric()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckInheritedFlag("--sharding", flags.sharding,
+                         std::string(manifest::HasCellShards(base.manifest) ? "cells" : "hash")));
   // An exact base may stand in for ivf, so a pipeline can pass the same flags to all of its builds.
   if (base.manifest.has_quantizer() || flags.options.requires_index) {
     LOCKSTEP_RETURN_IF_ERROR(
@@ -112,6 +117,7 @@ absl::Status CompleteVersionOptions(BuildFlags& flags) {
   }
   version.shard_count = flags.shard_count.value_or(version.shard_count);
   version.target_recall = flags.target_recall.value_or(version.target_recall);
+  version.has_cell_shards = flags.sharding == "cells";
   if (!(version.target_recall > 0 && version.target_recall <= 1)) {
     return absl::InvalidArgumentError(
         fmt::format("--recall is {}, expected above 0 and at most 1", version.target_recall));
@@ -183,6 +189,10 @@ void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
   require_flag(flags.step == "shards", "--only-shards");
   limit_to_step("--only-shards", "shards");
   limit_to_step("--total-items", "prepare");
+  if (creates_version && !flags.base_name && flags.sharding == "cells" &&
+      flags.index_type != "ivf") {
+    throw CLI::RequiresError("--sharding cells", "--index ivf");
+  }
   if (creates_version && !flags.base_name && flags.index_type == "ivf" &&
       command.count("--queries") == 0) {
     throw CLI::RequiresError("--index ivf", "--queries");
@@ -193,6 +203,11 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
   command.add_option("--space", flags.options.version.space, "Name of the embedding model's space");
   command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
       ->check(CLI::Range(1U, manifest::kMaxShardCount));
+  command
+      .add_option(
+          "--sharding", flags.sharding,
+          "By the hash of the id, or by ivf cells, so that a query skips shards (default: hash)")
+      ->check(CLI::IsMember({"hash", "cells"}));
   command.add_option("--metric", flags.metric, "Score function (default: dot)")
       ->check(CLI::IsMember({"dot", "cosine", "l2"}));
   command.add_option("--index", flags.index_type, "Index type (default: exact)")

@@ -24,21 +24,10 @@ struct CapacityFlags {
 
 double ToMicroseconds(Duration duration) { return 1e6 * ToSeconds(duration); }
 
-absl::StatusOr<capacity::VersionCost> MeasureCost(const CapacityFlags& flags) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto source, builder::OpenVectorFile(flags.query_file));
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, source->ReadFirstRows(kMaxQueryCount));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
-                            store::OpenStore(flags.store_uri, store::kBatchRetryPeriod));
-  capacity::CostOptions options = flags.cost;
-  options.thread_count = std::min(flags.demand.cores_per_host, GetAvailableCoreCount());
-  return capacity::MeasureVersionCost(*store, flags.version, {values, source->GetDimension()},
-                                      options);
-}
-
-void PrintCost(const capacity::VersionCost& cost) {
-  fmt::print("version     {} items in {} shards, {}\n", cost.item_count, cost.shard_count,
-             FormatSize(cost.size_bytes));
-  for (const capacity::BatchCost& batch : cost.batches) {
+void PrintCost(const capacity::VersionSize& version, std::span<const capacity::BatchCost> batches) {
+  fmt::print("version     {} items in {} shards, {}\n", version.item_count, version.shard_count,
+             FormatSize(version.size_bytes));
+  for (const capacity::BatchCost& batch : batches) {
     fmt::print("batch of {:<2} {:.0f} us per query: {:.0f} to plan, {:.0f} to search\n",
                batch.batch_size, ToMicroseconds(batch.GetQueryTime()),
                ToMicroseconds(batch.plan_time), ToMicroseconds(batch.search_time));
@@ -61,7 +50,7 @@ void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size
     return fmt::print("{}\n", report.dump());
   }
   fmt::print(
-      "peak        {:.1f} busy cores at {:.0f} QPS, with an assumed {} x {:.0f} us of overhead\n"
+      "peak        {:.1f} busy cores at {:.0f} QPS, with {} x {:.0f} us of overhead\n"
       "hosts       {} of {} cores, {} in all; {:.0f}% busy with one down\n"
       "memory      {} per host, with --index-memory-limit {}\n",
       size.busy_core_count, demand.peak_qps, size.hosts_per_query,
@@ -71,13 +60,28 @@ void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size
 }
 
 absl::Status RunCapacity(const CapacityFlags& flags) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const capacity::VersionCost cost, MeasureCost(flags));
-  if (!flags.json) PrintCost(cost);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto source, builder::OpenVectorFile(flags.query_file));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, source->ReadFirstRows(kMaxQueryCount));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
+                            store::OpenStore(flags.store_uri, store::kBatchRetryPeriod));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const auto meter,
+      capacity::CostMeter::Open(*store, flags.version, {values, source->GetDimension()}));
+  capacity::CostOptions options = flags.cost;
+  options.thread_count = std::min(flags.demand.cores_per_host, GetAvailableCoreCount());
   capacity::Demand demand = flags.demand;
-  demand.search_time = cost.batches.back().GetQueryTime();
-  demand.version_size_bytes = cost.size_bytes;
-  demand.shard_count = cost.shard_count;
-  LOCKSTEP_ASSIGN_OR_RETURN(const capacity::ClusterSize size, capacity::ChooseClusterSize(demand));
+  demand.version_size_bytes = meter.GetSize().size_bytes;
+  demand.shard_count = meter.GetSize().shard_count;
+  // Each host of a query adds to its search time, which may call for more hosts.
+  LOCKSTEP_ASSIGN_OR_RETURN(capacity::ClusterSize size, capacity::ChooseClusterSize(demand));
+  std::vector<capacity::BatchCost> batches;
+  for (uint32_t measured_count = 0; measured_count < size.hosts_per_query;) {
+    measured_count = size.hosts_per_query;
+    LOCKSTEP_ASSIGN_OR_RETURN(batches, meter.MeasureCost(options, measured_count));
+    demand.search_time = batches.back().GetQueryTime();
+    LOCKSTEP_ASSIGN_OR_RETURN(size, capacity::ChooseClusterSize(demand));
+  }
+  if (!flags.json) PrintCost(meter.GetSize(), batches);
   PrintSize(demand, size, flags.json);
   return absl::OkStatus();
 }

@@ -48,7 +48,9 @@ void AddPolicyFlags(CLI::App& command, router::EngineOptions& options) {
                  {"random", ReplicaPolicy::kRandom}},
                 "How one of a shard's replicas is chosen");
   AddChoiceFlag(command, "--fan-out", options.fan_out,
-                {{"fewest", FanOut::kFewestNodes}, {"widest", FanOut::kWidestSpread}},
+                {{"fewest", FanOut::kFewestNodes},
+                 {"widest", FanOut::kWidestSpread},
+                 {"two-levels", FanOut::kTwoLevels}},
                 "Over how many nodes a query is spread");
   command
       .add_option("--truncation-margin", options.truncation_margin,

@@ -133,4 +133,20 @@ std::optional<uint32_t> MergedLists::FindSegment(const Segment& segment) const {
   return entry->second;
 }
 
+absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergedLists::MergeAll(
+    std::span<const Segment* const> segments) {
+  std::vector<std::shared_ptr<const MergedLists>> merged;
+  if (segments.size() < 2 || !std::ranges::all_of(segments, [](const Segment* segment) {
+        return MergedLists::CanMerge(*segment);
+      })) {
+    return merged;
+  }
+  while (!segments.empty()) {
+    const size_t count = std::min(segments.size(), MergedLists::kMaxSegmentCount);
+    LOCKSTEP_ASSIGN_OR_RETURN(merged.emplace_back(), MergedLists::Merge(segments.first(count)));
+    segments = segments.subspan(count);
+  }
+  return merged;
+}
+
 }  // namespace lockstep::index

@@ -39,6 +39,10 @@ class MergedLists {
     return std::move(lists->buffer_);
   }
 
+  // Merges any number of segments, or none if they are too few or CanMerge refuses one.
+  static absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeAll(
+      std::span<const Segment* const> segments);
+
   size_t GetSizeBytes() const { return buffer_.GetBytes().size(); }
   size_t GetSegmentCount() const { return segment_indexes_.size(); }
   // Returns the index of `segment`, which CanMerge accepts, among the merged ones.

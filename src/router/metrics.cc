@@ -32,6 +32,8 @@ std::vector<BoundCounter> BindCounters() {
       bind_counter(&S::cancellation_count, "cancellations", "Sub-queries cancelled."),
       bind_counter(&S::failover_count, "failovers", "Sub-queries that were refused or lost."),
       bind_counter(&S::second_round_count, "second_rounds", "Rounds after an unsafe truncation."),
+      bind_counter(&S::reopened_round_count, "reopened_rounds",
+                   "Rounds for shards that were skipped."),
       bind_counter(&S::not_resident_count, "not_resident_replies", "Replies without the replica."),
       bind_counter(&S::node_overloaded_count, "overloaded_replies", "Sub-queries shed by a node."),
       bind_counter(&S::invalid_reply_count, "invalid_replies", "Replies that failed a check."),

@@ -6,6 +6,7 @@
 #include "cluster/loaded_manifest.h"
 #include "common/metrics.h"
 #include "common/process.h"
+#include "manifest/cell_shards.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::router {
@@ -133,6 +134,8 @@ absl::StatusOr<RoutesSource::LoadedVersion> RoutesSource::LoadVersion(
   LOCKSTEP_ASSIGN_OR_RETURN(prepared.planner,
                             index::QueryPlanner::Create(loaded->schema, loaded->quantizer,
                                                         loaded->manifest.calibration()));
+  LOCKSTEP_ASSIGN_OR_RETURN(prepared.hit_predictor,
+                            manifest::CreateHitPredictor(loaded->manifest, loaded->quantizer));
   return LoadedVersion{std::make_shared<const PreparedVersion>(std::move(prepared)),
                        loaded->manifest.quantizer().digest()};
 }

@@ -5,6 +5,7 @@
 
 #include "common/process.h"
 #include "net/event_loop.h"
+#include "router/relay.h"
 
 namespace lockstep::router {
 namespace {
@@ -76,13 +77,19 @@ void Worker::StopLoop() {
 void Worker::AttachLocalNode(cluster::LocalNode& node, std::string query_address) {
   boost::asio::post(context_, [this, &node, address = std::move(query_address)] {
     local_node_ = &node;
+    node.SetRelayHandler([this](const auto& query, const auto& manifest, auto on_result) {
+      StartCall(MakeRelayCall(query, manifest, std::move(on_result), Clock::now()));
+    });
     connections_.AttachLocalNode(node, address);
     engine_.SetLocalAddress(address);
   });
 }
 
 TimePoint Worker::GetGroupStartTime() const {
-  return gathered_calls_.empty() ? TimePoint::max() : pacer_.GetStartTime(gathered_calls_.size());
+  if (gathered_calls_.empty()) return TimePoint::max();
+  // Relayed calls have been gathered by their router.
+  return gathered_calls_.back().relayed != nullptr ? TimePoint()
+                                                   : pacer_.GetStartTime(gathered_calls_.size());
 }
 
 void Worker::StartGatheredCalls(TimePoint now) {

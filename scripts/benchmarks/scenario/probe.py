@@ -21,7 +21,8 @@ def run_probe(context: Context, name: str, qps: float, start_time: float, second
     server = None
     # The first hop that leaves a load generator's host.
     has_own_routers = all("router" in host.roles for host in context.list_hosts("load"))
-    target_roles = NODE_ROLES if has_own_routers else ROUTER_ROLES
+    router_roles = ("router",) if context.list_hosts("router") else ROUTER_ROLES
+    target_roles = NODE_ROLES if has_own_routers else router_roles
     if role := context.host.find_role(*target_roles):
         server = subprocess.Popen([binary, f"--serve={context.host.get_address(role, PROBE_PORT)}"])
     try:

@@ -63,7 +63,7 @@ class Timeline:
 
     def send_load(self) -> None:
         context, load = self.context, self.context.settings["load"]
-        addresses = context.join_addresses(*ROUTER_ROLES)
+        addresses = context.join_addresses("router") or context.join_addresses("server")
         if "router" in context.host.roles:
             addresses = context.host.get_address("router")
         command = [

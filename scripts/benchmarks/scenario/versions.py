@@ -53,6 +53,11 @@ def list_own_versions(context: Context) -> list[Version]:
     return [] if rank is None else list(list_built_versions(context)[rank::host_count])
 
 
+def get_sharding(context: Context, version: Version) -> str:
+    is_listed = version.name in context.settings["catalog"]["cell_sharded_versions"]
+    return "cells" if is_listed else "hash"
+
+
 def train_versions(context: Context) -> None:
     catalog = context.settings["catalog"]
     for version in list_own_versions(context):
@@ -64,6 +69,7 @@ def train_versions(context: Context) -> None:
                 "--step=prepare",
                 f"--space={version.space}",
                 f"--shards={catalog['shards']}",
+                f"--sharding={get_sharding(context, version)}",
                 f"--index={catalog['index']}",
                 f"--recall={catalog['recall']}",
                 f"--total-items={catalog['items']}",
@@ -78,7 +84,9 @@ def build_shards(context: Context) -> None:
     shards = range(rank, catalog["shards"], len(context.list_hosts("build")))
     shard_flag = f"--only-shards={','.join(map(str, shards))}"
     for version in list_built_versions(context):
-        with generate_input(context, version, f"--items={catalog['items']}", shard_flag) as files:
+        # Only the builder can tell which rows a shard of cells has.
+        flags = [shard_flag] * (get_sharding(context, version) == "hash")
+        with generate_input(context, version, f"--items={catalog['items']}", *flags) as files:
             run_build(context, version, files, "--step=shards", shard_flag)
 
 
@@ -86,7 +94,8 @@ def publish_versions(context: Context) -> None:
     catalog = context.settings["catalog"]
     for version in list_own_versions(context):
         run_build(context, version, None, "--step=publish")
-    if INITIAL in list_own_versions(context) and "upserts" not in context.settings:
+    has_refresh = catalog["refreshed_shards"] > 0 and "upserts" not in context.settings
+    if INITIAL in list_own_versions(context) and has_refresh:
         shards = f"0-{catalog['refreshed_shards'] - 1}"
         input_flags = (f"--items={catalog['items']}", f"--only-shards={shards}")
         with generate_input(context, REFRESH, *input_flags) as directory:

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 
+#include "builder/cell_sharding.h"
 #include "builder/input/id_file.h"
 #include "builder/upsert/string_id_resolver.h"
+#include "manifest/cell_shards.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
 
@@ -95,14 +97,16 @@ absl::Status AssignRows(const internal::Manifest& base, BaseShards base_shards,
                         ChangeSet& changes) {
   BuildInput& input = changes.input;
   const std::vector<std::string> omitted_flags = ListOmittedFields(base, input);
+  // A row follows its new vector to another cell's shard only if the input has all of its fields.
+  const bool moves_rows = !input.files.shard_assignment.empty() ||
+                          (manifest::HasCellShards(base) && omitted_flags.empty());
   std::vector<uint32_t> input_shards(input.ids.size());
   for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
     for (const uint32_t row : std::exchange(input.shard_rows[shard], {})) input_shards[row] = shard;
   }
   for (uint32_t row = 0; row < input.ids.size(); ++row) {
     const std::optional<uint16_t> base_shard = base_shards[row];
-    const uint32_t shard =
-        base_shard && input.files.shard_assignment.empty() ? *base_shard : input_shards[row];
+    const uint32_t shard = base_shard && !moves_rows ? *base_shard : input_shards[row];
     input.shard_rows[shard].push_back(row);
     ShardUpdate& update = changes.updates[shard];
     update.keeps_fields = !omitted_flags.empty();
@@ -136,10 +140,11 @@ void AssignDeletions(std::span<const uint64_t> ids, BaseShards base_shards, Chan
 }  // namespace
 
 absl::StatusOr<ChangeSet> LoadChangeSet(store::Store& store, const internal::Manifest& base,
-                                        const InputFiles& files,
+                                        const ManifestBuilder& builder, const InputFiles& files,
                                         const std::string& delete_ids_file) {
   ChangeSet changes{.updates = std::vector<ShardUpdate>(base.segments_size())};
   LOCKSTEP_ASSIGN_OR_RETURN(changes.input, LoadInput(base, files));
+  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, changes.input));
   LOCKSTEP_ASSIGN_OR_RETURN(IdList deleted, ReadDeletedIds(delete_ids_file, changes.input.id_type));
   std::optional<ResolvedIds> resolved;
   if (changes.input.id_type == v1::ID_TYPE_STRING) {

@@ -23,7 +23,7 @@ struct ChangeSet {
 
 // Reads the id lists of `base`, but no segment. `delete_ids_file` may be empty.
 absl::StatusOr<ChangeSet> LoadChangeSet(store::Store& store, const internal::Manifest& base,
-                                        const InputFiles& files,
+                                        const ManifestBuilder& builder, const InputFiles& files,
                                         const std::string& delete_ids_file);
 
 }  // namespace lockstep::builder

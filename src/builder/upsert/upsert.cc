@@ -107,8 +107,9 @@ absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
                                                      const UpsertOptions& upsert) {
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
-  LOCKSTEP_ASSIGN_OR_RETURN(ChangeSet changes, LoadChangeSet(store, base.manifest, options.files,
-                                                             upsert.delete_ids_file));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      ChangeSet changes,
+      LoadChangeSet(store, base.manifest, builder, options.files, upsert.delete_ids_file));
   if (!upsert.trust_space)
     LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base.manifest, changes.input));
   ChooseMerges(base.manifest, upsert.merge_policy, changes);

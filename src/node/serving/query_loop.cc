@@ -169,11 +169,31 @@ void QueryLoop::StartTask(uint64_t session_id, RouterSession& session, internal:
   task->session_id = session_id;
   task->reply_group = 0;
   task->queue_time = task->search_time = task->search_time_share = {};
+  if (!on_relay_) task->query.set_is_relayed(false);
   PrepareTask(*task, catalog, now);
-  task->is_short = !task->IsFinished() && IsShortSearch(*task);
+  task->is_short = !task->IsFinished() && !task->query.is_relayed() && IsShortSearch(*task);
   if (task->IsFinished()) return FinishTask(std::move(task), now);
   session.AddTask(*task);
+  if (task->query.is_relayed()) return RelayTask(std::move(task));
   (task->is_short ? short_tasks_ : pool_tasks_).push_back(std::move(task));
+}
+
+void QueryLoop::RelayTask(TaskPointer task) {
+  const SearchTask& relayed = *task;
+  on_relay_(relayed.query, relayed.version->loaded->manifest,
+            [this, owner = std::make_shared<TaskPointer>(std::move(task))](
+                absl::StatusOr<index::SearchResult> result) {
+              const TimePoint now = Clock::now();
+              SearchTask& task = **owner;
+              task.search_time = now - task.receive_time;
+              if (result.ok()) {
+                MergeResult(std::move(result), task);
+              } else {
+                // The router then asks the replicas itself.
+                task.code = internal::SUB_REPLY_CODE_NOT_RESIDENT;
+              }
+              FinishTask(std::move(*owner), now);
+            });
 }
 
 size_t QueryLoop::ChooseInlineCount() const {

@@ -60,6 +60,7 @@ class QueryLoop final : public cluster::LocalNode {
   // Joins the loop's own thread, if it has one. Tasks that are delivered afterwards are discarded.
   void StopThread();
 
+  void SetRelayHandler(RelayHandler on_relay) override { on_relay_ = std::move(on_relay); }
   void ConnectRouter(ReplyHandler on_reply) override;
   void SubmitFrame(const internal::RequestFrame& frame) override;
   bool HasPendingSearches() const override { return !short_tasks_.empty() || !pool_tasks_.empty(); }
@@ -77,6 +78,7 @@ class QueryLoop final : public cluster::LocalNode {
   void HandleFrame(uint64_t session_id, internal::RequestFrame& frame);
   void StartTask(uint64_t session_id, RouterSession& session, internal::SubQuery& query,
                  const std::shared_ptr<const Catalog>& catalog, TimePoint now);
+  void RelayTask(TaskPointer task);
   // Returns how many of `short_tasks_` to search on this thread.
   size_t ChooseInlineCount() const;
   void SearchInline(std::span<TaskPointer> tasks);
@@ -91,6 +93,8 @@ class QueryLoop final : public cluster::LocalNode {
 
   // Used by the loop's thread only.
   TaskSearcher searcher_;
+  // Null unless the node is part of a server.
+  RelayHandler on_relay_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<RouterSession>> sessions_;
   uint64_t last_session_id_ = kLocalSessionId;
   internal::RequestFrame request_frame_;

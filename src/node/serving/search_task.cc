@@ -47,14 +47,23 @@ bool IsSearchValid(const internal::SubQuery& query, const index::Schema& schema)
          !std::isnan(query.minimum_score()) && std::ranges::is_sorted(query.exclude_ids());
 }
 
+// A relay returns only ids and scores.
+bool CanRelay(const internal::SubQuery& query, const LoadedVersion& version) {
+  return !query.has_lookup_id() && !query.has_attribute_query() &&
+         version.manifest.columns().id_type() != v1::ID_TYPE_STRING;
+}
+
 internal::SubReplyCode ClassifyTask(const SearchTask& task) {
   const internal::SubQuery& query = task.query;
   if (task.version == nullptr) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
   if (!AreShardsValid(MakeSpan(query.shards()), task.version->replicas.size())) {
     return internal::SUB_REPLY_CODE_INVALID;
   }
+  if (query.is_relayed() && !CanRelay(query, *task.version->loaded))
+    return internal::SUB_REPLY_CODE_INVALID;
   for (const uint32_t shard : query.shards()) {
-    if (!IsResident(task.version, shard)) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
+    if (!query.is_relayed() && !IsResident(task.version, shard))
+      return internal::SUB_REPLY_CODE_NOT_RESIDENT;
   }
   if (query.has_lookup_id()) return internal::SUB_REPLY_CODE_OK;
   return IsSearchValid(query, task.version->loaded->schema) ? internal::SUB_REPLY_CODE_UNSPECIFIED
@@ -199,8 +208,11 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   reply.set_manifest_digest(task.version->loaded->digest);
   *reply.mutable_shards() = task.query.shards();
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
-  reply.set_blocklist_fingerprint(
-      cluster::GetBlocklistFingerprint(task.catalog->blocklist->digest));
+  // The nodes behind a relay may have applied another blocklist.
+  if (!task.query.is_relayed()) {
+    reply.set_blocklist_fingerprint(
+        cluster::GetBlocklistFingerprint(task.catalog->blocklist->digest));
+  }
   reply.set_applied_tag_groups(!task.query.filter().any_of_groups().empty());
   FillHits(task.result, reply);
   FillHitValues(task, reply);

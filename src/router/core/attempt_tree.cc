@@ -51,6 +51,12 @@ void AttemptTree::SettleAttempt(AttemptIndex index, Attempt::State state,
   }
 }
 
+void AttemptTree::SkipLeaf(AttemptIndex leaf) {
+  std::vector<AttemptIndex> redundant;
+  SettleAttempt(leaf, Attempt::State::kSkipped, redundant);
+  LOCKSTEP_CHECK(!attempts_[attempts_[leaf].parent].is_settled);
+}
+
 void AttemptTree::SettleDescendants(AttemptIndex index, std::vector<AttemptIndex>& redundant) {
   const Slice children = attempts_[index].children;
   for (AttemptIndex child = children.offset; child < children.offset + children.count; ++child) {
@@ -76,7 +82,8 @@ void AttemptTree::ReopenAttempt(AttemptIndex index, float minimum_score) {
 void AttemptTree::CollectCover(std::vector<AttemptIndex>& cover, AttemptIndex index) const {
   const Attempt& attempt = attempts_[index];
   LOCKSTEP_CHECK(attempt.is_settled);
-  if (attempt.state == Attempt::State::kAnswered || attempt.state == Attempt::State::kMissing) {
+  if (attempt.state == Attempt::State::kAnswered || attempt.state == Attempt::State::kMissing ||
+      attempt.state == Attempt::State::kSkipped) {
     cover.push_back(index);
     return;
   }

@@ -29,6 +29,8 @@ struct Attempt {
     kAnswered,
     // Left out of a partial answer.
     kMissing,
+    // Expected to have next to none of the hits. See ShardSkipper.
+    kSkipped,
   };
 
   AttemptIndex parent = 0;
@@ -40,6 +42,8 @@ struct Attempt {
   // The shards need nothing more from this attempt or its descendants.
   bool is_settled = false;
   bool is_hedge = false;
+  // SubQuery.is_relayed.
+  bool is_relayed = false;
   // QueryTask::is_bulk.
   bool is_bulk = false;
   // 0 in the first round. Later rounds ask for all k hits.
@@ -86,10 +90,14 @@ class AttemptTree {
   void SettleAttempt(AttemptIndex index, Attempt::State state,
                      std::vector<AttemptIndex>& redundant);
 
+  // Settles an idle leaf that has an unsettled sibling.
+  void SkipLeaf(AttemptIndex leaf);
+
   // Discards the reply of an attempt of the cover, and makes it an open leaf of the next round.
   void ReopenAttempt(AttemptIndex index, float minimum_score);
 
-  // Appends the answered and missing attempts that cover the shards. The root must be settled.
+  // Appends the answered, missing and skipped attempts that cover the shards. The root must be
+  // settled.
   void CollectCover(std::vector<AttemptIndex>& cover, AttemptIndex index = kRoot) const;
 
   // Appends the nodes of `index` and of its ancestors, where those are in flight.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "router/core/relay_groups.h"
 #include "router/core/sub_query.h"
 
 namespace lockstep::router {
@@ -38,7 +39,7 @@ bool Dispatcher::DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   pending_nodes_.clear();
   query.attempts.CollectPendingNodes(leaf, pending_nodes_);
   const size_t shard_count = SplitAndSend(query, leaf, now);
-  if (leaf == AttemptTree::kRoot) hedge_budget_.RecordFirstAttempt(shard_count);
+  if (leaf == query.first_attempt) hedge_budget_.RecordFirstAttempt(shard_count);
   return shard_count > 0 || !pending_nodes_.empty();
 }
 
@@ -106,10 +107,13 @@ size_t Dispatcher::SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now) 
   }
 
   size_t shard_count = 0;
-  const Slice children = query.attempts.SplitLeaf(leaf, choice);
+  const bool is_relayed = options_.fan_out == FanOut::kTwoLevels && leaf == query.first_attempt &&
+                          GroupForRelays(query, choice, relay_choice_);
+  const Slice children = query.attempts.SplitLeaf(leaf, is_relayed ? relay_choice_ : choice);
   for (AttemptIndex child = children.offset; child < children.offset + children.count; ++child) {
     if (query.attempts[child].node == kNoNode) continue;
     query.attempts[child].is_hedge = !pending_nodes_.empty();
+    query.attempts[child].is_relayed = is_relayed;
     SendAttempt(query, child, now);
     shard_count += query.attempts[child].shards.count;
   }

@@ -73,6 +73,7 @@ class Dispatcher {
   bool is_overloaded_ = false;
   const VersionRoutes* shared_version_ = nullptr;
   ReplicaChoice shared_choice_;
+  ReplicaChoice relay_choice_;
   uint32_t shared_use_count_ = 0;
   uint64_t last_request_id_ = 0;
   absl::flat_hash_map<uint64_t, AttemptReference> in_flight_;

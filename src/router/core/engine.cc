@@ -174,7 +174,8 @@ void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
                       .start_time = call.is_batch ? now : call.arrival_time,
                       .deadline = GetQueryDeadline(call, index, now),
                       .may_restart = pinned.restart_count < kMaxRestartCount,
-                      .is_bulk = pinned.is_bulk});
+                      .is_bulk = pinned.is_bulk,
+                      .relayed = call.relayed.get()});
 }
 
 void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {

@@ -12,7 +12,8 @@ namespace lockstep::router {
 // next MergeReplies. Not thread-safe.
 class Merger {
  public:
-  // Stops the process unless the replies and the missing shards cover each shard exactly once.
+  // Stops the process unless the replies, the missing and the skipped shards cover each shard
+  // exactly once.
   void MergeReplies(const Query& query);
 
   // The best k hits, or all of them if there are fewer.

@@ -35,6 +35,10 @@ enum class FanOut : uint8_t {
   // latency of an expensive query on an idle cluster. It is off because each additional node costs
   // CPU time and is another chance of a straggler. See journal/fan-out.md.
   kWidestSpread,
+  // Sends a query that needs n nodes to about sqrt(n) servers, which relay it to the others. A
+  // router then handles far fewer frames. It is off because it adds a round trip; use it only on
+  // servers, when the frames of few routers are the limit. See journal/wide-clusters.md.
+  kTwoLevels,
 };
 
 struct EngineOptions {

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "index/ivf/sharding/hit_predictor.h"
 #include "index/query_planner.h"
 #include "index/types.h"
 #include "lockstep/v1/search.pb.h"
@@ -14,6 +16,7 @@
 #include "router/core/hit_selector.h"
 #include "router/core/query_trace.h"
 #include "router/core/routes.h"
+#include "router/core/search_call.h"
 
 namespace lockstep::router {
 
@@ -37,6 +40,8 @@ struct QueryTask {
   bool may_restart = false;
   // Nodes search it at a lower priority, so its latency says nothing about them.
   bool is_bulk = false;
+  // Null for the query of a client.
+  const RelayedSearch* relayed = nullptr;
 };
 
 // The state of a running query. QueryRunner reuses these objects and their memory.
@@ -58,7 +63,15 @@ struct Query {
   float effort_multiplier = 1;
   index::QueryPlan plan;
 
+  // These two are set for a version with a HitPredictor. By shard: an upper estimate of its share
+  // of the hits.
+  std::vector<float> hit_shares;
+  index::QueryScores cell_scores;
+
   AttemptTree attempts;
+  // The shards of the first round, and those that are left out.
+  AttemptIndex first_attempt = AttemptTree::kRoot;
+  std::optional<AttemptIndex> skipped_attempt;
   // The hits of all replies.
   std::vector<index::Hit> hits;
   std::vector<ExcludedReplica> excluded_replicas;

@@ -54,7 +54,8 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   const v1::SearchRequest& request = *task.request;
   query.task = task;
   query.is_running = true;
-  query.effort_multiplier = 1;
+  query.effort_multiplier =
+      task.version->prepared->hit_predictor != nullptr ? 1 / (1 - kSkippedMissShare) : 1;
   query.plan = {};
   query.excluded_replicas.clear();
   query.was_shed_by_node = false;
@@ -126,6 +127,7 @@ void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
   }
   query.hits.clear();
   query.attempts.ResetTree(query.task.version->replicas.size());
+  skipper_.SkipShards(query);
   RepairQuery(query, now);
 }
 
@@ -275,7 +277,10 @@ void QueryRunner::ConcludeRound(Query& query, TimePoint now) {
     }
     ++statistics_.second_round_count;
     RepairQuery(query, now);
-  } else if (!is_full && !query.plan.exhaustive) {
+  } else if (skipper_.ReopenShards(query, merger_.GetHits(), !missing_shards.empty())) {
+    ++statistics_.reopened_round_count;
+    RepairQuery(query, now);
+  } else if (!is_full && !query.plan.exhaustive && query.task.relayed == nullptr) {
     query.effort_multiplier *= kEffortGrowth;
     ++statistics_.replan_count;
     CancelAttempts(query, now);

@@ -7,6 +7,7 @@
 #include "router/core/dispatcher.h"
 #include "router/core/merger.h"
 #include "router/core/query.h"
+#include "router/core/shard_skipper.h"
 
 namespace lockstep::router {
 
@@ -80,6 +81,7 @@ class QueryRunner {
   Statistics& statistics_;
   Dispatcher dispatcher_;
   Merger merger_;
+  ShardSkipper skipper_;
   uint64_t newest_table_number_ = 0;
   // A deque, because timers and attempts point to its elements.
   std::deque<Query> queries_;

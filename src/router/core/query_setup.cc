@@ -62,6 +62,10 @@ void UpdateFilter(Query& query) {
 absl::Status ApplyRequest(Query& query) {
   const v1::SearchRequest& request = *query.task.request;
   const internal::VersionEntry& version = *query.task.version->entry;
+  if (query.task.relayed != nullptr &&
+      query.task.relayed->manifest_digest != version.manifest().digest()) {
+    return absl::FailedPreconditionError("the relayed sub-query is for another manifest");
+  }
   query.is_lookup = request.has_item_id();
   query.item_id = request.item_id();
   query.item_string_id = {};

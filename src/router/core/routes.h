@@ -16,6 +16,10 @@
 #include "index/query_planner.h"
 #include "lockstep/v1/search.pb.h"
 
+namespace lockstep::index {
+class HitPredictor;
+}
+
 namespace lockstep::router {
 
 // Identifies a node name in all Routes that descend from one another.
@@ -30,6 +34,8 @@ struct PreparedVersion {
   std::vector<uint64_t> row_counts;
   // Null gives empty, exhaustive plans.
   std::shared_ptr<const index::QueryPlanner> planner;
+  // Null unless the shards hold neighbouring cells.
+  std::shared_ptr<const index::HitPredictor> hit_predictor;
 };
 
 // Keyed by manifest digest.

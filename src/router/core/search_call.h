@@ -4,12 +4,21 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/status.h"
 #include "common/time.h"
 #include "lockstep/v1/search.pb.h"
 
 namespace lockstep::router {
+
+// Limits a call to the sub-query that another router has relayed.
+struct RelayedSearch {
+  std::string manifest_digest;
+  // Unique, and not empty.
+  std::vector<uint32_t> shards;
+  std::string plan;
+};
 
 // One Search or BatchSearch call. A Search call is a batch of one request.
 struct SearchCall {
@@ -30,6 +39,8 @@ struct SearchCall {
   std::function<absl::Status(size_t)> reserve_response_bytes;
   // The W3C trace context header; empty if the client sent none.
   std::string traceparent;
+  // Null for the call of a client.
+  std::shared_ptr<const RelayedSearch> relayed;
   // Called exactly once, on the engine's thread, and must not call the engine. With an OK status,
   // the second argument has one response per request and may be moved from.
   std::function<void(const absl::Status&, v1::BatchSearchResponse&)> on_finish;

@@ -40,6 +40,7 @@ struct Statistics {
   uint64_t cancellation_count = 0;
   uint64_t failover_count = 0;
   uint64_t second_round_count = 0;
+  uint64_t reopened_round_count = 0;
   uint64_t not_resident_count = 0;
   uint64_t node_overloaded_count = 0;
   uint64_t invalid_reply_count = 0;

@@ -8,7 +8,13 @@
 namespace lockstep::router {
 namespace {
 
-double ComputeRowShare(const VersionRoutes& version, std::span<const uint32_t> shards) {
+double EstimateHitShare(const Query& query, std::span<const uint32_t> shards) {
+  if (!query.hit_shares.empty()) {
+    double share = 0;
+    for (const uint32_t shard : shards) share += query.hit_shares[shard];
+    return std::min(1.0, share);
+  }
+  const VersionRoutes& version = *query.task.version;
   uint64_t row_count = 0;
   for (const uint32_t shard : shards) row_count += version.prepared->row_counts[shard];
   return static_cast<double>(row_count) /
@@ -57,15 +63,15 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   const QueryTask& task = query.task;
   Attempt& attempt = query.attempts[index];
   const std::span<const uint32_t> shards = query.attempts.GetShards(index);
-  attempt.limit =
-      attempt.round > 0
-          ? query.GetK()
-          : ComputeLimit(query.GetK(), ComputeRowShare(*task.version, shards), truncation_margin);
+  attempt.limit = attempt.round > 0 ? query.GetK()
+                                    : ComputeLimit(query.GetK(), EstimateHitShare(query, shards),
+                                                   truncation_margin);
   message.set_request_id(attempt.request_id);
   message.set_manifest_digest(task.version->entry->manifest().digest());
   AppendValues(*message.mutable_shards(), shards);
   message.set_limit(attempt.limit);
   message.set_is_bulk(task.is_bulk);
+  message.set_is_relayed(attempt.is_relayed);
   message.set_timeout_microseconds(
       std::max<int64_t>(1, (task.deadline - now) / std::chrono::microseconds(1)));
   if (query.is_lookup) {

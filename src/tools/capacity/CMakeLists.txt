@@ -1,1 +1,1 @@
-lockstep_add_module(capacity DEPENDENCIES lockstep_builder)
+lockstep_add_module(capacity DEPENDENCIES lockstep_builder lockstep_router)

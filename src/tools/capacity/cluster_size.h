@@ -11,7 +11,7 @@ namespace lockstep::capacity {
 
 struct Demand {
   double peak_qps = 0;
-  // CPU time to plan and search one query over all shards.
+  // CPU time to plan and search one query over all shards, on `hosts_per_query` hosts.
   Duration search_time{};
   // CPU time for the network, the protocol and merging, on each host that a query reaches.
   Duration overhead_per_host = std::chrono::microseconds(150);

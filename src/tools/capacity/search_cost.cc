@@ -9,14 +9,16 @@
 #include "common/parallel.h"
 #include "common/process.h"
 #include "index/filter/filter_matcher.h"
+#include "index/merged_lists.h"
 #include "index/quantizer.h"
 #include "index/query_planner.h"
 #include "index/searcher.h"
 #include "index/segment/segment.h"
 #include "manifest/manifest.h"
+#include "router/core/options.h"
+#include "router/core/sub_query.h"
 
 namespace lockstep::capacity {
-namespace {
 
 struct LoadedVersion {
   std::shared_ptr<const index::Quantizer> quantizer;
@@ -25,6 +27,15 @@ struct LoadedVersion {
   std::vector<PageBuffer> buffers;
   std::vector<std::unique_ptr<index::Segment>> owned_segments;
   std::vector<const index::Segment*> segments;
+};
+
+namespace {
+
+// What one host of a query searches.
+struct HostShards {
+  std::span<const index::Segment* const> segments;
+  std::vector<std::shared_ptr<const index::MergedLists>> merged_lists;
+  uint32_t limit = 0;
 };
 
 absl::StatusOr<PageBuffer> ReadIntoPages(store::Store& store, const internal::BlobReference& blob) {
@@ -61,33 +72,40 @@ absl::StatusOr<LoadedVersion> LoadVersion(store::Store& store, const internal::M
     version.segments[shard] = version.owned_segments[shard].get();
     return absl::OkStatus();
   }));
+
   return version;
 }
 
 // Adds the CPU time of the whole batch to `total`.
-absl::Status RunBatch(const LoadedVersion& version, std::span<const index::PlanRequest> requests,
-                      index::Searcher& searcher, BatchCost& total) {
+absl::Status RunBatch(const LoadedVersion& version, std::span<const HostShards> hosts,
+                      std::span<const index::PlanRequest> requests, index::Searcher& searcher,
+                      BatchCost& total) {
   const Duration start_time = GetThreadCpuTime();
   const std::vector<index::QueryPlan> plans = version.planner->PlanQueries(requests);
   const Duration plan_end_time = GetThreadCpuTime();
   std::vector<index::SearchQuery> queries(requests.size());
-  for (size_t index = 0; index < requests.size(); ++index) {
-    queries[index] = {.segments = version.segments,
-                      .vector = requests[index].vector,
-                      .plan = plans[index].bytes,
-                      .limit = requests[index].k,
-                      .filter = requests[index].filter};
-  }
-  for (const auto& result : searcher.Search(queries, version.quantizer.get())) {
-    LOCKSTEP_RETURN_IF_ERROR(result.status());
+  for (const HostShards& host : hosts) {
+    for (size_t index = 0; index < requests.size(); ++index) {
+      queries[index] = {.segments = host.segments,
+                        .vector = requests[index].vector,
+                        .plan = plans[index].bytes,
+                        .limit = host.limit,
+                        .filter = requests[index].filter};
+      queries[index].merged_lists = host.merged_lists;
+    }
+    for (const auto& result : searcher.Search(queries, version.quantizer.get())) {
+      LOCKSTEP_RETURN_IF_ERROR(result.status());
+    }
   }
   total.plan_time += plan_end_time - start_time;
   total.search_time += GetThreadCpuTime() - plan_end_time;
   return absl::OkStatus();
 }
 
-absl::StatusOr<BatchCost> MeasureBatchSize(const LoadedVersion& version, index::MatrixView queries,
-                                           const CostOptions& options, uint32_t batch_size) {
+absl::StatusOr<BatchCost> MeasureBatchSize(const LoadedVersion& version,
+                                           std::span<const HostShards> hosts,
+                                           index::MatrixView queries, const CostOptions& options,
+                                           uint32_t batch_size) {
   const index::TagFilter* filter =
       index::HasConditions(&options.filter) ? &options.filter : nullptr;
   const TimePoint end_time = Clock::now() + options.duration_per_batch_size;
@@ -104,7 +122,7 @@ absl::StatusOr<BatchCost> MeasureBatchSize(const LoadedVersion& version, index::
         request.vector = queries.GetRow(next_row++ % queries.GetRowCount());
       }
       LOCKSTEP_RETURN_IF_ERROR(
-          RunBatch(version, requests, searcher, batch == 0 ? warm_up : totals[thread]));
+          RunBatch(version, hosts, requests, searcher, batch == 0 ? warm_up : totals[thread]));
       if (batch > 0) query_count += batch_size;
     }
     return absl::OkStatus();
@@ -119,9 +137,8 @@ absl::StatusOr<BatchCost> MeasureBatchSize(const LoadedVersion& version, index::
 
 }  // namespace
 
-absl::StatusOr<VersionCost> MeasureVersionCost(store::Store& store, const std::string& version,
-                                               index::MatrixView queries,
-                                               const CostOptions& options) {
+absl::StatusOr<CostMeter> CostMeter::Open(store::Store& store, const std::string& version,
+                                          index::MatrixView queries) {
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest stored,
                             manifest::ReadManifest(store, version));
   const internal::Manifest& manifest = stored.manifest;
@@ -133,22 +150,45 @@ absl::StatusOr<VersionCost> MeasureVersionCost(store::Store& store, const std::s
   if (!std::ranges::all_of(queries.values, [](float value) { return std::isfinite(value); })) {
     return absl::InvalidArgumentError("a query has a value that is not finite");
   }
-  VersionCost cost{.item_count = manifest::GetRowCount(manifest),
-                   .shard_count = static_cast<uint32_t>(manifest.segments_size())};
-  for (const auto& segment : manifest.segments()) cost.size_bytes += segment.blob().size_bytes();
-  if (cost.size_bytes > GetAvailableMemoryBytes()) {
+  CostMeter meter;
+  meter.queries_ = queries;
+  VersionSize& size = meter.size_;
+  size = {manifest::GetRowCount(manifest), static_cast<uint32_t>(manifest.segments_size())};
+  for (const auto& segment : manifest.segments()) {
+    size.size_bytes += segment.blob().size_bytes() + segment.merged_size_bytes();
+  }
+  if (size.size_bytes > GetAvailableMemoryBytes()) {
     return absl::ResourceExhaustedError(
         fmt::format("version \"{}\" has {} bytes, but this machine has {} bytes of memory", version,
-                    cost.size_bytes, GetAvailableMemoryBytes()));
+                    size.size_bytes, GetAvailableMemoryBytes()));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedVersion loaded, LoadVersion(store, manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedVersion loaded, LoadVersion(store, manifest));
+  meter.version_ = std::make_shared<const LoadedVersion>(std::move(loaded));
+  return meter;
+}
+
+absl::StatusOr<std::vector<BatchCost>> CostMeter::MeasureCost(const CostOptions& options,
+                                                              uint32_t host_count) const {
+  std::vector<HostShards> hosts(host_count);
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(host_count, [&](size_t index) -> absl::Status {
+    const size_t first = index * size_.shard_count / host_count;
+    const size_t count = (index + 1) * size_.shard_count / host_count - first;
+    HostShards& host = hosts[index];
+    host.segments = std::span(version_->segments).subspan(first, count);
+    host.limit = router::ComputeLimit(options.k, static_cast<double>(count) / size_.shard_count,
+                                      router::EngineOptions().truncation_margin);
+    LOCKSTEP_ASSIGN_OR_RETURN(host.merged_lists, index::MergedLists::MergeAll(host.segments));
+    return absl::OkStatus();
+  }));
+  std::vector<BatchCost> costs;
   for (const uint32_t batch_size : {1, 4, 16, 64}) {
     LOCKSTEP_ASSIGN_OR_RETURN(const BatchCost batch,
-                              MeasureBatchSize(loaded, queries, options, batch_size));
-    if (batch_size > 1 && batch_size * batch.GetQueryTime() > options.max_batch_time) break;
-    cost.batches.push_back(batch);
+                              MeasureBatchSize(*version_, hosts, queries_, options, batch_size));
+    if (batch_size > 1 && batch_size * batch.GetQueryTime() > host_count * options.max_batch_time)
+      break;
+    costs.push_back(batch);
   }
-  return cost;
+  return costs;
 }
 
 }  // namespace lockstep::capacity

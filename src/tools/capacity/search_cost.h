@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,8 @@
 #include "store/store.h"
 
 namespace lockstep::capacity {
+
+struct LoadedVersion;
 
 struct CostOptions {
   uint32_t k = 300;
@@ -30,19 +33,32 @@ struct BatchCost {
   Duration GetQueryTime() const { return plan_time + search_time; }
 };
 
-struct VersionCost {
+struct VersionSize {
   uint64_t item_count = 0;
   uint32_t shard_count = 0;
+  // The index bytes of one replica of each shard.
   uint64_t size_bytes = 0;
-  // Batches of 1, 4, 16 and 64, as far as they take at most max_batch_time. The first is always
-  // present.
-  std::vector<BatchCost> batches;
 };
 
-// Loads every shard of the version into memory, and plans and searches `queries` in turn. The
-// delta segments of upserts are not included.
-absl::StatusOr<VersionCost> MeasureVersionCost(store::Store& store, const std::string& version,
-                                               index::MatrixView queries,
-                                               const CostOptions& options);
+// Holds every shard of a version in memory, without the delta segments of upserts.
+class CostMeter {
+ public:
+  // `queries` outlive the meter.
+  static absl::StatusOr<CostMeter> Open(store::Store& store, const std::string& version,
+                                        index::MatrixView queries);
+
+  const VersionSize& GetSize() const { return size_; }
+
+  // Plans and searches the queries in turn, each as `host_count` sub-queries of equal parts of the
+  // shards. Returns the costs in batches of 1, 4, 16 and 64, as far as a host's batch takes at most
+  // max_batch_time. The first is always present.
+  absl::StatusOr<std::vector<BatchCost>> MeasureCost(const CostOptions& options,
+                                                     uint32_t host_count) const;
+
+ private:
+  VersionSize size_;
+  index::MatrixView queries_;
+  std::shared_ptr<const LoadedVersion> version_;
+};
 
 }  // namespace lockstep::capacity

@@ -51,22 +51,6 @@ ItemQueries SampleItems(std::span<const Segment* const> segments, size_t max_cou
   return items;
 }
 
-absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeSegments(
-    std::span<const Segment* const> segments) {
-  std::vector<std::shared_ptr<const MergedLists>> merged;
-  if (segments.size() < 2 || !std::ranges::all_of(segments, [](const Segment* segment) {
-        return MergedLists::CanMerge(*segment);
-      })) {
-    return merged;
-  }
-  while (!segments.empty()) {
-    const size_t count = std::min(segments.size(), MergedLists::kMaxSegmentCount);
-    LOCKSTEP_ASSIGN_OR_RETURN(merged.emplace_back(), MergedLists::Merge(segments.first(count)));
-    segments = segments.subspan(count);
-  }
-  return merged;
-}
-
 // Calibrates one kind of request.
 class Calibrator {
  public:
@@ -171,7 +155,7 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
         input.quantizer->GetSchema().dimension, input.target_recall, input.queries.values.size(),
         input.queries.dimension));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists, MergeSegments(input.segments));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists, MergedLists::MergeAll(input.segments));
   const SearchedSegments searched = {input.quantizer, input.segments, merged_lists};
   ItemQueries items = SampleItems(
       input.segments.first(input.item_segment_count),

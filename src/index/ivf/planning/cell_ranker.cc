@@ -1,9 +1,25 @@
 #include "index/ivf/planning/cell_ranker.h"
 
+#include <algorithm>
+#include <cmath>
 #include <limits>
 #include <numeric>
 
 namespace lockstep::index {
+namespace {
+
+// The ranking is approximate, so it lists this many times the cells that a search scans.
+constexpr size_t kRankedCellsPerProbe = 2;
+constexpr size_t kSampledCellCount = 48;
+
+}  // namespace
+
+size_t GetFirstRankingSize(const SearchParameters& parameters) {
+  // A low tolerance also asks for a margin against the errors of the ranking.
+  const float count = std::max(kRankedCellsPerProbe * parameters.cell_count + kMinRankedCellCount,
+                               8 / std::sqrt(parameters.miss_tolerance));
+  return static_cast<size_t>(std::min<float>(count, kMaxCellCount));
+}
 
 std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantizer,
                                                     std::span<const float> vector, size_t count) {
@@ -28,6 +44,24 @@ std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantize
                          no_prefetches);
   best_cells_.UpdateThreshold();
   return best_cells_.GetRows();
+}
+
+size_t CellRanker::ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector,
+                                  size_t count, std::vector<CellScores>& cells) {
+  const IvfModel& model = quantizer.GetModel();
+  const std::span<const uint32_t> best = FindBestCells(quantizer, vector, count);
+  cells.resize(best.size());
+  std::ranges::transform(best, cells.begin(), [](uint32_t cell) { return CellScores{cell}; });
+  if (best.size() < model.GetCellCount()) {
+    // Training leaves the cells in random order.
+    const uint32_t stride = model.GetCellCount() / kSampledCellCount + 1;
+    for (uint32_t cell = 0; cell < model.GetCellCount(); cell += stride) {
+      if (!std::ranges::binary_search(best, cell))
+        cells.push_back({cell, static_cast<float>(stride)});
+    }
+  }
+  ScoreCentroids(instruction_set_, model, vector, cells);
+  return best.size();
 }
 
 }  // namespace lockstep::index

@@ -6,24 +6,38 @@
 #include <vector>
 
 #include "index/ivf/format/ivf_quantizer.h"
+#include "index/ivf/planning/cell_scores.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/ivf/search/block_kernel.h"
 #include "index/ivf/search/candidate_buffer.h"
 #include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 
+inline constexpr size_t kMinRankedCellCount = 96;
+
+// Returns how many cells a search ranks at first.
+size_t GetFirstRankingSize(const SearchParameters& parameters);
+
 // Finds the cells whose rows are likely to score highest, by a scan of their codes. Not
 // thread-safe.
 class CellRanker {
  public:
-  explicit CellRanker(InstructionSet instruction_set) : best_cells_(instruction_set) {}
+  explicit CellRanker(InstructionSet instruction_set)
+      : instruction_set_(instruction_set), best_cells_(instruction_set) {}
 
   // Returns at least `count` cells, or all of them, in ascending order. `vector` is in the
   // quantizer's space. The result is valid until the next call.
   std::span<const uint32_t> FindBestCells(const IvfQuantizer& quantizer,
                                           std::span<const float> vector, size_t count);
 
+  // Makes `cells` the result of FindBestCells, whose size it returns, followed by a sample of the
+  // others, and scores their centroids.
+  size_t ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector, size_t count,
+                        std::vector<CellScores>& cells);
+
  private:
+  InstructionSet instruction_set_;
   QueryCodes query_codes_;
   std::vector<BlockReference> references_;
   CandidateBuffer best_cells_;

@@ -10,13 +10,9 @@ namespace lockstep::index {
 
 namespace {
 
-// The ranking is approximate, so it lists this many times the cells that a search scans.
-constexpr size_t kRankedCellsPerProbe = 2;
 constexpr size_t kRankingGrowthFactor = 3;
-constexpr size_t kMinRankedCellCount = 96;
 // A search that probes more of the ranked cells than this ranks more.
 constexpr float kMaxProbedFraction = 0.8F;
-constexpr size_t kSampledCellCount = 48;
 // The first round scans this fraction of a typical search, and at least this many rows per hit.
 // Each later one multiplies the rows scanned by at most the growth factor, so that the threshold of
 // the last is near the final one.
@@ -43,29 +39,13 @@ void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const fl
   scanned_bands_.assign(quantizer.GetModel().GetCellCount(), 0);
   probed_cell_count_ = round_count_ = 0;
   scanned_rows_ = last_rows_ = passing_row_count_ = 0;
-  // A low tolerance also asks for a margin against the errors of the ranking.
-  const float count = std::max(kRankedCellsPerProbe * parameters.cell_count + kMinRankedCellCount,
-                               8 / std::sqrt(parameters.miss_tolerance));
-  RankCells(static_cast<size_t>(std::min<float>(count, kMaxCellCount)), workspace);
+  RankCells(GetFirstRankingSize(parameters), workspace);
 }
 
 void ProbeSelector::RankCells(size_t count, Workspace& workspace) {
   const IvfModel& model = quantizer_->GetModel();
-  const std::span<const uint32_t> best =
-      workspace.ranker.FindBestCells(*quantizer_, vector_, count);
-  ranked_cell_count_ = best.size();
-  cells_.resize(best.size());
-  std::ranges::transform(best, cells_.begin(), [](uint32_t cell) { return CellScores{cell}; });
-  if (best.size() < model.GetCellCount()) {
-    // Training leaves the cells in random order.
-    const uint32_t stride = model.GetCellCount() / kSampledCellCount + 1;
-    for (uint32_t cell = 0; cell < model.GetCellCount(); cell += stride) {
-      if (!std::ranges::binary_search(best, cell))
-        cells_.push_back({cell, static_cast<float>(stride)});
-    }
-  }
+  ranked_cell_count_ = workspace.ranker.ScoreBestCells(*quantizer_, vector_, count, cells_);
   const InstructionSet instruction_set = workspace.instruction_set;
-  ScoreCentroids(instruction_set, model, vector_, cells_);
   if (!residual_cosine_.has_value()) {
     residual_cosine_ = EstimateResidualCosine(instruction_set, model, vector_,
                                               std::span(cells_).first(ranked_cell_count_));

@@ -1,0 +1,127 @@
+#include "builder/cell_sharding.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/parallel.h"
+#include "index/ivf/sharding/cell_groups.h"
+#include "index/kernels/score.h"
+#include "manifest/cell_shards.h"
+#include "manifest/id_list.h"
+
+namespace lockstep::builder {
+namespace {
+
+constexpr size_t kChunkRowCount = 2048;
+// For the outliers of one segment per shard. The manifest holds them, and a router scores them all.
+constexpr size_t kMaxOutlierBytes = 3 << 20;
+
+const index::IvfQuantizer& GetIvfQuantizer(const ManifestBuilder& builder) {
+  return static_cast<const index::IvfQuantizer&>(*builder.quantizer);
+}
+
+// Other checks report a wrong dimension.
+bool AssignsByCell(const ManifestBuilder& builder, const BuildInput& input) {
+  return manifest::HasCellShards(builder.manifest) && input.files.shard_assignment.empty() &&
+         input.vectors != nullptr && input.vectors->GetDimension() == builder.manifest.dimension();
+}
+
+absl::StatusOr<std::vector<uint16_t>> ParseCellShards(const ManifestBuilder& builder) {
+  const std::string& bytes = builder.manifest.cell_shards();
+  std::vector<uint16_t> shards(GetIvfQuantizer(builder).GetModel().GetCellCount());
+  if (bytes.size() == std::span(shards).size_bytes()) {
+    std::memcpy(shards.data(), bytes.data(), bytes.size());
+    if (std::ranges::max(shards) < builder.manifest.segments_size()) return shards;
+  }
+  return absl::DataLossError(fmt::format("cell_shards does not assign {} cells to {} shards",
+                                         shards.size(), builder.manifest.segments_size()));
+}
+
+// Returns the shard of each row's nearest cell.
+absl::StatusOr<std::vector<uint16_t>> FindRowShards(const ManifestBuilder& builder,
+                                                    const BuildInput& input) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint16_t> cell_shards, ParseCellShards(builder));
+  const index::IvfQuantizer& quantizer = GetIvfQuantizer(builder);
+  const index::Schema schema = quantizer.GetSchema();
+  // Its construction must not be nested in the tasks that wait for it.
+  quantizer.GetAssigner();
+  std::vector<uint16_t> shards(input.ids.size());
+  ProgressBar progress("assigning rows to shards", shards.size());
+  const auto assign_chunk = [&](size_t chunk) -> absl::Status {
+    const size_t first_row = chunk * kChunkRowCount;
+    const size_t row_count = std::min(kChunkRowCount, shards.size() - first_row);
+    std::vector<float> values(row_count * schema.dimension);
+    LOCKSTEP_RETURN_IF_ERROR(input.vectors->ReadRows(first_row, values));
+    const index::MatrixView vectors = {values, schema.dimension};
+    for (size_t row = 0; row < row_count; ++row) {
+      const absl::Status status = index::ValidateVector(schema.metric, vectors.GetRow(row));
+      if (!status.ok())
+        return AddContext(status, fmt::format("{}: row {}", input.files.vectors, first_row + row));
+    }
+    std::ranges::transform(index::FindNearestCells(quantizer, vectors), &shards[first_row],
+                           [&](uint32_t cell) { return cell_shards[cell]; });
+    progress.AddWork(row_count);
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      RunInParallel((shards.size() + kChunkRowCount - 1) / kChunkRowCount, assign_chunk));
+  return shards;
+}
+
+void SetShardRows(std::span<const uint16_t> row_shards, BuildInput& input) {
+  for (std::vector<uint32_t>& rows : input.shard_rows) rows.clear();
+  for (uint32_t row = 0; row < row_shards.size(); ++row)
+    input.shard_rows[row_shards[row]].push_back(row);
+}
+
+}  // namespace
+
+void ChooseCellShards(ManifestBuilder& builder) {
+  const std::vector<uint16_t> shards =
+      index::GroupCells(GetIvfQuantizer(builder).GetModel(), builder.manifest.segments_size());
+  builder.manifest.set_cell_shards(shards.data(), std::span(shards).size_bytes());
+}
+
+absl::Status AssignRowsByCell(const ManifestBuilder& builder, BuildInput& input) {
+  if (!AssignsByCell(builder, input)) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint16_t> row_shards, FindRowShards(builder, input));
+  SetShardRows(row_shards, input);
+  return absl::OkStatus();
+}
+
+absl::Status AssignRefreshedRows(store::Store& store, const ManifestBuilder& builder,
+                                 std::span<const uint32_t> shards, BuildInput& input) {
+  if (!AssignsByCell(builder, input)) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint16_t> row_shards, FindRowShards(builder, input));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto base_shards,
+                            manifest::FindShards(store, builder.manifest, input.ids));
+  size_t omitted_new_count = 0;
+  for (size_t row = 0; row < row_shards.size(); ++row) {
+    row_shards[row] = base_shards[row].value_or(row_shards[row]);
+    if (!base_shards[row] && !std::ranges::binary_search(shards, row_shards[row]))
+      ++omitted_new_count;
+  }
+  if (omitted_new_count > 0) {
+    spdlog::warn(
+        "{} new ids of {} belong to shards that are not in --refresh-shards, and are not "
+        "added; --upsert adds rows to any shard",
+        omitted_new_count, input.files.ids);
+  }
+  SetShardRows(row_shards, input);
+  for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
+    if (!std::ranges::binary_search(shards, shard)) input.shard_rows[shard].clear();
+  }
+  return absl::OkStatus();
+}
+
+std::string DescribeSegmentCells(const ManifestBuilder& builder, const index::Segment& segment) {
+  if (!manifest::HasCellShards(builder.manifest)) return "";
+  const size_t max_outlier_count = kMaxOutlierBytes / sizeof(float) / builder.manifest.dimension() /
+                                   builder.manifest.segments_size();
+  return manifest::SerializeSegmentCells(
+      index::ListSegmentCells(GetIvfQuantizer(builder).GetModel(), segment, max_outlier_count));
+}
+
+}  // namespace lockstep::builder

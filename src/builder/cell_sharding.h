@@ -1,0 +1,31 @@
+// Assigns rows to shards by their ivf cells, for `--sharding cells`. Except for the first, the
+// functions do nothing for a version with other shards.
+
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "builder/input/build_input.h"
+#include "builder/manifest_builder.h"
+#include "index/segment/segment.h"
+
+namespace lockstep::builder {
+
+// Sets `manifest.cell_shards` from the builder's new quantizer.
+void ChooseCellShards(ManifestBuilder& builder);
+
+// Moves each row of `input` to the shard of its nearest cell, unless the input has a shard
+// assignment or no vectors.
+absl::Status AssignRowsByCell(const ManifestBuilder& builder, BuildInput& input);
+
+// The same for a refresh of the ascending `shards`, except that an id of the base keeps its shard.
+// A user cannot compute the shards, so the input may be the whole catalog: the rows of other shards
+// are left out of `input.shard_rows`.
+absl::Status AssignRefreshedRows(store::Store& store, const ManifestBuilder& builder,
+                                 std::span<const uint32_t> shards, BuildInput& input);
+
+// Returns the `cells` of the segment's reference.
+std::string DescribeSegmentCells(const ManifestBuilder& builder, const index::Segment& segment);
+
+}  // namespace lockstep::builder

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "index/ivf/format/ivf_quantizer.h"
+#include "index/ivf/planning/cell_ranker.h"
+#include "index/ivf/planning/cell_scores.h"
+#include "index/ivf/sharding/cell_groups.h"
+
+namespace lockstep::index {
+
+// The score distributions of one query. Its memory can be reused.
+struct QueryScores {
+  // In the quantizer's space, where scores are the true ones over `score_factor`.
+  std::vector<float> vector;
+  double score_factor = 1;
+  // Of the query's plan.
+  float miss_tolerance = 0;
+  // The best cells, and then a sample of the others.
+  std::vector<CellScores> cells;
+  size_t ranked_cell_count = 0;
+  // By shard: the highest score of its outliers. Infinite if they are too many to score.
+  std::vector<float> outlier_scores;
+};
+
+// Predicts how many rows of each shard reach a score, with the model by which a node chooses its
+// lists. It follows the cells that the shards really hold, so it is valid for any assignment of
+// rows. Thread-safe.
+class HitPredictor {
+ public:
+  // `segments` has the base segment and the deltas of every shard, in order of shard. Values that
+  // do not fit the quantizer give DATA_LOSS.
+  static absl::StatusOr<std::unique_ptr<HitPredictor>> Create(
+      const std::shared_ptr<const Quantizer>& quantizer, uint32_t shard_count,
+      std::span<const SegmentCells> segments);
+
+  // `vector` is valid, and `plan` is from the version's QueryPlanner.
+  void ScoreQuery(std::span<const float> vector, std::string_view plan, CellRanker& ranker,
+                  QueryScores& scores) const;
+
+  // Returns a score that about `hit_count` rows are expected to reach.
+  double PredictThreshold(const QueryScores& scores, float hit_count) const;
+
+  // Sets one value per shard: the expected hits of all cells of which it has a row, so that a few
+  // rows outside their cell's main shard are not neglected. Infinite if its outliers may reach
+  // `threshold`.
+  void PredictHits(const QueryScores& scores, double threshold,
+                   std::vector<float>& hit_counts) const;
+
+ private:
+  struct Outlier {
+    uint32_t shard = 0;
+    float norm = 0;
+    std::vector<float> point;
+  };
+
+  void AddOutliers(const SegmentCells& segment);
+  // Writes the expected hits of each of `scores.cells`. `threshold` is in the quantizer's space.
+  void PredictCellHits(const QueryScores& scores, float threshold, std::span<float> hits) const;
+
+  std::shared_ptr<const IvfQuantizer> quantizer_;
+  // By cell.
+  std::vector<std::vector<uint32_t>> cell_shards_;
+  std::vector<BandValues> list_row_counts_;
+  std::vector<Outlier> outliers_;
+  // QueryScores::outlier_scores before `outliers_` are scored.
+  std::vector<float> initial_outlier_scores_;
+};
+
+}  // namespace lockstep::index

@@ -1,0 +1,168 @@
+"""Shards of neighbouring cells, which a router skips, and the second level of merging."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from harness import (
+    Store,
+    Version,
+    check_answer,
+    make_catalog,
+    make_queries,
+    measure_recall,
+    wait_until,
+)
+from harness.catalog import DEFAULT_DIMENSION, Catalog
+from harness.upserts import build_upsert, read_manifest
+
+SHARD_COUNT = 12
+K = 30
+CENTERS = np.random.default_rng(0).standard_normal((200, DEFAULT_DIMENSION))
+
+
+def draw_vectors(row_count, seed, centers=CENTERS):
+    random = np.random.default_rng(seed)
+    noise = 0.3 * random.standard_normal((row_count, DEFAULT_DIMENSION))
+    return (random.choice(centers, row_count) + noise).astype(np.float32)
+
+
+def make_rows(vectors, first_id=0):
+    """The tag "positive" follows the position of a vector, so it is far from most queries."""
+    tags = [["positive"] if vector[0] > 1.5 else ["other"] for vector in vectors]
+    ids = np.arange(first_id, first_id + len(vectors), dtype=np.uint64)
+    return Catalog(vectors, ids, metric="cosine", shard_count=SHARD_COUNT, tags=tags)
+
+
+QUERIES = draw_vectors(60, seed=3)
+
+
+@pytest.fixture(scope="module")
+def cell_store(tmp_path_factory):
+    store = Store(str(tmp_path_factory.mktemp("store")))
+    catalog = make_rows(draw_vectors(60_000, seed=1))
+    store.build_version("v1", catalog, draw_vectors(600, seed=2), index="ivf", sharding="cells")
+    return store
+
+
+@pytest.fixture
+def cluster(cell_store, start_cluster):
+    cluster = start_cluster(store=cell_store, nodes=4, replicas=2, routers=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    return cluster
+
+
+def check_recall(cluster, version, queries, k=K, **conditions):
+    recalls = []
+    for query in queries:
+        answer = cluster.search(query, k, **conditions)
+        check_answer(answer, version, query, k, **conditions)
+        recalls.append(measure_recall(answer, version, query, k, **conditions))
+    assert np.mean(recalls) >= 0.95
+
+
+def wait_for_router_metric(router, name, condition):
+    return wait_until(lambda: condition(router.get_metric(f"lockstep_router_{name}_total")), name)
+
+
+def test_queries_skip_most_shards_and_keep_their_recall(cluster):
+    version, router = cluster.store.versions["v1"], cluster.routers[0]
+    row_counts = [
+        int(shard["row_count"]) for shard in read_manifest(cluster.store, "v1")["segments"]
+    ]
+    assert max(row_counts) < 1.25 * np.mean(row_counts)
+    check_recall(cluster, version, QUERIES)
+    wait_for_router_metric(router, "shard_searches", lambda count: count >= len(QUERIES))
+    assert (
+        router.get_metric("lockstep_router_shard_searches_total") < len(QUERIES) * SHARD_COUNT / 2
+    )
+
+    check_recall(cluster, version, QUERIES, filter={"all_of": ["positive"]})
+    wait_for_router_metric(router, "reopened_rounds", lambda count: count > 0)
+    check_recall(cluster, version, QUERIES[:10], k=3000)
+    excluded_ids = {item_id for query in QUERIES[:20] for item_id in cluster.search(query, 100).ids}
+    check_recall(cluster, version, QUERIES[:20], exclude_ids=sorted(excluded_ids))
+    recalls = [
+        measure_recall(cluster.search(k=K, item_id=row), version, vector, K, exclude_ids=[row])
+        for row, vector in enumerate(version.catalog.vectors[:50])
+    ]
+    assert np.mean(recalls) >= 0.95
+
+
+@pytest.mark.parametrize("added_count", [10, 3000])
+def test_upsert_finds_moved_rows_and_rows_outside_all_cells(cluster, added_count):
+    base = cluster.store.versions["v1"]
+    new_centers = np.random.default_rng(4).standard_normal((10, DEFAULT_DIMENSION))
+    moved = draw_vectors(100, seed=5)
+    added = draw_vectors(added_count, seed=6, centers=new_centers)
+    rows = make_rows(np.concatenate([moved, added]), first_id=len(base.catalog.ids) - len(moved))
+    name = f"upsert-{added_count}"
+    version = build_upsert(cluster.store, name, base, rows, deleted_ids=[0, 1], trust_space=True)
+    cluster.run_command("rollout", name)
+    for item_id, vector in zip(rows.ids[80:110], rows.vectors[80:110], strict=True):
+        assert item_id in cluster.search(vector, K).ids
+    check_recall(cluster, version, np.concatenate([QUERIES[:20], added[:20]]))
+
+
+def test_refresh_takes_the_rows_of_its_shards_from_the_whole_catalog(cluster):
+    store, base = cluster.store, cluster.store.versions["v1"].catalog
+    vectors = base.vectors.copy()
+    vectors[::50] = draw_vectors(len(vectors[::50]), seed=7)
+    store.run_build("refresh", replace(base, vectors=vectors), base="v1", refresh_shards="0-3")
+    refreshed = read_manifest(store, "refresh")["segments"][:4]
+    ids = np.concatenate(
+        [
+            np.fromfile(next(store.path.rglob(shard["ids"]["digest"])), np.uint64)
+            for shard in refreshed
+        ]
+    )
+    assert len(ids) == sum(
+        int(shard["row_count"]) for shard in read_manifest(store, "v1")["segments"][:4]
+    )
+    is_refreshed = np.isin(base.ids, ids)
+    catalog = replace(base, vectors=np.where(is_refreshed[:, np.newaxis], vectors, base.vectors))
+    cluster.run_command("rollout", "refresh")
+    check_recall(cluster, Version("refresh", catalog, "ivf"), QUERIES)
+    # These rows are now in a shard other than that of their cell.
+    moved_rows = np.flatnonzero(is_refreshed & (base.ids % 50 == 0))[:60]
+    assert np.mean([row in cluster.search(vectors[row], K).ids for row in moved_rows]) >= 0.95
+
+
+def test_lost_shard_fails_the_queries_that_need_it_and_no_others(cell_store, start_cluster):
+    cluster = start_cluster(store=cell_store, nodes=4, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    expected_ids = [cluster.search(query, K).ids for query in QUERIES]
+    for controller in cluster.controllers:
+        controller.kill()
+    cluster.nodes[0].kill()
+    answers = [cluster.try_search(query, K) for query in QUERIES]
+    assert 0 < sum(answer is None for answer in answers) < len(QUERIES)
+    for answer, ids in zip(answers, expected_ids, strict=True):
+        assert answer is None or answer.ids == ids
+
+
+def test_cells_need_an_ivf_index(store):
+    result = store.run_build("v1", make_catalog(), sharding="cells", expected_status=2)
+    assert "--sharding cells requires --index ivf" in result.stderr
+    result = store.run_build(
+        "v1", make_catalog(), make_queries(10), sharding="cells", index="ivf", expected_status=1
+    )
+    assert "--sharding cells needs ivf" in result.stderr
+
+
+def test_two_levels_give_exact_answers(store, start_cluster):
+    version = store.build_version("v1", make_catalog(shard_count=9))
+    flags = ["--threads=1", "--fan-out=two-levels"]
+    cluster = start_cluster(servers=9, replicas=1, server_flag=flags)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    for query in make_queries(20):
+        for conditions in ({}, {"exclude_ids": list(range(0, 3000, 9))}):
+            answer = cluster.search(query, 300, cluster.servers[0], **conditions)
+            check_answer(answer, version, query, 300, **conditions)
+    wait_until(
+        lambda: any(
+            server.get_metric("lockstep_router_sub_queries_total") > 0
+            for server in cluster.servers[1:]
+        ),
+        "a relayed sub-query",
+    )
