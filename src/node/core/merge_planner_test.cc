@@ -82,7 +82,7 @@ class MergePlannerTest : public testing::Test {
   }
 
   internal::RoutingTable table_;
-  Reconciler reconciler_{kTestNodeName, 400};
+  Reconciler reconciler_{kTestNodeName, 400, /*fetch_concurrency=*/4};
   MergePlanner planner_;
   TimePoint now_;
 };

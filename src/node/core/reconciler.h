@@ -32,7 +32,7 @@ struct ReconcileActions {
 // No I/O, no clock. Not thread-safe.
 class Reconciler {
  public:
-  static constexpr size_t kDefaultFetchConcurrency = 4;
+  static constexpr size_t kDefaultFetchConcurrency = 2;
   static constexpr Duration kFailedRetryDelay = std::chrono::seconds(30);
   static constexpr Duration kHeadroomInterval = std::chrono::seconds(2);
 

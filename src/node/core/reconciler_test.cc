@@ -40,7 +40,7 @@ class ReconcilerTest : public testing::Test {
   }
 
   internal::RoutingTable table_;
-  Reconciler reconciler_{kTestNodeName, 300, /*fetch_concurrency=*/2};
+  Reconciler reconciler_{kTestNodeName, 300};
   TimePoint now_ = TimePoint() + 1h;
   std::vector<std::string> unloaded_digests_;
 };

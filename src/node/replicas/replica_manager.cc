@@ -16,6 +16,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// One fetch per thread. Each takes several MiB of buffers outside the index memory limit.
+constexpr uint32_t kMinFetchConcurrency = 2;
+constexpr uint32_t kMaxFetchConcurrency = 4;
 // Also collects the files of loads that ended after the last table.
 constexpr Duration kTrimInterval = 30s;
 constexpr Duration kMaxReportedIdleTime = 1h;
@@ -56,7 +59,8 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                    .faults = faults,
                    .catalog = catalog,
                    .get_table = [this] { return GetTable(); }},
-      reconciler_(options.node_name, options.index_memory_limit_bytes),
+      reconciler_(options.node_name, options.index_memory_limit_bytes,
+                  std::clamp(options.thread_count, kMinFetchConcurrency, kMaxFetchConcurrency)),
       list_merger_({options.node_name, reconciler_, page_pool_, unmapper_,
                     std::bind_front(&ReplicaManager::ApplyChange, this)}),
       cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {

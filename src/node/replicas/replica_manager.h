@@ -18,6 +18,7 @@ struct ReplicaManagerOptions {
   uint64_t index_memory_limit_bytes = 0;
   uint64_t release_bytes_per_second = kDefaultReleaseRate;
   WarmUpOptions warm_up;
+  uint32_t thread_count = 1;
 };
 
 // Carries out the Reconciler's decisions. Low-priority threads do the work: one per replica that is
