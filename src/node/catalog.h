@@ -54,6 +54,8 @@ struct LoadedVersion : cluster::LoadedManifest {
   index::Canary canary;
   // The plans of the first sample queries, at kWarmUpK.
   std::vector<index::QueryPlan> warm_up_plans;
+  // For shards of cells, by warm-up query: the ascending shards that a router would search.
+  std::vector<std::vector<uint32_t>> warm_up_shards;
   // See ManifestReport.
   mutable std::atomic<double> cpu_seconds_per_shard_query = 0;
   mutable std::atomic<TimePoint> last_use_time = Clock::now();

@@ -97,6 +97,14 @@ double CountAverageShards(const CostSample& sample) {
   return shard_count;
 }
 
+index::SearchQuery MakeSampleQuery(const LoadedVersion& version, size_t sample_index,
+                                   std::span<const index::Segment* const> segments) {
+  return {.segments = segments,
+          .vector = version.GetSampleQueries().GetRow(sample_index),
+          .plan = version.warm_up_plans[sample_index].bytes,
+          .limit = static_cast<uint32_t>(kHitsPerShard * segments.size())};
+}
+
 }  // namespace
 
 ReplicaProbe::ReplicaProbe(const LoadedVersion& version, const Replica& replica,
@@ -151,15 +159,34 @@ void ReplicaProbe::MeasureQueryCosts(const Catalog& catalog) {
   std::vector<double> min_seconds(samples.size(), std::numeric_limits<double>::infinity());
   for (size_t round = 0; round < kCostRoundCount; ++round) {
     for (size_t i = 0; i < samples.size(); ++i) {
-      const BatchCost cost =
-          SearchSamples(*samples[i].version, samples[i].segments, kCostQueryCount, 1);
-      min_seconds[i] = std::min(min_seconds[i], cost.cpu_seconds);
+      min_seconds[i] =
+          std::min(min_seconds[i], MeasureQuerySeconds(*samples[i].version, samples[i].segments));
     }
   }
   for (size_t i = 0; i < samples.size(); ++i) {
     samples[i].version->cpu_seconds_per_shard_query =
-        min_seconds[i] / kCostQueryCount / CountAverageShards(samples[i]);
+        min_seconds[i] / CountAverageShards(samples[i]);
   }
+}
+
+double ReplicaProbe::MeasureQuerySeconds(const LoadedVersion& version,
+                                         std::span<const index::Segment* const> segments) {
+  if (version.warm_up_shards.empty())
+    return SearchSamples(version, segments, kCostQueryCount, 1).cpu_seconds / kCostQueryCount;
+  // A shard of cells costs nothing for the queries that skip it, though their search would be the
+  // longest.
+  std::vector<std::vector<const index::Segment*>> searched_segments(version.warm_up_shards.size());
+  std::vector<index::SearchQuery> queries;
+  size_t count = 0;
+  for (; count < searched_segments.size() && queries.size() < kCostQueryCount; ++count) {
+    std::ranges::copy_if(
+        segments, std::back_inserter(searched_segments[count]), [&](const index::Segment* segment) {
+          return std::ranges::binary_search(version.warm_up_shards[count], segment->GetShard());
+        });
+    if (!searched_segments[count].empty())
+      queries.push_back(MakeSampleQuery(version, count, searched_segments[count]));
+  }
+  return queries.empty() ? 0 : RunQueries(version, queries, 1).cpu_seconds / count;
 }
 
 ReplicaProbe::BatchCost ReplicaProbe::SearchSamples(const LoadedVersion& version,
@@ -168,11 +195,14 @@ ReplicaProbe::BatchCost ReplicaProbe::SearchSamples(const LoadedVersion& version
   std::vector<index::SearchQuery> queries;
   for (size_t i = 0; i < query_count && !version.warm_up_plans.empty(); ++i) {
     const size_t sample_index = (next_sample_index_ + i) % version.warm_up_plans.size();
-    queries.push_back({.segments = segments,
-                       .vector = version.GetSampleQueries().GetRow(sample_index),
-                       .plan = version.warm_up_plans[sample_index].bytes,
-                       .limit = static_cast<uint32_t>(kHitsPerShard * segments.size())});
+    queries.push_back(MakeSampleQuery(version, sample_index, segments));
   }
+  return RunQueries(version, queries, slowdown);
+}
+
+ReplicaProbe::BatchCost ReplicaProbe::RunQueries(const LoadedVersion& version,
+                                                 std::span<const index::SearchQuery> queries,
+                                                 double slowdown) {
   BatchCost cost;
   const Duration start_time = GetThreadCpuTime();
   {

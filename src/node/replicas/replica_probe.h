@@ -37,6 +37,11 @@ class ReplicaProbe {
     uint64_t scanned_row_count = 0;
   };
 
+  // Returns the CPU time that `segments` add to a mean query.
+  double MeasureQuerySeconds(const LoadedVersion& version,
+                             std::span<const index::Segment* const> segments);
+  BatchCost RunQueries(const LoadedVersion& version, std::span<const index::SearchQuery> queries,
+                       double slowdown);
   BatchCost SearchSamples(const LoadedVersion& version,
                           std::span<const index::Segment* const> segments, size_t query_count,
                           double slowdown);
