@@ -40,7 +40,7 @@ The current commit answers **2.5 times** as many queries per core; its worst run
 gives 2.4. In the order of the runs, the costs were 932.1, 900.9 and 882.7 µs, and 360.1, 374.7 and 359.7 µs.
 The warm-up periods cost 908 to 954 µs and 357 to 375 µs.
 
-The current commit calibrates to a wider recall margin ([calibration](ivf-calibration.md)): 0.961 against
+The current commit calibrates to a wider recall margin ([calibration](ivf-format1-calibration.md)): 0.961 against
 0.953 on the build's held-out queries. That costs it time, so the ratio at equal recall would be higher.
 
 The 360 µs are not the 229 µs of [the peer comparison](../docs/benchmarks/peers.md). That one has AVX-512, twice

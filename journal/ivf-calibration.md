@@ -1,71 +1,56 @@
-# Choosing the effort of an ivf query
+# Recall for every kind of request
 
 ## Problem
 
-The gates are on the mean, the first percentile and the worst shard, for unseen queries, at any k, from
-as few as 1,000 samples. Segments stream through the builder, and a refresh must not reread them.
+Release 0.1.0 reported a recall of 0.96 and delivered 0.19 for a filter of unusual rows, and 0.24 to 0.60 by item id. It dropped
+the components that the sample queries did not use, and fitted a fixed amount of work to those queries.
 
-## Design
+## Options for ending a search
 
-- **A model instead of a budget.** The planner predicts each list's density of hits, and scans those
-  above a threshold. On 4.8M two-tower rows at k = 300, the best fixed row budget (no margin) scans 5,080
-  rows in 137 cells; the model scans 5,300 to 5,600 rows in about 62 cells with the margins. Cells cost as much as
-  rows here, and the same model serves filters.
-- **Evidence instead of searches.** Per segment and query, the build stores the true best rows with their
-  lists and estimates. Calibration then runs the real planner and counts, which takes 6 to 35 CPU
-  seconds at any catalog size.
-- **No adaptive stop in the node.** A node's own threshold would be more informative, but recall would
-  then depend on how the router groups the shards, which calibration cannot know.
-
-## Parameters
-
-The cost is rows scanned plus 3 per probe and shard, at the gates. The base was 21,304.
-
-| Change | Cost |
+| Rule | Why not, or result |
 |---|---|
-| Stop at density x miss^g with g = 0, 1, 2 (base), 4 | 19,481; 20,573; 21,304; 22,719 |
-| Cubic term of the bell curve 0.03, 0.1 (base), 0.2 | 22,802; 21,304; 20,923 |
-| 300, 668 (base), 1,500 candidate cells | 21,636; 21,304; 21,743 |
-| Spread factor 0.8, 1 (base), 1.25, 1.6, 2.2 | 21,787; 21,304; 22,322; 25,052; 33,871 |
+| A fixed number of rows or probes | It is what failed. |
+| Scan the lists within z deviations of the threshold | The cheapest on average (3.1% of `trained` at 1,024 cells, with a first percentile of 0.80), but when all lists are alike it stops at once. By arithmetic, recall is then 0.29. |
+| Stop when the last doubling of the rows found few hits | Needs no model, but a sub-query for 14 hits has too few to count. Not built. |
+| **Stop when the unscanned lists are predicted to hold a fraction of the hits** | 4.0%, with a first percentile of 0.86 to 0.90. It costs more because it gives hard queries the same recall as easy ones, and that is what makes it hold for filters. |
 
-Wrong guess: that a strong dependence on the predicted miss would be needed for the first percentile.
-The worst queries are those that the model gets wrong, so it hardly helps: g = 2 against 0.5 cost 6% more
-on SIFT and 1% less at 45M. g is 0.5. The best spread factor does depend on the data (0.65 at 45M, 1.6 on
-SIFT, up to 2.5x in cost), so calibration chooses it.
+The node therefore plans, and not the router. That costs a ranking of the cells per sub-query instead of per query.
+
+## Corrections of the model
+
+Rows scanned at the gates, with the prediction multiplied by (hits found / hits predicted in the scanned lists)^g.
+
+| Data | g = 0 | g = 0.5 | g = 1 |
+|---|---|---|---|
+| `trained` | 64,714 | 61,125 | 59,785 |
+| `sift` | 73,427 | 66,386 | 57,694 |
+| `item2vec` | 120,684 | 118,507 | 117,151 |
+
+- With g = 1, excluding the best 45% of a catalog gave a recall of 0.51: few hits in the scanned lists said nothing about the
+  others. The correction is now at least 0.35.
+- That bound made `sift` overshoot (recall 0.984, 126,879 rows), because its scores have much thinner tails than the model.
+  Calibration now also fits a factor on the deviations (0.72 there): 57,099 rows.
+- The spread of a query's scores comes from its products with one stored residual per ranked cell. Searches by item id and drifted
+  queries differ from the samples mostly in that.
+- Filters get 0.7 times the tolerance of the strictest measured level. On `trained`, 15 filters had a mean recall of 0.967 to 1, and
+  the lowest first percentile, of 100 queries, was 0.79.
+
+## Rescoring
+
+A row is rescored if its estimate plus 1.7 standard errors reaches the threshold, which is the k-th best estimate less 0.3 errors.
+The best of many noisy estimates are too high when rows differ by less than their errors, as with cold-start items. The true scores
+show that, and the search is then repeated from the true threshold.
 
 ## What failed
 
-- The number of candidate cells changes the model's threshold. Adjusting it during the bisection of the
-  tolerance left a final effort that had never been measured. It is now fixed first.
-- **Extrapolation in k.** On 200 Gaussian clusters of 1,000 rows, every calibrated k lies in the query's own
-  cluster, so the fitted effort is tiny, and k = 2,000 had recall 0.81. Beyond 1,000, and for filters, the
-  effort now has a floor; between levels it is the higher neighbour's, not an interpolation.
-- **The first percentile at k = 10** was 0.70 on 2,000 unseen queries at dimension 100, with a margin of two
-  standard deviations on the number of failing samples. For a small k half as many may now fail.
-- **Filters** first reused the density of the unfiltered plans. But a filtered search measures its
-  threshold, while a plan fits it to a model with inflated spreads: recall was 0.996 for three times the rows.
-  A guessed correction gave 0.98 on two-tower data and **0.90** on SIFT. The filter density is now calibrated
-  by itself, from the true thresholds: 0.978 and 0.987.
-- A zero query, or a catalog of equal rows, gave an empty plan. Deviations now have a floor that float32 can
-  resolve, and an empty plan takes the first cells.
+- **Lists as a prefix of a cell.** Where scores are negative the shortest rows are the best, so selecting them selected whole
+  cells, and 2% of the `trained` queries scanned everything. Each band is now selected by itself.
+- **Trusting a given minimum score in the first round** returned nothing when the model predicted few hits above it.
+- **Calibrating a fifth of a catalog at the full k** fitted the work of a search five times as deep. k is now scaled.
+- **Stored evidence**, from which format 1 calibrated without searching, cannot describe a search that depends on what it finds.
+  Calibration now reads up to 3 GiB of segments.
 
-## Open
+## Margins
 
-Filtered queries cost 0.3 to 3 ms against 0.1 ms, because every node plans for itself and looks up many
-lists ([interface costs](interface-costs.md)). Tag statistics in the router would let it plan broad, uncorrelated filters once.
-
-## Margins under skewed traffic
-
-The first margins were 6% of the allowed miss for the mean and half of it for the first percentile.
-They held on uniform held-out queries (0.959 and 0.85). Through the whole service, under Zipf traffic
-with perturbed queries, four samples of about 900 answers came close to the gates, because a few
-queries make up much of a sample. The margins are now 16% and 0.9.
-
-| Margins | Served mean | Served first percentile | Service CPU µs per query |
-|---|---|---|---|
-| 6%, 0.5 | 0.952 to 0.958 | 0.803 to 0.833 | 147 to 165 |
-| 16%, 0.9 | 0.960 to 0.962 | 0.853 to 0.873 | 187 to 196 |
-
-The two rows were measured at different times on a shared machine, so the cost of the change alone is
-not known; the difference is an upper estimate. A missed recall gate is a broken promise, and the
-service still takes less than half of Faiss's CPU time.
+The sample must miss at most 0.88 of what the gates allow, plus two standard errors, and have half the allowed share of bad queries.
+Under Zipf traffic a few queries make up much of the mean ([format 1](ivf-format1-calibration.md) has that measurement).

@@ -1,74 +1,62 @@
-# How ivf divides the catalog
+# How ivf divides trained embeddings
 
 ## Problem
 
-The search is bound by random memory reads, and hash sharding makes them short: at 4.8M rows, a probed
-cell contributes one or two rows per shard. Both the rows and the cells that a query touches must be
-few, at mean recall 0.95 and a first percentile of 0.80. All figures are for 4.8M two-tower rows and
-k = 300 unless stated.
+The cells of release 0.1.0 were tuned on `two-tower` data. On trained models it scanned 5% of the rows, and 93% on `als`.
+Row counts below are for 1.5M rows and k = 300. They do not depend on the machine.
 
-## The partitioning
+## A study before the design
 
-`build/release/compare_ivf_designs` ranks lists by the product of their mean with the query, and finds
-the smallest fixed row budget that meets both gates on 2,000 queries, with no margin.
+In numpy, on 300 queries: spherical k-means, a normal model of each cell's scores, the true threshold, and one
+cutoff for all queries at a mean recall of 0.96. "Norm cutoff" stops inside a cell when the rows become too short.
 
-| Partitioning | Cells | Rows scanned | Cells probed | Mean | First percentile |
+| Cells | Metric of the cells | `trained`, norm cutoff | `trained`, whole cells | `als`, norm cutoff | `als`, whole cells |
 |---|---|---|---|---|---|
-| Plain k-means | 26,289 | 24,184 | 170 | 0.956 | 0.800 |
-| Spherical | 26,289 | 38,883 | 220 | 0.968 | 0.807 |
-| Spherical, spilled to a second cell | 26,289 | 49,307 | 147 | 0.963 | 0.807 |
-| **Spherical, 8 norm bands** | 26,289 | **5,080** | 137 | 0.954 | 0.800 |
-| Spherical, spilled, 8 norm bands | 26,289 | 7,838 | 122 | 0.955 | 0.800 |
-| Spherical, 8 norm bands | 6,572 | 336,469 | 787 | 0.974 | 0.807 |
-| Spherical, 8 norm bands | 13,145 | 96,650 | 646 | 0.973 | 0.800 |
-| Spherical, 8 norm bands | 52,338 | 4,426 | 191 | 0.953 | 0.800 |
+| 4,096 | Plain | 4.73% | 4.25% | 0.10% | 74% |
+| 4,096 | The queries' second moment | 2.77% | 2.81% | 0.11% | 76% |
+| 4,096 | The same, rows weighted by their band's hit rate | 2.77% | 2.76% | 0.08% | 83% |
+| 1,024 | The same, by its square root | 3.10% | 3.16% | 0.10% | 83% |
+| 16,384 | The same | 2.43% | 2.43% | 0.06% | 69% |
 
-- Norm bands alone are worth 7.7x. They cost no centroids, and a cell's bands are adjacent, so a probe
-  is still one range of rows.
-- Wrong guess: that spherical cells alone would beat plain ones. They do not, once the cells are fine
-  enough to separate the clusters.
-- Spilling doubles the codes and scans more rows. The second cell was chosen crudely (the nearest after
-  subtracting 0.6 of the first centroid), so a better rule might break even.
-- The cell count is a cliff, not a slope. Below the number of clusters, the queries of merged clusters
-  decide the first percentile.
+- The queries' metric is worth 1.5x on `trained`, and loses on `two-tower` and `item2vec`. Training tries both.
+- Shared cells with a norm cutoff reach 0.1% on `als`, against 0.24% for separately clustered norm tiers, and need no
+  further centroids. So the bands stayed, but with limits that all cells share, which lets one vector operation rate a
+  cell's 16 lists.
+- Wrong guess: that the number of cells matters. Sixteen times the cells save a fifth of the rows on `trained`.
+- Weighting by hit rate gains 0.02% of the rows, and was dropped.
 
-## Training
+## Choosing by measurement
 
-From here on the cost is that of the product's planner: rows scanned plus 3 per probe and shard, at
-the calibrated effort. Each line changes one thing.
+Training builds a segment of up to 400,000 sample rows for each candidate, fits the search to it, and prices the counted
+work: 0.03 ns per scanned byte, 20 ns plus 0.35 ns per value for a rescored row, and 400 ns per probed cell, from profiles
+on Zen 5 virtual machines. A clock would make builds irreproducible. `ivf_benchmark --cells`, `--bits` and `--query-metric`
+override each choice.
 
-| Change | Cost before | Cost after |
-|---|---|---|
-| Random seeds and 10 Lloyd iterations, to growth from a quarter of the cells by splitting (21,908 cells) | 35,030 | 25,625 |
-| 21,908 cells to 15,336 | 25,625 | 47,178 |
-| Split by the sum of distances to the 8th power instead of the 4th (26,290 cells) | 21,304 | 19,714 |
-| Seed with the most distant point instead of the 90th percentile | 19,714 | 20,091 |
-| 70 training rows per cell instead of 40, and a lower minimum cell size (1.8x the training time) | 19,714 | 18,683 |
-| No whitening by the queries' second moment | 19,714 | **15,006** |
+| Rows scanned with | 153 cells | 306 | 612 | 1,224 | 2,448 | 4,896 |
+|---|---|---|---|---|---|---|
+| `trained` | 79,785 | 72,577 | 70,813 | 65,727 | | |
+| `item2vec` | 99,677 | 104,037 | 105,600 | | | |
+| `sift` | 150,798 | 114,387 | 89,472 | 71,113 | 57,630 | 46,824 |
+| `two-tower` | 250,774 | 178,178 | 121,991 | 86,425 | 60,177 | 39,238 |
 
-The first two lines were measured before a flaw in the calibration's search was fixed, and overstate
-their costs by up to a quarter.
+## What failed
 
-The largest surprise was the last line. Multiplying the items by the square root of the queries' second
-moment is the optimal reduced-rank approximation of the scores, and it was in the first design. But it
-concentrates the variance in fewer directions, where clusters overlap more. The inverse (exponent -0.25)
-gave 15,902 against 15,433 for none. Queries now only decide which components are kept.
+- **Splitting a cell by adding one of its points as a centre**, as format 1 did. In 128 dimensions of real data a point is
+  farther from its neighbours than they are from any mean, so the new cells stayed empty: 304 cells instead of 612, and one
+  of them had nearly all rows. A cell is now cut by a plane through its mean, refined by three rounds of 2-means, and the
+  cuts with the highest gain are kept.
+- **A plane through a spherical centre** lies outside the points, so `als` ended with one cell. Norm bands alone then
+  scanned 4.0% of the rows.
+- **Stopping at the first doubling that gains nothing** left `two-tower` at 1,224 cells. Its cost has a second, lower
+  minimum near the number of its clusters, so growth continues while the rows fall.
+- **Narrow top bands.** They have the highest density of hits, and almost no rows. A `two-tower` query at 45M probed 620
+  cells, and took 1,300 us on the running service where format 1 took 140. Each change by itself, on `two-tower`:
 
-## The cell count follows the data
+  | Change | Cells probed at 1.5M | At 4.8M |
+  |---|---|---|
+  | Lists ordered by density alone | 920 | 604 |
+  | Lists of at least 12 rows on average | 284 | 253 |
+  | A new cell's priority is at most its hits over the cost of a probe | TT15 | TT48 |
 
-A count of 12 times the square root of the row count happens to suit 4.8M rows of this generator. To
-avoid depending on that, training adds 26% more cells per round and watches the leave-one-out error:
-
-| Data | Error ratio of successive rounds |
-|---|---|
-| Two-tower, 4.8M, from 19,700 cells | 0.926, 0.948, 0.967, 0.983, 0.992 |
-| Two-tower, 1M, from 9,000 cells | 0.923, 0.917, 0.916, 0.921, 0.937 |
-| SIFT, 2.2M | 0.991, 0.990, 0.988, 0.986, 0.987 |
-
-Growth continues while the ratio is below 0.94, and stops when such a run ends. At 45M rows that gives
-26,990 cells instead of 56,856: the same 2,800 rows scanned, and planning fell from 63 to 77 us to 23 to
-38 us (separate runs on a loaded machine). At 1M rows, growing from 12,000 to 28,588 cells halved the rows but not the time (151 against
-157 us), because each probe has its own cost. So growth stops at 96 rows per cell.
-
-Assignment compares every row with every centroid, in 8-bit VNNI arithmetic on the projection. For 45M
-rows, generating, assigning and encoding took 756 CPU seconds, so a hierarchy was not needed.
+- **Thirty rows of ten times the norm** got their own band, which was then probed in 60% of the cells. The longest 0.2% of the
+  rows, or 1,000, now go to the outlier cell if they stand out.

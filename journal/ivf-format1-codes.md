@@ -1,5 +1,7 @@
 # The codes and the scan of ivf
 
+This is the index of release 0.1.0. Its training and the experiments named here are in commit e3a6a86.
+
 ## Problem
 
 A random cache line costs 5 to 10 ns on our machines however far ahead it is prefetched (2 GB in huge
@@ -38,7 +40,7 @@ differ by 30%; the figures marked A/B alternate the variants in one process ever
 | Change | Effect |
 |---|---|
 | First working version | 165 us |
-| Better cells (ivf-partitioning.md) | 10,860 to 5,600 rows, 103 to 67 probes |
+| Better cells (ivf-format1-partitioning.md) | 10,860 to 5,600 rows, 103 to 67 probes |
 | Cell-major list directory | Lookups took 3.3x the time of the scan itself, and now about the same |
 | Sort a node's hits by counting higher scores | 3.5 us; `nth_element` and `std::sort` had cost as much as the rescoring |
 | Prefetch the first line and the id of all rows before rescoring (A/B) | 63.5 to 60.6 us |
