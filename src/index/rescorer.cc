@@ -12,8 +12,8 @@ namespace lockstep::index {
 namespace {
 
 constexpr size_t kCacheLineBytes = 64;
-constexpr size_t kPrefetchDistance = 8;
-constexpr size_t kMaxEarlyRowCount = 1024;
+constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kMaxEarlyRowCount = 4096;
 // The hardware prefetcher takes over for the rest of a longer vector.
 constexpr size_t kMaxPrefetchedBytes = 1024;
 

@@ -86,10 +86,10 @@ using BlockKernel = size_t (*)(const BlockScan& scan, const ScanOutput& output,
                                PrefetchQueue& prefetch_queue);
 BlockKernel GetBlockKernel(InstructionSet instruction_set);
 
-// Starts the reads of a block into the second-level cache.
+// Starts the reads of a block into the cache.
 [[gnu::always_inline]] inline void PrefetchBlock(const uint8_t* block, size_t size_bytes) {
 #pragma unroll 18
-  for (size_t i = 0; i < size_bytes; i += 64) __builtin_prefetch(block + i, 0, 2);
+  for (size_t i = 0; i < size_bytes; i += 64) __builtin_prefetch(block + i);
 }
 
 }  // namespace lockstep::index

@@ -95,6 +95,18 @@ double MeasureMeanRecall(const TestCatalog& catalog, SearchQuery query, size_t q
   return sum / query_count;
 }
 
+// Item i is in cluster i % `cluster_count`.
+std::vector<TestItem> MakeSeparatedClusters(size_t count, uint32_t cluster_count, uint64_t seed) {
+  const std::vector<TestItem> centres = MakeGaussianItems(cluster_count, 48, 1);
+  std::vector<TestItem> items = MakeGaussianItems(count, 48, seed);
+  for (TestItem& item : items) {
+    std::ranges::transform(item.vector, centres[item.id % cluster_count].vector,
+                           item.vector.begin(),
+                           [](float noise, float centre) { return centre + noise / 2; });
+  }
+  return items;
+}
+
 class IvfSearchTest : public ::testing::TestWithParam<Metric> {
  protected:
   const TestCatalog& GetCatalog() { return GetTaggedCatalog(GetParam()); }
@@ -145,6 +157,43 @@ TEST_P(IvfSearchTest, HoldsRecallWhenTheBestItemsAreExcludedOrBlocked) {
     EXPECT_GE(MeasureRecall(GetCatalog(), {.vector = vector_, .limit = 100, .blocked_ids = ids}),
               0.8)
         << omitted_count;
+  }
+}
+
+// The other hits are then in cells whose scores calibration has never needed.
+TEST_P(IvfSearchTest, HoldsRecallWhenTheClusterOfTheQueryIsExcluded) {
+  const TestCatalog catalog = BuildCatalog(GetParam(), MakeSeparatedClusters(30'000, 100, 2), 4,
+                                           MakeSeparatedClusters(600, 100, 3));
+  for (const uint32_t k : {10, 30, 300}) {
+    double sum = 0;
+    constexpr size_t kQueryCount = 40;
+    for (const TestItem& item : MakeSeparatedClusters(kQueryCount, 100, 4)) {
+      std::vector<uint64_t> ids;
+      for (const Hit& hit :
+           SearchByBruteForce(GetParam(), catalog.items, {.vector = item.vector, .limit = 400})
+               .hits)
+        ids.push_back(hit.id);
+      std::ranges::sort(ids);
+      sum += MeasureRecall(catalog, {.vector = item.vector, .limit = k, .exclude_ids = ids});
+    }
+    EXPECT_GE(sum / kQueryCount, 0.95) << "k " << k;
+  }
+}
+
+// A filter of another category does the same.
+TEST_P(IvfSearchTest, HoldsRecallWhenAFilterRemovesTheClusterOfTheQuery) {
+  std::vector<TestItem> items = MakeSeparatedClusters(30'000, 100, 2);
+  for (TestItem& item : items) item.tags = {std::to_string(item.id % 100)};
+  const TestCatalog catalog =
+      BuildCatalog(GetParam(), std::move(items), 4, MakeSeparatedClusters(600, 100, 3));
+  for (const uint32_t k : {10, 300}) {
+    double sum = 0;
+    constexpr size_t kQueryCount = 40;
+    for (const TestItem& item : MakeSeparatedClusters(kQueryCount, 100, 4)) {
+      const TagFilter filter = {.none_of = {std::to_string(item.id % 100)}};
+      sum += MeasureRecall(catalog, {.vector = item.vector, .limit = k, .filter = &filter});
+    }
+    EXPECT_GE(sum / kQueryCount, 0.95) << "k " << k;
   }
 }
 
@@ -346,12 +395,8 @@ TEST_P(IvfSearchTest, HoldsRecallWithShardsSkewedByCategory) {
 TEST_P(IvfSearchTest, HoldsRecallBeyondTheCalibratedRows) {
   constexpr uint32_t kClusterCount = 24;
   const auto make_items = [](size_t count, uint64_t seed) {
-    const std::vector<TestItem> centres = MakeGaussianItems(kClusterCount, 48, 1);
-    std::vector<TestItem> items = MakeGaussianItems(count, 48, seed);
+    std::vector<TestItem> items = MakeSeparatedClusters(count, kClusterCount, seed);
     for (TestItem& item : items) {
-      std::ranges::transform(item.vector, centres[item.id % kClusterCount].vector,
-                             item.vector.begin(),
-                             [](float noise, float centre) { return centre + noise / 2; });
       if (item.id % 5 == 0) item.tags = {"fifth"};
     }
     return items;
