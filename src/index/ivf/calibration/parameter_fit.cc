@@ -14,9 +14,10 @@ namespace {
 constexpr double kMinLevel = -0.7;
 constexpr double kMaxLevel = 15;
 constexpr float kSpreadStep = 1.18F;
-constexpr float kMinSpreadFactor = 0.4F;
+constexpr float kMinSpreadFactor = 0.6F;
 constexpr float kMaxSpreadFactor = 2;
-constexpr double kMinSpreadGain = 0.98;
+// Where all hits are in one cluster, any factor fits, and a low one would fail other requests.
+constexpr double kMinSpreadGain = 0.93;
 constexpr double kLevelResolution = 0.13;
 
 double GetAllowedMiss(const RecallGates& gates) { return std::max(1 - gates.mean, 1e-4); }
