@@ -32,7 +32,7 @@ Rows scanned at the gates, with the prediction multiplied by (hits found / hits 
   Calibration now also fits a factor on the deviations (0.72 there): 57,099 rows.
 - The spread of a query's scores comes from its products with one stored residual per ranked cell. Searches by item id and drifted
   queries differ from the samples mostly in that.
-- Filters get 0.7 times the tolerance of the strictest measured level. On `trained`, 15 filters had a mean recall of 0.967 to 1, and
+- Filters get 0.8 times the tolerance of the strictest measured level. With 0.7, on `trained`, 15 filters had a mean recall of 0.967 to 1, and
   the lowest first percentile, of 100 queries, was 0.79.
 
 ## Rescoring
@@ -46,6 +46,9 @@ show that, and the search is then repeated from the true threshold.
 - **Lists as a prefix of a cell.** Where scores are negative the shortest rows are the best, so selecting them selected whole
   cells, and 2% of the `trained` queries scanned everything. Each band is now selected by itself.
 - **Trusting a given minimum score in the first round** returned nothing when the model predicted few hits above it.
+- **Fitting the spread factor to any gain.** Where a query's cluster holds all hits, every factor fits, and it drifted to a low one. Excluding
+  that cluster then gave a recall of 0.72. The factor now moves only for a gain of 7% per step, and a search that lacks its
+  neighbourhood gets no downward correction.
 - **Calibrating a fifth of a catalog at the full k** fitted the work of a search five times as deep. k is now scaled.
 - **Stored evidence**, from which format 1 calibrated without searching, cannot describe a search that depends on what it finds.
   Calibration now reads up to 3 GiB of segments.

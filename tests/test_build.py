@@ -357,13 +357,13 @@ def test_ivf_with_too_few_queries_builds_exact(store):
     assert read_manifest(store, "v1")["index_type"] == "exact"
 
 
-def test_refresh_that_misses_the_recall_target_is_refused(store, tmp_path):
+def test_refresh_that_outgrows_the_quantizer_is_refused(store, tmp_path):
     catalog, queries = generate_two_tower_catalog(tmp_path / "data", 100_000, 128)
     store.build_version("v1", catalog, queries[:300], index="ivf")
-    # New items whose scores come from the directions that the base's quantizer discards.
+    # As many items again, in directions that no cell of the base's quantizer describes.
     directions = np.linalg.svd(catalog.vectors[:2000], full_matrices=False)[2][-32:]
     new_items = make_catalog(
-        20_000, 32, ids=np.arange(20_000) + 10**6, shards=np.zeros(20_000, int)
+        100_000, 32, ids=np.arange(100_000) + 10**6, shards=np.zeros(100_000, int)
     )
     new_items = replace(new_items, vectors=1000 * new_items.vectors @ directions)
     result = store.run_build(

@@ -10,7 +10,7 @@ namespace {
 
 // Calibration measures neither filters nor a k above the last calibrated one. Both look deeper into
 // the catalog, and get this fraction of the tolerance (journal/ivf-calibration.md).
-constexpr float kUncalibratedToleranceFactor = 0.7F;
+constexpr float kUncalibratedToleranceFactor = 0.8F;
 
 class IvfPlanner final : public QueryPlanner {
  public:

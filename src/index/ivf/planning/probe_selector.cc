@@ -19,9 +19,13 @@ constexpr float kMaxProbedFraction = 0.8F;
 constexpr float kFirstRoundFraction = 0.4F;
 constexpr float kMinFirstRoundRowsPerHit = 3;
 constexpr float kRoundGrowthFactor = 4;
-// Far fewer hits than predicted mean that a filter removes the best rows of the scanned lists,
-// which says nothing about the others.
+// The model overestimates the scanned lists by up to this factor, and then the others too.
 constexpr float kMinCorrection = 0.35F;
+// A search whose filter or exclusions leave less than this fraction of the best rows lacks the
+// query's neighbourhood. The scanned lists then say nothing about the others, and calibration
+// nothing about the search, so it gets no downward correction and a lower tolerance.
+constexpr float kMinNeighbourhoodFraction = 0.6F;
+constexpr float kDistantToleranceFactor = 0.4F;
 // A round that ends within this factor of the tolerance is the last.
 constexpr float kToleranceSlack = 1.2F;
 
@@ -35,7 +39,7 @@ void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const fl
   query_codes_ = &query_codes;
   parameters_ = &parameters;
   residual_cosine_.reset();
-  is_complete_ = false;
+  is_complete_ = lacks_neighbourhood_ = false;
   scanned_bands_.assign(quantizer.GetModel().GetCellCount(), 0);
   probed_cell_count_ = round_count_ = 0;
   scanned_rows_ = last_rows_ = passing_row_count_ = 0;
@@ -61,13 +65,17 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
   if (is_complete_) return probes_;
   last_density_ = last_rows_ > 0 ? progress.last_row_count / last_rows_ : 0;
   last_rows_ = 0;
+  lacks_neighbourhood_ |= progress.accepted_fraction < kMinNeighbourhoodFraction ||
+                          (progress.has_filter && round_count_ == 1 &&
+                           last_density_ < kMinNeighbourhoodFraction * progress.passing_row_count);
   while (true) {
     workspace.priorities.RateLists(*quantizer_, cells_, scanned_bands_, progress.threshold);
     const ListPriorities::Selection* const selection = SelectLists(progress, workspace.priorities);
     if (!NeedsMoreCells(selection, progress)) {
       if (selection == nullptr) break;
       // The threshold can only rise, so only the unknown density of a filter needs another check.
-      is_complete_ = !progress.has_filter && progress.threshold.has_value() && round_count_ > 0 &&
+      is_complete_ = !progress.has_filter && !lacks_neighbourhood_ &&
+                     progress.threshold.has_value() && round_count_ > 0 &&
                      selection->missed_hits <
                          kToleranceSlack *
                              ComputeMaxMissedHits(progress, workspace.priorities.GetScannedHits());
@@ -109,8 +117,9 @@ float ProbeSelector::ComputeMaxMissedHits(const ScanProgress& progress, float sc
     const float predicted_count =
         scanned_hits * passing_row_count_ / scanned_rows_ * progress.accepted_fraction;
     density *= std::max((static_cast<float>(progress.found_hit_count) + 1) / (predicted_count + 1),
-                        kMinCorrection);
+                        lacks_neighbourhood_ ? 1 : kMinCorrection);
   }
+  if (lacks_neighbourhood_) density /= kDistantToleranceFactor;
   return parameters_->miss_tolerance *
          static_cast<float>(std::clamp<size_t>(progress.found_hit_count, 1, progress.hit_count)) /
          density;

@@ -92,6 +92,7 @@ class ProbeSelector {
   size_t probed_cell_count_ = 0;
   size_t round_count_ = 0;
   bool is_complete_ = false;
+  bool lacks_neighbourhood_ = false;
   // The lists returned so far, and last: as fractions of the catalog, and their passing rows.
   float scanned_rows_ = 0;
   float last_rows_ = 0;
