@@ -39,6 +39,22 @@ in place of 4 (0 of 1) did not prevent it. The stubs run at the lowest priority 
 do not, but why the reservation makes it likelier is unknown. So it is a flag, `--reserve-etcd-member`, and off.
 The [audit](fault-audit.md#lease-collapse-at-1000-nodes) provoked the collapse with and without the flag.
 
+## A compressed copy
+
+The fan-out above also kept a starved etcd saturated: every member listed the 400 kB table again 100 ms after a failed
+watch, and every lease that expired or returned caused another table.
+
+| Option | Outcome |
+|---|---|
+| Compress the value of the table key | Rejected: an old router would register with a stale table. Used only for a table too large for etcd, which needs a version that old processes cannot read anyway. That lifts the limit to 4,096 shards. |
+| Deltas against the previous table | Not built. A member that misses one needs the whole table, and in a mass expiry all miss one. |
+| A compressed copy under a second key, with jittered backoff | Chosen. On one 8-core machine that alone recovered in one run of three: the stubs' own decoding of a table every 0.8 s saturated it. |
+| Also at most one table per 5 s that changes only `suspect` | With the stubs on two other machines: all leases back within 4 s, against under 800 after 42 s for release 0.1.0. Activation: 80 and 97 ms (worst 132). The gain of this step was not separated from that of the machines. |
+| Also routers first: they watch the table key, and the copy follows with the next write | 60 to 77 ms (worst 101). |
+
+An old leader does not write the copy. A member can tell without a timeout, because a new leader writes the copy in the
+transaction that claims the leader key: a copy older than that key is not to be trusted.
+
 ## Growth over cutovers
 
 After 200 cutovers etcd's database had grown from 1.3 to 7.5 MB, and the controller's resident set from 48 to

@@ -61,8 +61,10 @@ without moving a replica of the old version.
 In the model, on 6 nodes, a staged query needs 3.0 nodes against 4.0, and 3.0 against 4.0 to 4.6 with a node down.
 It costs two things. The router's greedy cover sometimes mixes zones in the steady state (2.1 nodes against 2.0; 4.3
 against 4.0 on 12). And a group's node takes all the searches of its failed partner: a capacity of 0.51 against 0.77
-until the repair, if searches are the whole cost. So the controller spreads instead once nodes measure over 250 us to
-search a group, which is about ten times the cost of the messages. That threshold is reasoned, not measured.
+until the repair, if searches are the whole cost. So a cluster of more than two nodes per replica spreads instead once
+nodes measure over 5 ms per query. The first threshold was 250 us per group, against the cost of messages alone. Then the
+index began to plan each sub-query in the node, which makes fan-out more expensive and the measurement higher, so that
+threshold would have spread exactly where groups gain most. Both thresholds are reasoned, not measured.
 
 Preferring the group inside the greedy ranking could not work: the ranking equalizes loads after each shard, which
 overrides any preference. Groups are placed first, and the greedy solver completes the rest or replaces the attempt.

@@ -112,9 +112,11 @@ void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
 }
 
 // A group's node takes the whole load of its partner when that fails during a rollout. That is
-// worth the lower fan-out only while a sub-query's search costs little more than its messages.
+// worth the lower fan-out while scans cost little more than the planning and the messages of a
+// sub-query, and where a zone has too few nodes to spread the load much.
 PlacementPolicy ChoosePolicy(const TableUpdate& update) {
-  constexpr double kMaxGroupSearchSeconds = 250e-6;
+  constexpr double kMaxGroupedQuerySeconds = 5e-3;
+  constexpr uint32_t kSmallZoneNodeCount = 2;
   PlacementPolicy policy = update.options.placement;
   const internal::VersionEntry& version = update.table.active();
   std::vector<double> shard_costs;
@@ -124,14 +126,11 @@ PlacementPolicy ChoosePolicy(const TableUpdate& update) {
       shard_costs.push_back(manifest->cpu_seconds_per_shard_query());
     }
   }
-  // Nodes that hold every shard share the load of a failed one under any layout.
   if (policy.layout != Layout::kGrouped || shard_costs.empty() ||
-      std::cmp_less_equal(update.table.nodes_size(), policy.replicas)) {
+      std::cmp_less_equal(update.table.nodes_size(), kSmallZoneNodeCount * policy.replicas)) {
     return policy;
   }
-  const double group_shard_count = static_cast<double>(version.segments_size()) *
-                                   policy.min_replicas / update.table.nodes_size();
-  if (ComputeMedian(std::move(shard_costs)) * group_shard_count > kMaxGroupSearchSeconds) {
+  if (ComputeMedian(std::move(shard_costs)) * version.segments_size() > kMaxGroupedQuerySeconds) {
     policy.layout = Layout::kSpread;
   }
   return policy;

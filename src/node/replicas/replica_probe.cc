@@ -121,7 +121,9 @@ absl::Status ReplicaProbe::CheckExpectedAnswers(const internal::SegmentAnswers& 
     for (int rank = 0; rank < answer.ids_size(); ++rank)
       hits[rank] = {answer.ids(rank), answer.scores(rank)};
   }
-  return version_.canary.CheckSegment(searcher_, *replica_.segment, version_.quantizer.get(),
+  // Its exhaustive searches need far more scratch memory than a replica should keep while it warms.
+  index::Searcher searcher;
+  return version_.canary.CheckSegment(searcher, *replica_.segment, version_.quantizer.get(),
                                       answers);
 }
 
