@@ -80,7 +80,7 @@ def test_queries_skip_most_shards_and_keep_their_recall(cluster):
     check_recall(cluster, version, QUERIES, filter={"all_of": ["positive"]})
     wait_for_router_metric(router, "reopened_rounds", lambda count: count > 0)
     check_recall(cluster, version, QUERIES[:10], k=3000)
-    excluded_ids = {item_id for query in QUERIES[:20] for item_id in cluster.search(query, 100).ids}
+    excluded_ids = {item_id for query in QUERIES[:20] for item_id in cluster.search(query, 400).ids}
     check_recall(cluster, version, QUERIES[:20], exclude_ids=sorted(excluded_ids))
     recalls = [
         measure_recall(cluster.search(k=K, item_id=row), version, vector, K, exclude_ids=[row])
