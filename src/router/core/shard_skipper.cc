@@ -14,6 +14,10 @@ constexpr float kMinCorrection = 0.5F;
 constexpr float kShareFactor = 2;
 constexpr float kShareOffset = 0.05F;
 
+// Nodes omit the scores below one that this many times k rows are expected to reach. That ends the
+// search of a shard with few hits early.
+constexpr float kMinimumScoreDepth = 8;
+
 float GetMaxMissedHitCount(const Query& query) {
   return kSkippedMissShare / (1 - kSkippedMissShare) * query.cell_scores.miss_tolerance *
          static_cast<float>(query.GetK());
@@ -35,6 +39,10 @@ void ShardSkipper::SkipShards(Query& query) {
   PartitionShards(query.attempts.GetShards(AttemptTree::kRoot),
                   kChoiceSlack * GetMaxMissedHitCount(query));
   query.first_attempt = SplitLeaf(query, AttemptTree::kRoot);
+  if (!query.has_filter && query.exclude_ids.size() <= 1) {
+    query.attempts[query.first_attempt].minimum_score =
+        static_cast<float>(predictor.PredictThreshold(query.cell_scores, kMinimumScoreDepth * k));
+  }
   query.hit_shares.resize(hit_counts_.size());
   std::ranges::transform(hit_counts_, query.hit_shares.begin(), [&](float hit_count) {
     return std::min(1.0F, kShareFactor * hit_count / k + kShareOffset);
