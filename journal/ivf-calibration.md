@@ -49,6 +49,9 @@ show that, and the search is then repeated from the true threshold.
 - **Fitting the spread factor to any gain.** Where a query's cluster holds all hits, every factor fits, and it drifted to a low one. Excluding
   that cluster then gave a recall of 0.72. The factor now moves only for a gain of 7% per step, and a search that lacks its
   neighbourhood gets no downward correction.
+- **Correcting only the number of hits.** An upsert's new clusters sit 4 to 5 deviations above the mean of coarse cells, where no
+  factor helps, and queries in them had a recall of 0.83. Doubling the spread still missed rows. A search that finds three times the
+  predicted hits now also scans the 8 nearest cells.
 - **Calibrating a fifth of a catalog at the full k** fitted the work of a search five times as deep. k is now scaled.
 - **Stored evidence**, from which format 1 calibrated without searching, cannot describe a search that depends on what it finds.
   Calibration now reads up to 3 GiB of segments.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <functional>
+#include <numeric>
 
 #include "index/ivf/format/list_table.h"
 
@@ -26,6 +28,10 @@ constexpr float kMinCorrection = 0.35F;
 // nothing about the search, so it gets no downward correction and a lower tolerance.
 constexpr float kMinNeighbourhoodFraction = 0.6F;
 constexpr float kDistantToleranceFactor = 0.4F;
+// If the scanned lists had this many times the predicted hits, the query is near rows that their
+// cells describe poorly, such as those of a new cluster. They are in the cells nearest to it.
+constexpr float kMaxCorrection = 3;
+constexpr size_t kNearestCellCount = 8;
 // A round that ends within this factor of the tolerance is the last.
 constexpr float kToleranceSlack = 1.2F;
 
@@ -39,7 +45,7 @@ void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const fl
   query_codes_ = &query_codes;
   parameters_ = &parameters;
   residual_cosine_.reset();
-  is_complete_ = lacks_neighbourhood_ = false;
+  is_complete_ = has_nearest_cells_ = lacks_neighbourhood_ = false;
   scanned_bands_.assign(quantizer.GetModel().GetCellCount(), 0);
   probed_cell_count_ = round_count_ = 0;
   scanned_rows_ = last_rows_ = passing_row_count_ = 0;
@@ -70,6 +76,12 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
                            last_density_ < kMinNeighbourhoodFraction * progress.passing_row_count);
   while (true) {
     workspace.priorities.RateLists(*quantizer_, cells_, scanned_bands_, progress.threshold);
+    if (progress.threshold.has_value() && !has_nearest_cells_ &&
+        ComputeCorrection(progress, workspace.priorities.GetScannedHits()) > kMaxCorrection) {
+      has_nearest_cells_ = true;
+      AddProbes(SelectNearestCells());
+      if (!probes_.empty()) break;
+    }
     const ListPriorities::Selection* const selection = SelectLists(progress, workspace.priorities);
     if (!NeedsMoreCells(selection, progress)) {
       if (selection == nullptr) break;
@@ -108,17 +120,42 @@ const ListPriorities::Selection* ProbeSelector::SelectLists(const ScanProgress& 
   return &priorities.SelectLists(max_rows, max_missed_hits);
 }
 
+ListPriorities::Selection ProbeSelector::SelectNearestCells() const {
+  std::vector<uint32_t> indexes(ranked_cell_count_);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  const size_t count = std::min(indexes.size(), kNearestCellCount);
+  std::ranges::partial_sort(indexes, indexes.begin() + static_cast<ptrdiff_t>(count),
+                            std::greater(),
+                            [&](uint32_t index) { return cells_[index].centroid_score; });
+  ListPriorities::Selection selection;
+  for (const uint32_t index : std::span(indexes).first(count)) {
+    const uint32_t cell = cells_[index].cell;
+    uint32_t bands = 0;
+    for (uint32_t band = 0; band < kBandCount; ++band) {
+      const float rows = quantizer_->GetModel().list_fractions[cell][band];
+      if (rows == 0 || ((scanned_bands_[cell] >> band) & 1) != 0) continue;
+      bands |= 1U << band;
+      selection.rows += rows;
+    }
+    selection.cells.push_back({index, bands});
+  }
+  return selection;
+}
+
+float ProbeSelector::ComputeCorrection(const ScanProgress& progress, float scanned_hits) const {
+  if (scanned_rows_ == 0) return 1;
+  const float predicted_count =
+      scanned_hits * passing_row_count_ / scanned_rows_ * progress.accepted_fraction;
+  return (static_cast<float>(progress.found_hit_count) + 1) / (predicted_count + 1);
+}
+
 float ProbeSelector::ComputeMaxMissedHits(const ScanProgress& progress, float scanned_hits) const {
   // The passing rows per fraction of the catalog. A filter may pass more of the rows near the query
   // than of the others.
   float density = std::max(progress.passing_row_count, last_density_);
-  if (scanned_rows_ > 0) {
-    // The prediction for the other lists is taken to be as wrong as that for the scanned ones.
-    const float predicted_count =
-        scanned_hits * passing_row_count_ / scanned_rows_ * progress.accepted_fraction;
-    density *= std::max((static_cast<float>(progress.found_hit_count) + 1) / (predicted_count + 1),
-                        lacks_neighbourhood_ ? 1 : kMinCorrection);
-  }
+  // The prediction for the other lists is taken to be as wrong as that for the scanned ones.
+  density *= std::max(ComputeCorrection(progress, scanned_hits),
+                      lacks_neighbourhood_ ? 1 : kMinCorrection);
   if (lacks_neighbourhood_) density /= kDistantToleranceFactor;
   return parameters_->miss_tolerance *
          static_cast<float>(std::clamp<size_t>(progress.found_hit_count, 1, progress.hit_count)) /

@@ -58,7 +58,7 @@ class ProbeSelector {
                   const QueryCodes& query_codes, const SearchParameters& parameters,
                   Workspace& workspace);
 
-  // Returns lists that it has not returned before, in ascending order; none if the search is
+  // Returns lists that it has not returned before; none if the search is
   // complete. The result is valid until the next call.
   std::span<const Probe> SelectProbes(const ScanProgress& progress, Workspace& workspace);
 
@@ -72,6 +72,10 @@ class ProbeSelector {
   // Returns the lists of this round, or null if the search is complete.
   const ListPriorities::Selection* SelectLists(const ScanProgress& progress,
                                                ListPriorities& priorities) const;
+  // Returns the unscanned lists of the cells whose centroids are nearest to the query.
+  ListPriorities::Selection SelectNearestCells() const;
+  // The hits found in the scanned lists, over those predicted.
+  float ComputeCorrection(const ScanProgress& progress, float scanned_hits) const;
   // The hits that the search may miss, as a fraction of the catalog's rows.
   float ComputeMaxMissedHits(const ScanProgress& progress, float scanned_hits) const;
   // Returns whether cells that are not ranked may be as good as the selected ones.
@@ -92,6 +96,7 @@ class ProbeSelector {
   size_t probed_cell_count_ = 0;
   size_t round_count_ = 0;
   bool is_complete_ = false;
+  bool has_nearest_cells_ = false;
   bool lacks_neighbourhood_ = false;
   // The lists returned so far, and last: as fractions of the catalog, and their passing rows.
   float scanned_rows_ = 0;

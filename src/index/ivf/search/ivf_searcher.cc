@@ -113,6 +113,9 @@ absl::Status IvfSearcher::StartQuery(const SearchQuery& query, const IvfQuantize
   state.exceeds_scan_limit = state.is_repeated = false;
   state.rows.StartQuery(query);
   state.progress.hit_count = std::max<size_t>(query.limit + size_t{1}, kMinHitCount);
+  // The threshold of few hits has an error of its own, and few rows are cheap to rescore.
+  state.parameters.upper_bound_offset +=
+      std::max(2 / std::sqrt(static_cast<float>(state.progress.hit_count)) - 0.2F, 0.0F);
   state.needs_scan =
       state.rows.GetMaxPassingCount() > kMaxUnscannedRowsPerHit * state.progress.hit_count;
   if (!state.needs_scan) return absl::OkStatus();
