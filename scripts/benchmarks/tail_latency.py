@@ -191,6 +191,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=5, help="the length of a steady run")
     parser.add_argument("--qps", type=float, default=12_000, help="the rate of a steady run")
     parser.add_argument("--max-qps", type=float, default=40_000, help="above the capacity")
+    parser.add_argument("--nodes", type=int, default=12, help="of one thread each")
     parser.add_argument("--router-threads", type=int, default=2, help="in each of two routers")
     parser.add_argument(
         "--servers", type=int, help="in place of nodes and routers, with their threads"

@@ -140,7 +140,8 @@ def format_runs(values: list[float]) -> str:
 
 
 @contextlib.contextmanager
-def start_testbed(arguments: argparse.Namespace, node_count: int = 12) -> Iterator[Testbed]:
+def start_testbed(arguments: argparse.Namespace, node_count: int = 0) -> Iterator[Testbed]:
+    node_count = node_count or arguments.nodes
     flags = [f"--nodes={node_count}", "--node-flag=--threads=1"]
     flags += [f"--router-flag=--threads={arguments.router_threads}"]
     if arguments.servers:
