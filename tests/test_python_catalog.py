@@ -102,6 +102,16 @@ def test_each_unusual_id_names_only_its_own_item(client, row):
     )
 
 
+def test_number_names_the_string_id_that_spells_it(cluster):
+    item_id = SHOP.ids[5]
+    expected_ids = SHOP.search_ids(SHOP.vectors[5], 20, exclude_ids=[item_id])
+    assert int(item_id) >= 2**63 and expected_ids != SHOP.search_ids(SHOP.vectors[5], 20)
+    vectors = [{"space": SPACE, "values": SHOP.vectors[5].tolist()}]
+    assert post_search(cluster, item_id=item_id)["string_ids"] == expected_ids
+    answer = post_search(cluster, vectors=vectors, exclude_ids=[item_id])
+    assert answer["string_ids"] == expected_ids
+
+
 def test_http_and_command_line_agree_with_brute_force(cluster):
     excluded_ids = [SHOP.search_ids(SHOP.vectors[3], 2)[1], SHOP.ids[6]]
     rows = SHOP.search_rows(

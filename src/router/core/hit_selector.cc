@@ -1,10 +1,12 @@
 #include "router/core/hit_selector.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "absl/container/flat_hash_map.h"
 #include "common/text.h"
 #include "index/columns/hit_record.h"
+#include "index/columns/string_ids.h"
 #include "manifest/column_schema.h"
 #include "router/core/attribute_values.h"
 
@@ -61,9 +63,22 @@ void HitSelector::StoreRecords(const internal::SubReply& reply, std::span<Hit> h
 }
 
 // The set holds the hits, which fit in the cache, and not the exclusions, which may not.
-StringIdSet HitSelector::FindExcludedStringIds(std::span<const Hit> hits) const {
+StringIdSet HitSelector::FindExcludedStringIds(std::span<const Hit> hits,
+                                               std::span<const uint64_t> exclude_ids) const {
   StringIdSet excluded;
-  if (!HasStringIds() || options_.request.exclude_string_ids().empty()) return excluded;
+  if (!HasStringIds()) return excluded;
+  // A smaller number is its string's integer id, which the nodes have excluded.
+  if (!exclude_ids.empty() && index::IsHashedId(exclude_ids.back())) {
+    for (const Hit& hit : hits) {
+      const std::string_view string_id = GetField(hit, 0);
+      uint64_t number = 0;
+      std::from_chars(string_id.data(), string_id.data() + string_id.size(), number);
+      if (std::ranges::binary_search(exclude_ids, number) && string_id == std::to_string(number)) {
+        excluded.insert(string_id);
+      }
+    }
+  }
+  if (options_.request.exclude_string_ids().empty()) return excluded;
   StringIdSet string_ids(hits.size());
   for (const Hit& hit : hits) string_ids.insert(GetField(hit, 0));
   for (const std::string& text : options_.request.exclude_string_ids()) {
@@ -88,7 +103,7 @@ bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t
   const int max_count = options_.request.group_limit().max_count();
   absl::flat_hash_map<std::string_view, int> group_counts(max_count > 0 ? hits.size() : 0);
   absl::flat_hash_set<std::string_view> overfull_groups;
-  const StringIdSet excluded = FindExcludedStringIds(hits);
+  const StringIdSet excluded = FindExcludedStringIds(hits, exclude_ids);
   selected_hits_.clear();
   selected_hits_.reserve(std::min(k, hits.size() + full_group_hits_.size()));
   auto next_kept = full_group_hits_.begin();

@@ -56,8 +56,10 @@ class HitSelector {
 
  private:
   bool HasStringIds() const { return options_.schema.id_type() == v1::ID_TYPE_STRING; }
-  // Returns the string ids of those `hits` that the request excludes.
-  StringIdSet FindExcludedStringIds(std::span<const index::Hit> hits) const;
+  // Returns the string ids of those `hits` that the request excludes, as strings or, in the
+  // ascending `exclude_ids`, as the numbers that they spell.
+  StringIdSet FindExcludedStringIds(std::span<const index::Hit> hits,
+                                    std::span<const uint64_t> exclude_ids) const;
   bool IsBlocked(const index::Hit& hit) const;
   std::string_view GetField(const index::Hit& hit, size_t field) const {
     return fields_[hit.location + field];

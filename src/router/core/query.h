@@ -52,7 +52,7 @@ struct Query {
   bool is_lookup = false;
   uint64_t item_id = 0;
   // If not empty, `item_id` is its hash.
-  std::string_view item_string_id;
+  std::string item_string_id;
   std::vector<float> item_vector;
   // Ascending.
   std::vector<uint64_t> exclude_ids;

@@ -297,6 +297,11 @@ void QueryRunner::ConcludeRound(Query& query, TimePoint now) {
 }
 
 void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
+  if (merger_.GetMissingShards().empty() && PrepareStringLookup(query)) {
+    CancelAttempts(query, now);
+    unsent_queries_.push_back(&query);
+    return;
+  }
   FinishQuery(query,
               merger_.GetMissingShards().empty()
                   ? absl::NotFoundError(fmt::format(R"(item_id {} is not in version "{}")",

@@ -82,6 +82,16 @@ absl::Status ApplyRequest(Query& query) {
   return absl::OkStatus();
 }
 
+bool PrepareStringLookup(Query& query) {
+  if (query.task.version->entry->columns().id_type() != v1::ID_TYPE_STRING ||
+      !query.item_string_id.empty() || !index::IsHashedId(query.item_id)) {
+    return false;
+  }
+  query.item_string_id = std::to_string(query.item_id);
+  query.item_id = index::HashStringId(query.item_string_id);
+  return true;
+}
+
 bool PrepareNextPass(Query& query, std::span<const index::Hit> hits,
                      std::span<const uint32_t> missing_shards) {
   if (query.selector->SelectHits(hits, missing_shards, query.exclude_ids)) return false;

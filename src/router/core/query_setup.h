@@ -10,6 +10,10 @@ namespace lockstep::router {
 // type or attributes.
 absl::Status ApplyRequest(Query& query);
 
+// For a lookup that found no item. Returns true if `item_id` can also be meant as a string id that
+// spells the number; the query is then prepared to look that up.
+bool PrepareStringLookup(Query& query);
+
 // Passes the merged hits of a query with a selector to it. Returns true if the query needs another
 // pass, for which it is then prepared.
 bool PrepareNextPass(Query& query, std::span<const index::Hit> hits,
