@@ -2,9 +2,10 @@
 
     scenarios.toml     which faults meet which rollout phases on which cluster
     runner.py          runs one scenario and writes its record
-    network.py, deployment.py, injection.py     hosts, servers and faults
+    network.py, deployment.py, injection.py, pressure.py     hosts, servers and faults
     dataset.py, workload.py, recorder.py        versions, admin commands and clients
-    record.py, reference.py, *_checks.py        the checks, which read only the record
+    catalog_fields.py, catalog_client.py        filters, attributes and string ids
+    record.py, *_checks.py                      the checks, which read only the record
 
 docs/guarantees.md lists the promises and the commands.
 """

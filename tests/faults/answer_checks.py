@@ -2,7 +2,6 @@
 
 import bisect
 import math
-from collections import defaultdict
 
 import numpy as np
 from harness.reference import compute_scores
@@ -15,6 +14,7 @@ BLOCKLIST_WARNING = "not every router has confirmed"
 MIN_MEAN_RECALL = 0.94
 MIN_SHARD_RECALL = 0.85
 MIN_RECALL_SAMPLE_COUNT = 300
+MIN_CHANGED_HIT_COUNT = 3000
 # An ivf answer that misses every one of this many true hits of one shard has lost that shard.
 MIN_LOST_HIT_COUNT = 12
 # The reference keeps this many rows beyond k, to replace blocked ids.
@@ -36,11 +36,15 @@ class Reference:
     def compute_scores(self, rows, query):
         return compute_scores(self.catalog.metric, self._vectors[rows], query)
 
+    def compute_costs(self, query):
+        """Returns the negated score of every row."""
+        return -np.einsum("ij,j->i", self._vectors, query.astype(np.float64))
+
     def rank_rows(self, query, k):
         """Returns the best k + SPARE_ROW_COUNT rows, best first."""
         key = (query.tobytes(), k)
         if key not in self._rankings:
-            costs = -np.einsum("ij,j->i", self._vectors, query.astype(np.float64))
+            costs = self.compute_costs(query)
             rows = np.argpartition(costs, k + SPARE_ROW_COUNT)[: k + SPARE_ROW_COUNT]
             self._rankings[key] = rows[np.argsort(costs[rows])]
         return self._rankings[key]
@@ -115,7 +119,8 @@ def check_labels(answer, catalogs):
         return answer.make_violation("P3", f"shards {answer.missing_shards} are missing")
     if not len(set(answer.ids.tolist())) == len(answer.ids) == len(answer.scores) == answer.k:
         return answer.make_violation("P3", f"the answer does not hold k={answer.k} distinct ids")
-    if (np.lexsort((answer.ids, -answer.scores)) != np.arange(answer.k)).any():
+    tie_keys = answer.ids if answer.hashes is None else answer.hashes
+    if (np.lexsort((tie_keys, -answer.scores)) != np.arange(answer.k)).any():
         return answer.make_violation("P4", "the order is not descending score, then ascending id")
     return None
 
@@ -148,30 +153,46 @@ def check_exact_hits(answer, reference, rows, missed_rows):
 
 
 class RecallTally:
-    """The true and the missed hits of one ivf version, by shard."""
+    """The true and the missed hits of one ivf version, by shard and among its changed rows."""
 
-    def __init__(self):
+    def __init__(self, catalog, base):
+        self._catalog = catalog
+        base_rows = Reference(base).find_rows(catalog.ids)
+        self._is_changed = (base_rows < 0) | (base.vectors[base_rows] != catalog.vectors).any(
+            axis=1
+        )
         self.answer_count = self.true_counts = self.missed_counts = 0
+        self.changed_true_count = self.changed_missed_count = 0
         self.time = 0
 
-    def add_answer(self, answer, catalog, true_rows, missed_rows):
+    def add_answer(self, answer, true_rows, missed_rows):
         true_counts, missed_counts = (
-            np.bincount(catalog.shards[rows], minlength=catalog.shard_count)
+            np.bincount(self._catalog.shards[rows], minlength=self._catalog.shard_count)
             for rows in (true_rows, missed_rows)
         )
         self.answer_count += 1
         self.true_counts += true_counts
         self.missed_counts += missed_counts
+        self.changed_true_count += self._is_changed[true_rows].sum()
+        self.changed_missed_count += self._is_changed[missed_rows].sum()
         self.time = answer.send_time
         is_lost = (true_counts == missed_counts) & (true_counts >= MIN_LOST_HIT_COUNT)
         if is_lost.any():
             return answer.make_violation("P3", f"shards {np.flatnonzero(is_lost)} gave no hit")
         return None
 
-    def check_recall(self, version):
+    def check_recall(self, version, recalls):
+        """Adds the recalls that it judges to the dictionary recalls."""
         if self.answer_count < MIN_RECALL_SAMPLE_COUNT:
             return
+        if self.changed_true_count >= MIN_CHANGED_HIT_COUNT:
+            recall = 1 - self.changed_missed_count / self.changed_true_count
+            recalls[f"changed rows of {version}"] = recall
+            if recall < MIN_MEAN_RECALL:
+                message = f"version {version} has recall {recall:.3f} on its changed rows"
+                yield Violation("P4", self.time, message)
         mean_recall = 1 - self.missed_counts.sum() / self.true_counts.sum()
+        recalls[version] = mean_recall
         shard_recall = (1 - self.missed_counts / np.maximum(1, self.true_counts)).min()
         if mean_recall < MIN_MEAN_RECALL or shard_recall < MIN_SHARD_RECALL:
             message = f"mean recall {mean_recall:.3f}, and {shard_recall:.3f} in its worst shard"
@@ -185,7 +206,7 @@ class AnswerChecker:
         self._references = {name: Reference(catalog) for name, catalog in self._catalogs.items()}
         self._blocklist = BlocklistHistory(record)
         self._first_answers = {}
-        self.tallies = defaultdict(RecallTally)
+        self.tallies = {}
 
     def check_answer(self, answer):
         """Returns the answer's first violation, or None."""
@@ -204,8 +225,10 @@ class AnswerChecker:
         true_rows = ranked_rows[[item_id not in optional_ids for item_id in ranked_ids]][: answer.k]
         missed_rows = np.setdiff1d(true_rows, rows, assume_unique=True)
         if not self._is_exact:
-            tally = self.tallies[answer.version]
-            return tally.add_answer(answer, reference.catalog, true_rows, missed_rows)
+            if answer.version not in self.tallies:
+                base = self._catalogs[f"{answer.space}1"]
+                self.tallies[answer.version] = RecallTally(reference.catalog, base)
+            return self.tallies[answer.version].add_answer(answer, true_rows, missed_rows)
         return check_exact_hits(answer, reference, rows, missed_rows) or self._compare_bits(
             answer, query, frozenset(optional_ids.difference(answer.ids.tolist()))
         )
@@ -220,6 +243,7 @@ class AnswerChecker:
 
 def check_answers(record, dataset):
     checker = AnswerChecker(record, dataset)
-    yield from filter(None, map(checker.check_answer, record.list_answers()))
+    answers = (answer for answer in record.list_answers() if not answer.kind)
+    yield from filter(None, map(checker.check_answer, answers))
     for version, tally in checker.tallies.items():
-        yield from tally.check_recall(version)
+        yield from tally.check_recall(version, record.recalls)

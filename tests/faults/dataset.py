@@ -1,13 +1,16 @@
 """The versions and queries of a run, all determined by a DatasetOptions."""
 
+import json
 import shutil
 from dataclasses import dataclass, replace
 
 import numpy as np
-from harness import Catalog, Store
-from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
+from harness import Catalog
+from harness.upserts import apply_upsert, draw_changes, read_manifest
 
+from faults.catalog_fields import FieldStore, list_catalog_requests
 from faults.workload import (
+    CATALOG_REQUESTS_FILE,
     CORRUPT_VERSION,
     DAMAGED_VERSIONS,
     MISLABELLED_VERSION,
@@ -35,6 +38,9 @@ class DatasetOptions:
     dimension: int = 32
     shard_count: int = 12
     index: str = "exact"
+    # Adds tags and attributes, and a client that uses them.
+    has_attributes: bool = False
+    has_string_ids: bool = False
 
 
 class Dataset:
@@ -73,15 +79,14 @@ class Dataset:
 
     def write_files(self, directory):
         """Writes queries-SPACE.npy and store/, and returns the size of the largest segment."""
-        store = Store(directory / "store")
+        store = FieldStore(directory / "store", self.options)
         for space in SPACES:
             np.save(directory / f"queries-{space}.npy", self.queries[space])
             base = self._build_version(store, f"{space}1", self.catalogs[f"{space}1"])
             store.build_refresh(f"{space}2", base, self.catalogs[f"{space}2"], REFRESHED_SHARDS)
             for number in UPSERT_NUMBERS.values():
                 rows, deleted_ids = self._changes[f"{space}{number}"]
-                base = build_upsert(
-                    store,
+                base = store.build_upsert(
                     f"{space}{number}",
                     base,
                     rows,
@@ -90,7 +95,9 @@ class Dataset:
                     max_merged_shards=MERGED_SHARD_COUNT,
                 )
             assert read_manifest(store, base.name)["upsert"]["merged_shards"]
-        self._build_bad_versions(store, Store(directory / "other-store"))
+        self._build_bad_versions(store, FieldStore(directory / "other-store", self.options))
+        if self.options.has_attributes:
+            (directory / CATALOG_REQUESTS_FILE).write_text(json.dumps(list_catalog_requests(self)))
         manifests = [read_manifest(store, name) for name in self.catalogs]
         assert {manifest["index_type"] for manifest in manifests} == {self.options.index}
         return max(

@@ -63,8 +63,11 @@ class Server:
             self._process.wait(timeout=60)
             self._process = None
 
+    def get_pid(self):
+        return self._process.pid
+
     def is_paused(self):
-        threads = Path(f"/proc/{self._process.pid}/task").iterdir()
+        threads = Path(f"/proc/{self.get_pid()}/task").iterdir()
         return all("\nState:\tT" in (thread / "status").read_text() for thread in threads)
 
     def get_exit_status(self):
@@ -84,7 +87,7 @@ class Deployment(contextlib.AbstractContextManager):
     """
 
     def __init__(self, directory, node_count, uses_s3, uses_servers=False):
-        self._directory = directory
+        self.directory = directory
         (directory / "logs").mkdir(parents=True)
         self.network = Network()
         self.client_host = self.network.add_host()
@@ -165,7 +168,7 @@ class Deployment(contextlib.AbstractContextManager):
 
     def _add_servers(self, role, zone_indexes):
         servers = [
-            Server(role, index, zone_index, self.network.add_host(), self._directory)
+            Server(role, index, zone_index, self.network.add_host(), self.directory)
             for index, zone_index in enumerate(zone_indexes)
         ]
         self.servers += servers
@@ -198,14 +201,14 @@ class Deployment(contextlib.AbstractContextManager):
     def _start_minio(self, store, source_directory):
         store.host.resolve_path(store.data_directory / "bucket").mkdir()
         store.argv = [find_tool("minio"), "server", f"--address={store.http_address}", "--quiet"]
-        store.argv += [f"--certs-dir={self._directory}/data/certificates", store.data_directory]
+        store.argv += [f"--certs-dir={self.directory}/data/certificates", store.data_directory]
         store.environment = {
             "MINIO_ROOT_USER": ACCESS_KEY,
             "MINIO_ROOT_PASSWORD": SECRET_KEY,
             "MINIO_BROWSER": "off",
             "MINIO_UPDATE": "off",
             "GOMAXPROCS": "2",
-            "HOME": self._directory / "data",
+            "HOME": self.directory / "data",
         }
         store.start()
         wait_until(lambda: self.check_readiness([store]), "MinIO")
@@ -223,7 +226,7 @@ class Deployment(contextlib.AbstractContextManager):
         }
 
     def _compile_clock_library(self):
-        library = self._directory / "data" / "clock_offset.so"
+        library = self.directory / "data" / "clock_offset.so"
         source = Path(__file__).with_name("clock_offset.c")
         subprocess.run(["clang-19", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
         return library

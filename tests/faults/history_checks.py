@@ -6,8 +6,8 @@ import math
 from collections import Counter, defaultdict
 
 from faults.answer_checks import BlocklistHistory
-from faults.isolation_checks import check_isolation
-from faults.record import Violation, get_action, list_targets
+from faults.isolation_checks import OVERLOAD_CODES, check_isolation
+from faults.record import Violation, get_action, is_overload, list_targets
 from faults.workload import PADDING_IDS, SHORTFALL_MESSAGE
 
 # A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
@@ -21,6 +21,8 @@ ROUTER_PRESERVING_ACTIONS = {
     "delay",
     "slow",
     "cold",
+    "overload",
+    "reclaim_memory",
 }
 REPLICA_PRESERVING_ACTIONS = {
     "disrupt",
@@ -29,6 +31,8 @@ REPLICA_PRESERVING_ACTIONS = {
     "delay",
     "slow",
     "cut_from_routers",
+    "overload",
+    "reclaim_memory",
 }
 LEASE_PRESERVING_ACTIONS = REPLICA_PRESERVING_ACTIONS | {"cold"}
 
@@ -243,14 +247,20 @@ def list_resident_intervals(record, space):
 
 
 def check_availability(record):
-    """P8: a query fails only in an outage, for an absent space, or with its one router."""
+    """P8: a query fails only in an outage, for an absent space, or with its one router.
+
+    During an overload it may also be shed or late.
+    """
     spaces = {space for request in record.requests for space in request.vectors}
     intervals = {space: list_resident_intervals(record, space) for space in spaces}
     for request in record.requests:
         if request.code == "OK":
             continue
         faults = record.list_faults(request.send_time, request.end_time)
-        is_resident = len(request.vectors) > 1 or any(
+        if request.code in OVERLOAD_CODES and any(map(is_overload, faults)):
+            continue
+        # A request by item id has no vector.
+        is_resident = len(request.vectors) != 1 or any(
             start_time < request.send_time and request.end_time < end_time
             for space in request.vectors
             for start_time, end_time in intervals[space]

@@ -14,6 +14,7 @@ from functools import partial
 from harness import REPOSITORY, wait_until
 
 from faults.deployment import DISK_SIZE
+from faults.pressure import overload_cluster, reclaim_memory
 from faults.workload import CommandError
 
 CLOCK_STEP_S = 2 * 86400
@@ -205,6 +206,8 @@ ACTIONS = {
         "cut_from_nodes": partial(partition_network, peer_roles=["node"]),
         "step_clock": step_clocks,
         "disrupt": run_disruptive_clients,
+        "overload": overload_cluster,
+        "reclaim_memory": reclaim_memory,
         "empty_disk": partial(kill_servers, change_disk=erase_disk),
         "corrupt_disk": partial(kill_servers, change_disk=corrupt_disk),
         "old_disk": partial(kill_servers, change_disk=restore_old_disk),

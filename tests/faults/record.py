@@ -36,6 +36,12 @@ class Request:
     missing_shards: list = field(default_factory=list)
     ids: np.ndarray = None
     scores: np.ndarray = None
+    # With string ids, the hashes by which ties are ordered. ids then holds the strings' values.
+    hashes: np.ndarray = None
+    # Set by catalog_client.py.
+    kind: str = ""
+    conditions: dict = None
+    attributes: list = None
 
     def make_violation(self, promise, message):
         origin = f"client {self.client}, {self.router}"
@@ -56,6 +62,8 @@ class Record:
     commands: list
     faults: list = field(default_factory=list)
     errors: list = field(default_factory=list)
+    # The checks of answers add the mean recall of each kind of request.
+    recalls: dict = field(default_factory=dict)
 
     def list_answers(self):
         return [request for request in self.requests if request.code == "OK"]
@@ -78,7 +86,13 @@ class Record:
 
 
 def get_action(fault):
-    return "compound" if "+" in fault["fault"] else fault["fault"].split()[0]
+    """An overload beside another fault does not count; see is_overload."""
+    text = fault["fault"].removeprefix("overload routers + ")
+    return "compound" if "+" in text else "succession" if ">" in text else text.split()[0]
+
+
+def is_overload(fault):
+    return fault["fault"].startswith("overload ")
 
 
 def list_targets(fault, role):
@@ -99,11 +113,14 @@ def parse_request(client, router_names, line):
     fields = {name: value for name, value in line.items() if name in Request.__annotations__}
     fields |= {
         "client": client,
-        "router": router_names[line["router"]],
+        "router": router_names.get(line["router"], line["router"]),
         "vectors": {space: decode_array(text, "<f4") for space, text in line["vectors"].items()},
         "ids": decode_array(line.get("ids", ""), "<u8"),
         "scores": decode_array(line.get("scores", ""), "<f4"),
     }
+    if line.get("string_ids"):
+        fields["hashes"] = fields["ids"]
+        fields["ids"] = np.array(list(map(int, line["string_ids"])), np.uint64)
     return Request(**fields)
 
 

@@ -11,13 +11,15 @@ library, so that they also run on a client of a cluster of separate machines.
 import json
 import signal
 import subprocess
+import sys
 import threading
 import time
+from pathlib import Path
 
-from faults.workload import SPACES
+from faults.workload import CATALOG_REQUESTS_FILE, SPACES
 
 # Below the lease of 4 s, so that a query that waits for a lease to expire fails.
-QUERY_TIMEOUT = "3s"
+QUERY_TIMEOUT_S = 3
 BATCH_SIZE = 8
 COMMAND_TIMEOUT_S = 240
 STATUS_INTERVAL_S = 0.2
@@ -26,7 +28,7 @@ MAX_LOAD_DURATION = "60m"
 
 
 class Recorder:
-    """lockstep_argv starts the executable. routers maps names to addresses. Thread-safe."""
+    """lockstep_argv ends in the executable. routers maps names to addresses. Thread-safe."""
 
     def __init__(self, directory, lockstep_argv, controller_addresses, routers):
         self._directory = directory
@@ -74,15 +76,22 @@ class Recorder:
             for space in spaces:
                 flags += [f"--space={space}", f"--queries={query_directory}/queries-{space}.npy"]
             flags += [f"--router-addresses={','.join(routers)}", f"--seed={seed * 100 + index}"]
-            flags += [f"--qps={qps}", f"--k={k}", f"--timeout={QUERY_TIMEOUT}"]
+            flags += [f"--qps={qps}", f"--k={k}", f"--timeout={QUERY_TIMEOUT_S}s"]
             flags += ["--zipf-exponent=0", "--perturbed-fraction=0"]
-            flags += [f"--request-log={self._directory}/requests-{name}.jsonl"]
             argv = [*self._lockstep_argv, "bench", f"--duration={MAX_LOAD_DURATION}", *flags]
-            with (self._directory / f"client-{name}.log").open("w") as log:
-                self._clients.append(subprocess.Popen(argv, stdout=log, stderr=log))
-            self.record_event("client", name=name)
+            self._start_client(name, argv)
         self.record_event("routers", addresses=self._routers)
         self._sampler.start()
+
+    def start_catalog_client(self, query_directory, http_addresses, qps, k, seed):
+        """http_addresses maps the names of routers to their HTTP ports."""
+        script_path = Path(__file__).with_name("catalog_client.py")
+        argv = [*self._lockstep_argv[:-1], sys.executable, str(script_path)]
+        argv += [f"--requests={query_directory}/{CATALOG_REQUESTS_FILE}", f"--seed={seed}"]
+        argv += [f"--qps={qps}", f"--k={k}", f"--timeout-s={QUERY_TIMEOUT_S}"]
+        for name, address in http_addresses.items():
+            argv += ["--router", name, address]
+        self._start_client("catalog", argv)
 
     def stop_clients(self):
         self._stopped.set()
@@ -93,6 +102,12 @@ class Recorder:
         for client in self._clients:
             client.wait()
         self._sampler.join()
+
+    def _start_client(self, name, argv):
+        argv = [*argv, f"--request-log={self._directory}/requests-{name}.jsonl"]
+        with (self._directory / f"client-{name}.log").open("w") as log:
+            self._clients.append(subprocess.Popen(argv, stdout=log, stderr=log))
+        self.record_event("client", name=name)
 
     def _sample_statuses(self):
         while not self._stopped.wait(STATUS_INTERVAL_S):

@@ -6,6 +6,7 @@ from collections import defaultdict
 from datetime import UTC, datetime
 
 from faults.answer_checks import check_answers
+from faults.catalog_checks import check_catalog_answers
 from faults.dataset import Dataset, DatasetOptions
 from faults.history_checks import HISTORY_CHECKS
 from faults.record import read_record
@@ -15,7 +16,8 @@ EXAMPLE_COUNT = 2
 
 def find_violations(record, dataset):
     history_violations = (check(record) for check in HISTORY_CHECKS)
-    return list(itertools.chain(check_answers(record, dataset), *history_violations))
+    answer_violations = (check(record, dataset) for check in (check_answers, check_catalog_answers))
+    return list(itertools.chain(*answer_violations, *history_violations))
 
 
 def check_directory(directory):
@@ -36,6 +38,7 @@ def summarize_record(record):
         f"{len(record.faults)} faults, {len(record.commands)} commands, "
         f"{len(record.list_activations())} epochs, {len(record.statuses)} statuses, "
         f"slowest answer to the client of both spaces {max(latencies, default=0):.3f} s"
+        + "".join(f", recall of {name} {recall:.3f}" for name, recall in record.recalls.items())
     )
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import math
+import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +25,8 @@ RECOVERY_TIMEOUT_S = 120
 RECONNECTION_TIMEOUT_S = 3
 # Between the injections of the parts of a compound fault, and between their healings.
 MAX_PART_INTERVAL_S = 3
+# From the healing of a fault to the injection of its successor.
+MAX_SUCCESSION_INTERVAL_S = 0.3
 # Shorter than the default, so that a fault of LONG_DURATION_S outlasts it.
 IDLE_PERIOD = "3s"
 
@@ -89,6 +92,7 @@ class ScenarioRun:
             [controller.grpc_address for controller in deployment.controllers],
             {router.name: router.grpc_address for router in deployment.routers},
         )
+        self._has_attributes = dataset.options.has_attributes
         self._operator = Operator(self._recorder, dataset.blocklist_candidates, Random(seed))
 
     def run_episodes(self, every_phase):
@@ -102,6 +106,11 @@ class ScenarioRun:
         self._recorder.start_clients(
             self._directory, scenario.qps_per_client, scenario.k, self._seed
         )
+        if self._has_attributes:
+            addresses = {router.name: router.http_address for router in self._deployment.routers}
+            self._recorder.start_catalog_client(
+                self._directory, addresses, scenario.qps_per_client, scenario.k, self._seed
+            )
         try:
             for index, episode in enumerate(episodes):
                 self._run_episode(episode, Random(f"{scenario.name} {self._seed} {index}"))
@@ -120,10 +129,12 @@ class ScenarioRun:
         while next(steps) != episode.phase:
             pass
         status = self._wait_for_status(bool, "a leader")
-        parts = [
-            (ACTIONS[action], TARGETS[target](self._deployment, random, status))
-            for action, target in map(str.split, episode.fault.split("+"))
-        ]
+        parts = []
+        for action, target in map(str.split, re.split("[+>]", episode.fault)):
+            servers = TARGETS[target](self._deployment, random, status)
+            while ">" in episode.fault and any(set(servers) & set(other) for _, other in parts):
+                servers = TARGETS[target](self._deployment, random, status)
+            parts.append((action, servers))
 
         def finish_change():
             time.sleep(max(0, episode.command_delay_s))
@@ -137,19 +148,24 @@ class ScenarioRun:
         self._wait_for_status(self._is_steady, "the steady state")
 
     def _inject_fault(self, episode, parts, random):
-        servers = [server for _, part_servers in parts for server in part_servers]
+        # An overload takes no server away, so it excuses no server's failure.
+        servers = [server for action, part in parts if action != "overload" for server in part]
         times = {"start_time": time.time()}
         try:
             with contextlib.ExitStack() as stack:
                 for index, (action, part_servers) in enumerate(parts):
-                    if index > 0:
+                    if index > 0 and ">" in episode.fault:
+                        time.sleep(episode.duration_s)
+                        stack.close()
+                        time.sleep(random.uniform(0, MAX_SUCCESSION_INTERVAL_S))
+                    elif index > 0:
                         time.sleep(random.uniform(0, MAX_PART_INTERVAL_S))
                         stack.callback(time.sleep, random.uniform(0, MAX_PART_INTERVAL_S))
-                    stack.enter_context(action(self._deployment, part_servers, random))
+                    stack.enter_context(ACTIONS[action](self._deployment, part_servers, random))
                 times["injection_time"] = time.time()
                 time.sleep(episode.duration_s)
                 times["healing_time"] = time.time()
-            if any(server.roles & {"router", "node"} for server in servers):
+            if any(server.roles & {"router", "node"} for _, part in parts for server in part):
                 time.sleep(RECONNECTION_TIMEOUT_S)
             self._wait_for_status(self._has_recovered, "the recovery")
         finally:

@@ -55,8 +55,8 @@ class Scenario:
         """Returns an episode for each fault, or for each fault and phase, in random order."""
         episodes = []
         for text in self.faults:
-            # Each part has two words, and a plus sign separates it from the next.
-            word_count = 3 * text.count("+") + 2
+            # Each part has two words, and a sign separates it from the next.
+            word_count = 3 * (text.count("+") + text.count(">")) + 2
             fault, words = " ".join(text.split()[:word_count]), text.split()[word_count:]
             settings = dict(zip(words[::2], words[1::2], strict=True))
             choices = ROLLOUT_PHASES if "of" in settings else PHASES

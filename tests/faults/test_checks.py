@@ -111,8 +111,11 @@ REFUSAL = make_command(5, "rollout", exit_status=1, stderr="does not fit in inde
 UNAVAILABLE = make_request(5, code="UNAVAILABLE")
 PAUSED_ROUTER = make_fault("pause router", ["router-0"], 9, 19)
 DISRUPTION = make_fault("disrupt routers", ["router-0"])
+OVERLOAD = make_fault("overload routers + kill node", ["node-1"])
+SHED = make_request(5, code="RESOURCE_EXHAUSTED")
 
 CORRECT_RECORDS = {
+    "shed in an overload": dict(requests=[SHED], faults=[OVERLOAD]),
     "disruptive clients": dict(faults=[DISRUPTION], requests=[make_answer(5)]),
     "cutover": dict(
         requests=[ANSWER, make_answer(10.5), make_answer(10.6, "b1"), make_answer(12, "b1")],
@@ -200,6 +203,11 @@ DEFECTIVE_RECORDS = {
         statuses=[make_status(5, serving_count=0)], faults=[make_fault("kill node", ["node-1"])]
     ),
     "P8 no fault": dict(requests=[UNAVAILABLE]),
+    "P8 unavailable in an overload": dict(requests=[UNAVAILABLE], faults=[OVERLOAD]),
+    "P8 shed after an overload": dict(requests=[SHED], faults=[OVERLOAD | {"end_time": 4}]),
+    "P8 successive faults": dict(
+        requests=[UNAVAILABLE], faults=[make_fault("pause node > kill node", ["node-0", "node-1"])]
+    ),
     "P8 lost router": dict(
         requests=[UNAVAILABLE], faults=[make_fault("kill router", ["router-0"])]
     ),

@@ -7,6 +7,7 @@ time a fault. It starts and ends with one resident version.
 import time
 
 SPACES = ["a", "b"]
+CATALOG_REQUESTS_FILE = "catalog-requests.json"
 CORRUPT_VERSION = "corrupt"
 MISLABELLED_VERSION = "mislabelled"
 STALE_VERSION = "stale-refresh"

@@ -34,7 +34,7 @@ def run_upsert(store, name, base_name, expected_status=0, **flags):
             if isinstance(value, np.ndarray):
                 flags[flag] = Path(directory, f"{flag}.npy")
                 np.save(flags[flag], value)
-            elif flag == "tags" and value is not None:
+            elif flag == "tags" and isinstance(value, list):
                 flags[flag] = Path(directory, "tags.txt")
                 flags[flag].write_text("".join(",".join(row) + "\n" for row in value))
         return run_lockstep(
@@ -46,11 +46,11 @@ def run_upsert(store, name, base_name, expected_status=0, **flags):
 
 
 def build_upsert(store, name, base, rows, deleted_ids=(), omitted=(), **flags):
-    """Publishes an upsert of the Version base. omitted names the fields of rows not to pass."""
+    """Publishes an upsert of the Version base. omitted names the flags not to derive."""
     if len(rows.ids) > 0:
         fields = {"ids": rows.ids, "vectors": rows.vectors, "tags": rows.tags}
         flags |= {flag: value for flag, value in fields.items() if flag not in omitted}
-    if len(deleted_ids) > 0:
+    if len(deleted_ids) > 0 and "delete_ids" not in omitted:
         flags["delete_ids"] = np.asarray(deleted_ids, dtype=rows.ids.dtype)
     run_upsert(store, name, base.name, **flags)
     store.versions[name] = Version(name, apply_upsert(base.catalog, rows, deleted_ids), base.index)

@@ -58,6 +58,7 @@ void RequestLog::WriteOutcome(const QueryOutcome& outcome) {
     record["space"] = response->space();
     record["missing_shards"] = response->missing_shards();
     record["ids"] = EncodeArray(response->ids());
+    if (!response->string_ids().empty()) record["string_ids"] = response->string_ids();
     record["scores"] = EncodeArray(response->scores());
   }
   const std::string line = record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

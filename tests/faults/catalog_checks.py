@@ -1,0 +1,149 @@
+"""P1 to P4 and P12 for the requests of catalog_client.py: filters, groups, items and attributes."""
+
+from collections import Counter, defaultdict
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+
+from faults.answer_checks import (
+    MIN_MEAN_RECALL,
+    SPARE_ROW_COUNT,
+    BlocklistHistory,
+    Reference,
+    check_labels,
+    check_scores,
+)
+from faults.catalog_fields import derive_fields
+from faults.record import Violation
+
+# A recall is judged from this many answers on.
+MIN_ANSWER_COUNT = 50
+
+
+def find_passing_rows(catalog, fields, conditions):
+    """Returns a mask of the rows that the filter and the exclusions admit."""
+    excluded_ids = [*conditions.get("exclude_ids", ()), *filter(None, [conditions.get("item_id")])]
+    passes = ~np.isin(catalog.ids, np.array(list(map(int, excluded_ids)), np.uint64))
+    clauses = conditions.get("filter", {})
+    masks = defaultdict(lambda: np.zeros_like(passes), fields.tags)
+    for tag in clauses.get("all_of", ()):
+        passes &= masks[tag]
+    for tag in clauses.get("none_of", ()):
+        passes &= ~masks[tag]
+    if "any_of" in clauses:
+        passes &= np.any([masks[tag] for tag in clauses["any_of"]], axis=0)
+    for bounds in clauses.get("ranges", ()):
+        values = fields.attributes[bounds["attribute"]]
+        passes &= (bounds["min"] <= values) & (values <= bounds["max"])
+    return passes
+
+
+def limit_groups(rows, fields, group_limit, spare_count=0):
+    """Returns rows without those that come after their group is full."""
+    if group_limit is None:
+        return rows
+    groups = fields.attributes[group_limit["attribute"]][rows]
+    order = np.argsort(groups, kind="stable")
+    ranks = np.arange(len(rows)) - np.searchsorted(groups[order], groups[order])
+    return rows[np.sort(order[ranks < group_limit["max_count"] + spare_count])]
+
+
+def check_attributes(answer, fields, rows):
+    names = answer.conditions["return_attributes"]
+    if [entry["attribute"] for entry in answer.attributes] != names:
+        return answer.make_violation("P3", f"the answer lacks the attributes {names}")
+    for entry in answer.attributes:
+        expected = fields.attributes[entry["attribute"]][rows]
+        actual = entry["strings"] if expected.dtype.kind == "U" else np.float32(entry["floats"])
+        if not np.array_equal(actual, expected):
+            return answer.make_violation("P1", f"{entry['attribute']} is not the version's")
+    return None
+
+
+class CatalogChecker:
+    def __init__(self, record, dataset):
+        self._is_exact = dataset.options.index == "exact"
+        self._catalogs = dataset.catalogs
+        self._blocklist = BlocklistHistory(record)
+        self._get_reference = cache(lambda version: Reference(self._catalogs[version]))
+        self._get_fields = cache(lambda version: derive_fields(self._catalogs[version].vectors))
+        self._rankings = {}
+        # By version and kind, and by kind over all versions: answers, true hits and found hits.
+        self.tallies = defaultdict(Counter)
+
+    def check_answer(self, answer):
+        """Returns the answer's first violation, or None."""
+        if answer.version not in self._catalogs:
+            return check_labels(answer, self._catalogs)
+        reference, fields = self._get_reference(answer.version), self._get_fields(answer.version)
+        catalog, vectors = reference.catalog, answer.vectors
+        if item_id := answer.conditions.get("item_id"):
+            vectors = {catalog.space: catalog.vectors[catalog.rows_by_id[int(item_id)]]}
+        answer = replace(answer, vectors=vectors)
+        if catalog.space not in vectors:
+            return check_labels(answer, self._catalogs)
+
+        blocked_ids, optional_ids = self._blocklist.get_blocked_ids(answer)
+        if leaked_ids := blocked_ids.intersection(answer.ids.tolist()):
+            return answer.make_violation("P12", f"ids {sorted(leaked_ids)} are blocked")
+        passes, ranked_rows = self._rank_rows(answer, reference, fields)
+        omitted_ids = np.array(list(optional_ids.difference(answer.ids.tolist())), np.uint64)
+        ranked_rows = ranked_rows[~np.isin(catalog.ids[ranked_rows], omitted_ids)]
+        group_limit = answer.conditions.get("group_limit")
+        true_rows = limit_groups(ranked_rows, fields, group_limit)[: answer.k]
+
+        rows = reference.find_rows(answer.ids)
+        if violation := (
+            check_labels(replace(answer, k=len(true_rows)), self._catalogs)
+            or check_scores(answer, reference, rows)
+            or check_attributes(answer, fields, rows)
+        ):
+            return violation
+        if not passes[rows].all() or len(limit_groups(rows, fields, group_limit)) < len(rows):
+            return answer.make_violation("P4", f"an id fails the {answer.kind} condition")
+        for version in (answer.version, "any"):
+            self.tallies[version, answer.kind].update(
+                answers=1, true_hits=len(true_rows), found_hits=np.isin(true_rows, rows).sum()
+            )
+        scores, tolerances = reference.compute_scores(true_rows, vectors[catalog.space])
+        if self._is_exact and (scores - 2 * tolerances > answer.scores).any():
+            return answer.make_violation("P4", f"better ids are missing from a {answer.kind} query")
+        return None
+
+    def check_recall(self, time):
+        for (version, kind), tally in self.tallies.items():
+            recall = tally["found_hits"] / max(1, tally["true_hits"])
+            if tally["answers"] >= MIN_ANSWER_COUNT and recall < MIN_MEAN_RECALL:
+                message = f"{kind} queries of version {version} have mean recall {recall:.3f}"
+                yield Violation("P4", time, message)
+
+    def _rank_rows(self, answer, reference, fields):
+        """Returns the mask of passing rows, and the best of them with spares for blocked ids."""
+        query = answer.vectors[reference.catalog.space]
+        key = (answer.version, answer.kind, query.tobytes(), answer.k)
+        if key not in self._rankings:
+            passes = find_passing_rows(reference.catalog, fields, answer.conditions)
+            rows = np.flatnonzero(passes)
+            rows = rows[np.argsort(reference.compute_costs(query)[rows])]
+            if group_limit := answer.conditions.get("group_limit"):
+                rows = limit_groups(rows, fields, group_limit, SPARE_ROW_COUNT).astype(np.int32)
+            else:
+                rows = rows[: answer.k + SPARE_ROW_COUNT].copy()
+            self._rankings[key] = np.packbits(passes), rows
+        packed_passes, rows = self._rankings[key]
+        return np.unpackbits(packed_passes).view(bool), rows
+
+
+def check_catalog_answers(record, dataset):
+    answers = [answer for answer in record.list_answers() if answer.kind]
+    if answers:
+        checker = CatalogChecker(record, dataset)
+        yield from filter(None, map(checker.check_answer, answers))
+        yield from checker.check_recall(answers[-1].send_time)
+    if answers and dataset.options.index == "ivf":
+        record.recalls |= {
+            kind: tally["found_hits"] / max(1, tally["true_hits"])
+            for (version, kind), tally in checker.tallies.items()
+            if version == "any"
+        }

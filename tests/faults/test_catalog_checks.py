@@ -1,0 +1,91 @@
+"""Shows that the checks of filters, groups, items and attributes can fail."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from faults.catalog_fields import derive_fields, list_catalog_requests
+from faults.dataset import Dataset
+from faults.test_checks import DATASET, K, list_broken_promises, make_command, make_request
+
+REQUESTS = list_catalog_requests(DATASET)
+CATALOG = DATASET.catalogs["a1"]
+FIELDS = derive_fields(CATALOG.vectors)
+TAGS, PRICES = FIELDS.tags, FIELDS.attributes["price"]
+PASSING_ROWS = {
+    "common_tag": TAGS["in stock"],
+    "rare_tag": TAGS["rare"],
+    "correlated_tag": TAGS["north"],
+    "range": ~TAGS["north"] & (PRICES >= 20) & (PRICES <= 45.5),
+}
+KINDS = sorted({request["kind"] for request in REQUESTS})
+
+
+def make_answer(kind, index=0, ignores_conditions=False, lost_ranks=(), time=2):
+    """Returns the true answer of version a1, except as the arguments say."""
+    request = [request for request in REQUESTS if request["kind"] == kind][index]
+    conditions = request["conditions"]
+    vectors = {space: np.float32(values) for space, values in request["vectors"].items()}
+    excluded_ids = conditions.get("exclude_ids", [conditions.get("item_id")])
+    query = vectors["a"] if vectors else CATALOG.vectors[CATALOG.rows_by_id[int(excluded_ids[0])]]
+    scores = CATALOG.vectors.astype(np.float64) @ query
+    rows, sellers = [], FIELDS.attributes["seller"]
+    for row in np.argsort(-scores):
+        if len(rows) < K + len(lost_ranks) and (
+            ignores_conditions
+            or (
+                (kind not in PASSING_ROWS or PASSING_ROWS[kind][row])
+                and str(CATALOG.ids[row]) not in excluded_ids
+                and (kind != "group_limit" or (sellers[rows] == sellers[row]).sum() < 3)
+            )
+        ):
+            rows.append(row)
+    rows = np.delete(rows, np.array(lost_ranks, int))
+    return replace(
+        make_request(time, epoch=1, version_epoch=1, version="a1", space="a"),
+        kind=kind,
+        vectors=vectors,
+        conditions=conditions,
+        ids=CATALOG.ids[rows],
+        scores=scores[rows].astype(np.float32),
+        attributes=[
+            {"attribute": "price", "floats": PRICES[rows].tolist()},
+            {"attribute": "seller", "strings": sellers[rows].tolist()},
+        ],
+    )
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_true_answer_passes(kind):
+    assert list_broken_promises([make_answer(kind)]) == set()
+
+
+@pytest.mark.parametrize("kind", sorted(set(KINDS) - {"plain"}))
+def test_ignored_condition_is_found(kind):
+    assert list_broken_promises([make_answer(kind, ignores_conditions=True)]) & {"P3", "P4"}
+
+
+def test_missed_hit_breaks_p4():
+    assert list_broken_promises([make_answer("range", lost_ranks=[3])]) == {"P4"}
+
+
+def test_attribute_of_another_row_breaks_p1():
+    answer = make_answer("plain")
+    answer.attributes[0]["floats"].reverse()
+    assert list_broken_promises([answer]) == {"P1"}
+
+
+def test_blocked_id_breaks_p12():
+    answer = make_answer("item", time=6)
+    commands = [make_command(2, "blocklist", "add", str(answer.ids[0]))]
+    assert list_broken_promises([answer], commands=commands) == {"P12"}
+
+
+@pytest.mark.parametrize(("lost_ranks", "expected_promises"), [([3], set()), ([3, 4], {"P4"})])
+def test_recall_of_one_kind(lost_ranks, expected_promises):
+    dataset = Dataset(DATASET.options)
+    dataset.options = replace(DATASET.options, index="ivf")
+    answers = [make_answer("common_tag", index, lost_ranks=lost_ranks) for index in range(50)]
+    answers += [make_answer("plain", index) for index in range(50)]
+    assert list_broken_promises(answers, dataset=dataset) == expected_promises
