@@ -58,9 +58,10 @@ install_conda_tools() {
     echo "micromamba is not on PATH: tests that need MinIO, grpcurl or Parquet are skipped." >&2
     return
   fi
-  micromamba create -q -y -p "$tools_directory/conda" -c conda-forge --override-channels \
+  # --quiet would also hide the cause of a failure.
+  micromamba create -y -p "$tools_directory/conda" -c conda-forge --override-channels \
     grpcurl minio-server mypy ruff python=3.12 grpcio numpy pip protobuf pyarrow pytest requests \
-    types-protobuf types-requests
+    types-protobuf types-requests >/dev/null
   ln -sf ../conda/bin/{grpcurl,minio,mypy,ruff} "$tools_directory/bin/"
   ln -sf ../conda/bin/python "$tools_directory/bin/conda-python"
 }
