@@ -25,5 +25,7 @@ def load_versions(directory):
     return {
         "exact": Version("exact", replace(catalog, space="model-a", metric="l2", vectors=-vectors)),
         "ivf": Version("ivf", catalog, "ivf"),
+        # From release 0.2.0 on.
+        "cells": Version("cells", replace(catalog, shards=None), "ivf"),
         "refresh": Version("refresh", replace(catalog, vectors=vectors * scales[:, None]), "ivf"),
     }

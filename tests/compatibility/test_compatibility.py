@@ -99,7 +99,8 @@ def test_versions_roll_out_and_serve_as_a_base(fixture_directory, store, start_c
         dirs_exist_ok=True,
     )
     cluster = start_cluster(**CLUSTER_FLAGS)
-    for name in ("exact", "ivf", "refresh"):
+    has_cells = (store.path / "versions/cells.json").exists()
+    for name in ["exact", *["cells"] * has_cells, "ivf", "refresh"]:
         cluster.run_command("rollout", name)
         check_version(cluster, fixture_directory, name, [])
 

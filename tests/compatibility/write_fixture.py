@@ -41,6 +41,7 @@ def build_versions(directory):
     queries = np.load(directory / "queries.npy")
     base = store.build_version("ivf", versions["ivf"].catalog, queries, index="ivf")
     store.build_refresh("refresh", base, versions["refresh"].catalog, [SHARD_COUNT - 1])
+    store.build_version("cells", versions["cells"].catalog, queries, index="ivf", sharding="cells")
     return store
 
 
