@@ -36,7 +36,7 @@ class Dispatcher {
 
   // Hedges an open leaf that is in flight and late, or postpones its check time.
   void HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now);
-  // Whether calls are being shed, which restricts hedges and flattens the prices of nodes.
+  // Whether calls are being shed, which restricts hedges and flattens the load scores of nodes.
   void SetOverloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   // Makes the attempt idle. Returns nothing if it was cancelled.

@@ -102,7 +102,7 @@ void NodeMonitor::StartProbation(NodeIndex node, TimePoint now) {
 }
 
 float NodeMonitor::EstimateLatency(NodeIndex node, TimePoint now) const {
-  // A floor keeps the ratio in RecordLatency meaningful when a simulated latency is zero.
+  // A minimum keeps the ratio in RecordLatency meaningful when a simulated latency is zero.
   constexpr float kMinLatencySeconds = 1e-5F;
   const NodeState& state = nodes_[node];
   const auto age = static_cast<float>(ToSeconds(now - state.latency_time));

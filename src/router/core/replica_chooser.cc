@@ -6,19 +6,19 @@
 namespace lockstep::router {
 namespace {
 
-// Keeps one outstanding sub-query from doubling the price of a nearly idle node.
+// Keeps one outstanding sub-query from doubling the load score of a nearly idle node.
 constexpr uint32_t kWorkOffset = 64;
 // A local search saves both servers a frame, so it is chosen unless it is more than twice as slow.
-constexpr float kLocalPriceFactor = 0.5F;
+constexpr float kLocalLoadScoreFactor = 0.5F;
 // Favors a node that completes the cover over one that leaves a few shards for a further node.
 constexpr float kCompletionFactor = 0.4F;
-// Spreads the load over nodes whose prices are nearly equal.
-constexpr float kPriceJitter = 0.25F;
-// The additional price at the beginning of a slow start, as a multiple.
+// Spreads the load over nodes whose load scores are nearly equal.
+constexpr float kLoadScoreJitter = 0.25F;
+// The additional load score at the beginning of a slow start, as a multiple.
 constexpr float kSlowStartPenalty = 5;
 // Long queues differ widely, and covers that avoid the longest need more sub-queries, each with its
-// overhead. Flatter prices keep the covers small. See journal/admission-control.md.
-constexpr float kOverloadPriceExponent = 0.25F;
+// overhead. Flatter load scores keep the covers small. See journal/admission-control.md.
+constexpr float kOverloadScoreExponent = 0.25F;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
 bool IsExcluded(const ChoiceConstraints& constraints, NodeIndex node, uint32_t shard) {
@@ -53,7 +53,7 @@ const ReplicaChoice& ReplicaChooser::ChooseReplicas(const VersionRoutes& version
                                                     TimePoint now) {
   const Request request = {version, shards, constraints, now};
   ++request_number_;
-  prices_.resize(version.nodes.size());
+  load_scores_.resize(version.nodes.size());
   is_uncovered_.resize(version.replicas.size());
   if (fan_out_ == FanOut::kWidestSpread) {
     SpreadShards(request);
@@ -105,7 +105,8 @@ float ReplicaChooser::BuildCover(const Request& request, ReplicaChoice& choice) 
   // A shard that several chosen nodes hold goes to the cheapest. This costs no further sub-query,
   // and relieves a node that every query needs because it has a shard's only replica.
   if (held_count > choice.shards.size()) {
-    std::ranges::sort(chosen_nodes_, {}, [&](NodeIndex node) { return prices_[node].price; });
+    std::ranges::sort(chosen_nodes_, {},
+                      [&](NodeIndex node) { return load_scores_[node].load_score; });
     ResetCover(request, choice);
     for (const NodeIndex node : chosen_nodes_) TakeShards(request, node, choice);
   }
@@ -115,7 +116,8 @@ float ReplicaChooser::BuildCover(const Request& request, ReplicaChoice& choice) 
 float ReplicaChooser::FinishCover(const Request& request, ReplicaChoice& choice) {
   float cost = 0;
   for (const ReplicaChoice::Group& group : choice.groups) {
-    cost += prices_[group.node].price * static_cast<float>(EstimateWork(group.shard_count));
+    cost +=
+        load_scores_[group.node].load_score * static_cast<float>(EstimateWork(group.shard_count));
   }
   if (choice.shards.size() < request.shards.size()) {
     choice.groups.emplace_back(kNoNode, request.shards.size() - choice.shards.size());
@@ -140,7 +142,7 @@ void ReplicaChooser::SpreadShards(const Request& request) {
   std::vector<std::pair<NodeIndex, uint32_t>> replicas;
   replicas.reserve(request.shards.size());
   for (const uint32_t shard : request.shards) {
-    // New prices for each shard, so that their random part spreads the shards.
+    // New load scores for each shard, so that their random part spreads the shards.
     ++request_number_;
     replicas.emplace_back(ChooseNode(request, shard, /*uncovered_count=*/0), shard);
   }
@@ -166,7 +168,7 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard,
     for (const uint32_t held : request.version.nodes[node].shards) {
       covered_count += is_uncovered_[held];
     }
-    float cost = GetPrice(request, node) * static_cast<float>(EstimateWork(covered_count)) /
+    float cost = GetLoadScore(request, node) * static_cast<float>(EstimateWork(covered_count)) /
                  static_cast<float>(std::max(1U, covered_count));
     if (covered_count == uncovered_count && !chosen_nodes_.empty()) cost *= kCompletionFactor;
     if (cost < best_cost) {
@@ -177,32 +179,34 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard,
   return best_node;
 }
 
-float ReplicaChooser::GetPrice(const Request& request, NodeIndex node) {
-  CachedPrice& cached = prices_[node];
+float ReplicaChooser::GetLoadScore(const Request& request, NodeIndex node) {
+  CachedLoadScore& cached = load_scores_[node];
   if (cached.request_number != request_number_) {
-    float price = ComputeLoadPrice(request, node);
-    if (request.constraints.is_overloaded) price = std::pow(price, kOverloadPriceExponent);
+    float load_score = ComputeHealthyScore(request, node);
+    if (request.constraints.is_overloaded)
+      load_score = std::pow(load_score, kOverloadScoreExponent);
     cached = {request_number_,
-              price * GetHealthFactor(monitor_, node, request.constraints, request.now)};
+              load_score * GetHealthFactor(monitor_, node, request.constraints, request.now)};
   }
-  return cached.price;
+  return cached.load_score;
 }
 
-float ReplicaChooser::ComputeLoadPrice(const Request& request, NodeIndex node) {
-  float price = 1 + kPriceJitter * 0x1p-31F * static_cast<float>(random_());
-  if (policy_ == ReplicaPolicy::kRandom) return price;
+float ReplicaChooser::ComputeHealthyScore(const Request& request, NodeIndex node) {
+  float load_score = 1 + kLoadScoreJitter * 0x1p-31F * static_cast<float>(random_());
+  if (policy_ == ReplicaPolicy::kRandom) return load_score;
   const NodeState& state = monitor_.GetState(node);
   // Each peer has work of its own clients that this thread does not see, so counting the local
   // node's work would send queries away from equally busy servers.
-  price *= node == monitor_.GetLocalNode()
-               ? kLocalPriceFactor * kWorkOffset
-               : static_cast<float>(state.outstanding_work + kWorkOffset);
+  load_score *= node == monitor_.GetLocalNode()
+                    ? kLocalLoadScoreFactor * kWorkOffset
+                    : static_cast<float>(state.outstanding_work + kWorkOffset);
   const TimePoint end = std::max(state.slow_start_end, request.version.nodes[node].slow_start_end);
   if (end > request.now) {
-    price *= 1 + kSlowStartPenalty * ToSeconds(end - request.now) / ToSeconds(kSlowStartDuration);
+    load_score *=
+        1 + kSlowStartPenalty * ToSeconds(end - request.now) / ToSeconds(kSlowStartDuration);
   }
-  if (policy_ == ReplicaPolicy::kLeastOutstanding) return price;
-  return price * monitor_.EstimateLatency(node, request.now);
+  if (policy_ == ReplicaPolicy::kLeastOutstanding) return load_score;
+  return load_score * monitor_.EstimateLatency(node, request.now);
 }
 
 }  // namespace lockstep::router

@@ -47,10 +47,10 @@ struct ReplicaChoice {
   std::vector<uint32_t> shards;
 };
 
-// Chooses one replica per shard, as a weighted set cover. Each node has a price that rises with its
-// latency and its outstanding work, and a sub-query costs that price for each shard plus a fixed
-// overhead. The time is linear in the number of replicas of the requested shards, whatever the size
-// of the cluster. Not thread-safe.
+// Chooses one replica per shard, as a weighted set cover. Each node has a load score that rises
+// with its latency and its outstanding work, and a sub-query costs that load score for each shard
+// plus a fixed overhead. The time is linear in the number of replicas of the requested shards,
+// whatever the size of the cluster. Not thread-safe.
 class ReplicaChooser {
  public:
   // `monitor` must outlive the chooser.
@@ -69,14 +69,14 @@ class ReplicaChooser {
     TimePoint now;
   };
 
-  struct CachedPrice {
+  struct CachedLoadScore {
     uint64_t request_number = 0;
-    float price = 0;
+    float load_score = 0;
   };
 
   // Infinite for a node that must not be used.
-  float GetPrice(const Request& request, NodeIndex node);
-  float ComputeLoadPrice(const Request& request, NodeIndex node);
+  float GetLoadScore(const Request& request, NodeIndex node);
+  float ComputeHealthyScore(const Request& request, NodeIndex node);
   // Returns the replica of `shard` with the lowest cost per uncovered shard, or kNoNode.
   NodeIndex ChooseNode(const Request& request, uint32_t shard, size_t uncovered_count);
   // Returns the index into Request::shards at which a cover begins.
@@ -96,7 +96,7 @@ class ReplicaChooser {
   std::minstd_rand random_;
   uint64_t request_number_ = 0;
   // Indexed by NodeIndex.
-  std::vector<CachedPrice> prices_;
+  std::vector<CachedLoadScore> load_scores_;
   // Indexed by shard; all zero between covers.
   std::vector<uint8_t> is_uncovered_;
   std::vector<NodeIndex> chosen_nodes_;

@@ -23,7 +23,7 @@ TEST(ClusterLayoutTest, DividesCoresAndMemoryAmongNodes) {
               IsSupersetOf({"--threads=1", "--index-memory-limit=800"}));
 }
 
-TEST(ClusterLayoutTest, LimitsDefaultFloorToReplicaCount) {
+TEST(ClusterLayoutTest, LimitsDefaultMinReplicasToReplicaCount) {
   const auto specs = LayOutCluster({.replica_count = 1, .etcd_member_count = 1});
   EXPECT_THAT(specs[1].argv, IsSupersetOf({"controller", "--replicas=1", "--min-replicas=1"}));
 }

@@ -18,7 +18,7 @@ absl::Status CheckProcessReadiness(const ProcessSpec& spec, const SecretPaths& s
 absl::Status CheckMembership(const v1::ClusterStatus& status,
                              const std::vector<ProcessSpec>& specs);
 
-// Returns whether the active version, if any, has its floor of serving replicas of every shard.
+// Returns whether the active version, if any, has min_replicas serving replicas of every shard.
 bool IsActiveVersionServing(const v1::ClusterStatus& status);
 
 }  // namespace lockstep::launcher
