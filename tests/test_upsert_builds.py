@@ -155,6 +155,14 @@ def test_ivf_keeps_its_recall_on_changed_rows(store, start_cluster, tmp_path):
         version = build_upsert(store, f"v{step}", version, *changes)
         cluster.run_command("rollout", version.name)
     assert read_manifest(store, version.name)["upsert"]["merged_shards"]
+    # A merge reuses the cells of the stored rows, and must still give the segment of a refresh.
+    shard = read_manifest(store, version.name)["upsert"]["merged_shards"][0]
+    shards = lockstep.get_default_shards(version.catalog.ids, catalog.shard_count)
+    store.build_refresh("refresh", version, replace(version.catalog, shards=shards), [shard])
+    merged, refreshed = (
+        read_manifest(store, name)["segments"][shard] for name in (version.name, "refresh")
+    )
+    assert merged == refreshed
     recalls = []
     for query in queries[:60]:
         answer = cluster.search(query, 300)

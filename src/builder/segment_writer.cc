@@ -63,7 +63,8 @@ std::span<float> ViewFloats(PageBuffer& buffer) {
 }
 
 absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uint32_t shard,
-                                             const RowMetadata& rows, PageBuffer vectors) {
+                                             const RowMetadata& rows, PageBuffer vectors,
+                                             std::span<const uint32_t> known_cells) {
   LOCKSTEP_ASSIGN_OR_RETURN(const index::VectorType vector_type,
                             RoundToVectorType(builder.manifest, rows.ids, ViewFloats(vectors)));
   EncodedSegment encoded;
@@ -78,7 +79,8 @@ absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uin
            .tags = &rows.tags,
            .quantizer = builder.quantizer.get(),
            .columns = &rows.columns,
-           .has_vector_checksums = !rows.tags.names.empty() || !rows.columns.attributes.empty()}));
+           .has_vector_checksums = !rows.tags.names.empty() || !rows.columns.attributes.empty(),
+           .known_cells = known_cells}));
   LOCKSTEP_ASSIGN_OR_RETURN(encoded.segment, index::Segment::Open(encoded.bytes.GetBytes()));
   return encoded;
 }

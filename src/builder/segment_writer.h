@@ -23,9 +23,10 @@ struct EncodedSegment {
 
 std::span<float> ViewFloats(PageBuffer& buffer);
 
-// `vectors` holds the row-major float32 vectors of `rows`.
+// `vectors` holds the row-major float32 vectors of `rows`. `known_cells` is as in SegmentInput.
 absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uint32_t shard,
-                                             const RowMetadata& rows, PageBuffer vectors);
+                                             const RowMetadata& rows, PageBuffer vectors,
+                                             std::span<const uint32_t> known_cells = {});
 
 // Makes the segment the whole content of its shard. Writes only the elements of `builder` that
 // belong to that shard, so shards can be written concurrently.

@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "builder/segment_writer.h"
 #include "builder/stored_shard.h"
+#include "index/ivf/format/ivf_index.h"
 #include "manifest/delta.h"
 
 namespace lockstep::builder {
@@ -29,7 +30,12 @@ class RowCollector {
     AppendRows(SelectRows(input, rows), rows_);
   }
 
-  void AddStoredRows(const LayerRows& stored) {
+  void AddStoredRows(const LayerRows& stored, const index::Quantizer* quantizer) {
+    if (const auto cells = index::ListKnownCells(*stored.segment, quantizer); !cells.empty()) {
+      known_cells_.resize(ViewFloats(vectors_).size() / dimension_, index::kUnknownCell);
+      std::ranges::transform(stored.rows, known_cells_.begin() + std::ssize(rows_.ids),
+                             [&](uint32_t row) { return cells[row]; });
+    }
     AddVectors(stored);
     AppendRows(SelectRows(*stored.segment, stored.rows), rows_);
   }
@@ -53,7 +59,7 @@ class RowCollector {
   }
 
   absl::StatusOr<EncodedSegment> EncodeRows(const ManifestBuilder& builder, uint32_t shard) && {
-    return EncodeSegment(builder, shard, rows_, std::move(vectors_));
+    return EncodeSegment(builder, shard, rows_, std::move(vectors_), known_cells_);
   }
 
  private:
@@ -72,6 +78,7 @@ class RowCollector {
   PageBuffer vectors_;
   size_t dimension_;
   RowMetadata rows_;
+  std::vector<uint32_t> known_cells_;
 };
 
 absl::Status AddRowsWithKeptFields(StoredShard& stored, const BuildInput& input,
@@ -136,7 +143,8 @@ struct CollectedRows {
 // Frees the stored layers and `vectors` on return, before the encoding needs its memory.
 absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const BuildInput& input,
                                           uint32_t shard, const ShardUpdate& update,
-                                          PageBuffer vectors, const internal::Manifest& manifest) {
+                                          PageBuffer vectors, const ManifestBuilder& builder) {
+  const internal::Manifest& manifest = builder.manifest;
   const internal::SegmentReference& reference = manifest.segments(shard);
   const std::vector<uint32_t>& input_rows = input.shard_rows[shard];
   std::vector<uint64_t> changed_ids = update.deleted_ids;
@@ -156,7 +164,8 @@ absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const BuildInput&
   } else {
     collector.AddInputRows(input, input_rows, ViewFloats(vectors));
   }
-  for (const LayerRows& layer : surviving.layers) collector.AddStoredRows(layer);
+  for (const LayerRows& layer : surviving.layers)
+    collector.AddStoredRows(layer, builder.quantizer.get());
   return CollectedRows{std::move(collector),
                        manifest::UniteIds(surviving.deleted_ids, update.deleted_ids)};
 }
@@ -178,8 +187,8 @@ absl::Status UpdateShard(store::Store& store, const BuildInput& input, uint32_t 
   internal::SegmentReference& reference = *builder.manifest.mutable_segments(shard);
   const uint64_t live_row_count =
       manifest::GetLiveRowCount(reference) + update.added_count - update.deleted_ids.size();
-  LOCKSTEP_ASSIGN_OR_RETURN(CollectedRows rows, CollectRows(store, input, shard, update,
-                                                            std::move(vectors), builder.manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(CollectedRows rows,
+                            CollectRows(store, input, shard, update, std::move(vectors), builder));
   LOCKSTEP_ASSIGN_OR_RETURN(const EncodedSegment encoded,
                             std::move(rows.collector).EncodeRows(builder, shard));
   if (update.merge.merges_base) {

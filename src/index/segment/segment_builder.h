@@ -13,6 +13,8 @@ namespace lockstep::index {
 
 class Quantizer;
 
+inline constexpr uint32_t kUnknownCell = UINT32_MAX;
+
 // The caller owns everything referenced.
 struct SegmentInput {
   Schema schema;
@@ -27,6 +29,9 @@ struct SegmentInput {
   const Columns* columns = nullptr;
   // Lets a PartialSegment read single vectors.
   bool has_vector_checksums = false;
+  // Empty, or by row: the cell that `quantizer` gave the same vector before, or kUnknownCell. It
+  // saves the search for the cell, which is most of the time.
+  std::span<const uint32_t> known_cells;
 };
 
 // Returns the bytes of a segment file, which do not depend on the order of the input rows.

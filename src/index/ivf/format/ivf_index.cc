@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <numeric>
 
 #include "index/kernels/score.h"
 
@@ -15,9 +14,14 @@ namespace {
 // A multiple of kBlockRowCount, so that concurrent batches write different blocks.
 constexpr size_t kBatchRowCount = 128;
 
-// Writes the list key of each of `rows`, and their codes to `blocks`.
-void EncodeBatch(const IvfQuantizer& quantizer, MatrixView vectors, std::span<const uint32_t> rows,
-                 uint32_t* list_keys, uint8_t* blocks) {
+bool HasKnownCell(const SegmentInput& input, uint32_t row) {
+  return !input.known_cells.empty() && input.known_cells[row] != kUnknownCell;
+}
+
+// Writes the list key of each of `rows`, and their codes to `blocks`. Rows with a known cell are
+// last.
+void EncodeBatch(const IvfQuantizer& quantizer, const SegmentInput& input,
+                 std::span<const uint32_t> rows, uint32_t* list_keys, uint8_t* blocks) {
   const IvfModel& model = quantizer.GetModel();
   const CodeFormat format = model.GetCodeFormat();
   std::vector<float> points(rows.size() * format.dimension);
@@ -26,10 +30,17 @@ void EncodeBatch(const IvfQuantizer& quantizer, MatrixView vectors, std::span<co
   };
   std::array<float, kBatchRowCount> norms;
   for (size_t i = 0; i < rows.size(); ++i) {
-    norms[i] = quantizer.GetTransform().TransformRow(vectors.GetRow(rows[i]), get_point(i));
+    norms[i] = quantizer.GetTransform().TransformRow(input.vectors.GetRow(rows[i]), get_point(i));
   }
   std::array<uint32_t, kBatchRowCount> cells;
-  quantizer.GetAssigner().AssignCells(points, {cells.data(), rows.size()});
+  size_t unknown_count = rows.size();
+  for (; unknown_count > 0 && HasKnownCell(input, rows[unknown_count - 1]); --unknown_count) {
+    cells[unknown_count - 1] = input.known_cells[rows[unknown_count - 1]];
+  }
+  if (unknown_count > 0) {
+    quantizer.GetAssigner().AssignCells(std::span(points).first(unknown_count * format.dimension),
+                                        {cells.data(), unknown_count});
+  }
   std::vector<float> centroid(format.dimension);
   std::vector<float> residual(format.dimension);
   for (size_t i = 0; i < rows.size(); ++i) {
@@ -50,33 +61,58 @@ void EncodeBatch(const IvfQuantizer& quantizer, MatrixView vectors, std::span<co
 
 }  // namespace
 
-EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, MatrixView vectors,
+EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, const SegmentInput& input,
                             std::span<const uint32_t> rows_by_id) {
   const size_t row_count = rows_by_id.size();
   const CodeFormat format = quantizer.GetModel().GetCodeFormat();
+  // The assigner is efficient only on whole batches, so the rows that need it come first. Element i
+  // of `order` is the index in `rows` of the row with the i-th id.
+  std::vector<uint32_t> rows(row_count);
+  std::vector<uint32_t> order(row_count);
+  size_t first_free = 0;
+  size_t free_end = row_count;
+  for (size_t i = 0; i < row_count; ++i) {
+    order[i] = HasKnownCell(input, rows_by_id[i]) ? --free_end : first_free++;
+    rows[order[i]] = rows_by_id[i];
+  }
   std::vector<uint32_t> list_keys(row_count);
-  std::vector<uint8_t> blocks_by_id(GetBlockCount(row_count) * format.GetBlockSizeBytes());
+  std::vector<uint8_t> unsorted_blocks(GetBlockCount(row_count) * format.GetBlockSizeBytes());
   tbb::parallel_for(size_t{0}, row_count, kBatchRowCount, [&](size_t first) {
-    EncodeBatch(quantizer, vectors,
-                rows_by_id.subspan(first, std::min(kBatchRowCount, row_count - first)),
-                &list_keys[first], &blocks_by_id[first * format.GetRowSizeBytes()]);
+    EncodeBatch(quantizer, input,
+                std::span(rows).subspan(first, std::min(kBatchRowCount, row_count - first)),
+                &list_keys[first], &unsorted_blocks[first * format.GetRowSizeBytes()]);
   });
 
-  std::vector<uint32_t> order(row_count);
-  std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](uint32_t i) { return list_keys[i]; });
   EncodedIndex index = {.input_rows = std::vector<uint32_t>(row_count)};
   std::vector<ListEntry> lists;
-  Section blocks = {SectionKind::kIvfCodeBlocks, std::vector<std::byte>(blocks_by_id.size())};
+  Section blocks = {SectionKind::kIvfCodeBlocks, std::vector<std::byte>(unsorted_blocks.size())};
   for (uint32_t row = 0; row < row_count; ++row) {
     const uint32_t i = order[row];
     if (lists.empty() || lists.back().key != list_keys[i]) lists.push_back({list_keys[i], row});
-    index.input_rows[row] = rows_by_id[i];
-    CopyRow(format, blocks_by_id.data(), i, reinterpret_cast<uint8_t*>(blocks.bytes.data()), row);
+    index.input_rows[row] = rows[i];
+    CopyRow(format, unsorted_blocks.data(), i, reinterpret_cast<uint8_t*>(blocks.bytes.data()),
+            row);
   }
   index.sections = EncodeListDirectory(GetReference(quantizer), std::move(lists), row_count);
   index.sections.push_back(std::move(blocks));
   return index;
+}
+
+std::vector<uint32_t> ListKnownCells(const Segment& segment, const Quantizer* quantizer) {
+  const auto* ivf_quantizer = dynamic_cast<const IvfQuantizer*>(quantizer);
+  if (ivf_quantizer == nullptr || !segment.HasIndex<IvfIndex>()) return {};
+  const ListTable& table = segment.GetIndex<IvfIndex>().table;
+  if (table.GetQuantizer() != GetReference(*ivf_quantizer)) return {};
+  std::vector<uint32_t> cells(segment.GetRowCount(), kUnknownCell);
+  const std::span<const ListEntry> lists = table.GetLists();
+  for (size_t list = 0; list + 1 < lists.size(); ++list) {
+    const uint32_t cell = lists[list].key / kBandCount;
+    if (cell >= ivf_quantizer->GetModel().GetOutlierCell()) continue;
+    std::fill(cells.begin() + lists[list].first_row, cells.begin() + lists[list + 1].first_row,
+              cell);
+  }
+  return cells;
 }
 
 absl::StatusOr<std::unique_ptr<IvfIndex>> IvfIndex::Open(const SegmentFile& file) {

@@ -15,9 +15,13 @@
 
 namespace lockstep::index {
 
-// `rows_by_id` lists the rows of the valid `vectors` in ascending order of id. Uses oneTBB.
-EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, MatrixView vectors,
+// `rows_by_id` lists the rows of the valid `input` in ascending order of id. Uses oneTBB.
+EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, const SegmentInput& input,
                             std::span<const uint32_t> rows_by_id);
+
+// Returns SegmentInput.known_cells for the rows of `segment`, which `quantizer` has encoded. The
+// result is empty unless the segment has an IvfIndex.
+std::vector<uint32_t> ListKnownCells(const Segment& segment, const Quantizer* quantizer);
 
 inline QuantizerReference GetReference(const IvfQuantizer& quantizer) {
   return {quantizer.GetHash(), quantizer.GetModel().GetCodeFormat()};

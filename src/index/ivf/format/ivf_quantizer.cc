@@ -96,7 +96,7 @@ const CellAssigner& IvfQuantizer::GetAssigner() const {
 
 EncodedIndex IvfQuantizer::EncodeIndex(const SegmentInput& input,
                                        std::span<const uint32_t> rows_by_id) const {
-  return EncodeIvfIndex(*this, input.vectors, rows_by_id);
+  return EncodeIvfIndex(*this, input, rows_by_id);
 }
 
 absl::StatusOr<std::unique_ptr<QueryPlanner>> IvfQuantizer::CreatePlanner(
