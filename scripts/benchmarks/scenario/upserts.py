@@ -18,7 +18,10 @@ class UpsertTimeline(Timeline):
         settings = self.context.settings["upserts"]
         self.sleep_until(settings["steady_seconds"])
         self.record["upserts"] = []
-        for number in range(1, settings["count"] + 1):
+        # A repeated step continues the series.
+        names = [get_upsert_name(number) for number in range(settings["count"] + 1)]
+        active_number = names.index(self.context.get_status()["active"]["version"])
+        for number in range(active_number + 1, len(names)):
             self.record["upserts"].append(self.apply_upsert(number))
             print(json.dumps(self.record["upserts"][-1]), flush=True)
 
