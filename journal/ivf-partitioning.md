@@ -56,7 +56,7 @@ override each choice.
   |---|---|---|
   | Lists ordered by density alone | 920 | 604 |
   | Lists of at least 12 rows on average | 284 | 253 |
-  | A new cell's priority is at most its hits over the cost of a probe | TT15 | TT48 |
+  | A new cell's priority is at most its hits over the cost of a probe | 200 | Not measured |
 
 - **Thirty rows of ten times the norm** got their own band, which was then probed in 60% of the cells. The longest 0.2% of the
   rows, or 1,000, now go to the outlier cell if they stand out.

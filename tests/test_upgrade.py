@@ -4,7 +4,7 @@ import contextlib
 import math
 import os
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import harness.binary
@@ -176,3 +176,32 @@ def test_rolling_upgrade_fails_no_query_and_keeps_all_state(
         cluster.run_command("rollout", "v3")
         block_best_hit(cluster, takedowns)
     assert cluster.get_status()["active"]["version"] == "v3"
+
+
+def test_item_search_finds_neighbours_in_components_that_the_previous_index_dropped(
+    store, start_cluster
+):
+    random = np.random.default_rng(0)
+
+    def draw_clustered_rows(centers, row_count):
+        rows = centers[random.integers(len(centers), size=row_count)]
+        return (rows + 0.4 * centers.std() * random.standard_normal(rows.shape)).astype(np.float32)
+
+    topics, styles = random.standard_normal((500, 32)), 0.5 * random.standard_normal((20, 96))
+    vectors = np.hstack([draw_clustered_rows(centers, 100_000) for centers in (topics, styles)])
+    queries = np.pad(draw_clustered_rows(topics, 1000), [(0, 0), (0, 96)])
+    catalog = replace(make_catalog(len(vectors), 1, shard_count=3), vectors=vectors)
+    with use_previous_binary():
+        version = store.build_version("v1", catalog, queries, index="ivf")
+    assert "quantizer" in read_manifest(store, "v1")
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+
+    recalls = [
+        measure_recall(
+            cluster.search(None, 300, item_id=item_id), version, vector, 300, exclude_ids=[item_id]
+        )
+        for item_id, vector in zip(catalog.ids[:30].tolist(), vectors, strict=False)
+    ]
+
+    assert np.mean(recalls) >= 0.95

@@ -5,11 +5,25 @@
 
 #include "index/filter/filter_matcher.h"
 #include "index/ivf/format1/hit_model.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index::format1 {
 namespace {
 
 constexpr float kMaxEffortMultiplier = 1e5F;
+// The projection keeps the queries' subspace. Estimates do not rank the neighbours of an item
+// vector with more than this fraction of its squared norm outside that subspace.
+constexpr float kMaxResidualFraction = 0.04F;
+constexpr float kMaxRescoreFactor = 1000;
+
+bool IsOutsideSubspace(const Projection& projection, std::span<const float> item) {
+  std::vector<float> normalized(item.size());
+  std::vector<float> projected(projection.rank);
+  projection.NormalizeItem(item, normalized);
+  projection.ProjectItem(item, projected);
+  return ComputeScore(Metric::kDot, projected, projected) <
+         (1 - kMaxResidualFraction) * ComputeScore(Metric::kDot, normalized, normalized);
+}
 
 // For a query that scores all rows alike, such as the zero vector.
 std::vector<Probe> ProbeFirstCells(const Quantizer& quantizer, std::span<const uint32_t> cells,
@@ -54,7 +68,11 @@ Plan IvfPlanner::StartPlan(const PlanRequest& request) const {
   plan.effort.log_tolerance =
       std::min(plan.effort.log_tolerance - 2 * ApproximateLog2(multiplier), 0.0F);
   plan.effort.k *= std::max(multiplier, 1.0F);
-  if (2.0 * plan.effort.k >= quantizer_->GetRowCount() || multiplier == kMaxEffortMultiplier) {
+  if (request.is_item_vector && IsOutsideSubspace(quantizer_->GetProjection(), request.vector)) {
+    plan.mode = ScanMode::kExhaustive;
+    plan.effort.rescore_factor = kMaxRescoreFactor;
+  } else if (2.0 * plan.effort.k >= quantizer_->GetRowCount() ||
+             multiplier == kMaxEffortMultiplier) {
     plan.mode = ScanMode::kExhaustive;
   } else if (HasConditions(request.filter)) {
     plan.mode = ScanMode::kFiltered;
