@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 1600ms;
+// Finding a segment's sources scans the whole table, so only this many loads are reordered.
+constexpr size_t kMaxReorderedCount = 48;
 // Each change of the limit is a table write, so a lowered one rises only by this factor or more.
 constexpr double kMinLimitGrowth = 1.05;
 // A shard with this many serving replicas survives the loss of one.
@@ -41,10 +43,13 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
     const auto last = std::find_if(first, candidates.end(), [&](const LoadAction& load) {
       return load.manifest.digest() != first->manifest.digest();
     });
+    size_t examined_count = 0;
     std::stable_partition(first, last, [&](const LoadAction& load) {
       const std::string& digest = load.segment.digest();
       return GetState(digest) > internal::REPLICA_STATE_FETCHING ||
-             ChooseSegmentSources(table, node_name_, digest, load.shard).store_delay == Duration();
+             (++examined_count <= kMaxReorderedCount &&
+              ChooseSegmentSources(table, node_name_, digest, load.shard).store_delay ==
+                  Duration());
     });
     first = last;
   }

@@ -121,10 +121,11 @@ absl::Status ReplicaProbe::CheckExpectedAnswers(const internal::SegmentAnswers& 
     for (int rank = 0; rank < answer.ids_size(); ++rank)
       hits[rank] = {answer.ids(rank), answer.scores(rank)};
   }
-  // Its exhaustive searches need far more scratch memory than a replica should keep while it warms.
-  index::Searcher searcher;
-  return version_.canary.CheckSegment(searcher, *replica_.segment, version_.quantizer.get(),
-                                      answers);
+  index::Searcher searcher = searchers_->TakeSearcher();
+  absl::Status status =
+      version_.canary.CheckSegment(searcher, *replica_.segment, version_.quantizer.get(), answers);
+  searchers_->ReturnSearcher(std::move(searcher));
+  return status;
 }
 
 WarmRound ReplicaProbe::MeasureRound(const Catalog& catalog) {
@@ -206,14 +207,16 @@ ReplicaProbe::BatchCost ReplicaProbe::RunQueries(const LoadedVersion& version,
                                                  std::span<const index::SearchQuery> queries,
                                                  double slowdown) {
   BatchCost cost;
+  index::Searcher searcher = searchers_->TakeSearcher();
   const Duration start_time = GetThreadCpuTime();
   {
     const SlowdownScope scope(slowdown);
-    for (const auto& result : searcher_.Search(queries, version.quantizer.get())) {
+    for (const auto& result : searcher.Search(queries, version.quantizer.get())) {
       if (result.ok()) cost.scanned_row_count += result->scanned_row_count;
     }
   }
   cost.cpu_seconds = ToSeconds(GetThreadCpuTime() - start_time);
+  searchers_->ReturnSearcher(std::move(searcher));
   return cost;
 }
 

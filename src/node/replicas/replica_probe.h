@@ -3,10 +3,10 @@
 #include <random>
 #include <vector>
 
-#include "index/searcher.h"
 #include "node/catalog.h"
 #include "node/core/warm_gate.h"
 #include "node/fault_injector.h"
+#include "node/replicas/searcher_pool.h"
 
 namespace lockstep::node {
 
@@ -51,7 +51,7 @@ class ReplicaProbe {
   const LoadedVersion& version_;
   const Replica& replica_;
   const FaultInjector& faults_;
-  index::Searcher searcher_;
+  const std::shared_ptr<SearcherPool> searchers_ = SearcherPool::GetShared();
   std::vector<std::byte> warm_bytes_;
   // Reused, because an allocation could fault.
   std::vector<std::span<const std::byte>> scan_windows_;
