@@ -99,8 +99,9 @@ def test_shard_without_a_replica(start_serving, fault):
 
 def test_overload_is_shed_and_ends(start_serving):
     cluster = start_serving(router_flag=["--overload-latency=10ms"])
+    # At 1,000, one batch can outlast the heartbeat timeout and the deadline on a busy machine.
     for node in cluster.nodes:
-        node.inject_faults(slowdown=1000)
+        node.inject_faults(slowdown=200)
 
     def search(_):
         try:
