@@ -169,6 +169,10 @@ The limit is per pair of hosts, and [groups](replica-layout.md#groups) leave a r
 segment that peers already serve is read in ranges from all of them, over four connections each, and the store joins for a
 repair. A range whose stream fails goes to another stream.
 
+Peer transfers also raised a node's peak resident set by 13 MB, all of it freed pages that jemalloc kept: with immediate
+purging, the peak equalled the limit. A decay of 1 s in place of 10 s lowers it by about 12 MB. Its effect on latency was not
+measured.
+
 ## Running out of memory
 
 A node whose limit exceeded its real memory died in a rollout, and so did all others. The segment's `mmap` succeeded; the

@@ -14,8 +14,8 @@
 #include "common/process.h"
 
 // jemalloc reads this symbol. Without a background thread it never returns the memory of threads
-// that have ended.
-const char* malloc_conf = "background_thread:true,max_background_threads:1";
+// that have ended. With its default decay of 10 s, freed transfer buffers add up in many arenas.
+const char* malloc_conf = "background_thread:true,max_background_threads:1,dirty_decay_ms:1000";
 
 namespace lockstep::cli {
 namespace {
