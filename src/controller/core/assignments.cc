@@ -84,8 +84,10 @@ void AddUpsertSegments(const internal::RoutingTable& table, SegmentList& list) {
       const auto shard = active.find(assignment.segment_digest());
       if (shard == active.end() || assignment.draining()) continue;
       const std::string& digest = table.next_upsert().segments(shard->second).digest();
-      if (digest != shard->first)
-        list.segments[list.indexes.at(digest)].cached_nodes.push_back(node);
+      if (digest == shard->first) continue;
+      PlacementSegment& merged = list.segments[list.indexes.at(digest)];
+      merged.cached_nodes.push_back(node);
+      merged.is_urgent = true;
     }
   }
 }
@@ -184,7 +186,7 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
     internal::Assignment& assignment = *entry.add_assignments();
     assignment.set_segment_digest(get_digest(segment));
     assignment.set_size_bytes(placement.GetSize(segment));
-    assignment.set_repair(placement.IsInUse(segment));
+    assignment.set_repair(placement.IsInUse(segment) || placement.GetSegments()[segment].is_urgent);
     assignment.set_table_number(table_number);
   }
 }

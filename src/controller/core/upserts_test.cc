@@ -53,6 +53,12 @@ TEST_F(UpsertsTest, MergedShardStaysOnItsNodes) {
   EXPECT_EQ(cluster_.CountLoads(), 9);
 }
 
+TEST_F(UpsertsTest, MergedShardsLoadInOneWave) {
+  const v1::RolloutPlan plan = cluster_.PredictWaves(MakeUpsert("u1", first_, {0, 1, 2})).value();
+  ASSERT_EQ(plan.waves_size(), 1);
+  EXPECT_EQ(plan.waves(0).loaded_replica_count(), 9);
+}
+
 TEST_F(UpsertsTest, RefusesDeltasThatDoNotFit) {
   cluster_.RationMemory(1.05);
   const auto result = cluster_.BeginRollout(MakeUpsert("u1", first_, {}, 0.1));

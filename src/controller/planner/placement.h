@@ -67,6 +67,8 @@ struct PlacementSegment {
   bool in_active = false;
   bool in_previous = false;
   bool in_next = false;
+  // A merged shard of the next upsert. Its replicas load as repairs, and without a canary wave.
+  bool is_urgent = false;
   // Nodes that probably have the segment in their disk cache.
   std::vector<NodeIndex> cached_nodes;
 

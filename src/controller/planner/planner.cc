@@ -176,7 +176,10 @@ bool IsCanaryWarm(const Placement& placement) {
 // Old replicas are trimmed as late as possible: the canary and the free memory come first.
 bool StartStagingWave(Placement& placement, const Placement& target) {
   for (const WaveScope scope : {WaveScope::kCanary, WaveScope::kFreeMemory}) {
-    if (scope == WaveScope::kCanary && IsCanaryWarm(placement)) continue;
+    if (scope == WaveScope::kCanary &&
+        (IsCanaryWarm(placement) ||
+         std::ranges::any_of(placement.GetSegments(), &PlacementSegment::is_urgent)))
+      continue;
     Placement after = placement;
     // The next wave is solved anew, so a partial wave must leave a problem that the solver solves.
     if (StartWave(after, target, Priority::kStagedMinimum, scope) > 0 &&
