@@ -1,5 +1,6 @@
 #include "builder/upsert/upsert.h"
 
+#include <algorithm>
 #include <set>
 
 #include "builder/shard_builder.h"
@@ -68,20 +69,18 @@ void ChooseMerges(const internal::Manifest& base, const MergePolicy& policy, Cha
   }
 }
 
-// Updates the changed shards that become a new base segment, or the others. A base segment needs so
-// much more memory that it would limit the concurrency of the deltas.
-absl::Status UpdateShards(store::Store& store, const ChangeSet& changes, bool merges_base,
+absl::Status UpdateShards(store::Store& store, const ChangeSet& changes,
                           uint64_t memory_limit_bytes, ManifestBuilder& builder) {
   std::vector<ShardTask> tasks;
   for (uint32_t shard = 0; shard < changes.updates.size(); ++shard) {
     const ShardUpdate& update = changes.updates[shard];
-    const uint64_t input_row_count = changes.input.shard_rows[shard].size();
-    if (update.merge.merges_base != merges_base ||
-        (!merges_base && input_row_count == 0 && update.deleted_ids.empty())) {
-      continue;
+    if (update.merge.merges_base || !update.deleted_ids.empty() ||
+        !changes.input.shard_rows[shard].empty()) {
+      tasks.push_back({shard, CountReadRows(builder.manifest.segments(shard), update)});
     }
-    tasks.push_back({shard, CountReadRows(builder.manifest.segments(shard), update)});
   }
+  // The merges start first, so that their transfers overlap the encoding of the deltas.
+  std::ranges::stable_sort(tasks, std::greater(), &ShardTask::stored_row_count);
   return ProcessShards(changes.input, manifest::GetSchema(builder.manifest), tasks,
                        memory_limit_bytes, [&](uint32_t shard, PageBuffer vectors) {
                          return UpdateShard(store, changes.input, shard, changes.updates[shard],
@@ -114,10 +113,7 @@ absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
     LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base.manifest, changes.input));
   ChooseMerges(base.manifest, upsert.merge_policy, changes);
   if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
-  for (const bool merges_base : {false, true}) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        UpdateShards(store, changes, merges_base, options.memory_limit_bytes, builder));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(UpdateShards(store, changes, options.memory_limit_bytes, builder));
   changes.summary.set_written_bytes(CountNewBytes(base.manifest, builder.manifest));
   *builder.manifest.mutable_upsert() = changes.summary;
   return PublishVersion(store, builder);
