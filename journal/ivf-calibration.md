@@ -52,6 +52,12 @@ show that, and the search is then repeated from the true threshold.
 - **Correcting only the number of hits.** An upsert's new clusters sit 4 to 5 deviations above the mean of coarse cells, where no
   factor helps, and queries in them had a recall of 0.83. Doubling the spread still missed rows. A search that finds three times the
   predicted hits now also scans the 8 nearest cells.
+- **A residual limit of at least 1.6 for outliers.** On `trained` data a residual is already 0.7 of a unit vector, so no row could
+  exceed it. An upsert of 1% rows from other directions had residual ratios of 1.29 to 1.61, against 1.23 for the base's 99.8th
+  percentile, stayed in ordinary cells, and took the recall at k = 100 from 0.96 to 0.61-0.67. A second test on the residual's length in
+  the queries' metric reached only 0.71-0.76, because those ratios overlap. Now the least limit is 1.2, and a segment with over 0.4%
+  outliers lowers its own limit by up to a sixth, which gives 0.98. On 150,000 rows of `als`, `item2vec`, `sift`, `trained` and `two-tower`,
+  0 to 0.1% of the rows exceed 1.1 times that percentile, and held-out rows no more than trained ones.
 - **Calibrating a fifth of a catalog at the full k** fitted the work of a search five times as deep. k is now scaled.
 - **Stored evidence**, from which format 1 calibrated without searching, cannot describe a search that depends on what it finds.
   Calibration now reads up to 3 GiB of segments.

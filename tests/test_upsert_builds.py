@@ -142,6 +142,31 @@ def test_python_builds_an_upsert_from_arrays(cluster):
     check_whole_version(cluster, Version("python-1", apply_upsert(base.catalog, rows, deleted_ids)))
 
 
+def test_ivf_finds_added_rows_that_are_unlike_its_training_sample(store, start_cluster, tmp_path):
+    flags = ["--items=60000", "--dimension=64", "--distribution=trained", "--query-count=400"]
+    run_lockstep("generate", f"--output={tmp_path}", *flags)
+    vectors, queries = (np.load(tmp_path / f"{name}.npy") for name in ("vectors", "queries"))
+    catalog = replace(make_catalog(len(vectors), shards=None), vectors=vectors)
+    base = store.build_version("v0", catalog, queries[40:], index="ivf", require_index=True)
+    # Of ordinary norms, in directions to which the queries are more sensitive than to the base's.
+    rows = make_catalog(600, 64, ids=np.arange(600, dtype=np.uint64) + 10**6, shards=None)
+    scales = np.linalg.norm(vectors[:600], axis=1) / np.linalg.norm(rows.vectors, axis=1)
+    added = build_upsert(
+        store, "v1", base, replace(rows, vectors=rows.vectors * scales[:, np.newaxis])
+    )
+    rewritten_rows = catalog.select_rows(np.arange(0, len(vectors), 4))
+    merged = build_upsert(store, "v2", added, rewritten_rows, max_merged_shards=6)
+    assert read_manifest(store, "v2")["upsert"]["merged_shards"]
+    cluster = start_cluster()
+    cluster.run_command("rollout", base.name)
+    for version in (added, merged):
+        cluster.run_command("rollout", version.name)
+        answers = [(cluster.search(query, 100), query) for query in queries[:40]]
+        assert np.mean([np.isin(answer.ids, rows.ids).mean() for answer, _ in answers]) > 0.1
+        recalls = [measure_recall(answer, version, query, 100) for answer, query in answers]
+        assert np.mean(recalls) >= 0.95, version.name
+
+
 def test_ivf_keeps_its_recall_on_changed_rows(store, start_cluster, tmp_path):
     run_lockstep("generate", f"--output={tmp_path}", "--items=60000", "--dimension=32")
     vectors, queries = (np.load(tmp_path / f"{name}.npy") for name in ("vectors", "queries"))

@@ -13,15 +13,34 @@ namespace {
 
 // A multiple of kBlockRowCount, so that concurrent batches write different blocks.
 constexpr size_t kBatchRowCount = 128;
+// Twice the fraction of outliers that training allows.
+constexpr double kUntrainedOutlierFraction = 0.004;
+constexpr size_t kMaxOutlierGrowthFactor = 4;
+constexpr float kMaxRatioReductionFactor = 1.2F;
 
 bool HasKnownCell(const SegmentInput& input, uint32_t row) {
   return !input.known_cells.empty() && input.known_cells[row] != kUnknownCell;
 }
 
-// Writes the list key of each of `rows`, and their codes to `blocks`. Rows with a known cell are
-// last.
+// Returns the residual ratio above which a row of one segment is an outlier. Many `ratios` above
+// the model's limit show a population that training did not see, and part of it lies below that
+// limit.
+float ChooseRatioLimit(const IvfModel& model, std::vector<float> ratios) {
+  const size_t outlier_count =
+      std::ranges::count_if(ratios, [&](float ratio) { return ratio > model.max_residual_ratio; });
+  if (outlier_count <= kUntrainedOutlierFraction * ratios.size()) return model.max_residual_ratio;
+  const float lowest_limit = model.max_residual_ratio / kMaxRatioReductionFactor;
+  const size_t rank = kMaxOutlierGrowthFactor * outlier_count;
+  if (rank >= ratios.size()) return lowest_limit;
+  std::ranges::nth_element(ratios, ratios.begin() + static_cast<ptrdiff_t>(rank), std::greater());
+  return std::max(ratios[rank], lowest_limit);
+}
+
+// Writes the list key of each of `rows`, the norm of its residual relative to its cell's, and their
+// codes to `blocks`. Rows with a known cell are last.
 void EncodeBatch(const IvfQuantizer& quantizer, const SegmentInput& input,
-                 std::span<const uint32_t> rows, uint32_t* list_keys, uint8_t* blocks) {
+                 std::span<const uint32_t> rows, float ratio_limit, uint32_t* list_keys,
+                 float* ratios, uint8_t* blocks) {
   const IvfModel& model = quantizer.GetModel();
   const CodeFormat format = model.GetCodeFormat();
   std::vector<float> points(rows.size() * format.dimension);
@@ -48,8 +67,9 @@ void EncodeBatch(const IvfQuantizer& quantizer, const SegmentInput& input,
     model.centroids.DecodeRow(cells[i], centroid);
     std::ranges::copy(point, residual.begin());
     SubtractCentroid(model.metric, centroid, residual);
-    if (norms[i] > model.max_norm ||
-        ComputeNorm(residual) > model.max_residual_ratio * model.cells[cells[i]].residual_norm) {
+    ratios[i] = static_cast<float>(ComputeNorm(residual)) /
+                std::max(model.cells[cells[i]].residual_norm, 1e-30F);
+    if (norms[i] > model.max_norm || ratios[i] > ratio_limit) {
       cells[i] = model.GetOutlierCell();
       model.centroids.DecodeRow(cells[i], centroid);
     }
@@ -77,11 +97,21 @@ EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, const SegmentInput& i
   }
   std::vector<uint32_t> list_keys(row_count);
   std::vector<uint8_t> unsorted_blocks(GetBlockCount(row_count) * format.GetBlockSizeBytes());
-  tbb::parallel_for(size_t{0}, row_count, kBatchRowCount, [&](size_t first) {
-    EncodeBatch(quantizer, input,
-                std::span(rows).subspan(first, std::min(kBatchRowCount, row_count - first)),
-                &list_keys[first], &unsorted_blocks[first * format.GetRowSizeBytes()]);
-  });
+  std::vector<float> ratios(row_count);
+  const auto encode_rows = [&](float ratio_limit) {
+    tbb::parallel_for(size_t{0}, row_count, kBatchRowCount, [&](size_t first) {
+      EncodeBatch(quantizer, input,
+                  std::span(rows).subspan(first, std::min(kBatchRowCount, row_count - first)),
+                  ratio_limit, &list_keys[first], &ratios[first],
+                  &unsorted_blocks[first * format.GetRowSizeBytes()]);
+    });
+  };
+  encode_rows(quantizer.GetModel().max_residual_ratio);
+  if (const float limit = ChooseRatioLimit(quantizer.GetModel(), ratios);
+      limit < quantizer.GetModel().max_residual_ratio) {
+    std::ranges::fill(unsorted_blocks, 0);
+    encode_rows(limit);
+  }
 
   std::ranges::stable_sort(order, {}, [&](uint32_t i) { return list_keys[i]; });
   EncodedIndex index = {.input_rows = std::vector<uint32_t>(row_count)};

@@ -22,7 +22,7 @@ constexpr size_t kMaxSpreadSampleCount = 64;
 // Every search scans the outliers, so training makes at most this many rows, or this fraction, so.
 constexpr double kMaxOutlierCount = 1000;
 constexpr double kMaxOutlierFraction = 0.002;
-constexpr float kMinOutlierResidualRatio = 1.6F;
+constexpr float kMinOutlierResidualRatio = 1.2F;
 constexpr float kOutlierNormRatio = 1.3F;
 
 // Unlike a mean, the median ignores outliers.
