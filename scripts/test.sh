@@ -14,6 +14,8 @@ cd "$(dirname "$0")/.."
 export PATH=$PWD/.tools/bin:$PATH
 core_count=$(nproc)
 tsan_modules=(client cluster net node router server)
+# Their slow tests send queries at a fixed rate, and need a machine that compiles nothing.
+load_test_files=(tests/faults/test_scenarios.py tests/test_bench.py)
 declare -A job_names
 
 # Runs the function $1, on a large machine in the background until wait_for_jobs.
@@ -86,7 +88,11 @@ run_short_cluster_tests() {
 }
 
 run_slow_cluster_tests() {
-  run_pytest 4 -m slow --ignore=tests/faults/test_scenarios.py
+  run_pytest 4 -m 'slow and not many_nodes' "${load_test_files[@]/#/--ignore=}"
+}
+
+run_many_node_tests() {
+  run_pytest "$core_count" -m many_nodes
 }
 
 run_conda_python_tests() {
@@ -109,8 +115,8 @@ run_tsan_tests() {
   build/tsan/controller_test --gtest_filter='LeaderThreadsTest.*' --gtest_repeat=3
 }
 
-run_fault_scenarios() {
-  run_pytest 2 tests/faults/test_scenarios.py
+run_load_tests() {
+  run_pytest 2 -m slow "${load_test_files[@]}"
 }
 
 (($# > 0)) || set -- unit cluster
@@ -139,9 +145,10 @@ if has_stage asan; then
   start_job run_asan_cluster_tests
 fi
 if has_stage tsan; then start_job run_tsan_tests; fi
+if has_stage cluster; then start_job run_many_node_tests; fi
 wait_for_jobs
 
 # With the other cluster tests, these can exceed the kernel's default limit of 32,768 threads.
-if has_stage cluster; then start_job run_fault_scenarios; fi
+if has_stage cluster; then start_job run_load_tests; fi
 wait_for_jobs
 echo "== passed in $SECONDS s"

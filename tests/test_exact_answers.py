@@ -116,6 +116,7 @@ def test_one_shard_holds_the_whole_answer(cluster, activate_catalog):
 
 
 @pytest.mark.slow
+@pytest.mark.many_nodes
 def test_144_single_replica_nodes(store, start_cluster):
     version = store.build_version("v1", make_catalog(24_000, shard_count=SHARD_COUNT))
     cluster = start_cluster(nodes=144)

@@ -52,6 +52,7 @@ def test_rollout_on_12_nodes_at_1_4_times_steady_memory(store, start_cluster, sk
 
 
 @pytest.mark.slow
+@pytest.mark.many_nodes
 def test_rollout_on_144_single_replica_nodes_at_twice_steady_memory(store, start_cluster):
     build_two_spaces(store, item_count=9600, shard_count=48)
     cluster, _ = start_rationed_cluster(start_cluster, 2, nodes=144)
