@@ -32,6 +32,8 @@ Rows scanned at the gates, with the prediction multiplied by (hits found / hits 
   Calibration now also fits a factor on the deviations (0.72 there): 57,099 rows.
 - The spread of a query's scores comes from its products with one stored residual per ranked cell. Searches by item id and drifted
   queries differ from the samples mostly in that.
+- On `item2vec`, filters that pass 1% had a recall of 0.935 if random and 0.911 if correlated. Below 20%, the tolerance
+  therefore falls with the passing fraction to the power 0.6: 0.979 and 0.974, for 1.7 and 1.4 times the rows. At 10% it costs 13 to 20% more rows.
 - Filters get 0.8 times the tolerance of the strictest measured level. With 0.7, on `trained`, 15 filters had a mean recall of 0.967 to 1, and
   the lowest first percentile, of 100 queries, was 0.79.
 

@@ -28,6 +28,10 @@ constexpr float kMinCorrection = 0.35F;
 // nothing about the search, so it gets no downward correction and a lower tolerance.
 constexpr float kMinNeighbourhoodFraction = 0.6F;
 constexpr float kDistantToleranceFactor = 0.4F;
+// A filter that passes less than this fraction of the rows has its hits at depths that calibration
+// does not measure, and may have them in few cells. The tolerance falls with this power of it.
+constexpr float kSparseFilterFraction = 0.2F;
+constexpr float kSparseFilterExponent = 0.6F;
 // If the scanned lists had this many times the predicted hits, the query is near rows that their
 // cells describe poorly, such as those of a new cluster. They are in the cells nearest to it.
 constexpr float kMaxCorrection = 3;
@@ -157,7 +161,8 @@ float ProbeSelector::ComputeMaxMissedHits(const ScanProgress& progress, float sc
   density *= std::max(ComputeCorrection(progress, scanned_hits),
                       lacks_neighbourhood_ ? 1 : kMinCorrection);
   if (lacks_neighbourhood_) density /= kDistantToleranceFactor;
-  return parameters_->miss_tolerance *
+  const float sparsity = std::min(progress.passing_fraction / kSparseFilterFraction, 1.0F);
+  return parameters_->miss_tolerance * std::pow(sparsity, kSparseFilterExponent) *
          static_cast<float>(std::clamp<size_t>(progress.found_hit_count, 1, progress.hit_count)) /
          density;
 }

@@ -28,6 +28,7 @@ struct ScanProgress {
   bool has_filter = false;
   // An estimate of the searched rows that pass the filter.
   float passing_row_count = 0;
+  float passing_fraction = 1;
   // The score that a hit must reach; nothing until `hit_count` rows are found.
   std::optional<float> threshold;
   size_t found_hit_count = 0;

@@ -138,6 +138,8 @@ void IvfSearcher::StartScan(const IvfQuantizer& quantizer, float min_score, Quer
   state.progress = {.hit_count = state.progress.hit_count,
                     .has_filter = state.rows.HasFilter(),
                     .passing_row_count = state.rows.EstimatePassingCount()};
+  state.progress.passing_fraction =
+      state.progress.passing_row_count / static_cast<float>(state.rows.GetRowCount());
   state.selector.StartQuery(quantizer, state.vector, state.query_codes, state.parameters,
                             workspace_);
 }
