@@ -61,7 +61,7 @@ def check_shop_version(cluster, directory, name):
     answer_rows = [rows_by_id[item_id] for item_id in answer.string_ids]
     np.testing.assert_allclose(answer.scores, shop.vectors[answer_rows] @ queries[0], atol=1e-4)
     for attribute, values in shop.attributes.items():
-        assert answer.attributes[attribute] == values[answer_rows].tolist()
+        assert np.ma.array(answer.attributes[attribute]).tolist() == values[answer_rows].tolist()
     found_count = 0
     for query, answer in zip(queries, filtered_answers, strict=True):
         assert shop.find_passing_rows(tag_filter)[
