@@ -79,8 +79,10 @@ the excess is only deferred, newest first. Shedding begins when a deferred call 
 - **Hidden queues as service time.** A limit from the whole latency, against its minimum, would also see a congested
   network. It was rejected because a lasting rise in the round trip would collapse the limit. Only the nodes' reported
   queue time and the loop's own turn count.
-- **A hold time of 500 ms was too long.** A router at 88% of its capacity, with a burst each second, shed 0.6% of its
-  calls once a slow start had put it into shedding. It is 100 ms.
+- **The hold time.** With 500 ms and a deferral of one target delay, a router at 88% of its capacity, with a burst each
+  second, shed 0.6% of its calls once a slow start had put it into shedding. With 100 ms, a thread under a slight
+  overload kept leaving that state, and answered each new backlog late: p99 270 ms. It is 750 ms, with a deferral of
+  three target delays.
 - **Batches feed on the target.** The target is at least one batch's search time, and a pool thread takes its share
   of the queue, so both grew until batches had 64 queries: search 15 ms, queue 22 ms, p50 66 ms. An `ivf` batch is now
   limited to 6 ms, or 16 queries if that is more.

@@ -16,8 +16,11 @@ constexpr double kThroughputSmoothingSeconds = 0.1;
 // Enough to keep every node busy although their queues differ.
 constexpr Duration kTargetDelay = 10ms;
 constexpr Duration kLimitHoldTime = 200ms;
-// Short, so that the next burst may queue again if the load is only near the capacity.
-constexpr Duration kOverloadHoldTime = 100ms;
+// Longer than the gaps between shed calls under a slight overload, in which a new backlog would
+// form and be answered late.
+constexpr Duration kOverloadHoldTime = 750ms;
+// The deferral while shedding, in target delays. It lets a load just below the capacity recover.
+constexpr int kOverloadDeferralFactor = 3;
 // Added to the limit. It keeps the measurements current, and moves threads that share nodes toward
 // equal shares.
 constexpr double kSpareInFlightCount = 4;
@@ -73,7 +76,8 @@ bool AdmissionControl::HasCapacity(size_t in_flight_count, TimePoint now) {
 
 Duration AdmissionControl::GetMaxDeferral(Duration timeout, TimePoint now) const {
   const Duration deferral = std::min(overload_latency_, timeout / 2);
-  return IsOverloaded(now) ? std::min(deferral, GetTargetDelay()) : deferral;
+  return IsOverloaded(now) ? std::min(deferral, kOverloadDeferralFactor * GetTargetDelay())
+                           : deferral;
 }
 
 absl::Status AdmissionControl::ShedCall(TimePoint now) {

@@ -25,7 +25,7 @@ struct CompletedQuery {
 // starts the newest first, so a burst or a stall delays its own backlog and fails nothing.
 //
 // Once a deferred call has waited for half its timeout, the excess load is lasting. Calls are then
-// shed after the target delay, until none has been shed for a while.
+// shed after a few target delays, until none has been shed for a while.
 //
 // Not thread-safe.
 class AdmissionControl {
