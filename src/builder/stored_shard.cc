@@ -4,22 +4,6 @@
 #include <functional>
 
 namespace lockstep::builder {
-namespace {
-
-absl::Status FillRange(store::Store& store, const std::string& digest, uint64_t offset,
-                       std::span<std::byte> output) {
-  if (output.empty()) return absl::OkStatus();
-  absl::Status status = store.ReadObject(
-      store::GetBlobKey(digest), {offset, output.size()}, [&](std::string_view chunk) {
-        std::ranges::copy(std::as_bytes(std::span(chunk)), output.begin());
-        output = output.subspan(chunk.size());
-        return absl::OkStatus();
-      });
-  if (!absl::IsNotFound(status) && (!status.ok() || output.empty())) return status;
-  return absl::DataLossError("it is missing or truncated");
-}
-
-}  // namespace
 
 absl::StatusOr<manifest::ShardLayer> StoredShard::LoadLayer(size_t layer) {
   Layer& loaded = layers_[layer];
@@ -50,9 +34,10 @@ absl::StatusOr<StoredShard::LayerRows> StoredShard::TakeLayerRows(size_t layer,
   const bool is_partial = loaded.segment == nullptr;
   if (is_partial && !loaded.partial.has_value()) {
     LOCKSTEP_ASSIGN_OR_RETURN(
-        loaded.partial, index::PartialSegment::Open(
-                            std::bind_front(FillRange, std::ref(store_), GetBlob(layer).digest()),
-                            GetBlob(layer).size_bytes()));
+        loaded.partial,
+        index::PartialSegment::Open(
+            std::bind_front(store::ReadBlobRange, std::ref(store_), GetBlob(layer).digest()),
+            GetBlob(layer).size_bytes()));
   }
   LayerRows found{.segment = is_partial ? &loaded.partial->GetSegment() : loaded.segment.get()};
   std::erase_if(ids, [&](uint64_t id) {

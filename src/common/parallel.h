@@ -14,4 +14,8 @@ namespace lockstep {
 absl::Status RunInParallel(size_t count, const std::function<absl::Status(size_t index)>& task,
                            size_t max_concurrency = std::numeric_limits<size_t>::max());
 
+// Like RunInParallel, on `thread_count` threads of its own, for tasks that wait for the network.
+absl::Status RunOnThreads(size_t count, const std::function<absl::Status(size_t index)>& task,
+                          size_t thread_count);
+
 }  // namespace lockstep

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/digest.h"
+#include "common/parallel.h"
 #include "store/directory_store.h"
 #include "store/s3/s3_store.h"
 
@@ -93,14 +94,43 @@ absl::StatusOr<std::string> ReadBlob(Store& store, const internal::BlobReference
   return bytes;
 }
 
+absl::Status ReadBlobRange(Store& store, const std::string& digest, uint64_t offset,
+                           std::span<std::byte> output) {
+  if (output.empty()) return absl::OkStatus();
+  absl::Status status =
+      store.ReadObject(GetBlobKey(digest), {offset, output.size()}, [&](std::string_view chunk) {
+        std::ranges::copy(std::as_bytes(std::span(chunk)), output.begin());
+        output = output.subspan(chunk.size());
+        return absl::OkStatus();
+      });
+  if (!absl::IsNotFound(status) && (!status.ok() || output.empty())) return status;
+  return absl::DataLossError(
+      fmt::format("blob {} in store {} is missing or truncated", digest, store.GetUri()));
+}
+
 absl::Status ReadBlobInto(Store& store, const internal::BlobReference& blob,
                           std::span<std::byte> output) {
+  constexpr size_t kRangeBytes = 16 << 20;
+  constexpr size_t kMaxConcurrentRangeCount = 8;
   LOCKSTEP_CHECK(output.size() == blob.size_bytes());
-  return StreamBlob(store, blob, [&](std::string_view chunk) {
-    std::ranges::copy(std::as_bytes(std::span(chunk)), output.begin());
-    output = output.subspan(chunk.size());
+  if (output.size() <= kRangeBytes || !IsDigest(blob.digest())) {
+    return StreamBlob(store, blob, [&](std::string_view chunk) {
+      std::ranges::copy(std::as_bytes(std::span(chunk)), output.begin());
+      output = output.subspan(chunk.size());
+      return absl::OkStatus();
+    });
+  }
+  const auto read_range = [&](size_t index) {
+    const size_t offset = index * kRangeBytes;
+    return ReadBlobRange(store, blob.digest(), offset,
+                         output.subspan(offset, std::min(kRangeBytes, output.size() - offset)));
+  };
+  LOCKSTEP_RETURN_IF_ERROR(RunOnThreads((output.size() + kRangeBytes - 1) / kRangeBytes, read_range,
+                                        kMaxConcurrentRangeCount));
+  if (ComputeDigest({reinterpret_cast<const char*>(output.data()), output.size()}) == blob.digest())
     return absl::OkStatus();
-  });
+  return absl::DataLossError(fmt::format("blob {} in store {} is corrupt: checksum mismatch",
+                                         blob.digest(), store.GetUri()));
 }
 
 }  // namespace lockstep::store

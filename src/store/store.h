@@ -104,7 +104,12 @@ absl::Status StreamBlob(Store& store, const internal::BlobReference& blob,
 // Fails like StreamBlob.
 absl::StatusOr<std::string> ReadBlob(Store& store, const internal::BlobReference& blob);
 
-// `output` has the size of the blob. Fails like StreamBlob.
+// Fills `output` from `offset` on, and verifies nothing. Fails with DATA_LOSS if the blob is
+// missing or ends earlier. Requires IsDigest(digest).
+absl::Status ReadBlobRange(Store& store, const std::string& digest, uint64_t offset,
+                           std::span<std::byte> output);
+
+// `output` has the size of the blob. Reads a large one in concurrent ranges. Fails like StreamBlob.
 absl::Status ReadBlobInto(Store& store, const internal::BlobReference& blob,
                           std::span<std::byte> output);
 

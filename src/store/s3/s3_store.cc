@@ -15,12 +15,14 @@
 #include "absl/time/time.h"
 #include "common/backoff.h"
 #include "common/metrics.h"
+#include "common/parallel.h"
 #include "store/s3/write_claim.h"
 
 namespace lockstep::store {
 namespace {
 
 constexpr size_t kMaxPartCount = 10'000;
+constexpr size_t kMaxConcurrentPartCount = 5;
 constexpr size_t kMaxPageKeyCount = 1000;
 constexpr Duration kMinStallTimeout = std::chrono::seconds(10);
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(100);
@@ -227,19 +229,25 @@ class S3Store final : public Store {
   absl::Status UploadParts(const std::string& key, const std::string& upload_id,
                            std::string_view bytes) {
     const size_t part_bytes = std::max(part_bytes_, bytes.size() / kMaxPartCount + 1);
-    pugi::xml_document document;
-    pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
-    for (size_t offset = 0; offset < bytes.size(); offset += part_bytes) {
-      const std::string part_number = std::to_string(offset / part_bytes + 1);
+    std::vector<std::string> etags((bytes.size() + part_bytes - 1) / part_bytes);
+    const auto upload_part = [&](size_t index) -> absl::Status {
       LOCKSTEP_ASSIGN_OR_RETURN(
           const S3Response response,
-          SendWithRetries({.method = "PUT",
-                           .key = key,
-                           .query = {{"partNumber", part_number}, {"uploadId", upload_id}},
-                           .body = bytes.substr(offset, part_bytes)}));
+          SendWithRetries(
+              {.method = "PUT",
+               .key = key,
+               .query = {{"partNumber", std::to_string(index + 1)}, {"uploadId", upload_id}},
+               .body = bytes.substr(index * part_bytes, part_bytes)}));
+      etags[index] = response.etag;
+      return absl::OkStatus();
+    };
+    LOCKSTEP_RETURN_IF_ERROR(RunOnThreads(etags.size(), upload_part, kMaxConcurrentPartCount));
+    pugi::xml_document document;
+    pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
+    for (size_t index = 0; index < etags.size(); ++index) {
       pugi::xml_node part = parts.append_child("Part");
-      part.append_child("PartNumber").text() = part_number.c_str();
-      part.append_child("ETag").text() = response.etag.c_str();
+      part.append_child("PartNumber").text() = std::to_string(index + 1).c_str();
+      part.append_child("ETag").text() = etags[index].c_str();
     }
     std::ostringstream body;
     document.save(body, "", pugi::format_raw);
