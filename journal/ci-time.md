@@ -1,0 +1,27 @@
+# The time of CI
+
+## Problem
+
+A run without a compiler cache took 26.5 minutes on 32 cores at release 0.1.0, and the code has grown since, to about 500
+C++ files. The stages ran one after another. Builds kept every core busy, and cluster tests left most of them idle.
+
+## Changes
+
+CPU times are user time, on a 32-core AMD EPYC virtual machine that other jobs shared.
+
+| Change | Result |
+|---|---|
+| A clang-tidy plugin that skips declarations in system headers | On four sample files, clang-tidy took 10 to 19 s and the parser alone 2 to 5 s. With the plugin one of them took 4.2 s in place of 9.7 s, with the same finding, and all files take 37 CPU-minutes. |
+| Precompiled headers, and no benchmarks or experiments, in the sanitizer presets | Lint and both sanitizer builds take 102 CPU-minutes together. These two changes were not measured alone. |
+| Lint and the sanitizer builds run at the lowest priority beside the cluster tests | The cluster tests use about 30 CPU-minutes in 5 minutes, so the builds fit in their idle time. |
+| CTest runs slow modules as several GoogleTest shards | Under AddressSanitizer, `controller_test` had not finished after 6 minutes in one process. |
+| The previous release is built beside the current one | 19 CPU-minutes at `-O1`, against 43 for the current one. |
+
+## Rejected
+
+- Precompiled headers in the release preset. They hide a missing `#include`, so one build has to do without them.
+- One clang-tidy run per module on concatenated files. Names in anonymous namespaces collide, and some checks look only at
+  the main file. Not built.
+- All cluster tests beside the builds. The demo sends a fixed rate and had queries shed, and two clusters of 144 nodes,
+  at about 70 threads a process, reached the kernel's limit of 32,768. Those tests now run later, and the two large
+  clusters one at a time.
