@@ -29,9 +29,11 @@ start_job() {
   fi
 }
 
+# Waits for all jobs, or until only the job $1 is left. Exits, after all jobs, if one has failed.
 wait_for_jobs() {
   local pid status failed_jobs=()
   while ((${#job_names[@]} > 0)); do
+    if [[ ${job_names[*]} == "${1:-}" ]] && ((${#failed_jobs[@]} == 0)); then break; fi
     status=0
     wait -n -p pid "${!job_names[@]}" || status=$?
     echo "== ${job_names[$pid]} ends at $SECONDS s with exit status $status"
@@ -138,7 +140,7 @@ if has_stage cluster; then
   start_job run_short_cluster_tests
   start_job run_conda_python_tests
 fi
-wait_for_jobs
+wait_for_jobs run_slow_cluster_tests
 
 if has_stage asan; then
   start_job run_asan_tests
