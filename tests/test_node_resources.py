@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,8 @@ SPACES = [f"model-{index}" for index in range(VERSION_COUNT)]
 TABLE_HISTORY_LENGTH = 128
 # Over 200 later cutovers: 20 kB per cutover.
 ALLOWED_STEADY_GROWTH = {("resident_bytes", "controller-0"): 4 << 20}
+# etcd keeps up to 10 s of history.
+MAX_HISTORY_AGE_S = 20
 
 
 def count_fetched_segments(cluster):
@@ -69,10 +72,21 @@ def test_resources_are_flat_over_cutovers(store, start_cluster, cutover_count):
     if "asan" not in cluster.nodes[0].argv[0]:
         allowed_growth["resident_bytes"] = 16 << 20
 
+    etcd_revisions = []
+
+    def check_etcd_history():
+        """The size of etcd's file is bounded only if it compacts during cutovers too."""
+        etcd, now = cluster.etcd_members[0], time.monotonic()
+        compacted_revision = etcd.get_metric("etcd_debugging_mvcc_compact_revision")
+        for sample_time, revision in etcd_revisions:
+            assert revision <= compacted_revision or now - sample_time < MAX_HISTORY_AGE_S
+        etcd_revisions.append((now, etcd.get_metric("etcd_debugging_mvcc_current_revision")))
+
     def run_cutovers(numbers):
         for number in numbers:
             name = SPACES[number % VERSION_COUNT]
             cluster.run_command("rollout", name, "--wait-for=complete", "--retain=0s")
+            check_etcd_history()
 
     def list_grown_resources():
         return {
