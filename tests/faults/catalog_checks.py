@@ -43,7 +43,7 @@ def limit_groups(rows, fields, group_limit, spare_count=0):
     """Returns rows without those that come after their group is full."""
     if group_limit is None:
         return rows
-    groups = fields.attributes[group_limit["attribute"]][rows]
+    groups = fields.group_keys[group_limit["attribute"]][rows]
     order = np.argsort(groups, kind="stable")
     ranks = np.arange(len(rows)) - np.searchsorted(groups[order], groups[order])
     return rows[np.sort(order[ranks < group_limit["max_count"] + spare_count])]
@@ -125,12 +125,13 @@ class CatalogChecker:
         if key not in self._rankings:
             passes = find_passing_rows(reference.catalog, fields, answer.conditions)
             rows = np.flatnonzero(passes)
-            rows = rows[np.argsort(reference.compute_costs(query)[rows])]
-            if group_limit := answer.conditions.get("group_limit"):
-                rows = limit_groups(rows, fields, group_limit, SPARE_ROW_COUNT).astype(np.int32)
-            else:
-                rows = rows[: answer.k + SPARE_ROW_COUNT].copy()
-            self._rankings[key] = np.packbits(passes), rows
+            costs, count = reference.compute_costs(query), answer.k + SPARE_ROW_COUNT
+            group_limit = answer.conditions.get("group_limit")
+            if not group_limit and count < len(rows):
+                rows = rows[np.argpartition(costs[rows], count)[:count]]
+            rows = rows[np.argsort(costs[rows])]
+            rows = limit_groups(rows, fields, group_limit, SPARE_ROW_COUNT)
+            self._rankings[key] = np.packbits(passes), rows.astype(np.int32)
         packed_passes, rows = self._rankings[key]
         return np.unpackbits(packed_passes).view(bool), rows
 

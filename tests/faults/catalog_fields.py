@@ -31,6 +31,8 @@ class Fields:
     # A mask over the rows for each tag.
     tags: dict
     attributes: dict
+    # For each string attribute, integers that are equal where its values are.
+    group_keys: dict
 
 
 def derive_fields(vectors):
@@ -43,11 +45,12 @@ def derive_fields(vectors):
             "price": (bits[:, 2] / 8).astype(np.float32),
             "seller": np.char.add("seller-", sellers.astype(str)),
         },
+        group_keys={"seller": sellers.astype(np.int16)},
     )
 
 
 class FieldStore(Store):
-    """Adds the fields that the DatasetOptions options select to every build.
+    """Applies the fields and the sharding of the DatasetOptions options to every build.
 
     A string id is the id in decimal. Those of 2^63 and above are stored as hashes.
     """
@@ -62,10 +65,20 @@ class FieldStore(Store):
         flags |= self._write_fields(catalog)
         if self._options.has_string_ids:
             catalog = replace(catalog, ids=None)
+        if self._options.has_cell_shards:
+            catalog = replace(catalog, shards=None)
+            flags["sharding"] = "cells" if flags.get("index") == "ivf" else None
         return super().run_build(name, catalog, *arguments, **flags)
+
+    def build_refresh(self, name, base, catalog, shards):
+        if self._options.has_cell_shards:
+            shards = range(catalog.shard_count)
+        return super().build_refresh(name, base, catalog, shards)
 
     def build_upsert(self, name, base, rows, deleted_ids, **flags):
         flags |= self._write_fields(rows)
+        if self._options.has_cell_shards:
+            flags["shard_assignment"] = None
         omitted = ["tags"]
         if self._options.has_string_ids:
             flags["delete_ids"] = self._write_lines("deleted_ids", deleted_ids)

@@ -38,6 +38,8 @@ class DatasetOptions:
     dimension: int = 32
     shard_count: int = 12
     index: str = "exact"
+    # The builder shards by cell. A catalog's shards are then only the groups for judging recall.
+    has_cell_shards: bool = False
     # Adds tags and attributes, and a client that uses them.
     has_attributes: bool = False
     has_string_ids: bool = False
@@ -78,7 +80,7 @@ class Dataset:
                 self._draw_upsert(f"{space}{name}", self.catalogs[f"{space}{base}"])
 
     def write_files(self, directory):
-        """Writes queries-SPACE.npy and store/, and returns the size of the largest segment."""
+        """Writes queries-SPACE.npy and store/, and returns the largest segment's index bytes."""
         store = FieldStore(directory / "store", self.options)
         for space in SPACES:
             np.save(directory / f"queries-{space}.npy", self.queries[space])
@@ -101,7 +103,7 @@ class Dataset:
         manifests = [read_manifest(store, name) for name in self.catalogs]
         assert {manifest["index_type"] for manifest in manifests} == {self.options.index}
         return max(
-            int(segment["blob"]["size_bytes"])
+            int(segment["blob"]["size_bytes"]) + int(segment.get("merged_size_bytes", 0))
             for manifest in manifests
             for segment in manifest["segments"]
         )

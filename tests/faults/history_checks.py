@@ -5,6 +5,8 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
+import numpy as np
+
 from faults.answer_checks import BlocklistHistory
 from faults.isolation_checks import OVERLOAD_CODES, check_isolation
 from faults.record import Violation, get_action, is_overload, list_targets
@@ -329,7 +331,7 @@ def check_takedowns(record):
                 for answer in itertools.islice(router_answers, first, None):
                     if answer.send_time > removal_time:
                         break
-                    if answer.end_time < removal_time and int(item_id) in answer.ids.tolist():
+                    if answer.end_time < removal_time and np.uint64(item_id) in answer.ids:
                         yield answer.make_violation("P12", f"id {item_id} had been taken down")
 
 

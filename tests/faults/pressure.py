@@ -36,7 +36,8 @@ def overload_cluster(deployment, servers, random):
     for node in deployment.nodes:
         # A node that another part of the fault has just restarted may not listen yet.
         deployment.run_curl("--data", "{}", f"http://{node.http_address}/v1/faults")
-    if generator.returncode != 0 or summary["error_count"] == 0:
+    wrong_count = sum(summary[f"{kind}_count"] for kind in ("mixed", "incomplete", "wrong"))
+    if wrong_count > 0 or summary["error_count"] == 0:
         raise CommandError(f"expected right answers and shed queries, but bench gave {summary}")
 
 

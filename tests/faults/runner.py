@@ -59,7 +59,7 @@ def list_server_flags(scenario, steady_bytes):
             "repair_grace_period": scenario.repair_grace_period,
             "idle_period": IDLE_PERIOD,
         },
-        "router": {"threads": scenario.router_thread_count},
+        "router": {"threads": scenario.router_thread_count, "fan_out": scenario.fan_out},
         "node": {
             "threads": 1,
             "index_memory_limit": int(scenario.memory_factor * steady_bytes),

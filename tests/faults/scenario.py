@@ -43,6 +43,8 @@ class Scenario:
     # Runs node_count servers in place of the nodes and the routers.
     uses_servers: bool = False
     router_thread_count: int = 2
+    # The routers' --fan-out.
+    fan_out: str | None = None
     store: str = "directory"
     repair_grace_period: str = "2s"
     k: int = 50
