@@ -62,9 +62,6 @@ class Benchmark {
 
   // `query` has the limit and the conditions.
   void MeasureCase(std::string_view name, index::SearchQuery query) {
-    const index::PlanRequest request = {.k = query.limit, .filter = query.filter};
-    const std::string plan = planner_->PlanQueries({&request, 1}).front().bytes;
-    query.plan = plan;
     query.segments = catalog_.segments;
     query.merged_lists = merged_lists_;
     fmt::print("{:16} k={:<4} ", name, query.limit);
@@ -80,11 +77,18 @@ class Benchmark {
     return queries.GetRow(query_index % queries.GetRowCount());
   }
 
+  std::string PlanQuery(const index::SearchQuery& query) const {
+    const index::PlanRequest request = {query.vector, query.limit, query.filter};
+    return planner_->PlanQueries({&request, 1}).front().bytes;
+  }
+
   void PrintRecall(const index::SearchQuery& conditions) const {
     std::vector<double> recalls(options_.checked_count);
     tbb::parallel_for(size_t{0}, recalls.size(), [&](size_t i) {
       index::SearchQuery query = conditions;
       query.vector = GetVector(i);
+      const std::string plan = PlanQuery(query);
+      query.plan = plan;
       index::Searcher searcher;
       const std::vector<index::Hit> hits =
           searcher.Search({&query, 1}, catalog_.quantizer.get())[0].value().hits;
@@ -104,11 +108,15 @@ class Benchmark {
 
   void PrintTime(const index::SearchQuery& conditions, size_t batch_size) {
     std::vector<index::SearchQuery> queries(batch_size, conditions);
+    std::vector<std::string> plans(batch_size);
     const size_t count = options_.timed_count / batch_size * batch_size;
     index::SearchResult work;
     const Duration start_time = GetThreadCpuTime();
     for (size_t first = 0; first < count; first += batch_size) {
-      for (size_t i = 0; i < batch_size; ++i) queries[i].vector = GetVector(first + i);
+      for (size_t i = 0; i < batch_size; ++i) {
+        queries[i].vector = GetVector(first + i);
+        queries[i].plan = plans[i] = PlanQuery(queries[i]);
+      }
       for (const auto& result : searcher_.Search(queries, catalog_.quantizer.get())) {
         work.scanned_row_count += result.value().scanned_row_count;
         work.rescored_row_count += result->rescored_row_count;

@@ -37,7 +37,7 @@ std::vector<float> JoinVectors(std::span<const TestItem> items) {
 
 TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> items,
                                    std::span<const TestItem> queries, uint32_t shard_count,
-                                   double target_recall) {
+                                   double target_recall, std::optional<uint32_t> cell_count) {
   const auto dimension = static_cast<uint32_t>(queries.front().vector.size());
   const std::vector<float> query_values = JoinVectors(queries);
   const MatrixView query_matrix = {query_values, dimension};
@@ -46,8 +46,11 @@ TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> item
   std::ranges::shuffle(sample, std::mt19937_64(1));
   if (sample.empty()) sample = {queries.front()};
   const std::string quantizer_bytes =
-      GetValue(TrainQuantizer(
-                   {version.schema, {JoinVectors(sample), dimension}, query_matrix, sample.size()}))
+      GetValue(TrainQuantizer({.schema = version.schema,
+                               .rows = {JoinVectors(sample), dimension},
+                               .queries = query_matrix,
+                               .total_row_count = sample.size(),
+                               .cell_count = cell_count}))
           ->Serialize();
   version.quantizer = GetValue(Quantizer::Parse(quantizer_bytes));
   for (uint32_t shard = 0; shard < shard_count; ++shard) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -43,6 +44,7 @@ struct TestIvfVersion {
 // Stops the process if the input is invalid.
 TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> items,
                                    std::span<const TestItem> queries, uint32_t shard_count,
-                                   double target_recall = 0.95);
+                                   double target_recall = 0.95,
+                                   std::optional<uint32_t> cell_count = {});
 
 }  // namespace lockstep::index

@@ -41,7 +41,7 @@ struct ParameterFit {
 // A RecallMeter::GetPlan that gives every query the same plan.
 struct ConstantPlan {
   std::string operator()(std::span<const float> /*vector*/) const {
-    return SerializeSearchParameters(parameters);
+    return SerializeSearchPlan({parameters});
   }
 
   SearchParameters parameters;

@@ -101,7 +101,8 @@ EncodedIndex IvfQuantizer::EncodeIndex(const SegmentInput& input,
 
 absl::StatusOr<std::unique_ptr<QueryPlanner>> IvfQuantizer::CreatePlanner(
     std::string_view calibration) const {
-  return CreateIvfPlanner(calibration);
+  return CreateIvfPlanner(std::static_pointer_cast<const IvfQuantizer>(shared_from_this()),
+                          calibration);
 }
 
 }  // namespace lockstep::index

@@ -25,9 +25,9 @@ std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantize
                                                     std::span<const float> vector, size_t count) {
   const uint32_t cell_count = quantizer.GetModel().GetCellCount();
   if (3 * count >= 2 * cell_count) {
-    all_cells_.resize(cell_count);
-    std::iota(all_cells_.begin(), all_cells_.end(), 0);
-    return all_cells_;
+    listed_cells_.resize(cell_count);
+    std::iota(listed_cells_.begin(), listed_cells_.end(), 0);
+    return listed_cells_;
   }
   query_codes_.RoundQuery(quantizer.GetCellCodeFormat(), quantizer.GetModel().metric, vector);
   references_.resize(GetBlockCount(cell_count));
@@ -47,9 +47,12 @@ std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantize
 }
 
 size_t CellRanker::ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector,
-                                  size_t count, std::vector<CellScores>& cells) {
+                                  size_t count, std::span<const uint16_t> ranked_cells,
+                                  std::vector<CellScores>& cells) {
   const IvfModel& model = quantizer.GetModel();
-  const std::span<const uint32_t> best = FindBestCells(quantizer, vector, count);
+  listed_cells_.assign(ranked_cells.begin(), ranked_cells.end());
+  const std::span<const uint32_t> best =
+      ranked_cells.empty() ? FindBestCells(quantizer, vector, count) : listed_cells_;
   cells.resize(best.size());
   std::ranges::transform(best, cells.begin(), [](uint32_t cell) { return CellScores{cell}; });
   if (best.size() < model.GetCellCount()) {

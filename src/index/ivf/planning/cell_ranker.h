@@ -31,17 +31,17 @@ class CellRanker {
   std::span<const uint32_t> FindBestCells(const IvfQuantizer& quantizer,
                                           std::span<const float> vector, size_t count);
 
-  // Makes `cells` the result of FindBestCells, whose size it returns, followed by a sample of the
-  // others, and scores their centroids.
+  // Makes `cells` the `ranked_cells`, or if there are none the result of FindBestCells, followed by
+  // a sample of the others, and scores their centroids. Returns their number without the sample.
   size_t ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector, size_t count,
-                        std::vector<CellScores>& cells);
+                        std::span<const uint16_t> ranked_cells, std::vector<CellScores>& cells);
 
  private:
   InstructionSet instruction_set_;
   QueryCodes query_codes_;
   std::vector<BlockReference> references_;
   CandidateBuffer best_cells_;
-  std::vector<uint32_t> all_cells_;
+  std::vector<uint32_t> listed_cells_;
 };
 
 }  // namespace lockstep::index

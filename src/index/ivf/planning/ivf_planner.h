@@ -4,11 +4,14 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "index/ivf/format/ivf_quantizer.h"
 #include "index/query_planner.h"
 
 namespace lockstep::index {
 
-// Returns a planner that gives each request the calibrated SearchParameters of its kind and k.
-absl::StatusOr<std::unique_ptr<QueryPlanner>> CreateIvfPlanner(std::string_view calibration);
+// Returns a planner that gives each request the calibrated SearchParameters of its kind and k,
+// and its best cells.
+absl::StatusOr<std::unique_ptr<QueryPlanner>> CreateIvfPlanner(
+    std::shared_ptr<const IvfQuantizer> quantizer, std::string_view calibration);
 
 }  // namespace lockstep::index

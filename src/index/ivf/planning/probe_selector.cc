@@ -42,23 +42,27 @@ constexpr float kToleranceSlack = 1.2F;
 }  // namespace
 
 void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const float> vector,
-                               const QueryCodes& query_codes, const SearchParameters& parameters,
+                               const QueryCodes& query_codes, const SearchPlan& plan,
                                Workspace& workspace) {
   quantizer_ = &quantizer;
   vector_ = vector;
   query_codes_ = &query_codes;
-  parameters_ = &parameters;
+  parameters_ = &plan.parameters;
   residual_cosine_.reset();
   is_complete_ = has_nearest_cells_ = lacks_neighbourhood_ = false;
-  scanned_bands_.assign(quantizer.GetModel().GetCellCount(), 0);
-  probed_cell_count_ = round_count_ = 0;
+  for (const uint32_t cell : probed_cells_) scanned_bands_[cell] = 0;
+  scanned_bands_.resize(quantizer.GetModel().GetCellCount());
+  probed_cells_.clear();
+  round_count_ = 0;
   scanned_rows_ = last_rows_ = passing_row_count_ = 0;
-  RankCells(GetFirstRankingSize(parameters), workspace);
+  RankCells(GetFirstRankingSize(plan.parameters), plan.best_cells, workspace);
 }
 
-void ProbeSelector::RankCells(size_t count, Workspace& workspace) {
+void ProbeSelector::RankCells(size_t count, std::span<const uint16_t> ranked_cells,
+                              Workspace& workspace) {
   const IvfModel& model = quantizer_->GetModel();
-  ranked_cell_count_ = workspace.ranker.ScoreBestCells(*quantizer_, vector_, count, cells_);
+  ranked_cell_count_ =
+      workspace.ranker.ScoreBestCells(*quantizer_, vector_, count, ranked_cells, cells_);
   const InstructionSet instruction_set = workspace.instruction_set;
   if (!residual_cosine_.has_value()) {
     residual_cosine_ = EstimateResidualCosine(instruction_set, model, vector_,
@@ -98,7 +102,7 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
       AddProbes(*selection);
       break;
     }
-    RankCells(kRankingGrowthFactor * ranked_cell_count_ + kMinRankedCellCount, workspace);
+    RankCells(kRankingGrowthFactor * ranked_cell_count_ + kMinRankedCellCount, {}, workspace);
   }
   if (round_count_++ == 0) {
     CellScores outliers = {model.GetOutlierCell()};
@@ -175,14 +179,14 @@ bool ProbeSelector::NeedsMoreCells(const ListPriorities::Selection* selection,
     return scanned_bands_[cells_[selected.index].cell] == 0;
   });
   return selection->cells.back().index >= ranked_cell_count_ ||
-         static_cast<float>(probed_cell_count_ + new_cell_count) >
+         static_cast<float>(probed_cells_.size() + new_cell_count) >
              kMaxProbedFraction * static_cast<float>(ranked_cell_count_);
 }
 
 void ProbeSelector::AddProbes(const ListPriorities::Selection& selection) {
   for (auto [index, bands] : selection.cells) {
     uint16_t& scanned_bands = scanned_bands_[cells_[index].cell];
-    probed_cell_count_ += scanned_bands == 0 ? 1 : 0;
+    if (scanned_bands == 0) probed_cells_.push_back(cells_[index].cell);
     scanned_bands |= bands;
     while (bands != 0) {
       const int first_band = std::countr_zero(bands);

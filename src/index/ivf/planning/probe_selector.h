@@ -56,8 +56,7 @@ class ProbeSelector {
 
   // The arguments outlive the following calls. `vector` is in the quantizer's space.
   void StartQuery(const IvfQuantizer& quantizer, std::span<const float> vector,
-                  const QueryCodes& query_codes, const SearchParameters& parameters,
-                  Workspace& workspace);
+                  const QueryCodes& query_codes, const SearchPlan& plan, Workspace& workspace);
 
   // Returns lists that it has not returned before; none if the search is
   // complete. The result is valid until the next call.
@@ -65,11 +64,11 @@ class ProbeSelector {
 
   // Of the lists returned so far.
   float GetSelectedFraction() const { return scanned_rows_; }
-  size_t GetProbedCellCount() const { return probed_cell_count_; }
+  size_t GetProbedCellCount() const { return probed_cells_.size(); }
 
  private:
-  // Makes `cells_` the best `count` cells, followed by a sample of the others.
-  void RankCells(size_t count, Workspace& workspace);
+  // Sets `cells_` with CellRanker::ScoreBestCells.
+  void RankCells(size_t count, std::span<const uint16_t> ranked_cells, Workspace& workspace);
   // Returns the lists of this round, or null if the search is complete.
   const ListPriorities::Selection* SelectLists(const ScanProgress& progress,
                                                ListPriorities& priorities) const;
@@ -94,7 +93,8 @@ class ProbeSelector {
   size_t ranked_cell_count_ = 0;
   // By cell, one bit per band.
   std::vector<uint16_t> scanned_bands_;
-  size_t probed_cell_count_ = 0;
+  // The cells that have a bit in `scanned_bands_`.
+  std::vector<uint32_t> probed_cells_;
   size_t round_count_ = 0;
   bool is_complete_ = false;
   bool has_nearest_cells_ = false;

@@ -1,6 +1,7 @@
 #include "index/ivf/planning/search_parameters.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "index/binary_format.h"
 
@@ -21,18 +22,24 @@ bool IsValid(const SearchParameters& parameters) {
 
 }  // namespace
 
-std::string SerializeSearchParameters(const SearchParameters& parameters) {
+std::string SerializeSearchPlan(const SearchPlan& plan) {
   std::string bytes;
-  AppendValue(bytes, parameters);
+  AppendValue(bytes, plan.parameters);
+  AppendArray(bytes, plan.best_cells);
   return bytes;
 }
 
-absl::StatusOr<SearchParameters> ParseSearchParameters(std::string_view bytes) {
-  SearchParameters parameters;
+absl::Status ParseSearchPlan(std::string_view bytes, uint32_t cell_count, SearchPlan& plan) {
   std::string_view rest = bytes;
-  if (ReadValue(rest, parameters) && rest.empty() && IsValid(parameters)) return parameters;
-  return absl::InvalidArgumentError(
-      fmt::format("the plan of {} bytes is not a valid set of search parameters", bytes.size()));
+  std::vector<uint16_t>& cells = plan.best_cells;
+  if (ReadValue(rest, plan.parameters) && IsValid(plan.parameters) &&
+      ReadArray(rest, rest.size() / sizeof(uint16_t), cells) && rest.empty() &&
+      std::ranges::adjacent_find(cells, std::greater_equal()) == cells.end() &&
+      (cells.empty() || cells.back() < cell_count)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "the plan of {} bytes is not valid for a quantizer of {} cells", bytes.size(), cell_count));
 }
 
 std::string SerializeCalibration(const CalibratedParameters& parameters) {

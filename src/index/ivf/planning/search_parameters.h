@@ -1,4 +1,4 @@
-// What calibration decides about a search. A plan is one SearchParameters; the node chooses the
+// What calibration decides about a search. The router ranks the cells; the node chooses the
 // lists, because only it sees the filter's rows and the scores found so far.
 
 #pragma once
@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/status.h"
 
@@ -27,9 +28,15 @@ struct SearchParameters {
   float scanned_fraction = 0;
 };
 
-std::string SerializeSearchParameters(const SearchParameters& parameters);
-// Any bytes that a search could not follow give INVALID_ARGUMENT.
-absl::StatusOr<SearchParameters> ParseSearchParameters(std::string_view bytes);
+struct SearchPlan {
+  SearchParameters parameters;
+  // The first ranking, in ascending order. If it is empty, each node ranks the cells itself.
+  std::vector<uint16_t> best_cells;
+};
+
+std::string SerializeSearchPlan(const SearchPlan& plan);
+// Reuses the memory of `plan`. Any bytes that a search could not follow give INVALID_ARGUMENT.
+absl::Status ParseSearchPlan(std::string_view bytes, uint32_t cell_count, SearchPlan& plan);
 
 inline constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, 1000};
 using ParametersByK = std::array<SearchParameters, kCalibratedKs.size()>;

@@ -36,7 +36,7 @@ struct IvfSearcher::QueryState {
   explicit QueryState(InstructionSet instruction_set) : candidates(instruction_set) {}
 
   const SearchQuery* query = nullptr;
-  SearchParameters parameters;
+  SearchPlan plan;
   // The query in the quantizer's space, where its scores are the true ones over `score_factor`.
   std::vector<float> vector;
   double score_factor = 1;
@@ -107,14 +107,15 @@ absl::Status IvfSearcher::StartQuery(const SearchQuery& query, const IvfQuantize
                       segment->GetShard()));
     }
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(state.parameters, ParseSearchParameters(query.plan));
+  LOCKSTEP_RETURN_IF_ERROR(
+      ParseSearchPlan(query.plan, quantizer.GetModel().GetCellCount(), state.plan));
   state.query = &query;
   state.scanned_row_count = state.rescored_row_count = 0;
   state.exceeds_scan_limit = state.is_repeated = false;
   state.rows.StartQuery(query);
   state.progress.hit_count = std::max<size_t>(query.limit + size_t{1}, kMinHitCount);
   // The threshold of few hits has an error of its own, and few rows are cheap to rescore.
-  state.parameters.upper_bound_offset +=
+  state.plan.parameters.upper_bound_offset +=
       std::max(2 / std::sqrt(static_cast<float>(state.progress.hit_count)) - 0.2F, 0.0F);
   state.needs_scan =
       state.rows.GetMaxPassingCount() > kMaxUnscannedRowsPerHit * state.progress.hit_count;
@@ -140,8 +141,7 @@ void IvfSearcher::StartScan(const IvfQuantizer& quantizer, float min_score, Quer
                     .passing_row_count = state.rows.EstimatePassingCount()};
   state.progress.passing_fraction =
       state.progress.passing_row_count / static_cast<float>(state.rows.GetRowCount());
-  state.selector.StartQuery(quantizer, state.vector, state.query_codes, state.parameters,
-                            workspace_);
+  state.selector.StartQuery(quantizer, state.vector, state.query_codes, state.plan, workspace_);
 }
 
 void IvfSearcher::ScanLists(std::vector<QueryState*> states) {
@@ -181,7 +181,7 @@ absl::StatusOr<SearchResult> IvfSearcher::FinishQuery(const IvfQuantizer& quanti
   CountRepeatedSearch();
   state.is_repeated = true;
   // The last hit's score is at most the true threshold, and keys this low do not exceed that.
-  state.parameters.key_offset = -state.parameters.upper_bound_offset;
+  state.plan.parameters.key_offset = -state.plan.parameters.upper_bound_offset;
   StartScan(quantizer, result.truncated ? result.hits.back().score : query.minimum_score, state);
   ScanLists({&state});
   if (state.exceeds_scan_limit) return MakeScanLimitError(query);
@@ -227,7 +227,7 @@ bool IvfSearcher::IsThresholdTooHigh(const SearchResult& result, const QueryStat
     gap_sum +=
         DecodeSortKey(candidates.GetUpperBounds()[i]) - DecodeSortKey(candidates.GetKeys()[i]);
   }
-  const SearchParameters& parameters = state.parameters;
+  const SearchParameters& parameters = state.plan.parameters;
   const double error = gap_sum / count / (parameters.upper_bound_offset - parameters.key_offset);
   const double tolerance = 0.3 + 2 / std::sqrt(state.progress.hit_count);
   const float threshold = candidates.GetThreshold();

@@ -7,6 +7,7 @@
 
 #include "common/testing/assertions.h"
 #include "index/filter/id_set.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/score.h"
 #include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
@@ -334,6 +335,33 @@ TEST_P(IvfSearchTest, RefusesOrFollowsEveryDamagedPlan) {
       plan[offset] = byte;
       const absl::Status status = search_plan(plan);
       EXPECT_TRUE(status.ok() || absl::IsInvalidArgument(status)) << status;
+    }
+  }
+}
+
+TEST_P(IvfSearchTest, GivesTheSameHitsWhetherThePlannerOrTheSearcherRanksTheCells) {
+  constexpr uint32_t kCellCount = 1200;
+  const std::vector<TestItem> queries = MakeClusteredItems(100, kDimension, 2);
+  const TestIvfVersion version = BuildTestIvfVersion(
+      GetParam(), MakeClusteredItems(2 * kItemCount, kDimension, 1), queries, 2, 0.95, kCellCount);
+  Searcher searcher;
+  for (const TestItem& item : queries) {
+    const auto search_plan = [&](const SearchPlan& plan) {
+      const std::string bytes = SerializeSearchPlan(plan);
+      const SearchQuery query = {
+          .segments = version.segments, .vector = item.vector, .plan = bytes, .limit = 300};
+      return searcher.Search({&query, 1}, version.quantizer.get()).front();
+    };
+    const PlanRequest request = {item.vector, 300};
+    SearchPlan plan;
+    ASSERT_TRUE(
+        ParseSearchPlan(version.planner->PlanQueries({&request, 1}).front().bytes, kCellCount, plan)
+            .ok());
+    ASSERT_FALSE(plan.best_cells.empty());
+    EXPECT_EQ(search_plan(plan)->hits, search_plan({plan.parameters})->hits);
+    for (const std::vector<uint16_t>& cells : {std::vector<uint16_t>{5, 5}, {5, kCellCount}}) {
+      EXPECT_THAT(search_plan({plan.parameters, cells}).status(),
+                  HasError(absl::StatusCode::kInvalidArgument, "is not valid for a quantizer"));
     }
   }
 }

@@ -82,22 +82,24 @@ void HitPredictor::AddOutliers(const SegmentCells& segment) {
   }
 }
 
-void HitPredictor::ScoreQuery(std::span<const float> vector, std::string_view plan,
+void HitPredictor::ScoreQuery(std::span<const float> vector, std::string_view plan_bytes,
                               CellRanker& ranker, QueryScores& scores) const {
   const IvfModel& model = quantizer_->GetModel();
-  const absl::StatusOr<SearchParameters> parameters = ParseSearchParameters(plan);
-  LOCKSTEP_CHECK(parameters.ok());
-  scores.miss_tolerance = parameters->miss_tolerance;
+  SearchPlan plan;
+  const absl::Status status = ParseSearchPlan(plan_bytes, model.GetCellCount(), plan);
+  LOCKSTEP_CHECK(status.ok());
+  scores.miss_tolerance = plan.parameters.miss_tolerance;
   scores.vector.resize(model.centroids.dimension);
   const double norm = quantizer_->GetTransform().TransformVector(vector, scores.vector);
   scores.score_factor = model.metric == Metric::kDot && norm > 0 ? norm : 1;
 
-  scores.ranked_cell_count = ranker.ScoreBestCells(*quantizer_, scores.vector,
-                                                   GetFirstRankingSize(*parameters), scores.cells);
+  scores.ranked_cell_count =
+      ranker.ScoreBestCells(*quantizer_, scores.vector, GetFirstRankingSize(plan.parameters),
+                            plan.best_cells, scores.cells);
   const float residual_cosine =
       EstimateResidualCosine(GetInstructionSet(), model, scores.vector,
                              std::span(scores.cells).first(scores.ranked_cell_count));
-  FitScoreDistributions(model, residual_cosine, parameters->spread_factor, scores.cells);
+  FitScoreDistributions(model, residual_cosine, plan.parameters.spread_factor, scores.cells);
 
   scores.outlier_scores = initial_outlier_scores_;
   const Eigen::Map<const Eigen::VectorXf> query(scores.vector.data(), std::ssize(scores.vector));

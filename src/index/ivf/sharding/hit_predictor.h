@@ -41,7 +41,7 @@ class HitPredictor {
       std::span<const SegmentCells> segments);
 
   // `vector` is valid, and `plan` is from the version's QueryPlanner.
-  void ScoreQuery(std::span<const float> vector, std::string_view plan, CellRanker& ranker,
+  void ScoreQuery(std::span<const float> vector, std::string_view plan_bytes, CellRanker& ranker,
                   QueryScores& scores) const;
 
   // Returns a score that about `hit_count` rows are expected to reach.
