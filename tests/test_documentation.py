@@ -84,8 +84,9 @@ def test_security_page_runs(tmp_path):
     run_examples("docs/security.md", tmp_path, [BINARY.parent, Path(find_tool("grpcurl")).parent])
 
 
-def test_readme_serves_vectors(tmp_path):
-    run_examples("README.md", tmp_path, [BINARY.parent], heading="Serving your own vectors")
+def test_readme_serves_vectors(tmp_path, client_source):
+    search_path = [BINARY.parent, install_client(tmp_path / "venv", client_source)]
+    run_examples("README.md", tmp_path, search_path, heading="Serving your own vectors")
 
 
 def list_anchors(page):

@@ -1,0 +1,34 @@
+# The layout and the scan of `ivf` lists
+
+## Problem
+
+On trained embeddings a query scans about 5% of the rows. Format 1 spent 625 us on 72,000 rows, because each of 48
+segments held a few rows of every probed list. Times here are of one thread on a shared machine, without the service.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Where a list lies | One piece per segment; one copy per node that joins its segments' pieces | The copy (*merged lists*). It costs 7 to 13% more memory, and the stored segments, and so refreshes and placement, stay per shard. |
+| The kernel | Table look-ups of product codes; 8-bit multiplication of scalar codes after a rotation | Multiplication. It needs no table per query and cell, and gives an error bound per row. Look-ups were rejected by their instruction count, and not built. |
+| Bits per component | 1, 2 or 4 | Training measures the rows scanned and rescored with each. A block of 16 rows takes 10 ns from the cache and 68 ns from memory with 4 bits, and 8.2 and 38.5 ns with 2. |
+| Who ranks the cells | Each node; the router | The router, from 1,024 cells. On 12 nodes and 1.5M `two-tower` rows, node time per query fell from 2,083-2,219 to 1,766-1,984 us, and the router's rose by 30 (three runs, loaded machine). |
+
+## What failed
+
+- **Sharing reads in a batch**, on which the plan relied. A batch of 64 costs 251 to 404 us a query on `trained`, and single
+  queries 270 to 417. Searches choose their lists in rounds, and share only the lists of one round. At a rate that holds
+  the p99, batches are also far smaller than 64.
+- **The scan is therefore bound by memory.** On the running service, 100,000 rows of 2-bit codes took 328 us, which is
+  12 GB/s, the rate of one core on that machine. Rescoring took 135 us. Idle etcd members and wake-ups added 130 us at 2,000 queries a second.
+- **Tight clusters of low rank** (`two-tower`) cost over twice what format 1 did. Format 1 projected them to 56 components and
+  planned once. Format 2 keeps all components, which item searches and unusual filters need, and each node
+  repeats the prediction for 200 to 500 cells in every round: 31% of a search at 1.5M rows.
+- Writing the matches of a block in a second pass, so that no store address depends on a score, gave no measurable gain.
+  Prefetching into the first-level cache gave 5 to 10%, and no prefetching cost 4 to 35%.
+
+## Next
+
+1. Plan the first two rounds in the router, and let a node re-plan only if its hits contradict the prediction.
+2. Make a projection a candidate of training, with the dropped components as part of each row's error bound.
+3. Scan list by list across the rounds of a batch, and refine 2-bit estimates with further bits before reading a vector.
