@@ -6,6 +6,8 @@
 
 #include <sanitizer/tsan_interface.h>
 
+#include <mutex>
+
 #include "absl/synchronization/mutex.h"
 
 namespace {
@@ -67,6 +69,18 @@ LOCKSTEP_WRAP(_ZN4absl7debian37CondVar4WaitEPNS0_5MutexE, void, (void* self, voi
 LOCKSTEP_WRAP(_ZN4absl7debian37CondVar15WaitWithTimeoutEPNS0_5MutexENS0_8DurationE, bool,
               (void* self, void* mutex, absl::Duration timeout), (self, mutex, timeout), mutex,
               kWait)
+
+// Nor can it see that the thread that frees an absl::Status follows the other owners' decrements of
+// the reference count. A mutex, chosen by the address, makes that order visible.
+#define LOCKSTEP_WRAP_UNREF(symbol)                                    \
+  extern "C" void __real_##symbol(uintptr_t address);                  \
+  extern "C" void __wrap_##symbol(uintptr_t address) {                 \
+    static std::mutex mutexes[1021];                                   \
+    const std::lock_guard lock(mutexes[address % std::size(mutexes)]); \
+    __real_##symbol(address);                                          \
+  }
+
+LOCKSTEP_WRAP_UNREF(_ZN4absl7debian36Status15UnrefNonInlinedEm)
 
 // Nor can it see the atomics of these libraries, or the guards of their local static variables.
 extern "C" const char* __tsan_default_suppressions() {
