@@ -72,3 +72,15 @@ reads could not be verified, because a segment had one checksum for all vectors.
 16 KiB (0.05% more bytes) the same build takes 0.15 s. It still reads the ids, tags and attributes of the
 shard, because tags are stored by tag and not by row. Attribute overlays in the node would avoid that, but
 would add a lookup to every filter.
+
+## The run at 45M items
+
+The run stopped after 15 of 24 upserts, and the merging ones missed the time target
+(docs/benchmarks/upserts.md). I first blamed the builder's CPU, then the rate of a single connection. Reusing
+the rows' known cells, parallel ranged reads and uploads, and overlapping merges with deltas gave no
+measurable gain there: the builder's link was saturated. Measure the link first. Loading merged shards in one
+wave at repair priority did help: rollouts went from 45-54 s to 22-29 s.
+
+Next: take merging off the upsert's critical path (a separate build, or on the nodes, which hold the
+inputs), and cache id lists and deltas on the builder. On 1.5M `trained` items, CPU per query after 24
+upserts was 1.38x, against a target of 1.25x; I did not profile it.
