@@ -79,7 +79,9 @@ absl::Status RunCapacity(const CapacityFlags& flags) {
     measured_count = size.hosts_per_query;
     LOCKSTEP_ASSIGN_OR_RETURN(batches, meter.MeasureCost(options, measured_count));
     demand.search_time = batches.back().GetQueryTime();
-    LOCKSTEP_ASSIGN_OR_RETURN(size, capacity::ChooseClusterSize(demand));
+    const absl::StatusOr<capacity::ClusterSize> chosen = capacity::ChooseClusterSize(demand);
+    if (!chosen.ok() && !flags.json) PrintCost(meter.GetSize(), batches);
+    LOCKSTEP_ASSIGN_OR_RETURN(size, chosen);
   }
   if (!flags.json) PrintCost(meter.GetSize(), batches);
   PrintSize(demand, size, flags.json);
