@@ -14,7 +14,7 @@ struct Demand {
   // CPU time to plan and search one query over all shards, on `hosts_per_query` hosts.
   Duration search_time{};
   // CPU time for the network, the protocol and merging, on each host that a query reaches.
-  Duration overhead_per_host = std::chrono::microseconds(150);
+  Duration overhead_per_host = std::chrono::microseconds(100);
   uint64_t version_size_bytes = 0;
   uint32_t shard_count = 48;
   uint32_t replica_count = 3;
