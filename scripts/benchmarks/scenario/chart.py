@@ -14,9 +14,26 @@ PROBE_WINDOW_SECONDS = 5
 PHASE_COLORS = {"validating": "#cccccc", "staging": "#f4b860", "active": "#7fc8a9"}
 
 
+def list_window_edges(load: Report) -> list[float]:
+    return [*(window["offset_seconds"] for window in load["windows"]), load["duration_seconds"]]
+
+
+def draw_probe(axes: Any, report: Report) -> None:
+    latencies = [window["p99_ms"] for window in report["probe"]]
+    edges = [PROBE_WINDOW_SECONDS * index for index in range(len(latencies) + 1)]
+    axes.stairs(latencies, edges, baseline=None, color="gray", label="bare round trip, p99")
+
+
+def draw_downtime(axes: Any, report: Report, label: str | None) -> None:
+    events = report["events"]
+    if "node restarted" in events:
+        downtime = (events["node killed"], events["node restarted"])
+        axes.axvspan(*downtime, color="red", alpha=0.1, label=label)
+
+
 def draw_load(qps_axes: Any, latency_axes: Any, settings: Settings, load: Report) -> None:
     windows = load["windows"]
-    edges = [window["offset_seconds"] for window in windows] + [load["duration_seconds"]]
+    edges = list_window_edges(load)
     durations = [end - start for start, end in itertools.pairwise(edges)]
     baseline = [0.0] * len(windows)
     for version in (INITIAL, REFRESH, NEW_SPACE):
@@ -63,18 +80,10 @@ def draw_chart(settings: Settings, report: Report, path: Path) -> None:
     all_axes = figure.subplots(4, sharex=True, height_ratios=[3, 4, 3, 1])
     qps_axes, latency_axes, memory_axes, phase_axes = all_axes
     draw_load(qps_axes, latency_axes, settings, report["load"])
-    probe_latencies = [window["p99_ms"] for window in report["probe"]]
-    probe_edges = [PROBE_WINDOW_SECONDS * index for index in range(len(probe_latencies) + 1)]
-    latency_axes.stairs(
-        probe_latencies, probe_edges, baseline=None, color="gray", label="bare round trip, p99"
-    )
+    draw_probe(latency_axes, report)
     draw_status(memory_axes, phase_axes, report["status"])
-    events = report["events"]
     for axes in all_axes[:3]:
-        if "node restarted" in events:
-            label = "node killed, back empty" if axes is qps_axes else None
-            downtime = (events["node killed"], events["node restarted"])
-            axes.axvspan(*downtime, color="red", alpha=0.1, label=label)
+        draw_downtime(axes, report, "node killed, back empty" if axes is qps_axes else None)
         axes.legend(loc="upper right", ncols=4, frameon=False)
     figure.suptitle(
         f"{settings['catalog']['items']:,} items, {report['load']['offered_qps']:,.0f} QPS, "
