@@ -104,3 +104,19 @@ cost is not isolated, because the commits were not run on the same hosts. Next s
   the others in both clusters, so the scenario has a separate `operator` host.
 - Repair was expected to run at the staging rate. The returning node loaded 50 MB/s at a setting of
   128 MiB/s, and its reload is more than half of the rollout's time.
+
+## 48 cores with default flags
+
+The sections above describe release 0.1.0. `docs/benchmarks/peak-hour.md` has the nine whole runs on 48 cores or fewer; none passed.
+They cost about 330 core-hours with the rehearsals, so no layout was repeated.
+
+- Grouping the client's calls into fewer packets lowered the steady p99 of a rehearsal from 47 to 32 ms.
+- 36 cores (6 nodes of 4, and 12 one-core routers beside the callers) shed queries with index format 1. The run was aborted.
+- The first version of the list layout took 1,300 us per query on `two-tower`, and the measured one 320 us. In its profile the
+  scan is 31%, and ranking the cells on every node 23%. The router now ranks them once.
+- At 40,000 QPS, six servers were overloaded only from 235 to 330 s, around the activation of the new space. Run A has its
+  lowest goodput in the same period. The cause is not isolated; replicas are fewest and the fan-out widest then.
+- A server with the whole catalog needs no second hop and answered the most queries per core. Its bare round trips were the
+  slowest, and it stages twice the bytes, so it missed the limit of the rollout.
+
+Next steps: restore the cost per query of format 1 on well-clustered data, then repeat layout A; reduce the 100 us outside the index.

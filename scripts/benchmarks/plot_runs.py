@@ -11,6 +11,7 @@ from scenario.config import NEW_SPACE
 
 COLUMN_COUNT = 2
 TARGET_MS = 30
+TICKS_MS = [10, 30, 100, 300, 1000]
 
 
 def main() -> None:
@@ -31,10 +32,11 @@ def main() -> None:
         draw_downtime(axes, report, "node killed")
         axes.axhline(TARGET_MS, **LIMIT_STYLE)
         axes.axvline(report["events"][f"{NEW_SPACE.name} active"], color="green", label="new space")
-        axes.set(yscale="log", ylim=(4, 500), xlim=(0, edges[-1]), ylabel="ms")
+        axes.set(yscale="log", ylim=(4, 1000), xlim=(0, edges[-1]), ylabel="ms")
+        axes.set_yticks(TICKS_MS, [str(tick) for tick in TICKS_MS])
         axes.set_title(title, size=9)
     handles, labels = axes.get_legend_handles_labels()
-    figure.supxlabel(" \n")
+    figure.supxlabel("Seconds\n\n", size=10)
     figure.legend(handles, labels, loc="lower center", ncols=4, frameon=False)
     figure.savefig(arguments.chart, dpi=90)
 
