@@ -176,16 +176,21 @@ def check_warm_first(record):
 
 
 def check_memory_limit(record):
-    """P7: index bytes stay within the limit, and the resident set within a constant of it."""
+    """P7: index bytes stay within the limit, and the resident set within a constant of it.
+
+    A node that is short of memory reports a lower limit, which its earlier peak may exceed.
+    """
+    highest_limits = Counter()
     for status in record.statuses:
         for node in status["nodes"]:
-            limit_bytes = node["index_memory_limit_bytes"]
-            for name, allowance in [
-                ("index_bytes", 0),
-                ("peak_index_bytes", 0),
-                ("resident_set_bytes", MAX_OVERHEAD_BYTES),
+            current_limit = node["index_memory_limit_bytes"]
+            highest_limits[node["name"]] = max(highest_limits[node["name"]], current_limit)
+            for name, limit_bytes in [
+                ("index_bytes", current_limit),
+                ("peak_index_bytes", highest_limits[node["name"]]),
+                ("resident_set_bytes", current_limit + MAX_OVERHEAD_BYTES),
             ]:
-                if node[name] > limit_bytes + allowance:
+                if node[name] > limit_bytes:
                     message = f"{node['name']} has {name}={node[name]}, limit {limit_bytes}"
                     yield Violation("P7", status["start_time"], message)
 

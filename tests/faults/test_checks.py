@@ -115,6 +115,9 @@ OVERLOAD = make_fault("overload routers + kill node", ["node-1"])
 SHED = make_request(5, code="RESOURCE_EXHAUSTED")
 
 CORRECT_RECORDS = {
+    "peak before a lowered limit": dict(
+        statuses=[make_status(2), make_status(3, index_bytes=10, index_memory_limit_bytes=10)]
+    ),
     "shed in an overload": dict(requests=[SHED], faults=[OVERLOAD]),
     "disruptive clients": dict(faults=[DISRUPTION], requests=[make_answer(5)]),
     "cutover": dict(
@@ -186,6 +189,9 @@ DEFECTIVE_RECORDS = {
         faults=[make_fault("cold nodes", ["node-2"])],
     ),
     "P7 index bytes": dict(statuses=[make_status(2, index_bytes=LIMIT_BYTES + 1)]),
+    "P7 index bytes above a lowered limit": dict(
+        statuses=[make_status(2), make_status(3, index_memory_limit_bytes=10)]
+    ),
     "P7 peak": dict(statuses=[make_status(2, peak_index_bytes=LIMIT_BYTES + 1)]),
     "P7 resident set": dict(statuses=[make_status(2, resident_set_bytes=1 << 30)]),
     "P7 replicas in one zone": dict(statuses=[make_status(2, zone="zone-0")]),
