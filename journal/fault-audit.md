@@ -94,7 +94,7 @@ So no member is stuck, but the overload sustains itself on 8 cores, which suffic
 not its cause. The leader wrote a table about every 0.8 s throughout, which is its limit of 500 MB/s, as nodes
 came and went. Members also list the 400 kB table again 100 ms after a failed watch, without backoff. Real members run
 the same code, so an etcd that is short of CPU could do the same; here the stubs' own starvation adds to it.
-Not fixed. The options are a jittered backoff and a lower write rate while nodes of several zones are missing.
+Release 0.1.0 did not fix it; [the benchmark](../docs/benchmarks/control-plane.md#1000-nodes-on-a-real-etcd) has the result with jittered retries and a compressed table.
 
 ## Runs
 
@@ -138,3 +138,80 @@ During run 1, on a further host, a whole cluster with a directory
 store lost power seven times, within a second after a build, a rollout, a blocklist addition, a second
 build, a held rollout, an activation with a blocklist removal, and a rollback. Each result was present
 afterwards.
+
+## Third audit
+
+A model that had written none of the product audited the changes since e3a6a86: the new `ivf`, servers, upserts, filters,
+string ids, attributes and takedowns, also under overload, successive faults, memory pressure and power loss. It wrote the fixes of
+findings 16 and 17 and the new checks, and nobody else has checked those.
+
+| Addition to the suite | Reason |
+|---|---|
+| `catalog_client.py`, over HTTP | `bench` sends one tag filter at most, and no fault had met the HTTP API. It sends eight kinds of request. |
+| Tags and attributes that are a function of the vector | An attribute from another version is then detected, with no bookkeeping for upserts. |
+| Recall by kind of request, and on the rows that a version changed | P4 promises each, and a mean over all hides a loss in one. |
+| `overload routers + FAULT` | Queries may be shed or late, but any other error is a violation. Other overlapping faults excuse every error. |
+| `FAULT > FAULT` | The second starts within 0.3 s after the first is healed, and no query may fail. |
+| `reclaim_memory`, by `MADV_PAGEOUT` | It takes the lazily freed replica memory that the second audit left untested. |
+
+### Findings
+
+| | Promise | Found by | What happened | Fix |
+|---|---|---|---|---|
+| 16 | P4 | The scenario `catalog`, with no fault | In a version with string ids, a JSON `exclude_ids` or `item_id` that is a decimal number of 2^63 or more was read as a hash. The excluded item was returned, and the item was not found. The API reference had a caveat for it. | A number also names the string that spells it. |
+| 17 | P4 | Reading "an upsert is not measured" | An upsert of 1% rows unlike the training sample took the recall from 0.96 to 0.61-0.67, with exit status 0. The suite missed it, because its upserts follow the base's distribution. | [A lower outlier limit](ivf-calibration.md#what-failed): 0.98. An upsert is still not measured. On `two-tower`, searches by the id of an item from another model reach 0.88. |
+| 18 | Beyond P8 | `isolate router > kill router`, in both runs on separate machines that had it, and in 2 of 7 episodes on one | The first router has no connection to a node yet when the second dies. Queries failed for 0.1 to 0.7 s. | **None.** A router that waited for its connections would delay the failover from one that is really cut off. Clients could try all routers again, which changes the retry policy of both. The case is not in `scenarios.toml`; `--scenario successive_faults --fault "isolate router > kill router"` runs it. |
+
+No answer was mixed, incomplete or wrongly scored, no acknowledged command was lost, and no process exited by itself.
+
+These defaults can still give an unintended result, and were left:
+
+| Default | Consequence | Why it stays |
+|---|---|---|
+| A full version, or a rollback, replaces the upserts since its snapshot | Deleted items return. Blocked ones do not. | The cluster does not know when an export was taken. |
+| The content gate ignores one emptied shard of up to 40% | With three or four shards, a lost input part passes. | Withdrawing a category looks the same. |
+| `blocklist add` exits 0, with a warning, when a router has no lease | That router returns the item until it reaches etcd or a node. | Otherwise one dead router would fail every takedown. |
+| `blocklist replace` accepts an empty or truncated file | Takedowns end. | It is the only repair of a lost list. |
+| Servers without `--zone` share one zone | The loss of a real zone can take all replicas of a shard. | A process cannot know its zone. |
+
+### Errors in the suite
+
+| Symptom | Cause | Replacement |
+|---|---|---|
+| 291 violations of P7 under memory pressure | A node lowers its reported limit, and the check compared its lifetime peak with that. | The peak is compared with the highest limit that the node has reported, and the current bytes with the current limit. |
+| Every `ivf` rollout at 1.4x memory was refused. | The limit left out the merged lists. | The limit counts them, as the node does. |
+| At 1.4x memory, rollouts were refused after two upserts. | The deltas were a quarter of the version, so the refusal is specified. | Upserts need `memory_factor` 1.75. |
+| An overload of 1.6 s answered no query, at a load average of 200. | The action took `bench`'s exit status for a wrong answer. | It reads the counts of wrong answers. Goodput under overload is not checked. |
+
+### Changed tests
+
+Every assertion that was removed or changed since e3a6a86 was compared with its replacement.
+
+| Change | Verdict |
+|---|---|
+| etcd's size over cutovers | Stricter for leaked keys: 1 MiB over 400 cutovers. Weaker in that nothing bounded the file under load, so the test now also requires compaction during the cutovers. |
+| The runner ignores the warnings `wrong_space` and `requests_rejected` | As strict. Release 0.1.0 had neither, and `check_availability` judges those requests. |
+| A routable replica of a node that is down counts as serving | As strict. The status of 0.1.0 reported it so. |
+| No upserts below `memory_factor` 1.75 | As strict. Those scenarios had no upserts in 0.1.0, and `rationed_upserts` has them. |
+| Alerts that left `test_monitoring.py`; two simulation seeds | `test_failure_visibility.py` and `PlannerTest.StagingDoesNotMoveAnEvictedExtraReplica` hold them. |
+| `OmitsHitsBelowTheMinimumScore` allows one missed hit; `ShedsOverloadAndRecovers` counts 4 s of goodput, not 4.25 | Looser, for changed designs: the new index is approximate at its threshold, and the overload test gained bounds on latency. Left. |
+
+### Runs on separate machines
+
+28 virtual machines ran two clusters at once, with three control hosts and one MinIO. Cluster A had six one-core servers at 2.2x
+memory, with `ivf`, string ids and upserts. Cluster B had twelve nodes at 1.4x and two routers. Both had attributes. Partitions dropped real
+packets, an overload offered 20,000 or 30,000 queries a second, and memory pressure left under 60 MB available on every node.
+Each run ended with a power loss of a zone and of everything, and run 5 also had one of the control plane.
+
+| Run | Code | Faults | Cluster | Epochs | Requests | Result |
+|---|---|---|---|---|---|---|
+| 5 | Before both fixes | 29 | A | 137 | 248,265 | Finding 16. Its 151 further failures under faults were, where sampled, the same lookups. |
+| | | | B, `exact` | 15 | 173,240 | Finding 18. Rollouts were refused for most of the run, after the upserts. |
+| 6 | 80156b0 and the fix of 17 | 13 | A | 57 | 114,119 | No violation, with the corrected check of the peak |
+| | | | B, `ivf` | 1 | 83,264 | Finding 18. No rollout fitted the suite's limit. |
+| 7 | 0230c8d | 10 | A | 45 | 87,155 | No violation. The lowest recall of any version, kind or set of changed rows was 0.977. |
+| | | | B, `ivf` | 22 | 59,134 | No violation |
+
+Run 5 did not reach memory pressure, and run 7 did not include finding 18's case. The suite's clustered data is easy for `ivf`, so these
+recalls show that faults cost none, not that the calibration holds on other data. Shards of cells and two levels of merging ran only on one machine.
+There, ten scenarios with servers, `ivf`, upserts and the new faults passed in the short form on 8197b6d, with seed 32.
