@@ -60,3 +60,7 @@ override each choice.
 
 - **Thirty rows of ten times the norm** got their own band, which was then probed in 60% of the cells. The longest 0.2% of the
   rows, or 1,000, now go to the outlier cell if they stand out.
+- **Costing one unsharded search** chose 13,408 cells for 45M `trained` rows in one space and 53,626 in another. Every node
+  probes every cell, so the second cost 3.8 times the first on 24 nodes, and the capacity gate refused it. A probe is now
+  charged once per 8M rows. Trained on 2.5M rows as for 45M, the choice falls from 53,623 cells (370,000 rows in 1,229 cells)
+  to 1,676 (964,000 rows in 82), and `two-tower` keeps 26,816. No cluster has run that choice.

@@ -17,6 +17,9 @@ constexpr size_t kMaxQueryCount = 600;
 constexpr double kK = 300;
 constexpr double kMinK = 8;
 constexpr double kRecall = 0.95;
+// A large catalog is taken to be spread over one node per this many rows, and each node probes
+// every cell of a query.
+constexpr double kRowsPerNode = 8e6;
 
 MatrixView TakeLastRows(MatrixView rows, size_t max_count) {
   return {rows.values.last(std::min(rows.GetRowCount(), max_count) * rows.dimension),
@@ -52,7 +55,10 @@ CostEstimate CostEstimator::EstimateCost(const std::shared_ptr<const IvfQuantize
   const SearchWork work = {.scanned_row_count = fit.measurement.work.scanned_row_count * scale,
                            .rescored_row_count = fit.measurement.work.rescored_row_count * kK / k_,
                            .probed_cell_count = fit.measurement.work.probed_cell_count};
-  const double cost = EstimateSearchCost(*quantizer, work);
+  SearchWork cluster_work = work;
+  cluster_work.probed_cell_count *=
+      std::max(static_cast<double>(total_row_count_) / kRowsPerNode, 1.0);
+  const double cost = EstimateSearchCost(*quantizer, cluster_work);
   const IvfModel& model = quantizer->GetModel();
   spdlog::info(
       "{} cells with {}-bit codes: a query would scan {:.0f} rows in {:.0f} cells and rescore "
