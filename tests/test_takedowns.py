@@ -146,6 +146,7 @@ def test_lost_list_must_be_replaced(cluster, store):
     cluster.controllers[0].restart()
     assert "blocklist replace" in update_list(cluster, "add", [1], expected_status=1).stderr
     update_list(cluster, "replace", [1, 2])
+    assert "holds no id" in update_list(cluster, "replace", [], expected_status=1).stderr
     assert list_blocked_ids(cluster) == [1, 2]
 
 

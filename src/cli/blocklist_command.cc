@@ -42,6 +42,10 @@ absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, CollectIds(flags, types));
   v1::UpdateBlocklistRequest request;
   request.set_replace(flags.action == "replace");
+  if (request.replace() && items.ids.empty() && items.string_ids.empty()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--file {} holds no id, so `replace` would unblock every item; use `remove`", flags.file));
+  }
   (removes ? request.mutable_removed_ids() : request.mutable_added_ids())
       ->Add(items.ids.begin(), items.ids.end());
   (removes ? request.mutable_removed_string_ids() : request.mutable_added_string_ids())
