@@ -43,6 +43,6 @@ The warm-up periods cost 908 to 954 µs and 357 to 375 µs.
 The current commit calibrates to a wider recall margin ([calibration](ivf-format1-calibration.md)): 0.961 against
 0.953 on the build's held-out queries. That costs it time, so the ratio at equal recall would be higher.
 
-The 360 µs are not the 229 µs of [the peer comparison](../docs/benchmarks/peers.md). That one has AVX-512, twice
+The 360 µs are not the 229 µs of the peer comparison of release 0.1.0. That one has AVX-512, twice
 the rate and half the routers, so its batches are larger. Four routers were used here so that the baseline
 would not shed queries: its routers took 4.5 cores.
