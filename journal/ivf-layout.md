@@ -44,7 +44,7 @@ alone moved the default from 287 to 403 us. So the counts are exact, and a diffe
   the p99, batches are also far smaller than 64.
 - **The scan is therefore bound by memory.** On the running service, 100,000 rows of 2-bit codes took 328 us, which is
   12 GB/s, the rate of one core on that machine. Rescoring took 135 us. Idle etcd members and wake-ups added 130 us at 2,000 queries a second.
-- **Tight clusters of low rank** (`two-tower`) cost over twice what format 1 did. Format 1 projected them to 56 components and
+- **Tight clusters of low rank** (`two-tower`) cost 1.6 to 2.4 times what format 1 did. Format 1 projected them to 56 components and
   planned once. Format 2 keeps all components, which item searches and unusual filters need, and each node
   repeats the prediction for 200 to 500 cells in every round: 31% of a search at 1.5M rows.
 - Writing the matches of a block in a second pass, so that no store address depends on a score, gave no measurable gain.
