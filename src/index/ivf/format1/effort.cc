@@ -25,7 +25,7 @@ bool IsBetween(float value, float minimum, float maximum) {
 bool Effort::IsValid() const {
   return k >= 1 && IsBetween(log_tolerance, -200, 0) && IsBetween(spread_factor, 0.01F, 100) &&
          IsBetween(candidate_cell_count, 1, 1e7F) && IsBetween(log_filter_density, -100, 0) &&
-         IsBetween(rescore_factor, 1, 1000);
+         IsBetween(rescore_factor, 1, kMaxRescoreFactor);
 }
 
 std::string SerializeEfforts(std::span<const Effort> levels) {

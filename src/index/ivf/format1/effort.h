@@ -25,6 +25,8 @@ inline float ApproximateExp2(float exponent) {
 // A limit below k is a node's share of k plus a margin. At least this part of it is taken as hits.
 inline constexpr double kMinLimitUse = 0.75;
 
+inline constexpr float kMaxRescoreFactor = 1000;
+
 // For one k. HitModel explains the terms.
 struct Effort {
   bool IsValid() const;

@@ -14,7 +14,6 @@ constexpr float kMaxEffortMultiplier = 1e5F;
 // The projection keeps the queries' subspace. Estimates do not rank the neighbours of an item
 // vector with more than this fraction of its squared norm outside that subspace.
 constexpr float kMaxResidualFraction = 0.04F;
-constexpr float kMaxRescoreFactor = 1000;
 
 bool IsOutsideSubspace(const Projection& projection, std::span<const float> item) {
   std::vector<float> normalized(item.size());
