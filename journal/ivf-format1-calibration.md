@@ -71,3 +71,16 @@ queries make up much of a sample. The margins are now 16% and 0.9.
 The two rows were measured at different times on a shared machine, so the cost of the change alone is
 not known; the difference is an upper estimate. A missed recall gate is a broken promise, and the
 service still takes less than half of Faiss's CPU time.
+
+## Item vectors outside the projection
+
+The check of estimates against true scores passes when the dropped components only reorder near neighbours. Searches by item
+id then had a recall of 0.672 on 300,000 image-like rows that were calibrated with text-like queries. The planner now scans every row and
+rescores 1,000 per hit if the item has much of its squared norm outside the projection.
+
+| Limit on that fraction | Result |
+|---|---|
+| 15% | 0.986 on those rows, but 0.924 on 100,000 rows with about 6% outside |
+| **4%** | The second set passes 0.95. By a principal component analysis, 99% of `two-tower` items are below 3.9% at rank 56. |
+
+The cost of such a search was not measured. A rebuild in format 2 avoids it.

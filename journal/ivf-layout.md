@@ -55,3 +55,8 @@ alone moved the default from 287 to 403 us. So the counts are exact, and a diffe
 1. Plan the first two rounds in the router, and let a node re-plan only if its hits contradict the prediction.
 2. Make a projection a candidate of training, with the dropped components as part of each row's error bound.
 3. Scan list by list across the rounds of a batch, and refine 2-bit estimates with further bits before reading a vector.
+
+## Restoring format 1's trainer
+
+It was considered for `two-tower`, where format 1 carried 79,989 QPS of the peak hour and format 2 carried 61,141, and was not
+built. It would keep two trainers and two calibrations, and bring back filters that cost 3 to 30 times a plain query.
