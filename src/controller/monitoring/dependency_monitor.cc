@@ -113,8 +113,11 @@ absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
   absl::ReleasableMutexLock lock(&mutex_);
   const std::string own_url = page_url_;
   lock.Release();
-  if (leader.entries.empty()) return absl::UnavailableError("no controller is elected");
-  const cluster::EtcdEntry& elected = leader.entries.front();
+  // kTableCopyKey has the same prefix.
+  const auto found =
+      std::ranges::find(leader.entries, cluster::kLeaderKey, &cluster::EtcdEntry::key);
+  if (found == leader.entries.end()) return absl::UnavailableError("no controller is elected");
+  const cluster::EtcdEntry& elected = *found;
   // The key ends with the leader's lease. After a failure, the next check writes it again.
   if (elected.value == name_ && find_url(name_) != own_url) {
     etcd_.PutIf({}, {.key = kPageKeyPrefix + name_, .value = own_url, .lease_id = elected.lease_id})
