@@ -6,9 +6,9 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "cluster/table.h"
-#include "common/median.h"
 #include "controller/core/format_check.h"
 #include "controller/core/membership.h"
+#include "controller/core/status.h"
 #include "controller/core/upserts.h"
 #include "controller/core/versions.h"
 
@@ -120,19 +120,11 @@ PlacementPolicy ChoosePolicy(const TableUpdate& update) {
   constexpr double kMaxGroupedQuerySeconds = 5e-3;
   constexpr uint32_t kSmallZoneNodeCount = 2;
   PlacementPolicy policy = update.options.placement;
-  const internal::VersionEntry& version = update.table.active();
-  std::vector<double> shard_costs;
-  for (const auto& [name, report] : update.reports.nodes) {
-    const internal::ManifestReport* manifest = FindManifestReport(*report, version);
-    if (manifest != nullptr && manifest->cpu_seconds_per_shard_query() > 0) {
-      shard_costs.push_back(manifest->cpu_seconds_per_shard_query());
-    }
-  }
-  if (policy.layout != Layout::kGrouped || shard_costs.empty() ||
+  if (policy.layout != Layout::kGrouped ||
       std::cmp_less_equal(update.table.nodes_size(), kSmallZoneNodeCount * policy.replicas)) {
     return policy;
   }
-  if (ComputeMedian(std::move(shard_costs)) * version.segments_size() > kMaxGroupedQuerySeconds) {
+  if (EstimateCpuSecondsPerQuery(update.reports, update.table.active()) > kMaxGroupedQuerySeconds) {
     policy.layout = Layout::kSpread;
   }
   return policy;
