@@ -9,12 +9,9 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
 from harness.binary import format_flags
+from harness.upserts import read_manifest
 
 VECTORS = np.random.default_rng(0).integers(0, 100, (50, 8)).astype(np.float32)
-
-
-def read_manifest(store, name):
-    return json.loads((store.path / "versions" / f"{name}.json").read_text())
 
 
 def list_segment_digests(store, name):
