@@ -74,6 +74,7 @@ def test_refresh_changes_only_its_shards(store):
         ({"ids": [2**63, -1]}, ValueError, "ids"),
         ({"tags": [["a"], ["b\nc"]]}, ValueError, "row 1"),
         ({"tags": ["ab", "cd"]}, TypeError, "row 0"),
+        ({"ids": ["a", "b"], "string_ids": ["c", "d"]}, ValueError, "exclude each other"),
     ],
 )
 def test_bad_input_publishes_nothing(store, inputs, error_type, expected_message):

@@ -119,6 +119,8 @@ def build_version(
         "trust-space": "true" if trust_space else None,
         "require-index": "true" if require_index else None,
     }
+    if ids is not None and string_ids is not None:
+        raise ValueError("ids and string_ids exclude each other")
     with tempfile.TemporaryDirectory(prefix="lockstep-build-") as directory:
         if ids is not None:
             path = _input_files.save_ids(ids, Path(directory, "ids"))
