@@ -163,8 +163,10 @@ TEST_F(S3StoreTest, RestartsAnUploadWhoseCompletionFailsInsideAnOkResponse) {
   EXPECT_OK(store.PutObject("key", "abcdef", PutMode::kReplace));
   const std::vector<Request>& requests = StopServer();
   EXPECT_EQ(requests[4].method(), http::verb::delete_);
-  EXPECT_EQ(requests[7].target(), "/bucket/prefix/key?partNumber=2&uploadId=7");
-  EXPECT_EQ(requests[7].body(), "ef");
+  // The two parts are uploaded concurrently.
+  const Request& second_part = requests[requests[6].target() > requests[7].target() ? 6 : 7];
+  EXPECT_EQ(second_part.target(), "/bucket/prefix/key?partNumber=2&uploadId=7");
+  EXPECT_EQ(second_part.body(), "ef");
   EXPECT_THAT(requests[8].body(), HasSubstr("<PartNumber>2</PartNumber><ETag>\"tag\"</ETag>"));
 }
 
