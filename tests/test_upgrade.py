@@ -1,8 +1,10 @@
 """Upgrades a cluster of the previous release to this one, one process at a time, under load."""
 
 import contextlib
+import hashlib
 import math
 import os
+import re
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -29,6 +31,7 @@ PREVIOUS_BINARY = Path(
 )
 ITEM_COUNT = 12_000
 DIMENSION = 8
+SHARD_COUNT = 3
 K = 50
 QUERIES = make_queries(100, DIMENSION)
 LOAD_QUERIES = QUERIES[:8]
@@ -61,7 +64,7 @@ def make_tagged_catalog(space, seed):
         [f"category:{row % 7}", f"size:{row % 11}", *(["sale"] if row % 3 == 0 else [])]
         for row in range(ITEM_COUNT)
     ]
-    return make_catalog(ITEM_COUNT, DIMENSION, seed, shard_count=3, space=space, tags=tags)
+    return make_catalog(ITEM_COUNT, DIMENSION, seed, SHARD_COUNT, space=space, tags=tags)
 
 
 def list_blocked_ids(takedowns):
@@ -117,20 +120,33 @@ def run_checked_load(cluster, takedowns, failover=False):
         assert np.mean(recalls) >= 0.9
 
 
-def list_segment_files(node):
-    """Returns the inode of each segment by path; a segment that is fetched again gets a new one."""
-    return {path: path.stat().st_ino for path in node.data_directory.glob("blobs/*")}
+def list_cached_version_files(node, store):
+    """Returns the files of the node's cache that a manifest names, and the manifests themselves.
+
+    The cache also holds the blocklist, which the node deletes as soon as a takedown replaces it.
+    """
+    digests = set()
+    for path in store.path.glob("versions/*.json"):
+        digests.add(hashlib.sha256(path.read_bytes()).hexdigest())
+        digests.update(re.findall(r"\b[0-9a-f]{64}\b", path.read_text()))
+    return [path for path in node.data_directory.glob("blobs/*") if path.name in digests]
 
 
-def upgrade_process(process):
-    segment_files = list_segment_files(process) if process.role == "node" else {}
-    assert segment_files or process.role != "node"
-    process.terminate()
-    assert Path(process.argv[0]).samefile(PREVIOUS_BINARY)
-    flags = [flag for flag in process.argv[1:] if not flag.startswith("--etcd-binary")]
-    process.argv = [str(BINARY), *flags]
-    process.restart()
-    assert segment_files.items() <= list_segment_files(process).items()
+def upgrade_process(process, store):
+    """Restarts process with this release. A node must keep each cached file of a version."""
+    paths = list_cached_version_files(process, store) if process.role == "node" else []
+    # A manifest and a segment of each shard.
+    assert len(paths) > SHARD_COUNT or process.role != "node"
+    with contextlib.ExitStack() as stack:
+        # While these are open, a file that is fetched again cannot reuse its inode.
+        files = {path: stack.enter_context(path.open("rb")) for path in paths}
+        process.terminate()
+        assert Path(process.argv[0]).samefile(PREVIOUS_BINARY)
+        flags = [flag for flag in process.argv[1:] if not flag.startswith("--etcd-binary")]
+        process.argv = [str(BINARY), *flags]
+        process.restart()
+        for path, file in files.items():
+            assert path.stat().st_ino == os.fstat(file.fileno()).st_ino, path
 
 
 @pytest.mark.parametrize("index", ["exact", "ivf"])
@@ -156,7 +172,7 @@ def test_rolling_upgrade_fails_no_query_and_keeps_all_state(
         # A query fails over only while routers restart.
         with run_checked_load(cluster, takedowns, failover=role == "router"):
             for number, process in enumerate(cluster.list_processes(role)):
-                upgrade_process(process)
+                upgrade_process(process, store)
                 # Operators use the commands of both releases.
                 with use_previous_binary() if number % 2 else contextlib.nullcontext():
                     block_best_hit(cluster, takedowns)
