@@ -16,10 +16,7 @@ void NodeConnections::SetRoutes(RoutesPointer routes) {
   }
   routes_ = std::move(routes);
   links_.resize(routes_->nodes.size());
-  local_index_.reset();
-  for (NodeIndex node = 0; local_node_ != nullptr && node < links_.size(); ++node) {
-    if (routes_->nodes[node].query_address == local_address_) local_index_ = node;
-  }
+  if (local_node_ != nullptr) local_index_ = FindNodeByAddress(*routes_, local_address_);
 }
 
 void NodeConnections::AttachLocalNode(cluster::LocalNode& node, std::string query_address) {

@@ -45,8 +45,9 @@ absl::Status Router::StartWorkers() {
 absl::Status Router::StartServing() {
   const ServerOptions& server = runtime_.GetServerOptions();
   if (runtime_.GetMember().IsInitialized()) routes_source_.FollowEmptyTable();
-  LOCKSTEP_ASSIGN_OR_RETURN(grpc_api_, GrpcApi::Start(server.GetListenAddress(server.grpc_port),
-                                                      server.security, routes_source_, workers_));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      grpc_api_, GrpcApi::Start(server.GetListenAddress(server.grpc_port), server.security,
+                                routes_source_, *bulk_runner_, workers_));
   StartReports();
   spdlog::info("router {:?} serves gRPC on port {} with {} threads", server.name,
                grpc_api_->GetPort(), workers_.size());
@@ -55,7 +56,8 @@ absl::Status Router::StartServing() {
 
 std::vector<HttpRoute> Router::ListHttpRoutes() {
   return MakeApiRoutes({.submit_call = [this](SearchCall call) { SubmitHttpCall(std::move(call)); },
-                        .get_epoch = [this] { return routes_source_.GetEpochInfo(); }},
+                        .get_epoch = [this] { return routes_source_.GetEpochInfo(); },
+                        .bulk_runner = *bulk_runner_},
                        runtime_.GetServerOptions().security.search_token);
 }
 
@@ -70,6 +72,7 @@ void Router::StopServing() {
   report_thread_ = {};
   for (const std::unique_ptr<Worker>& worker : workers_) worker->StopLoop();
   grpc_api_.reset();
+  bulk_runner_.reset();
 }
 
 void Router::AdoptTable(const cluster::TablePointer& table) { routes_source_.FollowTable(table); }

@@ -62,6 +62,8 @@ class Router final : public cluster::Role {
   std::vector<std::unique_ptr<Worker>> workers_;
   // Declared after `workers_`, because its threads notify them.
   RoutesSource routes_source_;
+  // Shared by the gRPC and the HTTP API.
+  std::unique_ptr<BulkCallRunner> bulk_runner_ = std::make_unique<BulkCallRunner>();
   std::unique_ptr<GrpcApi> grpc_api_;
   std::atomic<uint64_t> started_http_count_ = 0;
   std::atomic<bool> is_stopping_ = false;

@@ -13,12 +13,12 @@ namespace {
 class EventLoopApi final : public GrpcApi {
  public:
   absl::Status StartServing(const Address& address, const Security& security,
-                            const RoutesSource& routes_source,
+                            const RoutesSource& routes_source, const BulkCallRunner& bulk_runner,
                             std::span<const std::unique_ptr<Worker>> workers) {
     ListenerOptions options = {.address = address, .security = security, .is_http2 = true};
     for (const std::unique_ptr<Worker>& worker : workers) {
       const GrpcServices& services =
-          services_.emplace_back(*worker, routes_source, bulk_runner_, security.search_token);
+          services_.emplace_back(*worker, routes_source, bulk_runner, security.search_token);
       options.loops.push_back(
           {&worker->GetContext(), [methods = services.GetMethods()](SessionHost& host) {
              return std::make_shared<rpc::Session>(methods, host);
@@ -51,7 +51,6 @@ class EventLoopApi final : public GrpcApi {
     }
   }
 
-  BulkCallRunner bulk_runner_;
   std::list<GrpcServices> services_;
   std::unique_ptr<ClientListener> listener_;
 };
@@ -60,9 +59,10 @@ class EventLoopApi final : public GrpcApi {
 
 absl::StatusOr<std::unique_ptr<GrpcApi>> GrpcApi::Start(
     const Address& address, const Security& security, const RoutesSource& routes_source,
-    std::span<const std::unique_ptr<Worker>> workers) {
+    const BulkCallRunner& bulk_runner, std::span<const std::unique_ptr<Worker>> workers) {
   auto api = std::make_unique<EventLoopApi>();
-  LOCKSTEP_RETURN_IF_ERROR(api->StartServing(address, security, routes_source, workers));
+  LOCKSTEP_RETURN_IF_ERROR(
+      api->StartServing(address, security, routes_source, bulk_runner, workers));
   return api;
 }
 

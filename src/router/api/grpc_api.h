@@ -5,6 +5,7 @@
 
 #include "net/address.h"
 #include "net/security.h"
+#include "router/api/bulk_call_runner.h"
 #include "router/routes_source.h"
 #include "router/worker.h"
 
@@ -15,7 +16,7 @@ class GrpcApi {
  public:
   static absl::StatusOr<std::unique_ptr<GrpcApi>> Start(
       const Address& address, const Security& security, const RoutesSource& routes_source,
-      std::span<const std::unique_ptr<Worker>> workers);
+      const BulkCallRunner& bulk_runner, std::span<const std::unique_ptr<Worker>> workers);
   virtual ~GrpcApi() = default;
 
   virtual uint16_t GetPort() const = 0;

@@ -5,7 +5,6 @@
 #include "net/json.h"
 #include "net/parsed_size.h"
 #include "net/search_json.h"
-#include "router/api/bulk_call_runner.h"
 #include "router/core/call_cost.h"
 
 namespace lockstep::router {
@@ -51,9 +50,8 @@ BulkJob MakeBulkJob(const HttpApiBackend& backend, SearchCall call, std::string 
   return job;
 }
 
-void HandleSearch(const HttpApiBackend& backend,
-                  const std::shared_ptr<const BulkCallRunner>& bulk_runner, bool is_batch,
-                  std::string body, HttpResponder respond) {
+void HandleSearch(const HttpApiBackend& backend, bool is_batch, std::string body,
+                  HttpResponder respond) {
   SearchCall call{.is_batch = is_batch,
                   .arrival_time = Clock::now(),
                   .traceparent = std::move(respond.traceparent)};
@@ -63,7 +61,7 @@ void HandleSearch(const HttpApiBackend& backend,
     if (!status.ok()) return respond(MakeErrorResponse(CountBadRequest(Protocol::kHttp, status)));
   }
   if (is_large || IsBulkCall(call.batch)) {
-    return bulk_runner->StartJob(
+    return backend.bulk_runner.StartJob(
         MakeBulkJob(backend, std::move(call), std::move(body), std::move(respond)));
   }
   call.on_finish = [is_batch, respond = std::move(respond)](const absl::Status& status,
@@ -89,8 +87,7 @@ std::vector<HttpRoute> MakeApiRoutes(const HttpApiBackend& backend, const std::s
     respond(info.ok() ? HttpResponse{.body = FormatEpoch(*info)}
                       : MakeErrorResponse(info.status()));
   };
-  const auto search =
-      std::bind_front(HandleSearch, backend, std::make_shared<const BulkCallRunner>());
+  const auto search = std::bind_front(HandleSearch, backend);
   return {{"POST", "/v1/search", token, std::bind_front(search, false), kMaxSearchBodyBytes},
           {"POST", "/v1/batch_search", token, std::bind_front(search, true), kMaxSearchBodyBytes},
           {"GET", "/v1/epoch", token, get_epoch}};

@@ -5,14 +5,17 @@
 #include <vector>
 
 #include "net/http/http_server.h"
+#include "router/api/bulk_call_runner.h"
 #include "router/core/search_call.h"
 
 namespace lockstep::router {
 
-// Both are called on the HTTP server's threads.
+// The functions are called on the HTTP server's threads.
 struct HttpApiBackend {
   std::function<void(SearchCall)> submit_call;
   std::function<absl::StatusOr<v1::EpochInfo>()> get_epoch;
+  // Outlives the HTTP server.
+  const BulkCallRunner& bulk_runner;
 };
 
 // Returns the routes for /v1/search, /v1/batch_search and /v1/epoch.

@@ -7,30 +7,7 @@
 namespace lockstep::router {
 namespace {
 
-constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
-// A pinned query delays the unloading of replicas, so its time is bounded.
-constexpr Duration kMaxTimeout = std::chrono::minutes(5);
-// A call waits for a table that the client or a node may have seen for a quarter of its timeout,
-// and at most this long.
-constexpr Duration kMaxCatchUpDuration = std::chrono::seconds(1);
-// etcd normally delivers a table within this time, so a node is asked only after it.
-constexpr Duration kCatchUpInterval = std::chrono::milliseconds(25);
 constexpr Duration kPeerContactInterval = std::chrono::milliseconds(100);
-constexpr int kMaxRestartCount = 4;
-
-// An explicit timeout counts from the call's arrival. The default counts from `start_time`, so that
-// it does not limit the size of a batch.
-TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start_time) {
-  const Duration timeout =
-      std::chrono::milliseconds(call.batch.requests(request_index).timeout_ms());
-  return std::min(call.deadline, timeout == Duration::zero()
-                                     ? start_time + kDefaultTimeout
-                                     : call.arrival_time + std::min(timeout, kMaxTimeout));
-}
-
-absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status) {
-  return call.is_batch ? AddContext(status, fmt::format("requests[{}]", request_index)) : status;
-}
 
 // Returns false if the batch has become too large.
 bool AddResponseBytes(PinnedCall& pinned, int request_index) {
@@ -42,19 +19,6 @@ bool AddResponseBytes(PinnedCall& pinned, int request_index) {
 }
 
 }  // namespace
-
-absl::Status ValidateCall(const SearchCall& call) {
-  for (int index = 0; index < call.batch.requests_size(); ++index) {
-    if (const absl::Status status = ValidateRequest(call.batch.requests(index)); !status.ok()) {
-      return NameRequest(call, index, status);
-    }
-  }
-  return ValidateBatchSize(call.batch);
-}
-
-TimePoint Engine::GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now) {
-  return GetDeadline(call, request_index, call.is_batch ? now : call.arrival_time);
-}
 
 Engine::Engine(const EngineOptions& options, NodeTransport& transport)
     : options_(options),
@@ -86,67 +50,6 @@ void Engine::StartCall(SearchCall call, TimePoint now) {
     for (auto& request : *pinned.call.batch.mutable_requests()) NormalizeRequest(request);
   }
   RouteOrDeferCall(pinned, now);
-}
-
-void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
-  Wait wait = Wait::kForNewerTable;
-  absl::Status status;
-  if (routes_ == nullptr) {
-    status = absl::UnavailableError("the router has no routing table yet");
-    wait = Wait::kForLoading;
-  } else if (routes_->table->number() >= pinned.awaited_table_number) {
-    status = ChooseVersions(pinned, wait);
-    if (status.ok()) return PinCall(pinned, now);
-    if (absl::IsFailedPrecondition(status) && !IsTableConfirmed(pinned.wait_start)) {
-      status = absl::UnavailableError(fmt::format(
-          "the router cannot confirm that its routing table is current, and in it {}", status));
-      wait = Wait::kForNewerTable;
-      if (last_frame_time_ <= pinned.wait_start && !awaits_confirmation_) {
-        awaits_confirmation_ = true;
-        monitor_.PingSomeNodes(now);
-      }
-    }
-  }
-
-  // Each wait leaves time for the client to try another router.
-  const Duration remaining = GetDeadline(pinned.call, 0, pinned.wait_start) - pinned.wait_start;
-  pinned.wait_end = pinned.wait_start;
-  if (wait == Wait::kForLoading) pinned.wait_end += remaining * 3 / 4;
-  if (wait == Wait::kForNewerTable) pinned.wait_end += std::min(kMaxCatchUpDuration, remaining / 4);
-  if (now < pinned.wait_end) {
-    wait_end_ = std::min(wait_end_, pinned.wait_end);
-  } else if (!status.ok()) {
-    FinishCall(pinned, status, now);
-  } else {
-    // The newer table did not arrive, so the current one decides the result.
-    pinned.awaited_table_number = 0;
-    pinned.restart_count = kMaxRestartCount;
-    RouteCall(pinned, now);
-  }
-}
-
-// Clients do not retry FAILED_PRECONDITION, so a router that is cut off must not return it.
-bool Engine::IsTableConfirmed(TimePoint since) const {
-  return routes_->table->nodes().empty() ||
-         (last_frame_time_ > since && GetNewestTableNumber() == routes_->table->number());
-}
-
-absl::Status Engine::ChooseVersions(PinnedCall& pinned, Wait& wait) const {
-  pinned.choices.clear();
-  for (const v1::SearchRequest& request : pinned.call.batch.requests()) {
-    const absl::StatusOr<VersionChoice> choice = ChooseVersion(*routes_, request);
-    absl::Status status = choice.status();
-    if (choice.ok() && choice->version->prepared == nullptr) {
-      status = absl::UnavailableError(fmt::format(R"(the router is still loading version "{}")",
-                                                  choice->version->entry->name()));
-      wait = Wait::kForLoading;
-    } else if (!choice.ok() && !absl::IsUnavailable(status)) {
-      wait = Wait::kNone;
-    }
-    if (!status.ok()) return NameRequest(pinned.call, std::ssize(pinned.choices), status);
-    pinned.choices.push_back(*choice);
-  }
-  return absl::OkStatus();
 }
 
 void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
@@ -306,36 +209,6 @@ void Engine::FailCalls(const absl::Status& status, TimePoint now) {
   waiting_calls_.splice(waiting_calls_.end(), deferred_calls_);
   while (!running_calls_.empty()) FinishCall(running_calls_.front(), status, now);
   while (!waiting_calls_.empty()) FinishCall(waiting_calls_.front(), status, now);
-}
-
-void Engine::RouteWaitingCalls(TimePoint now) {
-  wait_end_ = TimePoint::max();
-  awaits_confirmation_ = false;
-  for (auto next = waiting_calls_.begin(); next != waiting_calls_.end();) RouteCall(*next++, now);
-}
-
-uint64_t Engine::GetNewestTableNumber() const {
-  const std::optional<NodeIndex> node = monitor_.FindNewestNode();
-  return std::max(routes_->table->number(), node ? monitor_.GetState(*node).table_number : 0);
-}
-
-void Engine::CatchUpWithNodes(TimePoint now) {
-  const bool is_behind = routes_ != nullptr && GetNewestTableNumber() > routes_->table->number();
-  if (!is_behind && waiting_calls_.empty()) {
-    catch_up_time_ = TimePoint::max();
-    return;
-  }
-  if (now >= catch_up_time_) {
-    if (is_behind) {
-      transport_.FetchTable(*monitor_.FindNewestNode());
-      ++statistics_.catch_up_count;
-    } else {
-      // On an idle connection, the announced table number may be out of date.
-      monitor_.PingSomeNodes(now);
-    }
-    catch_up_time_ = TimePoint::max();
-  }
-  catch_up_time_ = std::min(catch_up_time_, now + kCatchUpInterval);
 }
 
 TimePoint Engine::GetWakeTime() {

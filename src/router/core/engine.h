@@ -94,20 +94,22 @@ class Engine {
  private:
   enum class Wait : uint8_t { kNone, kForNewerTable, kForLoading };
 
-  // The deadline of a request that starts at `now`.
-  static TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now);
+  // How often a call may start again on a newer table.
+  static constexpr int kMaxRestartCount = 4;
 
+  void PinCall(PinnedCall& pinned, TimePoint now);
+  void StartNextQuery(PinnedCall& pinned, TimePoint now);
+  void HandleOutcome(const QueryOutcome& outcome, TimePoint now);
+  void UnpinCall(PinnedCall& pinned, TimePoint now);
+  void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
+
+  // In engine_routing.cc.
   // Starts a waiting call, fails it, or leaves it waiting.
   void RouteCall(PinnedCall& pinned, TimePoint now);
   // Returns whether a node has answered after `since`, and none has announced a newer table.
   bool IsTableConfirmed(TimePoint since) const;
   // Changes `wait` unless a newer table may resolve the error.
   absl::Status ChooseVersions(PinnedCall& pinned, Wait& wait) const;
-  void PinCall(PinnedCall& pinned, TimePoint now);
-  void StartNextQuery(PinnedCall& pinned, TimePoint now);
-  void HandleOutcome(const QueryOutcome& outcome, TimePoint now);
-  void UnpinCall(PinnedCall& pinned, TimePoint now);
-  void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
   void RouteWaitingCalls(TimePoint now);
   uint64_t GetNewestTableNumber() const;
   void CatchUpWithNodes(TimePoint now);

@@ -21,7 +21,7 @@ std::vector<NodeIndex> NodeMonitor::SetRoutes(RoutesPointer routes, TimePoint no
   const RoutesPointer old_routes = std::exchange(routes_, std::move(routes));
   const size_t old_count = nodes_.size();
   nodes_.resize(routes_->nodes.size());
-  local_node_.reset();
+  if (local_address_) local_node_ = FindNodeByAddress(*routes_, *local_address_);
   std::vector<NodeIndex> moved_nodes;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     NodeState& state = nodes_[node];
@@ -36,7 +36,6 @@ std::vector<NodeIndex> NodeMonitor::SetRoutes(RoutesPointer routes, TimePoint no
       moved_nodes.push_back(node);
       state = {.outstanding_work = state.outstanding_work};
     }
-    if (routes_->nodes[node].query_address == local_address_) local_node_ = node;
     if (!IsListed(node)) {
       SetReachability(node, Reachability::kDown, now);
     } else if (is_new || has_moved || may_have_returned) {

@@ -61,6 +61,12 @@ class QueryRunner {
 
   void PlanQueries(TimePoint now);
   void ScatterQuery(Query& query, TimePoint now);
+  void ConcludeRound(Query& query, TimePoint now);
+  void ConcludeLookup(Query& query, TimePoint now);
+  void FinishQuery(Query& query, absl::Status status, TimePoint now);
+  void ReleaseQuery(Query& query, TimePoint now);
+
+  // In query_runner_attempts.cc, with HandleReplies and HandleDisconnect.
   void AcceptReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
                    TimePoint now);
   void RejectReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
@@ -70,12 +76,8 @@ class QueryRunner {
   void RepairQuery(Query& query, TimePoint now);
   absl::Status AbandonLeaf(Query& query, AttemptIndex leaf, TimePoint now);
   void SettleAttempt(Query& query, AttemptIndex index, Attempt::State state, TimePoint now);
-  void ConcludeRound(Query& query, TimePoint now);
-  void ConcludeLookup(Query& query, TimePoint now);
   void SetTimer(Query& query);
   void CancelAttempts(Query& query, TimePoint now);
-  void FinishQuery(Query& query, absl::Status status, TimePoint now);
-  void ReleaseQuery(Query& query, TimePoint now);
 
   NodeMonitor& monitor_;
   Statistics& statistics_;

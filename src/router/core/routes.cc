@@ -107,6 +107,13 @@ RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& p
   return routes;
 }
 
+std::optional<NodeIndex> FindNodeByAddress(const Routes& routes, std::string_view query_address) {
+  for (NodeIndex node = routes.nodes.size(); node-- > 0;) {
+    if (routes.nodes[node].query_address == query_address) return node;
+  }
+  return std::nullopt;
+}
+
 v1::EpochInfo DescribeEpoch(const internal::RoutingTable& table) {
   v1::EpochInfo info;
   info.set_epoch(table.epoch());

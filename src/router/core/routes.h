@@ -95,6 +95,9 @@ RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& p
                           TimePoint now,
                           std::shared_ptr<const BlockedStringIds> blocked_string_ids = nullptr);
 
+// Returns the last node of `routes` that serves sub-queries at `query_address`.
+std::optional<NodeIndex> FindNodeByAddress(const Routes& routes, std::string_view query_address);
+
 v1::EpochInfo DescribeEpoch(const internal::RoutingTable& table);
 
 }  // namespace lockstep::router

@@ -55,4 +55,14 @@ inline google::protobuf::Message& AddRequestMessage(SearchCall& call) {
 // Checks each request and the size of the batch. Fails with INVALID_ARGUMENT.
 absl::Status ValidateCall(const SearchCall& call);
 
+// Adds the index of the request to the error of a batch.
+absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status);
+
+// An explicit timeout counts from the call's arrival. The default counts from `start_time`, so that
+// it does not limit the size of a batch.
+TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start_time);
+
+// The deadline of a request that starts at `now`.
+TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now);
+
 }  // namespace lockstep::router
