@@ -46,7 +46,7 @@ class _Conversion:
         return path
 
     def write_files(self) -> None:
-        executor = ThreadPoolExecutor(min(_MAX_THREAD_COUNT, os.cpu_count() or 1))
+        executor = ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
         try:
             for future in list(map(executor.submit, self.tasks)):
                 future.result()

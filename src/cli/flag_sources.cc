@@ -10,8 +10,8 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_replace.h"
-#include "cli/config_file.h"
 #include "common/text.h"
+#include "config/config_file.h"
 
 namespace lockstep::cli {
 namespace {
@@ -71,12 +71,12 @@ class SharedConfig final : public CLI::ConfigTOML {
       : program_(program), flag_names_(std::move(flag_names)) {}
 
   std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
-    std::vector<ConfigEntry> entries = ReadConfigFile(input);
+    std::vector<config::ConfigEntry> entries = config::ReadConfigFile(input);
     // CLI11 keeps the first value that a flag gets.
     std::ranges::stable_partition(entries,
                                   [](const auto& entry) { return !entry.sections.empty(); });
     std::vector<CLI::ConfigItem> applicable_items;
-    for (const ConfigEntry& entry : entries) {
+    for (const config::ConfigEntry& entry : entries) {
       CLI::ConfigItem item{entry.sections, absl::StrReplaceAll(entry.key, {{"_", "-"}})};
       CheckItem(item);
       if (std::getenv(GetVariableName(item.name).c_str()) != nullptr) continue;
@@ -84,7 +84,7 @@ class SharedConfig final : public CLI::ConfigTOML {
       if (flag == nullptr || entry.values.empty()) continue;
       // `version = 1.10` names the version "1.10", not the number 1.1.
       const bool is_text = flag->get_type_name().starts_with("TEXT");
-      for (const ConfigValue& value : entry.values) {
+      for (const config::ConfigValue& value : entry.values) {
         item.inputs.push_back(is_text ? value.text : value.decimal_text);
       }
       applicable_items.push_back(std::move(item));

@@ -14,12 +14,18 @@
 #include "cluster/resident_blob.h"
 #include "common/file.h"
 #include "common/page_buffer.h"
+#include "common/shared_values.h"
 #include "lockstep/internal/manifest.pb.h"
 #include "net/security.h"
+
+namespace lockstep::index {
+class Quantizer;
+}
 
 namespace lockstep::cluster {
 
 class BlobReceiver;
+struct Blocklist;
 // Has the contract of Store::ReadObject.
 using RangeReader = std::function<absl::Status(store::ByteRange, const store::ChunkConsumer&)>;
 
@@ -83,6 +89,10 @@ class BlobCache {
   void TrimCache(const std::set<std::string>& kept_digests, uint64_t spare_bytes);
 
   store::Store& GetStore() const { return store_; }
+  // The parsed blobs that are in use, which versions, and the roles of a server, share. By digest.
+  SharedValues<index::Quantizer>& GetQuantizers() { return quantizers_; }
+  // By serialized BlocklistRecord.
+  SharedValues<Blocklist>& GetBlocklists() { return blocklists_; }
 
  private:
   std::unique_ptr<BlobOffer> OfferMemory(const std::string& digest,
@@ -97,6 +107,8 @@ class BlobCache {
   const std::filesystem::path directory_;
   store::Store& store_;
   PeerBlobReader peer_reader_;
+  SharedValues<index::Quantizer> quantizers_;
+  SharedValues<Blocklist> blocklists_;
   std::atomic<uint32_t> peer_stream_count_ = 0;
   // Until then, the store does not join peers, because it has failed.
   std::atomic<TimePoint> store_pause_end_;

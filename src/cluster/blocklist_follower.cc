@@ -32,7 +32,7 @@ BlocklistSources MakeBlocklistSources(BlobCache& cache, std::string own_name) {
     LOCKSTEP_RETURN_IF_ERROR(loaded.status());
     return std::string(loaded->buffer.GetStringView());
   };
-  return {GetThreadScheduler(), cache.GetStore(), std::move(load_blob)};
+  return {GetThreadScheduler(), cache.GetStore(), std::move(load_blob), &cache.GetBlocklists()};
 }
 
 BlocklistFollower::BlocklistFollower(BlocklistSources sources, Role role, Callback on_blocklist)
@@ -84,8 +84,7 @@ void BlocklistFollower::FollowTable(TablePointer table) {
 
 absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table,
                                            const std::stop_token& stop_token) {
-  auto blocklist = std::make_shared<Blocklist>();
-  internal::BlocklistRecord& record = blocklist->record = GetBlocklistRecord(table);
+  internal::BlocklistRecord record = GetBlocklistRecord(table);
   {
     const absl::MutexLock lock(&mutex_);
     const auto is_store_read = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
@@ -98,12 +97,12 @@ absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table,
       return absl::OkStatus();
     }
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(BlockedItems items, LoadBlobs(record, table));
-  items = ApplyBlocklistChanges(std::move(items), record.delta());
-  blocklist->digest = GetBlocklistDigest(record);
-  blocklist->ids = std::move(items.ids);
-  blocklist->string_ids = std::move(items.string_ids);
-  if (!blocklist->ids.empty()) blocklist->id_set.emplace(blocklist->ids);
+  const auto load_list = [&] { return LoadList(record, table); };
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      std::shared_ptr<const Blocklist> blocklist,
+      sources_.shared_lists == nullptr
+          ? load_list()
+          : sources_.shared_lists->FindOrLoad(record.SerializeAsString(), load_list));
 
   const absl::MutexLock lock(&mutex_);
   if (role_ == Role::kNode && record.removal_count() != table_->blocklist_removal_count()) {
@@ -130,6 +129,19 @@ absl::Status BlocklistFollower::ReadStoredRecord(const internal::RoutingTable& t
   stored_record_ = std::move(record);
   list_loader_.SubmitValue(table_);
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::shared_ptr<const Blocklist>> BlocklistFollower::LoadList(
+    const internal::BlocklistRecord& record, const internal::RoutingTable& table) {
+  LOCKSTEP_ASSIGN_OR_RETURN(BlockedItems items, LoadBlobs(record, table));
+  items = ApplyBlocklistChanges(std::move(items), record.delta());
+  auto blocklist = std::make_shared<Blocklist>();
+  blocklist->record = record;
+  blocklist->digest = GetBlocklistDigest(record);
+  blocklist->ids = std::move(items.ids);
+  blocklist->string_ids = std::move(items.string_ids);
+  if (!blocklist->ids.empty()) blocklist->id_set.emplace(blocklist->ids);
+  return blocklist;
 }
 
 absl::StatusOr<BlockedItems> BlocklistFollower::LoadBlobs(const internal::BlocklistRecord& record,

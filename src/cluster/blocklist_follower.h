@@ -21,6 +21,8 @@ struct BlocklistSources {
   std::function<absl::StatusOr<std::string>(const internal::BlobReference&,
                                             const internal::RoutingTable& table)>
       load_blob;
+  // Shares the lists with the other followers of the process. May be null.
+  SharedValues<Blocklist>* shared_lists = nullptr;
 };
 
 // Loads blobs through `cache`, from the store or else from nodes other than `own_name`.
@@ -52,6 +54,8 @@ class BlocklistFollower {
   absl::Status ApplyTable(const internal::RoutingTable& table, const std::stop_token& stop_token)
       ABSL_LOCKS_EXCLUDED(mutex_);
   absl::Status ReadStoredRecord(const internal::RoutingTable& table) ABSL_LOCKS_EXCLUDED(mutex_);
+  absl::StatusOr<std::shared_ptr<const Blocklist>> LoadList(const internal::BlocklistRecord& record,
+                                                            const internal::RoutingTable& table);
   absl::StatusOr<BlockedItems> LoadBlobs(const internal::BlocklistRecord& record,
                                          const internal::RoutingTable& table);
 

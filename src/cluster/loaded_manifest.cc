@@ -8,6 +8,20 @@
 #include "manifest/manifest.h"
 
 namespace lockstep::cluster {
+namespace {
+
+absl::StatusOr<std::shared_ptr<const index::Quantizer>> LoadQuantizer(
+    BlobCache& cache, const internal::BlobReference& blob,
+    const std::vector<std::string>& peer_addresses) {
+  // The blob, its parsed form, and the tables derived from that.
+  LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(4 * blob.size_bytes()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedBlob bytes, cache.LoadBlob({blob, peer_addresses}));
+  auto quantizer = index::Quantizer::Parse(bytes.buffer.GetStringView());
+  if (!quantizer.ok()) return absl::DataLossError(quantizer.status().message());
+  return *std::move(quantizer);
+}
+
+}  // namespace
 
 absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
     BlobCache& cache, const internal::BlobReference& manifest_blob,
@@ -21,13 +35,10 @@ absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
   loaded->schema = manifest::GetSchema(loaded->manifest);
   if (!loaded->manifest.has_quantizer()) return loaded;
 
-  // The blob, its parsed form, and the tables derived from that.
-  LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(4 * loaded->manifest.quantizer().size_bytes()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedBlob quantizer_bytes,
-                            cache.LoadBlob({loaded->manifest.quantizer(), peer_addresses}));
-  auto quantizer = index::Quantizer::Parse(quantizer_bytes.buffer.GetStringView());
-  if (!quantizer.ok()) return absl::DataLossError(quantizer.status().message());
-  loaded->quantizer = *std::move(quantizer);
+  const internal::BlobReference& blob = loaded->manifest.quantizer();
+  LOCKSTEP_ASSIGN_OR_RETURN(loaded->quantizer, cache.GetQuantizers().FindOrLoad(blob.digest(), [&] {
+    return LoadQuantizer(cache, blob, peer_addresses);
+  }));
   return loaded;
 }
 

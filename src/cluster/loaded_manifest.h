@@ -7,10 +7,7 @@
 #include "cluster/blob_cache.h"
 #include "cluster/table.h"
 #include "index/types.h"
-
-namespace lockstep::index {
-class Quantizer;
-}
+#include "manifest/search_traits.h"
 
 namespace lockstep::cluster {
 
@@ -21,6 +18,10 @@ struct LoadedManifest {
   index::Schema schema;
   // Null for an exact index.
   std::shared_ptr<const index::Quantizer> quantizer;
+
+  lockstep::manifest::SearchTraits GetSearchTraits() const {
+    return lockstep::manifest::GetSearchTraits(schema.type);
+  }
 };
 
 // Blocks while it loads the manifest and its quantizer. Errors are those of BlobCache::LoadBlob;

@@ -155,7 +155,7 @@ class CoordinatedMember final : public Member {
     has_read_etcd_ = true;
   }
 
-  bool AdoptTable(internal::RoutingTable candidate) {
+  bool AdoptTable(internal::RoutingTable candidate) ABSL_LOCKS_EXCLUDED(adoption_mutex_) {
     const absl::MutexLock adoption_lock(&adoption_mutex_);
     const TablePointer current = GetTable();
     if (!SupersedesTable(candidate, *current)) return false;
@@ -194,7 +194,7 @@ class CoordinatedMember final : public Member {
   bool has_name_conflict_ = false;
 
   // Orders the calls of `on_table`.
-  absl::Mutex adoption_mutex_;
+  absl::Mutex adoption_mutex_ ABSL_ACQUIRED_BEFORE(table_mutex_, save_mutex_);
   mutable absl::Mutex table_mutex_;
   TablePointer table_ ABSL_GUARDED_BY(table_mutex_) =
       std::make_shared<const internal::RoutingTable>();

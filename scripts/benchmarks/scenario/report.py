@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import statistics
 import subprocess
 from pathlib import Path
@@ -22,17 +23,22 @@ def merge_load_results(settings: Settings, lockstep_binary: Path, directory: Pat
     return dict(json.loads(subprocess.run(list(map(str, command)), stdout=subprocess.PIPE).stdout))
 
 
-def measure_busy_cores(records: list[Report]) -> dict[str, float]:
+def measure_busy_cores(
+    records: list[Report], start_time: float = -math.inf, end_time: float = math.inf
+) -> dict[str, float]:
     """Returns the mean busy cores of each role's processes, and of the provisioned hosts."""
     busy_cores = dict.fromkeys((*PROVISIONED_ROLES, "host", "steal"), 0.0)
     for record in records:
         if not set(record["roles"]) & set(PROVISIONED_ROLES):
             continue
+        samples = [
+            sample for sample in record["cpu_seconds"] if start_time <= sample["time"] <= end_time
+        ]
         for name in busy_cores:
             rates = [
                 # A restarted process counts from 0 again.
                 max(0, end.get(name, 0) - start.get(name, 0)) / (end["time"] - start["time"])
-                for start, end in itertools.pairwise(record["cpu_seconds"])
+                for start, end in itertools.pairwise(samples)
             ]
             busy_cores[name] += statistics.fmean(rates)
     return busy_cores

@@ -3,10 +3,10 @@
 import json
 import statistics
 from pathlib import Path
-from typing import Any
 
 from scenario import versions
 from scenario.config import INITIAL, PROVISIONED_ROLES, Settings, Version, get_upsert_name
+from scenario.report import Report, measure_busy_cores
 from scenario.timeline import Timeline
 
 
@@ -55,17 +55,16 @@ class UpsertTimeline(Timeline):
         }
 
 
-def measure_busy_cores(records: list[Any], start_time: float, end_time: float) -> float:
-    """Returns the busy cores of the provisioned processes in the interval."""
-    busy_cores = 0.0
-    for record in records:
-        samples = [
-            sample for sample in record["cpu_seconds"] if start_time <= sample["time"] <= end_time
-        ]
-        first, last = samples[0], samples[-1]
-        seconds = sum(last.get(role, 0) - first.get(role, 0) for role in PROVISIONED_ROLES)
-        busy_cores += seconds / (last["time"] - first["time"])
-    return busy_cores
+def measure_microseconds_per_query(
+    settings: Settings, records: list[Report], end_time: float
+) -> float:
+    """Returns the provisioned processes' CPU time over half a steady period up to end_time."""
+    # The first half is left out, because the work that precedes it may not be over.
+    start_time = end_time - settings["upserts"]["steady_seconds"] / 2
+    busy_cores = measure_busy_cores(records, start_time, end_time)
+    return float(
+        1e6 * sum(busy_cores[role] for role in PROVISIONED_ROLES) / settings["load"]["qps"]
+    )
 
 
 def summarize_upserts(settings: Settings, directory: Path) -> str:
@@ -80,13 +79,12 @@ def summarize_upserts(settings: Settings, directory: Path) -> str:
             f"{name}: median {statistics.median(values):.3g}, mean {statistics.fmean(values):.3g}, "
             f"{min(values):.3g} to {max(values):.3g}"
         )
-    # The first half of each period is left out, because the work that precedes it may not be over.
     steady_seconds = settings["upserts"]["steady_seconds"]
     end_time = upserts[-1]["end_time"] + steady_seconds
     if end_time > settings["load"]["duration_seconds"]:
         return "\n".join([*lines, "the load ended before the last period without upserts"])
     before, after = (
-        1e6 * measure_busy_cores(records, time - steady_seconds / 2, time) / settings["load"]["qps"]
+        measure_microseconds_per_query(settings, records, time)
         for time in (steady_seconds, end_time)
     )
     lines.append(

@@ -149,9 +149,20 @@ absl::Status EtcdClient::CallAnyMember(const Call& call) {
 }
 
 absl::StatusOr<EtcdListing> EtcdClient::ListPrefix(const std::string& prefix) {
+  return ReadRange(prefix, GetRangeEnd(prefix));
+}
+
+absl::StatusOr<EtcdEntry> EtcdClient::ReadKey(const std::string& key) {
+  LOCKSTEP_ASSIGN_OR_RETURN(EtcdListing listing, ReadRange(key, ""));
+  if (listing.entries.empty()) return absl::NotFoundError("etcd has no key " + key);
+  return std::move(listing.entries.front());
+}
+
+absl::StatusOr<EtcdListing> EtcdClient::ReadRange(const std::string& key,
+                                                  const std::string& range_end) {
   etcd::RangeRequest request;
-  request.set_key(prefix);
-  request.set_range_end(GetRangeEnd(prefix));
+  request.set_key(key);
+  request.set_range_end(range_end);
   etcd::RangeResponse response;
   LOCKSTEP_RETURN_IF_ERROR(CallAnyMember([&](Endpoint& endpoint, grpc::ClientContext& context) {
     return endpoint.keys.Range(&context, request, &response);

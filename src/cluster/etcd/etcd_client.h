@@ -48,6 +48,9 @@ class EtcdClient final : public Coordinator {
   absl::StatusOr<std::string> FetchPeerBlob(const std::string& peer_address,
                                             const internal::BlobReference& blob) override;
 
+  // Fails with NOT_FOUND if `key` is absent.
+  absl::StatusOr<EtcdEntry> ReadKey(const std::string& key);
+
   // Asks each member for its status, and returns them in the order of their addresses.
   std::vector<EtcdMemberStatus> CheckMembers();
 
@@ -56,6 +59,9 @@ class EtcdClient final : public Coordinator {
 
   template <typename Call>
   absl::Status CallAnyMember(const Call& call);
+
+  // An empty `range_end` selects only `key`.
+  absl::StatusOr<EtcdListing> ReadRange(const std::string& key, const std::string& range_end);
 
   // Returns whether the member answers a linearizable read.
   bool IsPreferredMemberAvailable();

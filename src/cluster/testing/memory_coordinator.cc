@@ -83,13 +83,15 @@ bool MemoryCoordinator::ReceiveEvent(TimePoint /*event_time*/,
 void MemoryCoordinator::FollowPrefix(const std::string& prefix, const std::stop_token& stop_token,
                                      const std::function<void(EtcdListing)>& on_listing,
                                      const std::function<void(EtcdEntry)>& on_change) {
-  absl::Mutex mutex;
+  struct {
+    absl::Mutex mutex;
+    std::vector<WatchEvent> events ABSL_GUARDED_BY(mutex);
+  } pending;
   const std::unique_ptr<TaskCondition> arrived = scheduler_.CreateCondition();
-  std::vector<WatchEvent> pending_events;
   const absl::Cleanup remove_listener =
       [&, id = etcd_.AddListener(prefix, [&](const EtcdEntry* entry) {
-        const absl::MutexLock lock(&mutex);
-        pending_events.push_back(
+        const absl::MutexLock lock(&pending.mutex);
+        pending.events.push_back(
             {scheduler_.GetTime(), entry == nullptr ? std::nullopt : std::optional(*entry)});
         arrived->NotifyAll();
       })] { etcd_.RemoveListener(id); };
@@ -101,10 +103,11 @@ void MemoryCoordinator::FollowPrefix(const std::string& prefix, const std::stop_
   while (!stop_token.stop_requested()) {
     std::vector<WatchEvent> events;
     {
-      const absl::MutexLock lock(&mutex);
-      arrived->WaitUntil(mutex, TimePoint::max(), stop_token,
-                         [&] { return !pending_events.empty(); });
-      events.swap(pending_events);
+      const absl::MutexLock lock(&pending.mutex);
+      arrived->WaitUntil(
+          pending.mutex, TimePoint::max(), stop_token,
+          [&]() ABSL_SHARED_LOCKS_REQUIRED(pending.mutex) { return !pending.events.empty(); });
+      events.swap(pending.events);
     }
     for (WatchEvent& event : events) {
       if (!event.entry || !ReceiveEvent(event.time, stop_token)) return;

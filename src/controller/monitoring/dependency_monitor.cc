@@ -102,8 +102,9 @@ void DependencyMonitor::CheckEtcd(const std::stop_token& stop_token) {
 }
 
 absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
-  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::EtcdListing leader,
-                            etcd_.ListPrefix(cluster::kLeaderKey));
+  const absl::StatusOr<cluster::EtcdEntry> leader = etcd_.ReadKey(cluster::kLeaderKey);
+  if (absl::IsNotFound(leader.status())) return absl::UnavailableError("no controller is elected");
+  LOCKSTEP_RETURN_IF_ERROR(leader.status());
   LOCKSTEP_ASSIGN_OR_RETURN(const cluster::EtcdListing pages, etcd_.ListPrefix(kPageKeyPrefix));
   const auto find_url = [&](const std::string& name) {
     const auto page =
@@ -113,17 +114,12 @@ absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
   absl::ReleasableMutexLock lock(&mutex_);
   const std::string own_url = page_url_;
   lock.Release();
-  // kTableCopyKey has the same prefix.
-  const auto found =
-      std::ranges::find(leader.entries, cluster::kLeaderKey, &cluster::EtcdEntry::key);
-  if (found == leader.entries.end()) return absl::UnavailableError("no controller is elected");
-  const cluster::EtcdEntry& elected = *found;
   // The key ends with the leader's lease. After a failure, the next check writes it again.
-  if (elected.value == name_ && find_url(name_) != own_url) {
-    etcd_.PutIf({}, {.key = kPageKeyPrefix + name_, .value = own_url, .lease_id = elected.lease_id})
+  if (leader->value == name_ && find_url(name_) != own_url) {
+    etcd_.PutIf({}, {.key = kPageKeyPrefix + name_, .value = own_url, .lease_id = leader->lease_id})
         .IgnoreError();
   }
-  return LeaderPage{elected.value, find_url(elected.value)};
+  return LeaderPage{leader->value, find_url(leader->value)};
 }
 
 }  // namespace lockstep::controller

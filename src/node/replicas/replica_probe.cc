@@ -70,16 +70,15 @@ std::vector<CostSample> ChooseCostSamples(const LoadedVersion& version,
       if (replica) sample.segments.push_back(replica->segment);
     }
   }
-  // The segments of an ivf sub-query share its fixed cost, so their number must be equal.
-  size_t ivf_segment_count = kMaxCostSegmentCount;
+  // Where the segments of a sub-query share its fixed cost, their number must be equal.
+  size_t segment_count = kMaxCostSegmentCount;
   for (const CostSample& sample : samples) {
-    if (sample.version->schema.type != index::IndexType::kIvf) continue;
-    ivf_segment_count = std::min(ivf_segment_count, sample.segments.size());
+    if (sample.version->GetSearchTraits().scans_all_rows) continue;
+    segment_count = std::min(segment_count, sample.segments.size());
   }
   for (CostSample& sample : samples) {
     std::ranges::sort(sample.segments, std::greater(), &index::Segment::GetRowCount);
-    sample.segments.resize(sample.version->schema.type == index::IndexType::kIvf ? ivf_segment_count
-                                                                                 : 1);
+    sample.segments.resize(sample.version->GetSearchTraits().scans_all_rows ? 1 : segment_count);
   }
   return samples;
 }

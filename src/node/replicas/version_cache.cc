@@ -115,27 +115,14 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> VersionCache::LoadVersion(
   const std::vector<std::string> peers = cluster::ChoosePeers(table, node_name_);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto loaded,
                             cluster::LoadManifest(blob_cache_, manifest_blob, peers));
-  cluster::LoadedManifest manifest = *loaded;
-  ShareQuantizer(manifest);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const cluster::LoadedBlob samples,
-      blob_cache_.LoadBlob({.blob = manifest.manifest.samples(), .peer_addresses = peers}));
+      blob_cache_.LoadBlob({.blob = loaded->manifest.samples(), .peer_addresses = peers}));
   LOCKSTEP_ASSIGN_OR_RETURN(auto version,
-                            MakeLoadedVersion(manifest, samples.buffer.GetStringView()));
+                            MakeLoadedVersion(*loaded, samples.buffer.GetStringView()));
   const absl::MutexLock lock(&mutex_);
   slots_[manifest_blob.digest()].version = version;
   return version;
-}
-
-// A refresh has its base's quantizer, whose copy is already in the processor's caches.
-void VersionCache::ShareQuantizer(cluster::LoadedManifest& manifest) const {
-  const absl::MutexLock lock(&mutex_);
-  for (const auto& [digest, slot] : slots_) {
-    if (slot.version && slot.version->schema == manifest.schema &&
-        slot.version->manifest.quantizer().digest() == manifest.manifest.quantizer().digest()) {
-      manifest.quantizer = slot.version->quantizer;
-    }
-  }
 }
 
 std::vector<std::shared_ptr<const LoadedVersion>> VersionCache::RetainVersions(

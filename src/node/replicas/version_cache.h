@@ -44,8 +44,6 @@ class VersionCache {
     TimePoint last_listed_time;
   };
 
-  void ShareQuantizer(cluster::LoadedManifest& manifest) const;
-
   cluster::BlobCache& blob_cache_;
   const std::string node_name_;
   mutable absl::Mutex mutex_;

@@ -13,8 +13,6 @@ namespace {
 // A smaller part would take less time than the wake-up of its thread.
 constexpr uint64_t kMinPartScanBytes = 1 << 20;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
-// The queue length per thread below which exact sub-queries are never shed.
-constexpr size_t kEfficientExactBatchSize = 32;
 // A quarter of a contended core: ordinary threads preempt bulk work, which still meets its
 // deadlines.
 constexpr int kBulkNiceIncrement = 5;
@@ -22,16 +20,13 @@ constexpr int kBulkNiceIncrement = 5;
 // does not protect a CPU quota or the memory bandwidth.
 constexpr Duration kSharingHoldTime = std::chrono::seconds(1);
 
-// A batch is answered as a whole, so its size is limited by time once it shares most of its reads.
-size_t GetMaxIvfBatchSize(const AdmissionControl& admission) {
+// A batch that one thread searches is answered as a whole, so its size is limited by time once it
+// shares most of its reads.
+size_t LimitBatchSize(size_t batch_size, const AdmissionControl& admission) {
   constexpr Duration kMaxBatchTime = std::chrono::milliseconds(6);
   constexpr size_t kEfficientBatchSize = 16;
-  return std::clamp<size_t>(kMaxBatchTime / std::max(admission.EstimateTaskTime(), Duration(1)),
-                            kEfficientBatchSize, SearchPool::kMaxIvfBatchSize);
-}
-
-bool IsExact(const SearchTask& task) {
-  return task.version->loaded->schema.type == index::IndexType::kExact;
+  const size_t timely_size = kMaxBatchTime / std::max(admission.EstimateTaskTime(), Duration(1));
+  return std::clamp<size_t>(batch_size, 1, std::max(timely_size, kEfficientBatchSize));
 }
 
 size_t GetTaskBytes(const SearchTask& task) { return task.query.ByteSizeLong(); }
@@ -119,9 +114,9 @@ void SearchPool::EnqueueTasks(std::span<TaskPointer> tasks, TimePoint now) {
       max_busy_thread_count_ = is_shared ? std::max<size_t>(1, thread_count_ / 2) : thread_count_;
     }
     for (TaskPointer& task : tasks) {
-      const size_t batch_size = IsExact(*task) ? kEfficientExactBatchSize : kMaxIvfBatchSize;
+      const size_t min_length = task->version->loaded->GetSearchTraits().min_queue_length;
       if (queued_bytes_ < kMaxQueuedBytes &&
-          admission_.AdmitTask(queue_.size(), batch_size, task->deadline - now, now)) {
+          admission_.AdmitTask(queue_.size(), min_length, task->deadline - now, now)) {
         queued_bytes_ += GetTaskBytes(*task);
         queue_.push_back(std::move(task));
       } else {
@@ -175,10 +170,12 @@ void SearchPool::RunThread() {
 
 std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
   const LoadedVersion* version = queue_.front()->version->loaded.get();
-  const bool exact = IsExact(*queue_.front());
+  const manifest::SearchTraits traits = version->GetSearchTraits();
+  const bool is_split = traits.scans_all_rows;
   const size_t max_batch_size =
-      exact ? kMaxExactBatchSize
-            : std::clamp<size_t>(queue_.size() / thread_count_, 1, GetMaxIvfBatchSize(admission_));
+      is_split ? traits.max_batch_size
+               : std::min(traits.max_batch_size,
+                          LimitBatchSize(queue_.size() / thread_count_, admission_));
   auto batch = std::make_shared<Batch>();
   std::vector<TaskPointer> abandoned_tasks;
   auto scan_end = queue_.begin();
@@ -195,7 +192,7 @@ std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
   task_counter_.Increment(batch->tasks.size());
 
   // Parts share no score threshold, so the split yields to the batches that are waiting.
-  const size_t max_part_count = exact ? thread_count_ / (1 + queue_.size() / max_batch_size) : 1;
+  const size_t max_part_count = is_split ? thread_count_ / (1 + queue_.size() / max_batch_size) : 1;
   std::vector<std::vector<bool>> masks(1);
   if (max_part_count > 1) masks = SplitShards(batch->tasks, max_part_count);
   batch->start_time = now;

@@ -23,9 +23,6 @@ namespace lockstep::node {
 // Thread-safe.
 class SearchPool {
  public:
-  static constexpr size_t kMaxExactBatchSize = 128;
-  static constexpr size_t kMaxIvfBatchSize = 64;
-
   // Receives finished tasks, on a pool thread.
   using Callback = std::function<void(std::vector<TaskPointer>)>;
 

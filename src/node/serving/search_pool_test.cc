@@ -10,8 +10,7 @@ class SearchPoolTest : public testing::Test {
  protected:
   void CollectTasks(std::vector<TaskPointer> tasks) {
     const absl::MutexLock lock(&mutex_);
-    batch_sizes_.push_back(tasks.size());
-    std::ranges::move(tasks, std::back_inserter(finished_tasks_));
+    new_batches_.push_back(std::move(tasks));
   }
 
   SearchPool::Callback MakeCallback() {
@@ -21,6 +20,10 @@ class SearchPoolTest : public testing::Test {
   bool WaitForTasks(size_t task_count) {
     return WaitUntil([&] {
       const absl::MutexLock lock(&mutex_);
+      for (std::vector<TaskPointer>& tasks : std::exchange(new_batches_, {})) {
+        batch_sizes_.push_back(tasks.size());
+        std::ranges::move(tasks, std::back_inserter(finished_tasks_));
+      }
       return finished_tasks_.size() == task_count;
     });
   }
@@ -34,10 +37,11 @@ class SearchPoolTest : public testing::Test {
   const TestVersion version_{"a"};
   const std::shared_ptr<const Catalog> catalog_ = version_.MakeCatalog({0, 1, 2});
   const FaultInjector faults_;
-  // Guards the members below until WaitForTasks has returned.
-  absl::Mutex mutex_;
+  // What the pool had finished when WaitForTasks last returned.
   std::vector<TaskPointer> finished_tasks_;
   std::vector<size_t> batch_sizes_;
+  absl::Mutex mutex_;
+  std::vector<std::vector<TaskPointer>> new_batches_ ABSL_GUARDED_BY(mutex_);
 };
 
 TEST_F(SearchPoolTest, SplitBatchesOfTwoVersionsMatchBruteForce) {

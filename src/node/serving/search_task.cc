@@ -174,8 +174,8 @@ uint64_t CountScanBytes(const SearchTask& task) {
 bool IsShortSearch(const SearchTask& task) {
   const LoadedVersion& version = *task.version->loaded;
   if (task.query.is_bulk() || task.query.limit() > kShortSearchLimit) return false;
-  // An ivf search that proves to be long gives up, and is repeated in the pool.
-  if (version.schema.type == index::IndexType::kIvf) return true;
+  // A search of unknown cost that proves to be long gives up, and is repeated in the pool.
+  if (!version.GetSearchTraits().scans_all_rows) return true;
   return CountScanBytes(task) <= kShortScanBytes;
 }
 

@@ -1,4 +1,4 @@
-#include "cli/config_file.h"
+#include "config/config_file.h"
 
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
@@ -13,7 +13,7 @@
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 
-namespace lockstep::cli {
+namespace lockstep::config {
 namespace {
 
 constexpr size_t kMaxConfigBytes = 64 << 10;
@@ -146,4 +146,4 @@ std::vector<ConfigEntry> ReadConfigFile(std::istream& input) {
   return entries;
 }
 
-}  // namespace lockstep::cli
+}  // namespace lockstep::config
