@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from harness import BackgroundLoad, check_answer, make_catalog, make_queries, wait_until
+from harness.files import remove_live_directory
 
 QUERIES = make_queries(20)
 SHARD_COUNT = 6
@@ -55,7 +56,7 @@ def test_restart_needs_neither_etcd_nor_the_store(cluster):
 
 def test_empty_disk_is_filled_from_peers_while_the_store_is_down(cluster):
     node = cluster.nodes[0]
-    shutil.rmtree(cluster.store.path)
+    remove_live_directory(cluster.store.path)
     with BackgroundLoad(cluster, {"model-a": QUERIES}) as load:
         node.kill()
         shutil.rmtree(node.data_directory)

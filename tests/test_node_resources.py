@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries, wait_until
 from harness.etcd import run_etcdctl
+from harness.files import get_file_sizes
 
 VERSION_COUNT = 4
 SPACES = [f"model-{index}" for index in range(VERSION_COUNT)]
@@ -50,7 +51,7 @@ def measure_resources(cluster):
         figures["threads", process.name] = int(re.search(r"Threads:\s+(\d+)", status)[1])
         figures["descriptors", process.name] = len(os.listdir(f"/proc/{process.pid}/fd"))
         figures["disk_bytes", process.name] = sum(
-            path.stat().st_size for path in process.data_directory.glob("blobs/*")
+            get_file_sizes(process.data_directory / "blobs").values()
         )
     etcd = cluster.etcd_members[0]
     # The file also holds up to 10 s of history, which grows with the machine's speed. etcd updates

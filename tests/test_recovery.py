@@ -1,11 +1,11 @@
 """The procedures of docs/recovery.md."""
 
 import re
-import shutil
 
 import pytest
 from harness import REPOSITORY, BackgroundLoad, make_catalog, make_queries, run_lockstep, wait_until
 from harness.etcd import get_flag, restore_etcd_member, run_etcdctl
+from harness.files import remove_live_directory
 from harness.replicas import has_replica_count
 
 QUERIES = {"model-a": make_queries(20), "model-b": make_queries(20, seed=1001)}
@@ -133,7 +133,7 @@ def test_nodes_and_routers_restore_etcd(start_active_cluster, store, tmp_path, b
     with BackgroundLoad(cluster, QUERIES, min_epoch=2) as load:
         for member in cluster.etcd_members:
             member.erase_data()
-        shutil.rmtree(store.path / "control")
+        remove_live_directory(store.path / "control")
         for member in cluster.etcd_members if backup == "old" else []:
             restore_etcd_member(member, tmp_path / "backup.db")
         start_members(cluster)

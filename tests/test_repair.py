@@ -2,7 +2,7 @@
 
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries
-from harness.replicas import FloorMonitor, has_replica_count
+from harness.replicas import ReplicaCountMonitor, has_replica_count
 
 QUERIES = {"model-a": make_queries(20)}
 
@@ -29,18 +29,18 @@ def test_failed_node_is_replaced_and_takes_its_share_again_after_its_return(clus
     with BackgroundLoad(cluster, QUERIES) as load:
         cluster.nodes[0].kill()
         wait_for_replicas(cluster, [6, 6, 12, 6, 6])
-        with FloorMonitor(cluster) as floor:
+        with ReplicaCountMonitor(cluster) as monitor:
             cluster.nodes[0].erase_data()
             cluster.nodes[0].restart()
             wait_for_replicas(cluster, [6] * 6)
     assert load.check_answers() == {"v1"}
-    assert floor.counts == {3}
+    assert monitor.counts == {3}
     assert cluster.get_leader().get_metric("lockstep_controller_repairs_total") >= 6
 
 
 def test_node_is_drained_removed_and_added_without_losing_a_replica(cluster):
     node = cluster.nodes[1]
-    with BackgroundLoad(cluster, QUERIES) as load, FloorMonitor(cluster) as floor:
+    with BackgroundLoad(cluster, QUERIES) as load, ReplicaCountMonitor(cluster) as monitor:
         assert "live" in cluster.run_command("remove-node", node.name, expected_status=1).stderr
         cluster.run_command("drain-node", node.name)
         node.terminate()
@@ -51,7 +51,7 @@ def test_node_is_drained_removed_and_added_without_losing_a_replica(cluster):
         node.restart()
         wait_for_replicas(cluster, [6] * 6)
     assert load.check_answers() == {"v1"}
-    assert floor.counts == {3}
+    assert monitor.counts == {3}
 
 
 def test_nothing_is_activated_while_nodes_are_missing_in_two_zones(cluster, store):

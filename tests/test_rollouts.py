@@ -8,7 +8,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import BackgroundLoad, SearchError, make_catalog, make_queries
-from harness.replicas import FloorMonitor, has_replica_count
+from harness.replicas import ReplicaCountMonitor, has_replica_count
 
 QUERIES = {"model-a": make_queries(20), "model-b": make_queries(20, seed=1001)}
 COLD_FAULTS = {"cold_slowdown": 20, "cold_duration_ms": 6000}
@@ -41,11 +41,11 @@ def test_rollout_on_12_nodes_at_1_4_times_steady_memory(store, start_cluster, sk
     shards = np.repeat(np.arange(48), np.geomspace(300, 300 * skew, 48).astype(int))
     build_two_spaces(store, item_count=len(shards), shard_count=48, shards=shards)
     cluster, limit_bytes = start_rationed_cluster(start_cluster, 1.4, nodes=12)
-    with BackgroundLoad(cluster, QUERIES, k=300) as load, FloorMonitor(cluster) as floor:
+    with BackgroundLoad(cluster, QUERIES, k=300) as load, ReplicaCountMonitor(cluster) as monitor:
         cluster.run_command("rollout", "v2", "--wait-for=complete", "--retain=0s")
         load.wait_for_queries()
     assert load.check_answers() == {"v1", "v2"}
-    assert floor.counts == {2, 3}
+    assert monitor.counts == {2, 3}
     status = cluster.get_status()
     assert has_replica_count(status)
     assert max(node["peak_index_bytes"] for node in status["nodes"]) <= limit_bytes
@@ -56,11 +56,11 @@ def test_rollout_on_12_nodes_at_1_4_times_steady_memory(store, start_cluster, sk
 def test_rollout_on_144_single_replica_nodes_at_twice_steady_memory(store, start_cluster):
     build_two_spaces(store, item_count=9600, shard_count=48)
     cluster, _ = start_rationed_cluster(start_cluster, 2, nodes=144)
-    with BackgroundLoad(cluster, QUERIES, k=300) as load, FloorMonitor(cluster) as floor:
+    with BackgroundLoad(cluster, QUERIES, k=300) as load, ReplicaCountMonitor(cluster) as monitor:
         cluster.run_command("rollout", "v2", "--wait-for=complete", "--retain=0s")
         load.wait_for_queries()
     assert load.check_answers() == {"v1", "v2"}
-    assert min(floor.counts) >= 2
+    assert min(monitor.counts) >= 2
     assert {len(node["replicas"]) for node in cluster.get_status()["nodes"]} == {1}
 
 
@@ -91,7 +91,9 @@ def test_rationed_rollout_finishes_after_a_killed_node_returns_empty(store, star
         BackgroundLoad(cluster, QUERIES, k=300) as load,
         cluster.start_command("rollout", "v2", "--wait-for=complete", "--retain=0s") as rollout,
     ):
-        cluster.wait_for_status(lambda status: status["rollout"]["warm_replica_count"] > 2)
+        cluster.wait_for_status(
+            lambda status: status["next"] and status["rollout"]["warm_replica_count"] > 2
+        )
         node.kill()
         cluster.wait_for_status(lambda status: node.name in status["rollout"]["waiting_for"])
         assert cluster.get_status()["epoch"] == 1
@@ -154,13 +156,13 @@ def test_failed_rollouts_in_a_row_leave_the_active_version_untouched(store, star
     get_segment_path(store, "v4", 1, "fingerprint").write_bytes(b"corrupt")
     cluster = start_cluster()
     cluster.run_command("rollout", "v1", "--wait-for=complete")
-    with BackgroundLoad(cluster, QUERIES) as load, FloorMonitor(cluster) as floor:
+    with BackgroundLoad(cluster, QUERIES) as load, ReplicaCountMonitor(cluster) as monitor:
         for name, shard in [("v2", 4), ("v3", 2), ("v4", 1)]:
             failure = cluster.run_command("rollout", name, "--force", expected_status=1).stderr
             assert f"shard {shard}" in failure
             assert cluster.get_status()["rollout"]["phase"] == "rejected"
     assert load.check_answers() == {"v1"}
-    assert floor.counts == {3}
+    assert monitor.counts == {3}
     corrupt_path.write_bytes(content)
     assert "epoch 2" in cluster.run_command("rollout", "v2").stdout
 

@@ -7,6 +7,7 @@ import shutil
 import pytest
 from harness import make_catalog, make_queries, wait_until
 from harness.etcd import restore_etcd_member, run_etcdctl
+from harness.files import get_file_sizes
 
 QUERY = make_queries(1)[0]
 BUSY_EXIT_STATUS = 75
@@ -37,11 +38,11 @@ def find_best_ids(cluster):
 
 
 def list_blobs(store):
-    return set(store.path.glob("blobs/*"))
+    return set(get_file_sizes(store.path / "blobs"))
 
 
 def count_store_bytes(store):
-    return sum(path.stat().st_size for path in store.path.rglob("*") if path.is_file())
+    return sum(get_file_sizes(store.path).values())
 
 
 def test_small_changes_of_a_large_list_write_no_blob(cluster, store):

@@ -68,7 +68,10 @@ class Server:
 
     def is_paused(self):
         threads = Path(f"/proc/{self.get_pid()}/task").iterdir()
-        return all("\nState:\tT" in (thread / "status").read_text() for thread in threads)
+        # A thread can still exit before the signal takes effect.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return all("\nState:\tT" in (thread / "status").read_text() for thread in threads)
+        return False
 
     def get_exit_status(self):
         """Returns None unless the process has exited without a call of stop."""

@@ -23,7 +23,7 @@ def has_replica_count(status, replica_count=3):
     )
 
 
-class FloorMonitor:
+class ReplicaCountMonitor:
     """Samples the fewest serving replicas of any shard in use while its `with` block runs."""
 
     def __init__(self, cluster):
