@@ -8,6 +8,7 @@
 #include "cluster/table.h"
 #include "controller/core/format_check.h"
 #include "controller/core/membership.h"
+#include "controller/core/shard_loads.h"
 #include "controller/core/status.h"
 #include "controller/core/upserts.h"
 #include "controller/core/versions.h"
@@ -172,13 +173,16 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
       assignment.set_table_number(table_number);
     }
     assignment.set_leaving(kept && placement.FindReplica(*segment, node)->leaving);
+    assignment.set_extra(kept && placement.FindReplica(*segment, node)->extra);
     if (kept) unassigned.erase(segment);
   }
   for (const SegmentIndex segment : unassigned) {
     internal::Assignment& assignment = *entry.add_assignments();
     assignment.set_segment_digest(get_digest(segment));
     assignment.set_size_bytes(placement.GetSize(segment));
-    assignment.set_repair(placement.IsInUse(segment) || placement.GetSegments()[segment].is_urgent);
+    assignment.set_extra(placement.FindReplica(segment, node)->extra);
+    assignment.set_repair(!assignment.extra() && (placement.IsInUse(segment) ||
+                                                  placement.GetSegments()[segment].is_urgent));
     assignment.set_table_number(table_number);
   }
 }
@@ -189,6 +193,10 @@ Placement ReadPlacement(const TableUpdate& update) {
   const internal::RoutingTable& table = update.table;
   SegmentList list;
   list.AddVersion(table.active(), &PlacementSegment::in_active);
+  const std::span<const float> shard_loads = GetShardLoads(table);
+  for (PlacementSegment& segment : list.segments) {
+    if (!shard_loads.empty()) segment.query_load = shard_loads[segment.shard];
+  }
   list.AddVersion(table.previous(), &PlacementSegment::in_previous);
   list.AddVersion(table.next(), &PlacementSegment::in_next);
   AddUpsertSegments(table, list);
@@ -203,8 +211,8 @@ Placement ReadPlacement(const TableUpdate& update) {
       if (assignment.draining()) continue;
       replicas.emplace_back(
           list.FindOrAddSegment(assignment.segment_digest(), assignment.size_bytes()),
-          Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment),
-                  assignment.leaving()});
+          Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment), assignment.leaving(),
+                  assignment.extra()});
     }
   }
   Placement placement(ChoosePolicy(update), ReadNodes(update), std::move(list.segments));

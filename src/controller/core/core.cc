@@ -4,6 +4,7 @@
 
 #include "controller/core/capacity_gate.h"
 #include "controller/core/membership.h"
+#include "controller/core/shard_loads.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -60,6 +61,7 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
   UpdateRoutability(update);
   if (!IsFrozen(update.table)) RemoveDrainedAssignments(update);
   RecordPeakLoad(update);
+  RecordShardLoads(update);
   return update;
 }
 

@@ -129,8 +129,9 @@ std::string DescribeStagingWait(const TableUpdate& update, bool upsert,
   if (!plan_waiting_for.empty()) return plan_waiting_for;
   if (const auto& next = GetNextVersion(update.table, upsert); next.has_manifest()) {
     // Routers choose among all replicas of a base segment, so each needs the deltas.
-    std::string waiting_for =
-        next.upsert() || upsert ? MeasureDeltaProgress(update, next).waiting_for : "";
+    std::string waiting_for = upsert || next.upsert() || HasDeltas(&next)
+                                  ? MeasureDeltaProgress(update, next).waiting_for
+                                  : "";
     return waiting_for.empty() ? DescribeMissingReplicas(update, next, min_replicas) : waiting_for;
   }
 

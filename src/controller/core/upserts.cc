@@ -14,12 +14,7 @@
 namespace lockstep::controller {
 namespace {
 
-bool HasDeltas(const internal::VersionEntry* version) {
-  return std::ranges::any_of(version->segments(),
-                             [](const auto& segment) { return !segment.deltas().empty(); });
-}
-
-// Evicts replicas of the active version last.
+// Evicts extra replicas first, and other replicas of the active version last.
 void EvictUntilFits(Placement& placement, NodeIndex node) {
   while (!placement.HasFreeBytes(node, 0)) {
     std::vector<SegmentIndex> segments = placement.GetNodeSegments(node);
@@ -27,14 +22,15 @@ void EvictUntilFits(Placement& placement, NodeIndex node) {
       return !placement.IsEvictable(segment, node, Priority::kStagedMinimum);
     });
     if (segments.empty()) return;
-    placement.RemoveReplica(std::ranges::min(segments, {},
-                                             [&](SegmentIndex segment) {
-                                               const PlacementSegment& entry =
-                                                   placement.GetSegments()[segment];
-                                               return std::tuple(entry.in_active, entry.in_next,
-                                                                 entry.in_previous, segment);
-                                             }),
-                            node);
+    placement.RemoveReplica(
+        std::ranges::min(segments, {},
+                         [&](SegmentIndex segment) {
+                           const PlacementSegment& entry = placement.GetSegments()[segment];
+                           return std::tuple(!placement.FindReplica(segment, node)->extra,
+                                             entry.in_active, entry.in_next, entry.in_previous,
+                                             segment);
+                         }),
+        node);
   }
 }
 
@@ -49,6 +45,11 @@ bool HaveQueriesDrained(const TableUpdate& update) {
 }
 
 }  // namespace
+
+bool HasDeltas(const internal::VersionEntry* version) {
+  return std::ranges::any_of(version->segments(),
+                             [](const auto& segment) { return !segment.deltas().empty(); });
+}
 
 bool UsesUpsertSlots(const TableUpdate& update, const internal::VersionEntry& version) {
   const internal::RoutingTable& table = update.table;

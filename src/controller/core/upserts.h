@@ -14,6 +14,8 @@
 
 namespace lockstep::controller {
 
+bool HasDeltas(const internal::VersionEntry* version);
+
 // Returns whether a rollout of `version` has Rollout.upsert set.
 bool UsesUpsertSlots(const TableUpdate& update, const internal::VersionEntry& version);
 

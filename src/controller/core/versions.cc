@@ -4,6 +4,8 @@
 
 #include "common/units.h"
 #include "controller/core/membership.h"
+#include "index/columns/string_ids.h"
+#include "manifest/cell_shards.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::controller {
@@ -91,6 +93,9 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   version.set_item_count(manifest::GetRowCount(manifest));
   version.set_base_manifest_digest(manifest.base_manifest_digest());
   version.set_upsert(manifest.has_upsert());
+  if (manifest::HasCellShards(manifest)) {
+    version.set_cell_shards_hash(index::HashStringId(manifest.cell_shards()));
+  }
   return version;
 }
 

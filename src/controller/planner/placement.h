@@ -69,6 +69,9 @@ struct PlacementSegment {
   bool in_next = false;
   // A merged shard of the next upsert. Its replicas load as repairs, and without a canary wave.
   bool is_urgent = false;
+  // For a shard of cells of the active version: its searches over those of the mean shard. 0 if
+  // they are unknown.
+  float query_load = 0;
   // Nodes that probably have the segment in their disk cache.
   std::vector<NodeIndex> cached_nodes;
 
@@ -82,6 +85,8 @@ struct Replica {
   ReplicaStatus status = ReplicaStatus::kLoading;
   // The replica is removed once the segment's other replicas are warm.
   bool leaving = false;
+  // The replica shares the load of a hot shard. It is not held, and any claim may evict it.
+  bool extra = false;
 
   bool operator==(const Replica&) const = default;
 };
@@ -121,7 +126,7 @@ class Placement {
     return node_segments_[node];
   }
   uint64_t GetUsedBytes(NodeIndex node) const { return used_bytes_[node]; }
-  // The node's share of the goal version, which stands for its query load.
+  // The node's share of the goal version, without extra replicas.
   uint64_t GetGoalBytes(NodeIndex node) const { return goal_bytes_[node]; }
   bool HasFreeBytes(NodeIndex node, uint64_t size_bytes) const {
     return used_bytes_[node] + size_bytes <= nodes_[node].limit_bytes;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "controller/planner/load_balance.h"
 #include "controller/planner/release.h"
 #include "controller/planner/solver.h"
 #include "controller/planner/wave.h"
@@ -42,7 +43,7 @@ uint32_t CountLiveHeld(const Placement& placement, SegmentIndex segment) {
 bool NeedsRepair(const Placement& placement, SegmentIndex segment, Priority priority) {
   const auto is_held = [&](const Replica& replica) { return placement.IsHeld(replica); };
   const auto is_present = [&](const Replica& replica) {
-    return replica.status != ReplicaStatus::kFailed &&
+    return replica.status != ReplicaStatus::kFailed && !replica.extra &&
            placement.GetNodes()[replica.node].health != NodeHealth::kLost;
   };
   const uint32_t count = priority == Priority::kPreviousMinimum
@@ -270,6 +271,7 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
     if (may_move) MarkZoneConflicts(placement);
     if (RestoreReplicaCount(placement, may_move)) return {};
     if (may_move && RebalanceNodes(placement)) return {};
+    if (BalanceQueryLoad(placement)) return {};
   }
   return {.settled = !ReleaseUnreplacedReplicas(placement), .shortfall = shortfall};
 }

@@ -135,8 +135,9 @@ bool Solver::EvictUntilFits(NodeIndex node, SegmentIndex added_segment) {
   return true;
 }
 
-// Prefers a replica outside its group; then the lowest claim; then the smallest replica that frees
-// enough, or else the largest; then the one whose removal does the layout most good.
+// Prefers an extra replica; then one outside its group; then the lowest claim; then the smallest
+// replica that frees enough, or else the largest; then the one whose removal does the layout most
+// good.
 SegmentIndex Solver::ChooseEviction(NodeIndex node,
                                     const std::vector<SegmentIndex>& eviction_candidates) const {
   const uint64_t excess_bytes = target_.GetUsedBytes(node) - target_.GetNodes()[node].limit_bytes;
@@ -149,7 +150,8 @@ SegmentIndex Solver::ChooseEviction(NodeIndex node,
     int32_t layout_cost = 0;
     for (const Replica& replica : target_.GetReplicas(segment))
       layout_cost += shared_counts[replica.node];
-    return std::tuple(groups_.IsGroupNode(segment, node), target_.GetSegments()[segment].in_active,
+    return std::tuple(!target_.FindReplica(segment, node)->extra,
+                      groups_.IsGroupNode(segment, node), target_.GetSegments()[segment].in_active,
                       target_.IsGoal(segment), -int64_t{target_.CountServing(segment)},
                       GetTieBreaker(segment, node) % 2, !suffices,
                       suffices ? size_class : -size_class, -layout_cost, segment);
@@ -218,8 +220,13 @@ bool Solver::MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& node
   return false;
 }
 
+bool Solver::IsOccupied(SegmentIndex segment, NodeIndex node) const {
+  const Replica* resident = current_.FindReplica(segment, node);
+  return target_.FindReplica(segment, node) != nullptr || (resident != nullptr && resident->extra);
+}
+
 bool Solver::IsAllowed(SegmentIndex segment, NodeIndex node) const {
-  return target_.IsEligible(node) && target_.FindReplica(segment, node) == nullptr &&
+  return target_.IsEligible(node) && !IsOccupied(segment, node) &&
          std::ranges::count(ListFullZones(target_, segment), target_.GetNodes()[node].zone) == 0;
 }
 
@@ -235,7 +242,7 @@ std::vector<Solver::NodeRank> Solver::RankNodes(SegmentIndex segment,
   for (NodeIndex node = 0; node < target_.GetNodes().size(); ++node) {
     if (!target_.IsEligible(node) ||
         std::ranges::count(full_zones, target_.GetNodes()[node].zone) > 0 ||
-        target_.FindReplica(segment, node) != nullptr) {
+        IsOccupied(segment, node)) {
       continue;
     }
     const Replica* resident = current_.FindReplica(segment, node);

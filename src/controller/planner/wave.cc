@@ -22,7 +22,8 @@ std::vector<Addition> ListAdditions(const Placement& placement, const Placement&
   for (SegmentIndex segment = 0; segment < target.GetSegments().size(); ++segment) {
     std::vector<NodeIndex> sources;
     for (const Replica& replica : placement.GetReplicas(segment)) {
-      if (target.FindReplica(segment, replica.node) == nullptr) sources.push_back(replica.node);
+      if (!replica.extra && target.FindReplica(segment, replica.node) == nullptr)
+        sources.push_back(replica.node);
     }
     for (const Replica& replica : target.GetReplicas(segment)) {
       if (placement.FindReplica(segment, replica.node) != nullptr) continue;

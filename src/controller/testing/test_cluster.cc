@@ -14,6 +14,7 @@ void UpdateRouterReport(const internal::RoutingTable& table, TestRouter& router)
   report.set_table_number(table.number());
   if (!router.has_pinned_queries) report.set_drained_table_number(table.number());
   report.set_query_qps(router.query_qps);
+  *report.mutable_shard_loads() = router.shard_loads;
   report.set_fallback_idle_seconds(router.fallback_idle_seconds);
   report.clear_prepared_manifest_digests();
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {

@@ -36,6 +36,7 @@ struct TestRouter {
   // Queries stay pinned to the table of the last report.
   bool has_pinned_queries = false;
   double query_qps = 0;
+  internal::ShardLoads shard_loads;
   double fallback_idle_seconds = 1e9;
   internal::RouterReport report;
 };

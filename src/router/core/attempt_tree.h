@@ -56,6 +56,8 @@ struct Attempt {
   TimePoint send_time;
   // When an unsettled leaf is next considered for a hedge.
   TimePoint check_time = TimePoint::max();
+  // From this time on the attempt is late, even before the hedge delay, if the budget is ample.
+  TimePoint early_hedge_time = TimePoint::max();
 
   // The reply, without blocked ids.
   Slice hits;

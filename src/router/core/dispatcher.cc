@@ -14,6 +14,13 @@ constexpr int kMaxCopyCount = 4;
 // A bulk sub-query on a responsive node is hedged only at this age.
 constexpr Duration kBulkHedgeDelay = std::chrono::milliseconds(250);
 
+// A query's sub-queries share most causes of delay, such as the router's own network queue, so its
+// replies predict the rest better than the latencies of other queries do. When one in this many is
+// left, those are late after this multiple of their age. See journal/hedging.md.
+constexpr uint32_t kEarlyHedgeDivisor = 8;
+constexpr double kEarlyHedgeAgeFactor = 1.25;
+constexpr Duration kMinEarlyHedgeAge = std::chrono::milliseconds(2);
+
 size_t EstimateSubQueryBytes(const Query& query) {
   constexpr size_t kFixedBytes = 128;
   const v1::SearchRequest& request = *query.task.request;
@@ -38,7 +45,7 @@ Dispatcher::Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbo
 bool Dispatcher::DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   pending_nodes_.clear();
   query.attempts.CollectPendingNodes(leaf, pending_nodes_);
-  const size_t shard_count = SplitAndSend(query, leaf, now);
+  const size_t shard_count = SplitAndSend(query, leaf, ChooseReplicas(query, leaf, now), now);
   if (leaf == query.first_attempt) hedge_budget_.RecordFirstAttempt(shard_count);
   return shard_count > 0 || !pending_nodes_.empty();
 }
@@ -48,12 +55,14 @@ void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   const Duration age = now - attempt.send_time;
   const Duration delay = SelectHedgeDelay(attempt.node).GetDelay();
   const bool is_tie = options_.hedging == HedgingMode::kTied && !attempt.is_hedge;
-  if (age < delay && !is_tie && !IsSilent(attempt.node, now)) {
-    attempt.check_time = attempt.send_time + delay;
+  const bool is_early = age < delay && !is_tie && !IsSilent(attempt.node, now);
+  attempt.check_time = is_early ? attempt.send_time + delay : now + std::max(delay, age / 4);
+  if (is_early && now < attempt.early_hedge_time) {
+    attempt.check_time = std::min(attempt.check_time, attempt.early_hedge_time);
     return;
   }
-  attempt.check_time = now + std::max(delay, age / 4);
-  if (!is_tie && now - monitor_.GetState(attempt.node).last_frame_time >= delay / 2) {
+  if (is_early && !hedge_budget_.PermitsEarlyHedge(is_overloaded_)) return;
+  if (!is_tie && !is_early && now - monitor_.GetState(attempt.node).last_frame_time >= delay / 2) {
     monitor_.PingNode(attempt.node, now);
   }
   if (options_.hedging == HedgingMode::kOff) return;
@@ -70,8 +79,48 @@ void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
     ++statistics_.denied_hedge_count;
     return;
   }
-  const size_t shard_count = SplitAndSend(query, leaf, now);
+  const ReplicaChoice& choice = ChooseReplicas(query, leaf, now);
+  if (const Duration min_age = GetMinHedgeAge(choice); is_charged && age < min_age) {
+    attempt.check_time = std::min(attempt.check_time, attempt.send_time + min_age);
+    return;
+  }
+  const size_t shard_count = SplitAndSend(query, leaf, choice, now);
   if (is_charged) hedge_budget_.RecordHedge(shard_count);
+}
+
+// The replicas of a hot shard are all slower than the other nodes, and hedges among them would
+// lengthen their queues. The margin is that of HedgeDelay::GetDelay.
+Duration Dispatcher::GetMinHedgeAge(const ReplicaChoice& choice) const {
+  float seconds = 0;
+  for (const ReplicaChoice::Group& group : choice.groups) {
+    if (group.node != kNoNode)
+      seconds = std::max(seconds, monitor_.GetState(group.node).processing_seconds);
+  }
+  return FromSeconds(2 * seconds);
+}
+
+bool Dispatcher::ScheduleEarlyHedges(Query& query, AttemptIndex answered, TimePoint now) {
+  // Shards of cells differ in their work for a query.
+  if (options_.hedging != HedgingMode::kAdaptive || options_.hedge_quantile > 0 ||
+      !query.hit_shares.empty() || query.task.is_bulk ||
+      query.attempts[answered].parent != query.first_attempt) {
+    return false;
+  }
+  const Attempt& parent = query.attempts[query.first_attempt];
+  if (parent.is_settled ||
+      parent.unsettled_child_count > parent.children.count / kEarlyHedgeDivisor)
+    return false;
+  bool has_scheduled = false;
+  for (uint32_t offset = 0; offset < parent.children.count; ++offset) {
+    Attempt& sibling = query.attempts[parent.children.offset + offset];
+    if (!sibling.IsOpenLeaf() || sibling.early_hedge_time != TimePoint::max()) continue;
+    const Duration late_age =
+        FromSeconds(kEarlyHedgeAgeFactor * ToSeconds(now - sibling.send_time));
+    sibling.early_hedge_time = sibling.send_time + std::max(kMinEarlyHedgeAge, late_age);
+    sibling.check_time = std::min(sibling.check_time, sibling.early_hedge_time);
+    has_scheduled = true;
+  }
+  return has_scheduled;
 }
 
 const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex leaf,
@@ -86,20 +135,26 @@ const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex
     return chooser_.ChooseReplicas(*query.task.version, query.attempts.GetShards(leaf), constraints,
                                    now);
   };
-  if (leaf != AttemptTree::kRoot || !constraints.allow_silent || !query.excluded_replicas.empty()) {
+  if (leaf != query.first_attempt || query.attempts[leaf].round > 0 || !constraints.allow_silent ||
+      !query.excluded_replicas.empty()) {
+    EndSharedChoice();
     return choose_anew();
   }
   if (shared_version_ != query.task.version || shared_use_count_ == options_.shared_choice_count) {
-    shared_choice_ = choose_anew();
+    EndSharedChoice();
+    shared_choice_.groups.clear();
     shared_version_ = query.task.version;
     shared_use_count_ = 0;
   }
   ++shared_use_count_;
+  // Queries for different shards share the load scores, and so the node of each common shard.
+  if (leaf != AttemptTree::kRoot) return choose_anew();
+  if (shared_choice_.groups.empty()) shared_choice_ = choose_anew();
   return shared_choice_;
 }
 
-size_t Dispatcher::SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now) {
-  const ReplicaChoice& choice = ChooseReplicas(query, leaf, now);
+size_t Dispatcher::SplitAndSend(Query& query, AttemptIndex leaf, const ReplicaChoice& choice,
+                                TimePoint now) {
   if (std::ranges::all_of(choice.groups, [](const auto& group) { return group.node == kNoNode; })) {
     Attempt& attempt = query.attempts[leaf];
     attempt.check_time = now + std::max(GetHedgeDelay(), (now - query.task.start_time) / 4);
@@ -135,6 +190,10 @@ void Dispatcher::SendAttempt(Query& query, AttemptIndex index, TimePoint now) {
 
   ++statistics_.sub_query_count;
   statistics_.shard_count += attempt.shards.count;
+  if (!attempt.is_hedge && !query.hit_shares.empty()) {
+    statistics_.shard_searches.AddSearches(*query.task.version->entry,
+                                           query.attempts.GetShards(index));
+  }
   if (attempt.is_hedge) {
     ++statistics_.hedge_count;
     statistics_.hedged_shard_count += attempt.shards.count;

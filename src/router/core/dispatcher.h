@@ -27,7 +27,10 @@ class Dispatcher {
 
   // Ends a run of first attempts that may share one choice of replicas. The state of the nodes must
   // not change within such a run.
-  void EndSharedChoice() { shared_version_ = nullptr; }
+  void EndSharedChoice() {
+    shared_version_ = nullptr;
+    chooser_.ForgetLoadScores();
+  }
 
   // Sends the shards of an open, idle leaf, whatever the hedge budget. Returns false if none of
   // them has a usable replica and no earlier attempt for them is in flight. Shards without a
@@ -36,6 +39,9 @@ class Dispatcher {
 
   // Hedges an open leaf that is in flight and late, or postpones its check time.
   void HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now);
+  // Called after the reply of `answered` has settled it. Once nearly all of many siblings have
+  // answered, moves the check times of the others forward, and returns true.
+  bool ScheduleEarlyHedges(Query& query, AttemptIndex answered, TimePoint now);
   // Whether calls are being shed, which restricts hedges and flattens the load scores of nodes.
   void SetOverloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
@@ -58,7 +64,9 @@ class Dispatcher {
   }
   const ReplicaChoice& ChooseReplicas(const Query& query, AttemptIndex leaf, TimePoint now);
   // Returns the number of shards sent.
-  size_t SplitAndSend(Query& query, AttemptIndex leaf, TimePoint now);
+  size_t SplitAndSend(Query& query, AttemptIndex leaf, const ReplicaChoice& choice, TimePoint now);
+  // Returns the age below which a sub-query is not worth hedging on the nodes of `choice`.
+  Duration GetMinHedgeAge(const ReplicaChoice& choice) const;
   void SendAttempt(Query& query, AttemptIndex index, TimePoint now);
 
   const EngineOptions& options_;

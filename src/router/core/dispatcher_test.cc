@@ -96,6 +96,33 @@ TEST_F(DispatcherTest, HedgingHidesStragglersAmong144Nodes) {
   }
 }
 
+TEST_F(DispatcherTest, HedgesAStragglerSoonAfterItsSiblingsHaveAnswered) {
+  FakeCluster& cluster = StartCluster({}, {48, 3, 48, 1});
+  // Slow periods of the whole network raise the hedge delay.
+  Duration link_delay = 8ms;
+  cluster.transmit_frame = [&](NodeIndex, bool, TimePoint now) { return now + link_delay; };
+  RunLoad(200, 1s);
+  ASSERT_GT(cluster.engine.GetHedgeDelay(), 16ms);
+  link_delay = 1ms;
+  cluster.AdvanceTime(50ms);
+  const CallResult& result = cluster.StartCall({MakeRequest(1)});
+  for (const NodeIndex node : cluster.ListReplicas(0))
+    cluster.nodes[node].straggler_probability = 1;
+  cluster.AdvanceTime(2ms);
+  for (FakeNode& node : cluster.nodes) node.straggler_probability = 0;
+  EXPECT_LT(cluster.WaitForCall(result).latency, 6ms);
+}
+
+TEST_F(DispatcherTest, DoesNotHedgeAmongTheSlowReplicasOfOneShard) {
+  FakeCluster& cluster = StartCluster({}, {48, 3, 48, 1});
+  // These three are 70% busy.
+  for (const NodeIndex node : cluster.ListReplicas(0)) cluster.nodes[node].shard_time = 840us;
+  RunLoad(500, 1s);
+  const Results results = RunLoad(500, 4s);
+  EXPECT_EQ(CountFailures(results), 0);
+  EXPECT_LT(cluster.engine.TakeStatistics().hedge_count, 0.1 * results.size());
+}
+
 TEST_F(DispatcherTest, AsksTheOnlyReplicaAgainAndCancelsTheLoser) {
   FakeCluster& cluster = StartCluster({}, {1, 1, 1, 1});
   cluster.nodes[0].straggler_probability = 1;

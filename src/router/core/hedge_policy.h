@@ -49,6 +49,10 @@ class HedgeBudget {
   // Returns whether a late sub-query may be hedged. Under overload, or when little budget is left,
   // only a very late one may.
   bool PermitsHedge(bool is_very_late, bool is_overloaded) const;
+  // Returns whether the budget that late sub-queries leave unused permits an early hedge.
+  bool PermitsEarlyHedge(bool is_overloaded) const {
+    return !is_overloaded && tokens_ >= kMaxTokens / 6;
+  }
   void RecordHedge(size_t shard_count) { tokens_ -= static_cast<double>(shard_count); }
 
  private:

@@ -96,6 +96,11 @@ void NodeMonitor::RecordLatency(NodeIndex node, Duration latency, TimePoint now)
   if (node != local_node_) remote_seconds_ += (sample - remote_seconds_) * kMeanSmoothing;
 }
 
+void NodeMonitor::RecordProcessingTime(NodeIndex node, Duration time) {
+  float& seconds = nodes_[node].processing_seconds;
+  seconds += (static_cast<float>(ToSeconds(time)) - seconds) * kNodeSmoothing;
+}
+
 void NodeMonitor::StartProbation(NodeIndex node, TimePoint now) {
   nodes_[node].slow_start_end = now + kSlowStartDuration;
 }

@@ -29,6 +29,8 @@ struct NodeState {
   // A moving average over sub-queries; 0 before the first.
   float latency_seconds = 0;
   TimePoint latency_time;
+  // A moving average of the queue and search times that the node's replies report.
+  float processing_seconds = 0;
   TimePoint slow_start_end;
   TimePoint last_frame_time;
   // The send time of the first ping since the last received frame.
@@ -54,6 +56,7 @@ class NodeMonitor {
   void RecordSend(NodeIndex node, uint32_t shard_count);
   void RecordCompletion(NodeIndex node, uint32_t shard_count);
   void RecordLatency(NodeIndex node, Duration latency, TimePoint now);
+  void RecordProcessingTime(NodeIndex node, Duration time);
   // Reduces the node's share of new sub-queries, which then recovers over kSlowStartDuration.
   void StartProbation(NodeIndex node, TimePoint now);
 

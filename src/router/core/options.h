@@ -46,8 +46,8 @@ struct EngineOptions {
   // The shards searched by hedges, as a fraction of the shards searched by first attempts.
   double hedge_budget = 0.08;
   // Above 0, the hedge delay is this quantile of the sub-query latency, without the margins that
-  // prevent a hedge storm. It hedges sooner, and is off because that needs a larger budget and idle
-  // cores; use it only for comparison. See journal/hedging.md.
+  // prevent a hedge storm and without early hedges. It hedges sooner, and is off because that needs
+  // a larger budget and idle cores; use it only for comparison. See journal/hedging.md.
   double hedge_quantile = 0;
   ReplicaPolicy replica_policy = ReplicaPolicy::kLatencyAndLoad;
   FanOut fan_out = FanOut::kFewestNodes;

@@ -89,6 +89,7 @@ void QueryRunner::PlanQueries(TimePoint now) {
     }
   }
   // A query that has just been scattered has no reply, so it cannot join this list again.
+  dispatcher_.EndSharedChoice();
   for (Query* query : unsent_queries_) ScatterQuery(*query, now);
   unsent_queries_.clear();
   dispatcher_.EndSharedChoice();

@@ -49,6 +49,10 @@ void QueryRunner::AcceptReply(Query& query, AttemptIndex index, const internal::
   if (query.attempts[index].is_hedge) ++statistics_.hedge_win_count;
   RecordReplyTimes(query, query.attempts[index], reply, now);
   if (!query.is_lookup) {
+    if (!query.task.is_bulk) {
+      monitor_.RecordProcessingTime(query.attempts[index].node,
+                                    query.stages.node_queue + query.stages.search);
+    }
     // A node of release 0.1.0 reports no times.
     const bool has_times = reply.search_microseconds() > 0;
     dispatcher_.RecordLatency(query.attempts[index], has_times ? query.stages.network : Duration(),
@@ -67,7 +71,11 @@ void QueryRunner::AcceptReply(Query& query, AttemptIndex index, const internal::
     return;
   }
   SettleAttempt(query, index, State::kAnswered, now);
-  if (query.attempts[AttemptTree::kRoot].is_settled) ConcludeRound(query, now);
+  if (query.attempts[AttemptTree::kRoot].is_settled) {
+    ConcludeRound(query, now);
+  } else if (dispatcher_.ScheduleEarlyHedges(query, index, now)) {
+    SetTimer(query);
+  }
 }
 
 void QueryRunner::RejectReply(Query& query, AttemptIndex index, const internal::SubReply& reply,

@@ -52,7 +52,6 @@ const ReplicaChoice& ReplicaChooser::ChooseReplicas(const VersionRoutes& version
                                                     const ChoiceConstraints& constraints,
                                                     TimePoint now) {
   const Request request = {version, shards, constraints, now};
-  ++request_number_;
   load_scores_.resize(version.nodes.size());
   is_uncovered_.resize(version.replicas.size());
   if (fan_out_ == FanOut::kWidestSpread) {
@@ -143,7 +142,7 @@ void ReplicaChooser::SpreadShards(const Request& request) {
   replicas.reserve(request.shards.size());
   for (const uint32_t shard : request.shards) {
     // New load scores for each shard, so that their random part spreads the shards.
-    ++request_number_;
+    ForgetLoadScores();
     replicas.emplace_back(ChooseNode(request, shard, /*uncovered_count=*/0), shard);
   }
   std::ranges::sort(replicas);
@@ -181,11 +180,11 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard,
 
 float ReplicaChooser::GetLoadScore(const Request& request, NodeIndex node) {
   CachedLoadScore& cached = load_scores_[node];
-  if (cached.request_number != request_number_) {
+  if (cached.score_generation != score_generation_) {
     float load_score = ComputeHealthyScore(request, node);
     if (request.constraints.is_overloaded)
       load_score = std::pow(load_score, kOverloadScoreExponent);
-    cached = {request_number_,
+    cached = {score_generation_,
               load_score * GetHealthFactor(monitor_, node, request.constraints, request.now)};
   }
   return cached.load_score;

@@ -56,6 +56,10 @@ class ReplicaChooser {
   // `monitor` must outlive the chooser.
   ReplicaChooser(const EngineOptions& options, const NodeMonitor& monitor);
 
+  // Calls use the same load score of a node until this one. Call it when the version, the
+  // constraints or the state of the nodes change.
+  void ForgetLoadScores() { ++score_generation_; }
+
   // The result is valid until the next call.
   const ReplicaChoice& ChooseReplicas(const VersionRoutes& version,
                                       std::span<const uint32_t> shards,
@@ -70,7 +74,7 @@ class ReplicaChooser {
   };
 
   struct CachedLoadScore {
-    uint64_t request_number = 0;
+    uint64_t score_generation = 0;
     float load_score = 0;
   };
 
@@ -94,7 +98,7 @@ class ReplicaChooser {
   const FanOut fan_out_;
   const NodeMonitor& monitor_;
   std::minstd_rand random_;
-  uint64_t request_number_ = 0;
+  uint64_t score_generation_ = 1;
   // Indexed by NodeIndex.
   std::vector<CachedLoadScore> load_scores_;
   // Indexed by shard; all zero between covers.

@@ -9,12 +9,13 @@ namespace lockstep::router {
 namespace {
 
 constexpr Duration kWindow = std::chrono::seconds(1);
+constexpr Duration kLoadWindow = std::chrono::seconds(5);
 constexpr size_t kMaxFailureBytes = 300;
 
 }  // namespace
 
 ReportBuilder::ReportBuilder(size_t engine_count, TimePoint now)
-    : statuses_(engine_count), fallback_time_(now), window_start_(now) {
+    : statuses_(engine_count), fallback_time_(now), window_start_(now), load_window_start_(now) {
   report_.set_max_format_version(manifest::kMaxFormatVersion);
 }
 
@@ -33,6 +34,7 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
     if (code == absl::StatusCode::kInvalidArgument) window_errors_.rejected_count += count;
   }
   window_errors_.last_failure.Update(statistics.observations.last_failure);
+  window_shard_searches_.MergeCounts(statistics.shard_searches);
   if (statistics.fallback_count == 0) return;
   window_fallback_count_ += statistics.fallback_count;
   fallback_time_ = now;
@@ -47,6 +49,12 @@ const internal::RouterReport& ReportBuilder::BuildReport(const internal::Routing
     report_.set_fallback_idle_seconds(0);
   }
   if (now - window_start_ >= kWindow) FinishWindow(now);
+  if (window_start_ - load_window_start_ >= kLoadWindow) {
+    const double seconds = ToSeconds(now - std::exchange(load_window_start_, now));
+    *report_.mutable_shard_loads() =
+        std::exchange(window_shard_searches_, {}).ComputeRates(table.active(), seconds);
+    if (report_.shard_loads().loads().empty()) report_.clear_shard_loads();
+  }
   report_.set_cluster_id(table.cluster_id());
   report_.set_table_number(table.number());
   report_.set_blocklist_digest(blocklist_digest);

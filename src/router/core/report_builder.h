@@ -42,6 +42,8 @@ class ReportBuilder {
   uint64_t window_fallback_count_ = 0;
   ErrorCounts window_errors_;
   std::vector<float> window_latency_seconds_;
+  TimePoint load_window_start_;
+  ShardSearches window_shard_searches_;
 };
 
 }  // namespace lockstep::router

@@ -6,6 +6,7 @@
 
 #include "router/core/query_observations.h"
 #include "router/core/query_trace.h"
+#include "router/core/shard_searches.h"
 
 namespace lockstep::router {
 
@@ -24,6 +25,7 @@ struct Statistics {
   // The first few only.
   std::vector<QueryTrace> slow_queries;
   QueryObservations observations;
+  ShardSearches shard_searches;
   uint64_t fallback_count = 0;
   uint64_t partial_count = 0;
   uint64_t restart_count = 0;

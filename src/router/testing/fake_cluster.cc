@@ -74,6 +74,21 @@ void FakeCluster::KillNode(NodeIndex node) {
 
 const CallResult& FakeCluster::StartCall(const std::vector<v1::SearchRequest>& requests,
                                          std::shared_ptr<const std::atomic<bool>> is_cancelled) {
+  const CallResult& result = SubmitCall(requests, std::move(is_cancelled));
+  engine.RunDueWork(now_);
+  return result;
+}
+
+std::vector<const CallResult*> FakeCluster::StartCalls(const v1::SearchRequest& request,
+                                                       int count) {
+  std::vector<const CallResult*> results(count);
+  for (const CallResult*& result : results) result = &SubmitCall({request}, nullptr);
+  engine.RunDueWork(now_);
+  return results;
+}
+
+const CallResult& FakeCluster::SubmitCall(const std::vector<v1::SearchRequest>& requests,
+                                          std::shared_ptr<const std::atomic<bool>> is_cancelled) {
   CallResult& result = results_.emplace_back();
   SearchCall call = {.is_batch = requests.size() != 1,
                      .arrival_time = now_,
@@ -85,7 +100,6 @@ const CallResult& FakeCluster::StartCall(const std::vector<v1::SearchRequest>& r
     result = {true, status, std::move(batch), now_ - start};
   };
   engine.StartCall(std::move(call), now_);
-  engine.RunDueWork(now_);
   return result;
 }
 
@@ -134,7 +148,8 @@ bool FakeCluster::RunStep(TimePoint limit) {
 }
 
 void FakeCluster::SendFrame(NodeIndex node, const internal::RequestFrame& frame) {
-  ScheduleEvent(kRoundTrip / 2, [this, node, frame] { ReceiveFrame(node, frame); });
+  ScheduleEvent(transmit_frame(node, false, now_) - now_,
+                [this, node, frame] { ReceiveFrame(node, frame); });
 }
 
 void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& frame) {
@@ -143,6 +158,7 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
   if (frame.queries().empty() && frame.cancelled_request_ids().empty()) SendReply(node, {});
   state.cancelled_request_ids.insert(frame.cancelled_request_ids().begin(),
                                      frame.cancelled_request_ids().end());
+  internal::ReplyFrame grouped_replies;
   for (const internal::SubQuery& query : frame.queries()) {
     state.received_queries.push_back(query);
     const Duration queue_delay = std::max(state.busy_until, now_) - now_;
@@ -165,16 +181,23 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
                                                       kUnit);
     if (state.edit_reply) state.edit_reply(query, *reply.mutable_replies(0));
     const bool is_straggler = std::bernoulli_distribution(state.straggler_probability)(random);
+    if (state.groups_replies && !is_straggler) {
+      grouped_replies.MergeFrom(reply);
+      continue;
+    }
     ScheduleEvent(state.busy_until - now_ + (is_straggler ? kStragglerDelay : Duration::zero()),
                   [this, node, reply] { SendReply(node, reply); });
   }
+  if (grouped_replies.replies().empty()) return;
+  ScheduleEvent(state.busy_until - now_,
+                [this, node, grouped_replies] { SendReply(node, grouped_replies); });
 }
 
 void FakeCluster::SendReply(NodeIndex node, internal::ReplyFrame frame) {
   if (nodes[node].state != FakeNode::State::kRunning) return;
   frame.set_table_number(nodes[node].table_number);
   frame.set_stopping(nodes[node].stopping);
-  ScheduleEvent(kRoundTrip / 2, [this, node, frame] {
+  ScheduleEvent(transmit_frame(node, true, now_) - now_, [this, node, frame] {
     if (nodes[node].state != FakeNode::State::kKilled) engine.HandleFrame(node, frame, now_);
   });
 }

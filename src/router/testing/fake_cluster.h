@@ -22,6 +22,8 @@ struct FakeNode {
   // A sub-query that would wait longer is refused.
   Duration max_queue_delay = Duration::max();
   double straggler_probability = 0;
+  // One frame carries the replies to a frame, as on a real node, except those of stragglers.
+  bool groups_replies = false;
   // Changes each reply before it is sent. Optional.
   std::function<void(const internal::SubQuery&, internal::SubReply&)> edit_reply;
   uint64_t table_number = 0;
@@ -70,6 +72,8 @@ class FakeCluster final : private NodeTransport {
   // The result stays valid for the life of the cluster.
   const CallResult& StartCall(const std::vector<v1::SearchRequest>& requests,
                               std::shared_ptr<const std::atomic<bool>> is_cancelled = nullptr);
+  // Starts `count` calls as one group.
+  std::vector<const CallResult*> StartCalls(const v1::SearchRequest& request, int count);
   const CallResult& WaitForCall(const CallResult& result);
   absl::StatusOr<v1::SearchResponse> RunSearch(const v1::SearchRequest& request);
   // Sends Poisson arrivals, and waits for their results.
@@ -92,11 +96,16 @@ class FakeCluster final : private NodeTransport {
   std::map<std::string, std::vector<std::vector<index::Hit>>> items;
   std::vector<NodeIndex> table_fetches;
   std::mt19937_64 random;
+  // Returns when a frame that is sent to or from `node` at `now` arrives.
+  std::function<TimePoint(NodeIndex node, bool is_reply, TimePoint now)> transmit_frame =
+      [](NodeIndex, bool, TimePoint now) { return now + kRoundTrip / 2; };
 
  private:
   void SendFrame(NodeIndex node, const internal::RequestFrame& frame) override;
   void FetchTable(NodeIndex node) override { table_fetches.push_back(node); }
 
+  const CallResult& SubmitCall(const std::vector<v1::SearchRequest>& requests,
+                               std::shared_ptr<const std::atomic<bool>> is_cancelled);
   void ReceiveFrame(NodeIndex node, const internal::RequestFrame& frame);
   void SendReply(NodeIndex node, internal::ReplyFrame frame);
   internal::SubReply SearchShards(const internal::SubQuery& query) const;

@@ -1,0 +1,2 @@
+add_executable(wide_hedging wide_hedging.cc)
+target_link_libraries(wide_hedging PRIVATE lockstep_router_testing)
