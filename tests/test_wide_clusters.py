@@ -15,6 +15,7 @@ from harness import (
 )
 from harness.catalog import DEFAULT_DIMENSION, Catalog
 from harness.upserts import build_upsert, read_manifest
+from lockstep import get_default_shards
 
 SHARD_COUNT = 12
 K = 30
@@ -139,6 +140,57 @@ def test_lost_shard_fails_the_queries_that_need_it_and_no_others(cell_store, sta
     assert 0 < sum(answer is None for answer in answers) < len(QUERIES)
     for answer, ids in zip(answers, expected_ids, strict=True):
         assert answer is None or answer.ids == ids
+
+
+def test_hot_shard_gets_extra_replicas(cell_store, start_cluster, tmp_path):
+    cluster = start_cluster(store=cell_store, nodes=6, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    np.save(tmp_path / "queries.npy", QUERIES[:1])
+    space = read_manifest(cell_store, "v1")["space"]
+    flags = ("--queries", tmp_path / "queries.npy", "--qps=1000", "--duration=3s", f"--k={K}")
+
+    def has_extra_replica():
+        cluster.run_command("bench", f"--space={space}", "--timeout=10s", *flags)
+        return sum(len(node["replicas"]) for node in cluster.get_status()["nodes"]) > SHARD_COUNT
+
+    wait_until(has_extra_replica, "an extra replica")
+    check_recall(cluster, cell_store.versions["v1"], QUERIES)
+
+
+def test_wide_cluster_gets_cells_by_default_and_refreshes_select_ids_by_hash(store, start_cluster):
+    base, queries = make_rows(draw_vectors(60_000, seed=1)), draw_vectors(600, seed=2)
+    store.build_version("first", base)
+    cluster = start_cluster(nodes=25, routers=1, replicas=1, node_flag=["--threads=1"])
+    cluster.run_command("rollout", "first")
+    wait_until(lambda: list(store.path.glob("control/*/tables/0*")), "the saved table")
+    store.build_version("v1", base, queries, index="ivf")
+    assert read_manifest(store, "v1")["cell_shards"]
+    cluster.run_command("rollout", "v1", "--retain=0s")
+
+    # Of the hashed shards 0 and 1, the refresh deletes, changes and adds some items.
+    changed = make_rows(np.concatenate([base.vectors, draw_vectors(1200, seed=8)]))
+    changed.vectors[::50] = draw_vectors(len(changed.vectors[::50]), seed=7)
+    is_refreshed = get_default_shards(changed.ids, SHARD_COUNT) < 2
+    written_rows = np.flatnonzero(is_refreshed & (changed.ids % 40 != 1))
+    kept_rows = np.flatnonzero(~is_refreshed[: len(base.ids)])
+    flags = {"base": "v1", "refresh_shards": "0,1"}
+    result = store.run_build("refresh", changed, expected_status=1, **flags)
+    assert "by the default hash" in result.stderr
+    store.run_build(
+        "refresh",
+        replace(make_rows(changed.vectors[written_rows]), ids=changed.ids[written_rows]),
+        **flags,
+    )
+    vectors = np.concatenate([changed.vectors[written_rows], base.vectors[kept_rows]])
+    expected = replace(
+        make_rows(vectors), ids=changed.ids[np.concatenate([written_rows, kept_rows])]
+    )
+    cluster.run_command("rollout", "refresh")
+    assert int(cluster.get_status()["active"]["item_count"]) == len(expected.ids)
+    touched_rows = np.flatnonzero(is_refreshed & (changed.ids % 200 < 2))
+    check_recall(cluster, Version("refresh", expected, "ivf"), changed.vectors[touched_rows])
+    cluster.run_command("rollback")
+    check_recall(cluster, store.versions["v1"], QUERIES)
 
 
 def test_cells_need_an_ivf_index(store):

@@ -10,6 +10,7 @@
 #include "builder/refresh_check.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
+#include "builder/upsert/hashed_refresh.h"
 #include "builder/version_calibration.h"
 #include "common/process.h"
 
@@ -70,12 +71,17 @@ absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
                                                       const BuildOptions& options) {
   VersionOptions version = options.version;
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, version.shard_count));
+  // BuildHashedRefresh relies on ids that select their own default shard.
+  if (version.sharding == Sharding::kCellsByDefault &&
+      (input.id_type == v1::ID_TYPE_STRING || !options.files.shard_assignment.empty())) {
+    version.sharding = Sharding::kHash;
+  }
   std::string fallback_reason;
   if (version.index_type == index::IndexType::kIvf) {
     LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ManifestBuilder> builder,
                               BuildIvfShards(store, options, input, fallback_reason));
     if (builder.has_value()) return PublishVersion(store, *builder);
-    if (version.has_cell_shards) {
+    if (version.sharding == Sharding::kCells) {
       return absl::FailedPreconditionError(fallback_reason + ", and --sharding cells needs ivf");
     }
     if (options.requires_index) {
@@ -95,6 +101,8 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       const manifest::StoredManifest& base,
                                                       const std::vector<uint32_t>& shards,
                                                       bool trust_space) {
+  if (base.manifest.refreshes_by_hash())
+    return BuildHashedRefresh(store, options, base, shards, trust_space);
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));

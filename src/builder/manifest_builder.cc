@@ -111,7 +111,8 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
     }
     manifest.mutable_recall()->set_target(options.target_recall);
     LOCKSTEP_RETURN_IF_ERROR(TrainVersionQuantizer(input, total_row_count, builder));
-    if (options.has_cell_shards) ChooseCellShards(builder);
+    if (options.sharding != Sharding::kHash) ChooseCellShards(builder);
+    manifest.set_refreshes_by_hash(options.sharding == Sharding::kCellsByDefault);
   }
   return builder;
 }

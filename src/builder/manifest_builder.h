@@ -19,6 +19,14 @@ inline constexpr size_t kMinCalibrationQueryCount = 100;
 // The first sample queries, which have an expected answer for every segment.
 inline constexpr size_t kAnsweredQueryCount = 8;
 
+enum class Sharding : uint8_t {
+  kHash,
+  // Shards hold neighbouring cells. Requires ivf.
+  kCells,
+  // The same where the input permits it, and otherwise kHash. Refreshes select ids by hash.
+  kCellsByDefault,
+};
+
 // What a user chooses about a full version.
 struct VersionOptions {
   std::string name;
@@ -31,8 +39,7 @@ struct VersionOptions {
   // Required for ivf. Without it, the sample queries are drawn from the items.
   std::string queries_file;
   double target_recall = 0.95;
-  // Shards hold neighbouring cells, and not the ids of one hash. Requires ivf.
-  bool has_cell_shards = false;
+  Sharding sharding = Sharding::kHash;
 };
 
 // `manifest.segments` and `samples.segment_answers` have one element per shard.

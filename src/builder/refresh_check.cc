@@ -16,31 +16,6 @@ namespace {
 // By input row: the shard of the base that has the row's id.
 using BaseShards = std::vector<std::optional<uint16_t>>;
 
-absl::Status CheckShape(const internal::Manifest& base, const BuildInput& input,
-                        std::span<const uint32_t> shards) {
-  if (input.vectors->GetDimension() != base.dimension()) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} has dimension {}, but base \"{}\" has dimension {}", input.files.vectors,
-                    input.vectors->GetDimension(), base.name(), base.dimension()));
-  }
-  if (base.has_tags() && !input.tags.has_value() && !input.ids.empty()) {
-    return absl::InvalidArgumentError(fmt::format(
-        "base \"{}\" has tags, so --tags is required: the refreshed items would lose theirs",
-        base.name()));
-  }
-  LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, base));
-  for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
-    if (input.shard_rows[shard].empty() || std::ranges::binary_search(shards, shard)) continue;
-    const uint32_t row = input.shard_rows[shard].front();
-    const bool hashed = input.files.shard_assignment.empty();
-    return absl::InvalidArgumentError(fmt::format(
-        "{}: row {}: id {} belongs to shard {}{}, which is not in --refresh-shards",
-        hashed ? input.files.ids : input.files.shard_assignment, row, input.FormatId(row), shard,
-        hashed ? " by the default hash (no --shard-assignment)" : ""));
-  }
-  return absl::OkStatus();
-}
-
 // Fails if an id of the input is in a shard of the base that stays.
 absl::StatusOr<BaseShards> FindBaseShards(store::Store& store, const internal::Manifest& base,
                                           const BuildInput& input,
@@ -125,19 +100,48 @@ absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
 
 }  // namespace
 
+absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput& input,
+                               std::span<const uint32_t> shards) {
+  if (input.vectors->GetDimension() != base.dimension()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} has dimension {}, but base \"{}\" has dimension {}", input.files.vectors,
+                    input.vectors->GetDimension(), base.name(), base.dimension()));
+  }
+  if (base.has_tags() && !input.tags.has_value() && !input.ids.empty()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "base \"{}\" has tags, so --tags is required: the refreshed items would lose theirs",
+        base.name()));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, base));
+  for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
+    if (input.shard_rows[shard].empty() || std::ranges::binary_search(shards, shard)) continue;
+    const uint32_t row = input.shard_rows[shard].front();
+    const bool hashed = input.files.shard_assignment.empty();
+    return absl::InvalidArgumentError(fmt::format(
+        "{}: row {}: id {} belongs to shard {}{}, which is not in --refresh-shards",
+        hashed ? input.files.ids : input.files.shard_assignment, row, input.FormatId(row), shard,
+        hashed ? " by the default hash (no --shard-assignment)" : ""));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInput& input) {
+  return absl::FailedPreconditionError(
+      fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
+                  "pass --trust-space if the vectors come from the same model",
+                  input.files.ids, base.name(), base.space()));
+}
+
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
                           std::span<const uint32_t> shards, bool trust_space) {
-  LOCKSTEP_RETURN_IF_ERROR(CheckShape(base, input, shards));
+  LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base, input, shards));
   if (input.ids.empty()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const BaseShards base_shards,
                             FindBaseShards(store, base, input, shards));
   const auto is_in_base = [](const auto& shard) { return shard.has_value(); };
   if (!trust_space && std::ranges::none_of(base_shards, is_in_base)) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
-                    "pass --trust-space if the vectors come from the same model",
-                    input.files.ids, base.name(), base.space()));
+    return MakeNoCommonIdError(base, input);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
                             CollectPairs(store, base, input, shards, base_shards));

@@ -9,6 +9,13 @@
 
 namespace lockstep::builder {
 
+// The checks of CheckRefresh that need nothing from the store.
+absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput& input,
+                               std::span<const uint32_t> shards);
+
+// The error for an input whose space cannot be compared with that of `base`.
+absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInput& input);
+
 // Checks that `input` can replace the ascending `shards` of `base` to make `refresh`: it has the
 // base's dimension and use of tags, all of its rows are in those shards, none of its ids is in
 // another shard, and its vectors are in the base's space. `trust_space` accepts an input that has

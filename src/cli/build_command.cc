@@ -8,6 +8,7 @@
 #include "builder/upsert/upsert.h"
 #include "cli/command.h"
 #include "cli/input_flags.h"
+#include "cluster/wide_cluster.h"
 #include "common/units.h"
 #include "manifest/cell_shards.h"
 #include "manifest/column_schema.h"
@@ -52,6 +53,9 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
       "{} index, {} metric, {}\n",
       manifest.name(), manifest.space(), manifest::GetRowCount(manifest), manifest.dimension(),
       manifest.segments_size(), manifest.index_type(), manifest.metric(), FormatSize(size_bytes));
+  if (manifest.refreshes_by_hash() && manifest.base_name().empty()) {
+    fmt::print("the shards hold neighbouring cells, because the store's cluster is wide\n");
+  }
   if (manifest.has_columns()) {
     fmt::print("the items have {}\n", manifest::DescribeColumns(manifest.columns()));
   }
@@ -117,7 +121,7 @@ absl::Status CompleteVersionOptions(BuildFlags& flags) {
   }
   version.shard_count = flags.shard_count.value_or(version.shard_count);
   version.target_recall = flags.target_recall.value_or(version.target_recall);
-  version.has_cell_shards = flags.sharding == "cells";
+  if (flags.sharding == "cells") version.sharding = builder::Sharding::kCells;
   if (!(version.target_recall > 0 && version.target_recall <= 1)) {
     return absl::InvalidArgumentError(
         fmt::format("--recall is {}, expected above 0 and at most 1", version.target_recall));
@@ -149,6 +153,11 @@ absl::Status RunBuild(BuildFlags& flags) {
   }
   if (flags.step == "publish") {
     return PrintPublished(builder::PublishSplitBuild(*store, flags.options.version.name));
+  }
+  builder::VersionOptions& version = flags.options.version;
+  if (!flags.sharding && version.index_type == index::IndexType::kIvf &&
+      cluster::ServesWideCluster(*store, version.shard_count)) {
+    version.sharding = builder::Sharding::kCellsByDefault;
   }
   return PrintPublished(builder::BuildVersion(*store, flags.options));
 }
@@ -204,9 +213,9 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
   command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
       ->check(CLI::Range(1U, manifest::kMaxShardCount));
   command
-      .add_option(
-          "--sharding", flags.sharding,
-          "By the hash of the id, or by ivf cells, so that a query skips shards (default: hash)")
+      .add_option("--sharding", flags.sharding,
+                  "By the hash of the id, or by ivf cells, so that a query skips shards (default: "
+                  "cells for a cluster of over 24 nodes, else hash)")
       ->check(CLI::IsMember({"hash", "cells"}));
   command.add_option("--metric", flags.metric, "Score function (default: dot)")
       ->check(CLI::IsMember({"dot", "cosine", "l2"}));

@@ -11,31 +11,22 @@
 #include "manifest/id_hash.h"
 
 namespace lockstep::manifest {
-namespace {
 
-// Returns those of the ascending `ids` that are live in the shard.
 absl::StatusOr<std::vector<uint64_t>> SelectLiveIds(store::Store& store,
                                                     const internal::SegmentReference& segment,
-                                                    std::span<const uint64_t> ids) {
-  const auto intersect = [&](std::span<const uint64_t> stored_ids) {
-    std::vector<uint64_t> common_ids;
-    std::ranges::set_intersection(stored_ids, ids, std::back_inserter(common_ids));
-    return common_ids;
-  };
+                                                    const IdSelector& select_ids) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> base_ids, ReadSegmentIds(store, segment));
-  std::vector<uint64_t> live_ids = intersect(base_ids);
+  std::vector<uint64_t> live_ids = select_ids(base_ids);
   for (const internal::DeltaReference& delta : segment.changes().deltas()) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         const std::vector<uint64_t> delta_ids,
         ReadIds(store, delta.ids(), delta.row_count() + delta.deleted_id_count()));
     const auto row_count = std::min<uint64_t>(delta.row_count(), delta_ids.size());
     live_ids = UniteIds(SubtractIds(live_ids, std::span(delta_ids).subspan(row_count)),
-                        intersect(std::span(delta_ids).first(row_count)));
+                        select_ids(std::span(delta_ids).first(row_count)));
   }
   return live_ids;
 }
-
-}  // namespace
 
 std::vector<IdPosition> SortIds(std::span<const uint64_t> ids) {
   std::vector<IdPosition> sorted(ids.size());
@@ -81,10 +72,15 @@ absl::StatusOr<std::vector<std::optional<uint16_t>>> FindShards(store::Store& st
   const std::vector<IdPosition> sorted = SortIds(ids);
   std::vector<uint64_t> sorted_ids(sorted.size());
   std::ranges::transform(sorted, sorted_ids.begin(), &IdPosition::id);
+  const auto intersect = [&](std::span<const uint64_t> stored_ids) {
+    std::vector<uint64_t> common_ids;
+    std::ranges::set_intersection(stored_ids, sorted_ids, std::back_inserter(common_ids));
+    return common_ids;
+  };
   std::vector<std::vector<uint64_t>> live_ids(manifest.segments_size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(live_ids.size(), [&](size_t shard) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(live_ids[shard],
-                              SelectLiveIds(store, manifest.segments(shard), sorted_ids));
+                              SelectLiveIds(store, manifest.segments(shard), intersect));
     return absl::OkStatus();
   }));
   std::vector<std::optional<uint16_t>> shards(ids.size());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -34,6 +35,14 @@ absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
 // Returns the ids of a shard's base segment, ascending.
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
                                                      const internal::SegmentReference& segment);
+
+// Returns some of the ascending ids, in their order.
+using IdSelector = std::function<std::vector<uint64_t>(std::span<const uint64_t>)>;
+
+// Returns the live ids of a shard that `select_ids` keeps, ascending.
+absl::StatusOr<std::vector<uint64_t>> SelectLiveIds(store::Store& store,
+                                                    const internal::SegmentReference& segment,
+                                                    const IdSelector& select_ids);
 
 // Returns, for each of the unique `ids`, the shard of `manifest` in which it is live.
 absl::StatusOr<std::vector<std::optional<uint16_t>>> FindShards(store::Store& store,

@@ -142,10 +142,17 @@ void AssignDeletions(std::span<const uint64_t> ids, BaseShards base_shards, Chan
 absl::StatusOr<ChangeSet> LoadChangeSet(store::Store& store, const internal::Manifest& base,
                                         const ManifestBuilder& builder, const InputFiles& files,
                                         const std::string& delete_ids_file) {
-  ChangeSet changes{.updates = std::vector<ShardUpdate>(base.segments_size())};
-  LOCKSTEP_ASSIGN_OR_RETURN(changes.input, LoadInput(base, files));
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadInput(base, files));
+  LOCKSTEP_ASSIGN_OR_RETURN(IdList deleted, ReadDeletedIds(delete_ids_file, input.id_type));
+  return MakeChangeSet(store, base, builder, std::move(input), std::move(deleted), delete_ids_file);
+}
+
+absl::StatusOr<ChangeSet> MakeChangeSet(store::Store& store, const internal::Manifest& base,
+                                        const ManifestBuilder& builder, BuildInput input,
+                                        IdList deleted, const std::string& delete_ids_file) {
+  ChangeSet changes{.input = std::move(input),
+                    .updates = std::vector<ShardUpdate>(base.segments_size())};
   LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, changes.input));
-  LOCKSTEP_ASSIGN_OR_RETURN(IdList deleted, ReadDeletedIds(delete_ids_file, changes.input.id_type));
   std::optional<ResolvedIds> resolved;
   if (changes.input.id_type == v1::ID_TYPE_STRING) {
     LOCKSTEP_ASSIGN_OR_RETURN(resolved, ResolveIds(store, base, changes.input, deleted));

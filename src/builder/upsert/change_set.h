@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "builder/input/build_input.h"
+#include "builder/input/id_file.h"
 #include "builder/upsert/shard_update.h"
 #include "common/status.h"
 #include "store/store.h"
@@ -25,5 +26,10 @@ struct ChangeSet {
 absl::StatusOr<ChangeSet> LoadChangeSet(store::Store& store, const internal::Manifest& base,
                                         const ManifestBuilder& builder, const InputFiles& files,
                                         const std::string& delete_ids_file);
+
+// The same for loaded files. `delete_ids_file` names the source of `deleted` in messages.
+absl::StatusOr<ChangeSet> MakeChangeSet(store::Store& store, const internal::Manifest& base,
+                                        const ManifestBuilder& builder, BuildInput input,
+                                        IdList deleted, const std::string& delete_ids_file);
 
 }  // namespace lockstep::builder

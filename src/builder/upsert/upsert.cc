@@ -100,6 +100,15 @@ uint64_t CountNewBytes(const internal::Manifest& base, const internal::Manifest&
 
 }  // namespace
 
+absl::Status ApplyChanges(store::Store& store, const BuildOptions& options,
+                          const internal::Manifest& base, const UpsertOptions& upsert,
+                          ChangeSet& changes, ManifestBuilder& builder) {
+  if (!upsert.trust_space) LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base, changes.input));
+  ChooseMerges(base, upsert.merge_policy, changes);
+  if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
+  return UpdateShards(store, changes, options.memory_limit_bytes, builder);
+}
+
 absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
                                                      const BuildOptions& options,
                                                      const manifest::StoredManifest& base,
@@ -109,11 +118,7 @@ absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(
       ChangeSet changes,
       LoadChangeSet(store, base.manifest, builder, options.files, upsert.delete_ids_file));
-  if (!upsert.trust_space)
-    LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base.manifest, changes.input));
-  ChooseMerges(base.manifest, upsert.merge_policy, changes);
-  if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
-  LOCKSTEP_RETURN_IF_ERROR(UpdateShards(store, changes, options.memory_limit_bytes, builder));
+  LOCKSTEP_RETURN_IF_ERROR(ApplyChanges(store, options, base.manifest, upsert, changes, builder));
   changes.summary.set_written_bytes(CountNewBytes(base.manifest, builder.manifest));
   *builder.manifest.mutable_upsert() = changes.summary;
   return PublishVersion(store, builder);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "builder/builder.h"
+#include "builder/upsert/change_set.h"
 #include "builder/upsert/merge_policy.h"
 #include "common/status.h"
 #include "manifest/manifest.h"
@@ -19,6 +20,11 @@ struct UpsertOptions {
   bool trust_space = false;
   MergePolicy merge_policy;
 };
+
+// Writes the deltas and the merged segments of `changes` to the store and to `builder`.
+absl::Status ApplyChanges(store::Store& store, const BuildOptions& options,
+                          const internal::Manifest& base, const UpsertOptions& upsert,
+                          ChangeSet& changes, ManifestBuilder& builder);
 
 // Adds or replaces the rows of `options.files`, which may name no file. A row keeps the vector,
 // tags and attributes that the input omits, so it must then exist in `base`. A row stays in its
