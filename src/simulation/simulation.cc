@@ -79,8 +79,8 @@ absl::Status SettleBlocklist(SimulatedCluster& cluster, Operator& user, Takedown
   const auto compare_ids = [ids = takedowns.GetBlockedIds()](
                                controller::Leader&,
                                controller::Archive& archive) -> absl::StatusOr<uint64_t> {
-    LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, archive.ReconcileBlocklist());
-    if (std::ranges::equal(items.ids, ids)) return 0;
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto items, archive.ReconcileBlocklist());
+    if (std::ranges::equal(items->ids, ids)) return 0;
     return absl::InternalError("P12: the blocklist is not the acknowledged one");
   };
   cluster.scheduler.RunUntil([] { return false; }, 10s);

@@ -204,9 +204,9 @@ absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
 absl::Status AdminService::ListBlocklist(const rpc::BlockingCall&,
                                          const v1::ListBlocklistRequest& /*request*/,
                                          v1::ListBlocklistResponse& response) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, archive_.ReconcileBlocklist());
-  response.mutable_ids()->Add(items.ids.begin(), items.ids.end());
-  response.mutable_string_ids()->Add(items.string_ids.begin(), items.string_ids.end());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto items, archive_.ReconcileBlocklist());
+  response.mutable_ids()->Add(items->ids.begin(), items->ids.end());
+  response.mutable_string_ids()->Add(items->string_ids.begin(), items->string_ids.end());
   return absl::OkStatus();
 }
 

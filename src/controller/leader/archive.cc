@@ -72,7 +72,7 @@ absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request)
   return blocklist_.UpdateList(request);
 }
 
-absl::StatusOr<cluster::BlockedItems> Archive::ReconcileBlocklist() {
+absl::StatusOr<std::shared_ptr<const cluster::BlockedItems>> Archive::ReconcileBlocklist() {
   const TaskMutexLock lock(&update_mutex_);
   LOCKSTEP_RETURN_IF_ERROR(RecoverTable());
   return blocklist_.ReconcileList();

@@ -33,7 +33,7 @@ class Archive {
 
   // See BlocklistArchive.
   absl::Status UpdateBlocklist(const v1::UpdateBlocklistRequest& request);
-  absl::StatusOr<cluster::BlockedItems> ReconcileBlocklist();
+  absl::StatusOr<std::shared_ptr<const cluster::BlockedItems>> ReconcileBlocklist();
 
   // Returns what garbage collection must keep, except for the versions that are being validated.
   absl::StatusOr<v1::ListReferencesResponse> ListReferences();

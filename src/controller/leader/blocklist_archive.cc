@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
+#include <set>
 
 #include "cluster/record_log.h"
 #include "manifest/format_version.h"
@@ -27,17 +28,25 @@ absl::Status ExplainLoss(const absl::Status& status) {
       status));
 }
 
+absl::Status RestoreBlob(store::Store& store, const std::string& digest,
+                         const std::string& content) {
+  spdlog::warn("restoring blob {} of the blocklist in the store", digest);
+  return store::PutBlob(store, content).status();
+}
+
 }  // namespace
 
-absl::StatusOr<BlockedItems> BlocklistArchive::ReconcileList() {
+absl::StatusOr<std::shared_ptr<const BlockedItems>> BlocklistArchive::ReconcileList() {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  absl::StatusOr<LoadedList> list = ReconcileWith(*state);
-  if (list.ok() && cluster::HasIdChanges(list->record.delta()) &&
+  absl::StatusOr<ListPointer> list = ReconcileWith(*state);
+  if (list.ok() && cluster::HasIdChanges((*list)->record.delta()) &&
       HasProcessWithoutDeltas(state->snapshot)) {
-    list = WriteList(*state, *list, list->items, MakeRecoveryHeader(list->record.sequence() + 1));
+    const LoadedList& current = **list;
+    list = WriteList(*state, current, current.items,
+                     MakeRecoveryHeader(current.record.sequence() + 1));
   }
   LOCKSTEP_RETURN_IF_ERROR(ExplainLoss(list.status()));
-  return std::move(list->items);
+  return std::shared_ptr<const BlockedItems>(*list, &(*list)->items);
 }
 
 absl::Status BlocklistArchive::UpdateList(const v1::UpdateBlocklistRequest& request) {
@@ -45,40 +54,41 @@ absl::Status BlocklistArchive::UpdateList(const v1::UpdateBlocklistRequest& requ
   const internal::RoutingTable& table = *state->snapshot.table;
   if (FindAppliedCommand(table, request.header().request_id()) != nullptr) return absl::OkStatus();
   LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(table, request.header()));
-  absl::StatusOr<LoadedList> list = ReconcileWith(*state);
+  absl::StatusOr<ListPointer> list = ReconcileWith(*state);
   if (request.replace() && absl::IsDataLoss(list.status())) {
     const auto sequence =
         RecordLog::OpenBlocklistLog(store_, table.cluster_id()).FindLatestSequence();
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(sequence.status()));
-    list.emplace();
-    list->record.set_sequence(std::max(*sequence, table.controller().blocklist_sequence()));
-    list->record.set_removal_count(table.blocklist_removal_count() + 1);
+    internal::BlocklistRecord record;
+    record.set_sequence(std::max(*sequence, table.controller().blocklist_sequence()));
+    record.set_removal_count(table.blocklist_removal_count() + 1);
+    list = std::make_shared<const LoadedList>(record);
   }
   LOCKSTEP_RETURN_IF_ERROR(ExplainLoss(list.status()));
   BlockedItems items =
-      cluster::ApplyBlocklistChanges(request.replace() ? BlockedItems() : list->items, request);
+      cluster::ApplyBlocklistChanges(request.replace() ? BlockedItems() : (*list)->items, request);
   // The epoch was checked above. Once the record is in the store, the change cannot be refused.
   v1::CommandHeader header = request.header();
   header.clear_expected_epoch();
-  return WriteList(*state, *list, std::move(items), header).status();
+  return WriteList(*state, **list, std::move(items), header).status();
 }
 
 absl::Status BlocklistArchive::InheritLists() {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
   if (table.epoch() > 0 || table.controller().blocklist_sequence() > 0) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedList own_list, ReconcileWith(*state));
-  if (own_list.record.sequence() > 0) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const ListPointer own_list, ReconcileWith(*state));
+  if (own_list->record.sequence() > 0) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const auto records, ReadOtherBlocklists(store_, table.cluster_id()));
   if (records.empty()) return absl::OkStatus();
   internal::BlocklistDelta inherited;
   for (const auto& [cluster_id, record] : records) {
-    const absl::StatusOr<LoadedList> list = LoadList(*state, record);
+    const absl::StatusOr<ListPointer> list = LoadList(*state, record);
     LOCKSTEP_RETURN_IF_ERROR(
         AddContext(list.status(), fmt::format("cannot inherit the blocklist of cluster {0} (to "
                                               "discard it, delete {1}{0}/ from the store)",
                                               cluster_id, store::kControlPrefix)));
-    const BlockedItems& items = list->items;
+    const BlockedItems& items = (*list)->items;
     inherited.mutable_added_ids()->Add(items.ids.begin(), items.ids.end());
     inherited.mutable_added_string_ids()->Add(items.string_ids.begin(), items.string_ids.end());
   }
@@ -88,14 +98,14 @@ absl::Status BlocklistArchive::InheritLists() {
   return WriteList(*state, {}, std::move(items), MakeRecoveryHeader(1)).status();
 }
 
-absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::ReconcileWith(
+absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::ReconcileWith(
     const LeaderState& state) {
   const internal::BlocklistRecord current = cluster::GetBlocklistRecord(*state.snapshot.table);
   const RecordLog log = RecordLog::OpenBlocklistLog(store_, state.snapshot.table->cluster_id());
   const absl::StatusOr<uint64_t> sequence = log.FindLatestSequence();
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(sequence.status()));
   if (*sequence <= current.sequence()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(LoadedList list, LoadList(state, current));
+    LOCKSTEP_ASSIGN_OR_RETURN(ListPointer list, LoadList(state, current));
     if (*sequence < current.sequence()) LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, current));
     return list;
   }
@@ -103,54 +113,63 @@ absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::ReconcileWith(
   // A table that names an unreadable list would stop every process that restarts.
   internal::BlocklistRecord stored;
   const absl::Status status = MapStoreError(log.ReadRecord(*sequence, stored));
-  absl::StatusOr<LoadedList> list = status.ok() ? LoadList(state, stored) : status;
+  absl::StatusOr<ListPointer> list = status.ok() ? LoadList(state, stored) : status;
   if (list.ok()) {
-    LOCKSTEP_RETURN_IF_ERROR(CommitList(state, *list, MakeRecoveryHeader(*sequence)));
+    LOCKSTEP_RETURN_IF_ERROR(CommitList(state, **list, MakeRecoveryHeader(*sequence)));
     return list;
   }
   // An interrupted update leaves the store one record ahead. Any other record was acknowledged.
   if (!absl::IsDataLoss(list.status()) || *sequence != current.sequence() + 1) return list;
   spdlog::error("discarding blocklist update {}, which did not reach etcd: {}", *sequence,
                 list.status());
-  LOCKSTEP_ASSIGN_OR_RETURN(LoadedList previous, LoadList(state, current));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ListPointer current_list, LoadList(state, current));
+  LoadedList previous = *current_list;
   previous.record.set_sequence(*sequence);
   return WriteList(state, previous, previous.items, MakeRecoveryHeader(*sequence + 1));
 }
 
-absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::LoadList(
+absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::LoadList(
     const LeaderState& state, const internal::BlocklistRecord& record) {
-  std::map<std::string, std::string> blobs;
-  const auto read_blob = [&](const internal::BlobReference& blob) -> absl::StatusOr<std::string> {
-    LOCKSTEP_ASSIGN_OR_RETURN(blobs[blob.digest()], ReadOrRestoreBlob(state, blob));
-    return blobs[blob.digest()];
-  };
-  absl::StatusOr<BlockedItems> base = cluster::ReadBlocklistBlobs(record, read_blob);
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(base.status()));
-  cached_blobs_ = std::move(blobs);
-  return LoadedList{record, *base, cluster::ApplyBlocklistChanges(*base, record.delta())};
-}
-
-absl::StatusOr<std::string> BlocklistArchive::ReadOrRestoreBlob(
-    const LeaderState& state, const internal::BlobReference& blob) {
-  std::optional<std::string> content;
-  if (const auto cached = cached_blobs_.find(blob.digest()); cached != cached_blobs_.end()) {
-    const auto object = store_.GetObjectInfo(store::GetBlobKey(blob.digest()));
-    if (!absl::IsNotFound(object.status())) LOCKSTEP_RETURN_IF_ERROR(object.status());
-    if (object.ok() && object->size_bytes == blob.size_bytes()) return cached->second;
-    content = cached->second;
-  } else {
-    const absl::StatusOr<std::string> stored = store::ReadBlob(store_, blob);
-    if (!absl::IsDataLoss(stored.status())) return stored;
-    content = cluster::FindInlineBlob(*state.snapshot.table, blob);
-    if (!content) content = leader_.FetchPeerBlob(state.snapshot, blob);
-    if (!content) return stored;
+  std::set<std::string> digests;
+  for (const internal::BlobReference& blob : cluster::ListBlocklistBlobs(record)) {
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(CacheOrRestoreBlob(state, blob)));
+    digests.insert(blob.digest());
   }
-  spdlog::warn("restoring blob {} of the blocklist in the store", blob.digest());
-  LOCKSTEP_RETURN_IF_ERROR(store::PutBlob(store_, *content).status());
-  return *std::move(content);
+  std::erase_if(cached_blobs_, [&](const auto& entry) { return !digests.contains(entry.first); });
+  if (cached_list_ != nullptr &&
+      cached_list_->record.SerializeAsString() == record.SerializeAsString()) {
+    return cached_list_;
+  }
+  const auto read_blob = [&](const internal::BlobReference& blob) {
+    return cached_blobs_.at(blob.digest());
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(BlockedItems base, cluster::ReadBlocklistBlobs(record, read_blob));
+  BlockedItems items = cluster::ApplyBlocklistChanges(base, record.delta());
+  cached_list_ = std::make_shared<const LoadedList>(record, std::move(base), std::move(items));
+  return cached_list_;
 }
 
-absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::WriteList(
+absl::Status BlocklistArchive::CacheOrRestoreBlob(const LeaderState& state,
+                                                  const internal::BlobReference& blob) {
+  const std::string& digest = blob.digest();
+  if (const auto cached = cached_blobs_.find(digest); cached != cached_blobs_.end()) {
+    const auto object = store_.GetObjectInfo(store::GetBlobKey(digest));
+    if (!absl::IsNotFound(object.status())) LOCKSTEP_RETURN_IF_ERROR(object.status());
+    if (object.ok() && object->size_bytes == blob.size_bytes()) return absl::OkStatus();
+    return RestoreBlob(store_, digest, cached->second);
+  }
+  absl::StatusOr<std::string> stored = store::ReadBlob(store_, blob);
+  if (stored.ok()) cached_blobs_[digest] = std::move(*stored);
+  if (!absl::IsDataLoss(stored.status())) return stored.status();
+  std::optional<std::string> content = cluster::FindInlineBlob(*state.snapshot.table, blob);
+  if (!content) content = leader_.FetchPeerBlob(state.snapshot, blob);
+  if (!content) return stored.status();
+  LOCKSTEP_RETURN_IF_ERROR(RestoreBlob(store_, digest, *content));
+  cached_blobs_[digest] = *std::move(content);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::WriteList(
     const LeaderState& state, const LoadedList& previous, BlockedItems items,
     const v1::CommandHeader& header) {
   if (items.CountEntries() > cluster::kMaxBlockedIdCount) {
@@ -173,9 +192,9 @@ absl::StatusOr<BlocklistArchive::LoadedList> BlocklistArchive::WriteList(
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(blob.status()));
     cached_blobs_[blob->digest()] = std::move(content);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(LoadedList list, LoadList(state, encoded.record));
-  LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, list.record));
-  LOCKSTEP_RETURN_IF_ERROR(CommitList(state, list, header));
+  LOCKSTEP_ASSIGN_OR_RETURN(ListPointer list, LoadList(state, encoded.record));
+  LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, list->record));
+  LOCKSTEP_RETURN_IF_ERROR(CommitList(state, *list, header));
   return list;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 
 #include "cluster/blocklist.h"
@@ -21,7 +22,7 @@ class BlocklistArchive {
 
   // Makes the store and the table agree on the newer of their lists, and restores missing blobs
   // from the nodes and routers. Returns that list. Fails with DATA_LOSS if no copy of it is left.
-  absl::StatusOr<cluster::BlockedItems> ReconcileList();
+  absl::StatusOr<std::shared_ptr<const cluster::BlockedItems>> ReconcileList();
 
   // Returns once the change is durable in the store and in etcd.
   absl::Status UpdateList(const v1::UpdateBlocklistRequest& request);
@@ -36,16 +37,17 @@ class BlocklistArchive {
     cluster::BlockedItems base;
     cluster::BlockedItems items;
   };
+  using ListPointer = std::shared_ptr<const LoadedList>;
 
-  absl::StatusOr<LoadedList> ReconcileWith(const LeaderState& state);
-  absl::StatusOr<LoadedList> LoadList(const LeaderState& state,
-                                      const internal::BlocklistRecord& record);
-  absl::StatusOr<std::string> ReadOrRestoreBlob(const LeaderState& state,
-                                                const internal::BlobReference& blob);
+  absl::StatusOr<ListPointer> ReconcileWith(const LeaderState& state);
+  absl::StatusOr<ListPointer> LoadList(const LeaderState& state,
+                                       const internal::BlocklistRecord& record);
+  // Makes sure that both the store and `cached_blobs_` have `blob`.
+  absl::Status CacheOrRestoreBlob(const LeaderState& state, const internal::BlobReference& blob);
   // Makes `items` the successor of `previous`, first in the store and then in etcd.
-  absl::StatusOr<LoadedList> WriteList(const LeaderState& state, const LoadedList& previous,
-                                       cluster::BlockedItems items,
-                                       const v1::CommandHeader& header);
+  absl::StatusOr<ListPointer> WriteList(const LeaderState& state, const LoadedList& previous,
+                                        cluster::BlockedItems items,
+                                        const v1::CommandHeader& header);
   absl::Status AppendRecord(const LeaderState& state, const internal::BlocklistRecord& record);
   absl::Status CommitList(const LeaderState& state, const LoadedList& list,
                           const v1::CommandHeader& header);
@@ -53,7 +55,8 @@ class BlocklistArchive {
   Leader& leader_;
   store::Store& store_;
   const size_t max_inline_bytes_;
-  // By digest: the blobs of the list that was loaded last.
+  // The list that was loaded last, and its blobs by digest.
+  ListPointer cached_list_;
   std::map<std::string, std::string> cached_blobs_;
 };
 
