@@ -15,7 +15,7 @@ from local_cluster import get_cpu_seconds
 from peer_dataset import SHARD_COUNT, SHARD_K, Array, Dataset, Measurement, select_top
 
 SERVER_COUNT = 12
-SEARCH_EFFORTS = [25, 50, 75, 100, 150, 200, 300, 400, 600, 800]
+EF_SEARCH_VALUES = [25, 50, 75, 100, 150, 200, 300, 400, 600, 800]
 PIPELINE_QUERY_COUNT = 100
 
 
@@ -51,10 +51,10 @@ def load_server(directory: Path, data_directory: Path, maximum_norm: float, serv
     client.save()
 
 
-def search_server(directory: Path, queries: Array, effort: int, server: int) -> Array:
+def search_server(directory: Path, queries: Array, ef_search: int, server: int) -> Array:
     """Returns, per query, the alternating ids and scores of the server's shards."""
     pipeline = connect_to_server(directory, server).pipeline(transaction=False)
-    options = ["WITHSCORES", "COUNT", SHARD_K, "EF", effort, "NOTHREAD"]
+    options = ["WITHSCORES", "COUNT", SHARD_K, "EF", ef_search, "NOTHREAD"]
     replies = []
     for index, query in enumerate(append_coordinate(queries, 0), start=1):
         for shard in list_shards(server):
@@ -91,22 +91,22 @@ def prepare_redis(dataset: Dataset, directory: Path, stack: ExitStack) -> Callab
     maximum_norm = float(np.sqrt(np.einsum("ij,ij->i", dataset.vectors, dataset.vectors).max()))
     list(pool.map(partial(load_server, directory, dataset.directory, maximum_norm), servers))
 
-    def search_shards(queries: Array, effort: int) -> Array:
+    def search_shards(queries: Array, ef_search: int) -> Array:
         hits = np.hstack(
-            list(pool.map(partial(search_server, directory, queries, effort), servers))
+            list(pool.map(partial(search_server, directory, queries, ef_search), servers))
         )
         return select_top(hits[:, 1::2], hits[:, 0::2].astype(np.int64))[1]
 
-    for effort in SEARCH_EFFORTS:
-        recall = dataset.measure_recall(search_shards(dataset.recall_queries, effort))
+    for ef_search in EF_SEARCH_VALUES:
+        recall = dataset.measure_recall(search_shards(dataset.recall_queries, ef_search))
         if Measurement(0, *recall, "").is_at_recall():
             break
 
     def measure_redis() -> Measurement:
         stream = dataset.draw_query_stream(2000)
         start = sum(map(get_cpu_seconds, pids))
-        search_shards(stream, effort)
+        search_shards(stream, ef_search)
         cost = (sum(map(get_cpu_seconds, pids)) - start) / len(stream) * 1e6
-        return Measurement(cost, *recall, f"HNSW, int8, EF {effort}")
+        return Measurement(cost, *recall, f"HNSW, int8, EF {ef_search}")
 
     return measure_redis

@@ -45,7 +45,7 @@ absl::StatusOr<std::vector<uint16_t>> FindRowShards(const ManifestBuilder& build
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint16_t> cell_shards, ParseCellShards(builder));
   const index::IvfQuantizer& quantizer = GetIvfQuantizer(builder);
   const index::Schema schema = quantizer.GetSchema();
-  // Its construction must not be nested in the tasks that wait for it.
+  // Builds the assigner now: its parallel construction must not run inside tasks that wait for it.
   quantizer.GetAssigner();
   std::vector<uint16_t> shards(input.ids.size());
   ProgressBar progress("assigning rows to shards", shards.size());

@@ -13,7 +13,7 @@
 
 namespace lockstep::builder {
 
-// A third of the queries measure the recall; with fewer than this the result would be chance.
+// A third of the queries measure the recall; with fewer than this the estimate would be too noisy.
 inline constexpr size_t kMinCalibrationQueryCount = 100;
 
 // The first sample queries, which have an expected answer for every segment.

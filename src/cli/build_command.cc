@@ -21,7 +21,7 @@ struct BuildFlags {
   std::string store_uri;
   Duration retry_period = store::kBatchRetryPeriod;
   builder::BuildOptions options;
-  // A refresh has to tell these from their defaults.
+  // Optional, because a refresh takes each one that is not given from its base.
   std::optional<uint32_t> shard_count;
   std::optional<std::string> metric;
   std::optional<std::string> index_type;
@@ -96,7 +96,8 @@ absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
   LOCKSTEP_RETURN_IF_ERROR(
       CheckInheritedFlag("--sharding", flags.sharding,
                          std::string(manifest::HasCellShards(base.manifest) ? "cells" : "hash")));
-  // An exact base may stand in for ivf, so a pipeline can pass the same flags to all of its builds.
+  // The base may be an exact fallback of ivf, so a pipeline can pass the same flags to all of its
+  // builds.
   if (base.manifest.has_quantizer() || flags.options.requires_index) {
     LOCKSTEP_RETURN_IF_ERROR(
         CheckInheritedFlag("--index", flags.index_type, base.manifest.index_type()));

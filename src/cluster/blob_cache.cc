@@ -151,7 +151,7 @@ RangeReader BlobCache::MakeStoreStream(const std::string& digest) {
       });
 }
 
-// The path between two hosts is often slower than their network interfaces.
+// Reads from several hosts at once, because one path is often slower than the network interface.
 bool BlobCache::FetchFromAllSources(const BlobRequest& request, BlobReceiver& receiver) {
   if (request.complete_peer_count == 0 || request.blob.size_bytes() <= BlobReceiver::kRangeBytes) {
     return false;

@@ -26,7 +26,8 @@ class Role : public DiagnosticHandler {
   // The runtime has a member by now, and AdoptTable has had the first table if there is one.
   virtual absl::Status StartServing() = 0;
   virtual std::vector<HttpRoute> ListHttpRoutes() = 0;
-  // Tells clients and other processes to go elsewhere, and keeps answering. Does not block.
+  // Tells clients and other processes to use other replicas or routers, and keeps answering. Does
+  // not block.
   virtual void AnnounceStop() = 0;
   // Waits, for a bounded time, until the queries in flight have finished.
   virtual void DrainQueries() = 0;

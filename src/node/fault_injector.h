@@ -28,7 +28,7 @@ class FaultInjector {
 
  private:
   std::atomic<bool> has_faults_ = false;
-  // Spares ChargeReplica, which runs for every shard of a search, the lock.
+  // Lets ChargeReplica, which runs for every shard of a search, skip the lock.
   std::atomic<bool> has_cold_slowdown_ = false;
   mutable absl::Mutex mutex_;
   internal::FaultSettings settings_ ABSL_GUARDED_BY(mutex_);

@@ -77,7 +77,7 @@ class NodeRole final : public Node {
     manager_.SetTable(table);
   }
 
-  // An empty peer is idle and so fetches at its highest rate, from this node under load.
+  // A peer without replicas has no load and fetches at its highest rate, so this node limits it.
   void PaceUpload(size_t chunk_bytes) override {
     std::this_thread::sleep_for(pacer_.ChargeUpload(chunk_bytes, Clock::now()));
   }

@@ -87,7 +87,7 @@ void Worker::AttachLocalNode(cluster::LocalNode& node, std::string query_address
 
 TimePoint Worker::GetGroupStartTime() const {
   if (gathered_calls_.empty()) return TimePoint::max();
-  // Relayed calls have been gathered by their router.
+  // A relayed call starts at once, because the router that sent it has already batched it.
   return gathered_calls_.back().relayed != nullptr ? TimePoint()
                                                    : pacer_.GetStartTime(gathered_calls_.size());
 }

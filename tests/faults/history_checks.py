@@ -195,13 +195,15 @@ def check_memory_limit(record):
                     yield Violation("P7", status["start_time"], message)
 
 
-def check_replica_floor(record):
+def check_min_replicas(record):
     """P7: each shard in use serves from min_replicas zones, less one while nodes have failed."""
     for status in record.statuses:
-        floor = status["min_replicas"]
+        required_count = status["min_replicas"]
         for fault in record.list_faults(status["start_time"], status["end_time"]):
             if list_targets(fault, "node") and get_action(fault) not in REPLICA_PRESERVING_ACTIONS:
-                floor = 0 if is_outage(fault) else min(floor, status["min_replicas"] - 1)
+                required_count = (
+                    0 if is_outage(fault) else min(required_count, status["min_replicas"] - 1)
+                )
         zones = {node["name"]: node["zone"] for node in status["nodes"]}
         serving = {(zones[node], *replica) for node, *replica in list_replicas(status, "serving")}
         counts = Counter((version, shard) for _, version, shard in serving)
@@ -210,7 +212,7 @@ def check_replica_floor(record):
                 (counts[version["version"], shard], shard)
                 for shard in range(version["shard_count"])
             )
-            if count < floor:
+            if count < required_count:
                 message = f"shard {shard} of {version['version']} serves from {count} zones"
                 yield Violation("P7", status["start_time"], message)
 
@@ -352,7 +354,7 @@ HISTORY_CHECKS = [
     check_activation_barrier,
     check_warm_first,
     check_memory_limit,
-    check_replica_floor,
+    check_min_replicas,
     check_refusals,
     check_availability,
     check_durability,

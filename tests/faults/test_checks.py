@@ -140,7 +140,7 @@ CORRECT_RECORDS = {
         faults=[make_fault("kill router", ["router-0"])],
     ),
     "outage": dict(requests=[UNAVAILABLE], faults=[make_fault("kill everything", [])]),
-    "floor with a killed node": dict(
+    "min_replicas with a killed node": dict(
         statuses=[make_status(5, serving_count=1)], faults=[make_fault("kill node", ["node-1"])]
     ),
     "second rollback": dict(commands=[make_command(12, "rollback", stdout="active, epoch 2")]),
@@ -204,8 +204,8 @@ DEFECTIVE_RECORDS = {
         statuses=[make_status(2, index_memory_limit_bytes=2 * LIMIT_BYTES)],
         faults=[make_fault("kill node", ["node-1"])],
     ),
-    "P7 floor": dict(statuses=[make_status(2, serving_count=1)]),
-    "P7 floor with a killed node": dict(
+    "P7 min_replicas": dict(statuses=[make_status(2, serving_count=1)]),
+    "P7 min_replicas with a killed node": dict(
         statuses=[make_status(5, serving_count=0)], faults=[make_fault("kill node", ["node-1"])]
     ),
     "P8 no fault": dict(requests=[UNAVAILABLE]),

@@ -248,7 +248,7 @@ absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTa
   const bool defers_copy = ShouldReachRoutersFirst(view, table);
   if (defers_copy) {
     entries.pop_back();
-    // Before the write, which may be applied even if it fails.
+    // Set before the write, because that may be applied even if it returns an error.
     term_->copy_time = scheduler_.GetTime() + kMaxCopyDelay;
   }
   LOCKSTEP_RETURN_IF_ERROR(WriteEntries(view, entries));

@@ -89,7 +89,7 @@ absl::Status Monitor::ListLiveQueries(const Reports& reports, uint32_t max_count
       requests.push_back(sample.request());
   }
   if (requests.empty() && !error.ok()) return absl::FailedPreconditionError(error.message());
-  // Any prefix then has every kind of request.
+  // Shuffled, so that the first `max_count` requests include every query kind.
   std::ranges::shuffle(requests, absl::BitGen());
   requests.resize(std::min<size_t>(requests.size(), max_count));
   response.mutable_requests()->Add(requests.begin(), requests.end());

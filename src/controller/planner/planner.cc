@@ -136,8 +136,8 @@ StagingTarget SolveStaging(const Placement& placement) {
     solver.PlaceOnPreferredNodes(changed, min_replicas, Priority::kStagedMinimum);
     if (PlaceStagedMinimum(solver, SearchDepth::kRevise).replica_count == 0) {
       solver.RestoreEvictedReplicas();
-      // An extra replica that is loaded before the group's would take its place in the next
-      // solution.
+      // Replicas above min_replicas wait until all groups are complete. Otherwise the next solution
+      // would count one of them in place of the replica on the group's node.
       if (MeasureShortfall(placement, min_replicas).replica_count == 0) {
         PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict);
       }
@@ -154,8 +154,8 @@ StagingTarget SolveStaging(const Placement& placement) {
       const Shortfall shortfall = PlaceStagedMinimum(solver, depth);
       if (shortfall.replica_count == 0) {
         solver.RestoreEvictedReplicas();
-        // An evicted extra that got another node would be a move. A move keeps its source until
-        // the next wave, which is solved anew and can move the replica back.
+        // Skips the segments that lost a replica above min_replicas. Placing it on another node
+        // would be a move, which keeps its source until the next wave, and that wave could undo it.
         std::erase_if(changed, [&](SegmentIndex segment) {
           return solver.GetTarget().CountHeld(segment) < placement.CountHeld(segment);
         });

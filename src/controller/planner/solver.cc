@@ -136,8 +136,8 @@ bool Solver::EvictUntilFits(NodeIndex node, SegmentIndex added_segment) {
 }
 
 // Prefers an extra replica; then one outside its group; then the lowest claim; then the smallest
-// replica that frees enough, or else the largest; then the one whose removal does the layout most
-// good.
+// replica that frees enough, or else the largest; then the one whose removal improves the layout
+// most.
 SegmentIndex Solver::ChooseEviction(NodeIndex node,
                                     const std::vector<SegmentIndex>& eviction_candidates) const {
   const uint64_t excess_bytes = target_.GetUsedBytes(node) - target_.GetNodes()[node].limit_bytes;
@@ -264,7 +264,7 @@ std::vector<Solver::NodeRank> Solver::RankNodes(SegmentIndex segment,
 bool Solver::Displaced::CanMoveTo(NodeIndex node, const Replica* resident) const {
   if (node == replica.node) return false;
   if (resident == nullptr) return !resident_only;
-  // A replica that is still loading cannot stand in for a warm one.
+  // A replica that is still loading cannot replace a warm one.
   return resident->status == ReplicaStatus::kWarm || replica.status != ReplicaStatus::kWarm;
 }
 

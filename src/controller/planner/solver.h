@@ -38,7 +38,7 @@ class Solver {
                              Priority priority);
   bool HasGroups() const { return groups_.IsEnabled(); }
 
-  // Takes back the evictions that later choices made unnecessary.
+  // Reverts the evictions that later choices made unnecessary.
   void RestoreEvictedReplicas();
 
   // Moves replicas of the goal version from the fullest nodes to the emptiest.

@@ -55,7 +55,7 @@ struct LoopConnections {
         std::next(connections.begin(), std::min(kEvictionSampleCount, connections.size()));
     const auto victim = std::ranges::min_element(connections.begin(), sample_end, {},
                                                  &ClientConnection::GetLastQueryTime);
-    // The older connections that were spared leave the next sample.
+    // Moves the connections before `victim` to the end, so that the next sample has other ones.
     connections.splice(connections.end(), connections, connections.begin(), victim);
     CountDisconnect(DisconnectReason::kLimit);
     std::shared_ptr(*victim)->CloseSocket();

@@ -53,7 +53,8 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
     retained.digests.insert(blob.digest());
   }
 
-  // The unknown rollback version is among the most recently loaded files, and about this large.
+  // After a restart the rollback version is unknown. Its files are among the most recently loaded
+  // ones, and about as large as the active version's.
   if (!rollback_version_) {
     for (const auto& segment : table.active().segments()) {
       if (retained.digests.contains(segment.digest())) retained.spare_bytes += segment.size_bytes();

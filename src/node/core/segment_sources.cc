@@ -5,7 +5,7 @@
 namespace lockstep::node {
 namespace {
 
-// Of each kind.
+// The limit applies to serving and to loading peers separately.
 constexpr size_t kMaxPeerCount = 3;
 // Longer than the usual difference between the times at which two nodes start one load.
 constexpr Duration kDelayPerTurn = std::chrono::milliseconds(500);

@@ -48,7 +48,8 @@ bool WarmGate::IsWarm() const {
 }
 
 double WarmGate::GetScanRatio() const {
-  // Interference only adds time. Against the minimum, it can delay a pass but not cause one.
+  // Interference only adds time, so a comparison with the minimum can delay a pass but not cause
+  // one.
   const Rounds window = GetLastWindow(rounds_);
   return ComputeRoundMedian(window, &WarmRound::scan_cost) /
          std::ranges::min(window, {}, &WarmRound::warm_scan_cost).warm_scan_cost;

@@ -24,8 +24,8 @@ struct WarmRound {
 //  memory.
 //     Both do identical work whatever the index holds, so a cold plateau fails this.
 //  2. Sample queries cost at most kMaxCostRatio times as much as on the serving replica, or their
-//     cost has stopped falling. A version may be dearer per row for ever (other data, another
-//     recall target), which is for the capacity gate to judge. See journal/warm-gate.md.
+//     cost has stopped falling. A version may always cost more per row (other data, another recall
+//     target); the capacity gate checks that. See journal/warm-gate.md.
 //
 // No I/O, no clock. Not thread-safe.
 class WarmGate {
@@ -38,7 +38,7 @@ class WarmGate {
   void AddRound(const WarmRound& round);
   bool IsWarm() const;
 
-  // Over the last window. Require a round.
+  // Over the latest rounds. At least one round must have been recorded.
   double GetScanRatio() const;
   std::optional<double> GetServingRatio() const;
   std::string DescribeRatios() const;

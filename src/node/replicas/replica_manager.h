@@ -49,7 +49,7 @@ class ReplicaManager {
   // Runs `change` under the mutex, and wakes RunStep.
   void ApplyChange(const std::function<void()>& change);
   void RunStagingThread(const LoadAction& action, const std::stop_token& stop_token);
-  // The last copy of the result passes the memory to `unmapper_`, so that no query pays to free it.
+  // The last copy of the result passes the memory to `unmapper_`, so that no query thread frees it.
   std::shared_ptr<const Replica> ShareReplica(const std::string& digest,
                                               std::unique_ptr<OwnedReplica> owned);
   void RunCacheThread(const std::stop_token& stop_token);

@@ -59,7 +59,7 @@ class ReplicaStager {
       return absl::DataLossError("the routing table and the manifest name different segments");
     }
     const cluster::TablePointer table = environment_.get_table();
-    // A rollout that has this segment elsewhere already is waiting for this node.
+    // If peers serve a segment of the next version, this load is what delays the rollout.
     const bool is_awaited = action_.repair || version.digest == table->next().manifest().digest();
     SegmentSources sources =
         ChooseSegmentSources(*table, environment_.node_name, GetAssignedDigest(version),

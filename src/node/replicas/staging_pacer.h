@@ -32,8 +32,8 @@ class StagingPacer {
 
   // All account for work that was just done, and return how long its thread must now sleep.
   // Warm-up has a token bucket of its own, so that replicas that stay cold do not starve the
-  // fetches: the CPU time that a load at the current rate would take. So have uploads to peers,
-  // which get the rate of a repair.
+  // fetches: the CPU time that a load at the current rate would take. Uploads to peers have another
+  // bucket, which fills at the repair rate.
   Duration ChargeBytes(double byte_count, bool repair, TimePoint now);
   Duration ChargeUpload(double byte_count, TimePoint now);
   Duration ChargeWarmUp(Duration cpu_time, bool repair, TimePoint now);

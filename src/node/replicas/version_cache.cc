@@ -53,7 +53,7 @@ std::vector<index::QueryPlan> PlanWarmUp(const index::QueryPlanner& planner,
 }
 
 absl::Status PredictWarmUpShards(LoadedVersion& version) {
-  // About the least for which a router searches a shard.
+  // A router skips most shards whose predicted hit count is below this.
   constexpr float kMinHitCount = 0.25F;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto predictor,
                             manifest::CreateHitPredictor(version.manifest, version.quantizer));

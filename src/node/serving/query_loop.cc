@@ -91,7 +91,7 @@ RouterSession& QueryLoop::AddSession(uint64_t session_id) {
         frame.set_table_number(table_number_);
         frame.set_queue_delay_microseconds(dependencies_.pool.GetQueueDelay() /
                                            std::chrono::microseconds(1));
-        // The local router stops first, so it need not go elsewhere.
+        // The local router stops before this node does, so it gets no stopping flag.
         frame.set_stopping(stopping_ && session_id != kLocalSessionId);
       });
   return *sessions_[session_id];

@@ -157,7 +157,8 @@ void SearchPool::RunThread() {
     }
     const bool work_remains = HasRunnableWork();
     mutex_.Unlock();
-    // Each thread wakes at most one other, so that only as many wake as there is work for.
+    // Each thread wakes at most one other, so that no more threads wake than there are parts to
+    // search.
     if (work_remains) work_available_.Signal();
     if (!abandoned_tasks.empty()) on_finished_(std::move(abandoned_tasks));
     if (part.batch) SearchPart(part, searcher);
@@ -191,7 +192,8 @@ std::vector<TaskPointer> SearchPool::FormBatch(TimePoint now) {
   batch_counter_.Increment();
   task_counter_.Increment(batch->tasks.size());
 
-  // Parts share no score threshold, so the split yields to the batches that are waiting.
+  // Splitting adds work, because parts share no score threshold, so waiting batches reduce the
+  // number of parts.
   const size_t max_part_count = is_split ? thread_count_ / (1 + queue_.size() / max_batch_size) : 1;
   std::vector<std::vector<bool>> masks(1);
   if (max_part_count > 1) masks = SplitShards(batch->tasks, max_part_count);

@@ -37,7 +37,7 @@ class BulkCallRunner {
   void StartJob(BulkJob job) const;
 
  private:
-  // Two queues, so that a call of a megabyte does not wait for one of sixty.
+  // Two queues, so that a 1 MB call does not wait for a 60 MB call.
   LoopThreads small_threads_{"bulk-small", 2};
   LoopThreads large_threads_{"bulk-large", 2};
 };

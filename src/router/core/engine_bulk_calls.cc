@@ -12,7 +12,7 @@ constexpr int64_t kBulkWindowCost = 128;
 // The window while ordinary calls arrive. It bounds one turn of the event loop to about 1 ms.
 constexpr int64_t kSharedBulkWindowCost = 32;
 constexpr Duration kSharingHoldTime = std::chrono::seconds(1);
-// With more calls, each would advance too slowly to be useful.
+// More concurrent bulk calls would each get too small a share of the window.
 constexpr size_t kMaxBulkCallCount = 256;
 constexpr Duration kBulkCheckInterval = std::chrono::milliseconds(10);
 

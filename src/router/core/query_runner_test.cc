@@ -11,7 +11,7 @@ using absl::StatusCode;
 using internal::SubQuery;
 using internal::SubReply;
 
-// Plans are exhaustive from 16 times the calibrated effort.
+// Plans are exhaustive from 16 times the calibrated search parameters.
 class EffortPlanner final : public index::QueryPlanner {
   std::vector<index::QueryPlan> PlanQueries(
       std::span<const index::PlanRequest> requests) const override {

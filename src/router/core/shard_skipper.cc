@@ -6,9 +6,10 @@
 namespace lockstep::router {
 namespace {
 
-// A choice uses this part of the allowance, so that the check with the real score rarely fails.
+// A choice uses this fraction of the permitted misses, so that the check with the real score rarely
+// fails.
 constexpr float kChoiceSlack = 0.3F;
-// The check trusts the searched shards only this far in finding the prediction too high.
+// The lower bound of the factor by which the searched shards' real hits correct the prediction.
 constexpr float kMinCorrection = 0.5F;
 // A shard's real share of the hits often exceeds the predicted one.
 constexpr float kShareFactor = 2;

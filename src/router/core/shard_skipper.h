@@ -14,9 +14,9 @@ namespace lockstep::router {
 inline constexpr float kSkippedMissShare = 0.25F;
 
 // For a version whose shards hold neighbouring cells, leaves out the shards that are expected to
-// have next to none of a query's hits. They stay in the attempt tree as one skipped attempt, and
-// the prediction is repeated with the real k-th score before every answer.
-// See journal/wide-clusters.md. Not thread-safe.
+// have a negligible share of a query's hits. They stay in the attempt tree as one skipped attempt,
+// and the prediction is repeated with the real k-th score before every answer. See
+// journal/wide-clusters.md. Not thread-safe.
 class ShardSkipper {
  public:
   // The attempt tree of the planned `query` has only its root. Sets `query.first_attempt`.

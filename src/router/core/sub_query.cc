@@ -53,7 +53,7 @@ bool AppliedBlocklist(const internal::SubReply& reply, const internal::RoutingTa
 uint32_t ComputeLimit(uint32_t k, double share, double margin) {
   const double mean = k * share;
   // The second term corrects for the skew of the binomial distribution, which matters for small
-  // means. The last one is the hit that proves that nothing is hidden.
+  // means. One more hit lets the router verify that the node omitted none of the top k.
   const double limit = mean + margin * std::sqrt(mean * (1 - share)) + margin * margin / 6 + 1;
   return static_cast<uint32_t>(std::min<double>(k, std::ceil(limit)));
 }
