@@ -50,8 +50,10 @@ class Context:
         return f"s3://{BUCKET}/{self.settings['catalog']['store_prefix']}"
 
     def get_store_url(self) -> str:
-        """Spreads the hosts over the store's servers."""
+        """Spreads the hosts over the store's servers. Without any, uses an existing store."""
         servers = self.list_hosts("store")
+        if not servers:
+            return os.environ["AWS_ENDPOINT_URL"]
         return f"http://{servers[self.host.index % len(servers)].get_address('store')}"
 
     def get_environment(self) -> dict[str, str]:

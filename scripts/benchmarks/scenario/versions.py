@@ -43,7 +43,8 @@ def run_build(context: Context, version: Version, directory: Path | None, *flags
 
 
 def list_built_versions(context: Context) -> tuple[Version, ...]:
-    return (INITIAL,) if "upserts" in context.settings else WHOLE_VERSIONS
+    has_rollouts = context.settings["timeline"]["enabled"] and "upserts" not in context.settings
+    return WHOLE_VERSIONS if has_rollouts else (INITIAL,)
 
 
 def list_own_versions(context: Context) -> list[Version]:

@@ -260,6 +260,15 @@ TEST_F(DispatcherTest, DoesNotShedExpensiveQueriesOrABurst) {
   EXPECT_EQ(CountFailures(RunLoad(4, 60s)), 0);
 }
 
+TEST_F(DispatcherTest, StartsABacklogOverSeveralTurnsWithoutWaiting) {
+  FakeCluster& cluster = StartCluster({}, {1, 1, 1, 1});
+  const Results results = cluster.StartCalls(MakeRequest(1), 500);
+  EXPECT_LT(cluster.engine.TakeStatistics().sub_query_count, 200);
+  cluster.AdvanceTime(1us);
+  EXPECT_GT(cluster.engine.TakeStatistics().sub_query_count, 300);
+  for (const CallResult* result : results) EXPECT_OK(cluster.WaitForCall(*result).status);
+}
+
 TEST_F(DispatcherTest, StagesAddUpAndNameTheCauseOfASlowQuery) {
   FakeCluster& cluster = StartCluster({.slow_query_threshold = 5ms}, {1, 1, 1, 1});
   cluster.nodes[0].straggler_probability = 1;

@@ -9,6 +9,9 @@ namespace {
 // Bounds the memory of one thread.
 constexpr size_t kMaxCallCount = 20'000;
 constexpr Duration kDeferralCheckInterval = std::chrono::milliseconds(5);
+// Bounds one turn of the event loop. A router that planned its whole backlog at once would read no
+// reply until the queries had timed out, and find as large a backlog afterwards.
+constexpr size_t kMaxUnsentQueryCount = 128;
 constexpr size_t kMaxSlowQueryCount = 4;
 
 }  // namespace
@@ -23,6 +26,7 @@ absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
 }
 
 bool Engine::HasCapacity(TimePoint now) {
+  if (runner_.GetUnsentCount() >= kMaxUnsentQueryCount) return false;
   // A bulk query whose outcome is not yet handled is in `bulk_query_count_` and no longer runs.
   const int64_t running_count = static_cast<int64_t>(runner_.GetRunningCount()) - bulk_query_count_;
   return admission_.HasCapacity(std::max<int64_t>(0, running_count), now);
@@ -55,6 +59,9 @@ void Engine::StartDeferredCalls(TimePoint now) {
   }
   while (!deferred_calls_.empty() && HasCapacity(now)) {
     RouteCall(ResumeCall(deferred_calls_.back(), now), now);
+  }
+  if (!deferred_calls_.empty() && runner_.GetUnsentCount() >= kMaxUnsentQueryCount) {
+    deferral_check_time_ = now;
   }
 }
 

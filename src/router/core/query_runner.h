@@ -49,6 +49,8 @@ class QueryRunner {
   std::optional<QueryOutcome> TakeOutcome();
 
   size_t GetRunningCount() const { return queries_.size() - free_queries_.size(); }
+  // The queries that the next RunDueWork plans and sends.
+  size_t GetUnsentCount() const { return unsent_queries_.size(); }
   Duration GetHedgeDelay() const { return dispatcher_.GetHedgeDelay(); }
 
  private:
