@@ -59,6 +59,36 @@ Three rules come from cases that one limit on the whole catalog gets wrong:
 `lost_tag` is a trade-off. A campaign tag that ends looks like a dropped `adult` column. The first costs an
 override and the second a leak, so tags of 2% of the items or more are checked.
 
+## Scaled rows and shuffled ids
+
+The table above has two gaps. ALS rows times 10 hide among the ordinary norms: `large_norms` gave 0.087% and, on
+another sample, 0.102%. And no check looked at which id has which vector in a new space.
+
+A tighter limit on the histogram would refuse ordinary ALS nights. The norm of each id against its own old norm
+needs no distribution, but a row that is embedded anew changes its norm too. So `scaled_vectors` also demands
+the old direction, which only a multiplication keeps.
+
+For the ids, a new model shares no coordinates with the old one, but it shares which items are similar. I first
+compared the published `als`, `item2vec` and `trained` sets and got 97 to 102%, as for a shuffle: the training
+script permutes its output. The three models below were trained on the same 200,000 items without that step.
+
+| Successor | Check | Value | Limit |
+|---|---|---|---|
+| 2% scaled by 10, eight data sets, ALS among them | `scaled_vectors` | 2.1% | 0.5% |
+| 20% noise, or 20% embedded anew | `scaled_vectors` | 0% | 0.5% |
+| Another kind of model on the same traffic (6 pairs of two-tower, ALS and item2vec) | `lost_neighbours` | 43 to 55% | 85% |
+| The same model with 20% noise, as a new space | `lost_neighbours` | 0.1 to 0.2% | 85% |
+| All ids shuffled, new space, eight data sets | `lost_neighbours` | 97 to 100% | 85% |
+
+All 48 damaged versions of that run were refused, and all 38 ordinary ones passed. An unrelated data set under the same
+ids, which the first table counted as a retrained model, is a shuffle in every statistic and is now refused.
+
+A shuffle of 40% keeps 36% of the neighbour pairs, so it scores about as much as another kind of model, and passes.
+Gaussian vectors have no neighbours that a second model would have to keep, so the check is skipped unless the
+nearest neighbour's cosine exceeds that of a control with independent dimensions by 0.02. The three trained models
+have 0.05 to 0.11. `reassigned_tags` now applies to a new space too. Attributes are not compared by id, because a
+column such as popularity may change on every item in a night.
+
 ## Commands without a version name
 
 `rollback` toggled between two versions, and `rollout X || rollback` withdrew the good one. Requiring a name

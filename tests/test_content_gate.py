@@ -54,7 +54,9 @@ BAD_CATALOGS = {
     "extreme_norms": [scale_rows(GOOD, ROWS[:2], 1e6)],
     "lost_tags": [replace(GOOD, tags=None), replace(RETRAINED, tags=[[]] * ITEM_COUNT)],
     "lost_tag": [replace(GOOD, tags=[tags[-2:] for tags in TAGS])],
-    "reassigned_tags": [replace(GOOD, tags=shuffle_tail(TAGS, 0))],
+    "reassigned_tags": [
+        replace(catalog, tags=shuffle_tail(TAGS, 0)) for catalog in (GOOD, RETRAINED)
+    ],
 }
 
 
@@ -96,6 +98,34 @@ def test_accepts_ordinary_nights(store, cluster):
     for name in store.versions:
         cluster.run_command("rollout", name, "--dry-run")
     cluster.run_command("rollout", "churned")
+
+
+def test_catalog_with_clusters_and_spread_norms(store, start_cluster):
+    """The norms are those of implicit ALS, so a row times 10 is rarely an outlier."""
+    random = np.random.default_rng(8)
+    dimension = GOOD.vectors.shape[1]
+    centres = random.standard_normal((30, dimension))[random.integers(30, size=ITEM_COUNT)]
+    norms = random.lognormal(sigma=1.5, size=(ITEM_COUNT, 1))
+
+    def train_model(space):
+        vectors = norms * (centres + random.standard_normal(centres.shape))
+        rotation = np.linalg.qr(random.standard_normal((dimension, dimension)))[0]
+        return replace(
+            GOOD, vectors=(vectors @ rotation).astype(np.float32), tags=None, space=space
+        )
+
+    active, retrained = train_model("model-a"), train_model("model-b")
+    store.build_version("active", active)
+    store.build_version("retrained", retrained)
+    store.build_version("scaled", scale_rows(active, ROWS[:120], 10))
+    store.build_version("shuffled", replace(retrained, ids=random.permutation(GOOD.ids)))
+    cluster = start_cluster()
+    cluster.run_command("rollout", "active")
+    for name, check in [("scaled", "scaled_vectors"), ("shuffled", "lost_neighbours")]:
+        error = cluster.run_command("rollout", name, expected_status=1).stderr
+        assert f"{check} is " in error
+        assert error.count("over the limit") == 1
+    cluster.run_command("rollout", "retrained")
 
 
 def grow_columns():

@@ -1,7 +1,8 @@
 """Prints which content checks refuse ordinary and damaged successors of real embeddings.
 
 Usage: PYTHONPATH=tests measure_checks.py VECTORS.npy...
-Each file is the active version in turn. The others stand for retrained models.
+Each file is the active version in turn. The others stand for retrained models, so with several
+files, row r must be the same item in each.
 """
 
 import json
@@ -22,8 +23,8 @@ RANDOM = np.random.default_rng(0)
 
 def sample_vectors(path: Path) -> np.ndarray:
     vectors = np.load(path, mmap_mode="r")
-    rows = np.sort(RANDOM.choice(len(vectors), ROW_COUNT, replace=False))
-    return RANDOM.permutation(vectors[rows].astype(np.float32))
+    rows = np.random.default_rng(1).choice(len(vectors), ROW_COUNT, replace=False)
+    return vectors[rows].astype(np.float32)
 
 
 def make_successors(active: Catalog, other_paths: list[Path]) -> Iterator[tuple[str, Catalog]]:
@@ -37,6 +38,11 @@ def make_successors(active: Catalog, other_paths: list[Path]) -> Iterator[tuple[
     yield "20% embedded anew", replace_rows(0.2, old[::-1])
     for path in other_paths:
         yield path.parent.name, replace(active, vectors=sample_vectors(path), space="other")
+    yield (
+        "20% noise, new space",
+        replace(active, vectors=(old + 0.2 * noise)[:, ::-1].copy(), space="other"),
+    )
+    yield "BAD shuffled, new space", replace(active, vectors=old[::-1].copy(), space="other")
     yield "BAD 30% shuffled", replace_rows(0.3, old[::-1])
     yield "BAD 15% zero", replace_rows(0.15, 0 * old)
     for factor in [10, 100]:

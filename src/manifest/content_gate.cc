@@ -9,7 +9,9 @@
 #include "manifest/content_profile.h"
 #include "manifest/content_summary.h"
 #include "manifest/id_hash.h"
+#include "manifest/id_list.h"
 #include "manifest/manifest.h"
+#include "manifest/vector_comparison.h"
 
 namespace lockstep::manifest {
 namespace {
@@ -20,6 +22,10 @@ constexpr double kMaxEmptiedShardShare = 0.4;
 constexpr double kMaxMovedShare = 0.25;
 // An item has moved if its displacement exceeds this share of the distance between different items.
 constexpr double kMovedDistanceRatio = 0.5;
+constexpr double kMaxScaledShare = 0.005;
+constexpr double kToleratedScaledCount = 2;
+// Models of different kinds on the same interactions have about 0.5.
+constexpr double kMaxNeighbourLoss = 0.85;
 constexpr double kMaxDegenerateShareIncrease = 0.1;
 constexpr double kMaxLargeNormShareIncrease = 0.001;
 // Factors of 4 and 128 over the 99.9th percentile of the norms.
@@ -116,6 +122,32 @@ class ContentComparison {
     AddCheck("changed_vectors", ComputeShare(moved_count, pairs.size()), kMaxMovedShare,
              fmt::format("{} of {} sampled ids of the changed shards have an unrelated vector",
                          moved_count, pairs.size()));
+    if (normalize) return;
+    const size_t scaled_count = CountScaledPairs(pairs);
+    AddCheck("scaled_vectors", ComputeShare(scaled_count, pairs.size()),
+             std::max(kMaxScaledShare, ComputeShare(kToleratedScaledCount, pairs.size())),
+             fmt::format("{} of {} sampled ids keep their direction, and their norm changes over 4 "
+                         "times",
+                         scaled_count, pairs.size()));
+  }
+
+  // Any model of the same items keeps similar ones closer than random ones.
+  void CompareNeighbours() {
+    std::vector<uint64_t> ids;
+    for (const auto& [id, vector] : active_.sampled_vectors) {
+      if (candidate_.sampled_vectors.contains(id)) ids.push_back(id);
+    }
+    std::vector<VectorPair> pairs;
+    for (const uint32_t index : SelectSample(ids, kMaxNeighbourSampleCount)) {
+      pairs.push_back(
+          {active_.sampled_vectors.at(ids[index]), candidate_.sampled_vectors.at(ids[index])});
+    }
+    const std::optional<double> loss = MeasureNeighbourLoss(pairs);
+    if (!loss) return;
+    AddCheck("lost_neighbours", std::min(1.0, *loss), kMaxNeighbourLoss,
+             fmt::format("among {} sampled ids, the nearest neighbour of one has a mean rank of "
+                         "{:.0f} in the new space; shuffled ids would give {}",
+                         pairs.size(), 1 + (*loss * pairs.size() / 2), pairs.size() / 2));
   }
 
   void CompareDegenerateVectors() {
@@ -280,11 +312,13 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
                         fmt::format("its metric is {}, and that of the active version is {}",
                                     candidate.metric(), active.metric()));
     comparison.CompareVectors(/*normalize=*/metric == index::Metric::kCosine);
+  } else {
+    comparison.CompareNeighbours();
   }
   comparison.CompareDegenerateVectors();
   if (metric != index::Metric::kCosine) comparison.CompareNorms(has_same_space);
   comparison.CompareTagCounts();
-  if (has_same_space) comparison.CompareTagsOfIds();
+  comparison.CompareTagsOfIds();
   comparison.CompareAttributes();
   return comparison.TakeChecks();
 }

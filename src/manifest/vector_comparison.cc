@@ -1,0 +1,79 @@
+#include "manifest/vector_comparison.h"
+
+#include <Eigen/Core>
+#include <algorithm>
+
+namespace lockstep::manifest {
+namespace {
+
+constexpr double kMaxNormRatio = 4;
+constexpr double kMinScaledCosine = 0.9;
+// The standard deviation of the loss is then 0.035 for shuffled ids.
+constexpr size_t kMinNeighbourSampleCount = 512;
+// In the mean cosine of the nearest neighbour. Trained models have 0.05 or more.
+constexpr float kMinNeighbourAdvantage = 0.02F;
+
+Eigen::VectorXd ConvertVector(std::span<const float> vector) {
+  return Eigen::Map<const Eigen::VectorXf>(vector.data(), std::ssize(vector)).cast<double>();
+}
+
+// Returns one column per pair: the direction of its vector from the mean direction.
+Eigen::MatrixXf CenterDirections(std::span<const VectorPair> pairs,
+                                 std::vector<float> VectorPair::* side) {
+  Eigen::MatrixXf directions((pairs.front().*side).size(), pairs.size());
+  for (Eigen::Index item = 0; item < directions.cols(); ++item) {
+    directions.col(item) = ConvertVector(pairs[item].*side).normalized().cast<float>();
+  }
+  directions.colwise() -= directions.rowwise().mean().eval();
+  return directions;
+}
+
+// The diagonal is below every cosine.
+Eigen::MatrixXf ComputeCosines(Eigen::MatrixXf vectors) {
+  for (auto column : vectors.colwise()) column.normalize();
+  Eigen::MatrixXf cosines = vectors.transpose() * vectors;
+  cosines.diagonal().setConstant(-2);
+  return cosines;
+}
+
+// Keeps the distribution of each dimension, and removes the dependence between them.
+Eigen::MatrixXf ShiftDimensions(Eigen::MatrixXf vectors) {
+  for (Eigen::Index dimension = 0; dimension < vectors.rows(); ++dimension) {
+    auto values = vectors.row(dimension);
+    std::rotate(values.begin(), values.begin() + (dimension % vectors.cols()), values.end());
+  }
+  return vectors;
+}
+
+}  // namespace
+
+size_t CountScaledPairs(std::span<const VectorPair> pairs) {
+  return std::ranges::count_if(pairs, [](const VectorPair& pair) {
+    const Eigen::VectorXd reference = ConvertVector(pair.reference);
+    const Eigen::VectorXd candidate = ConvertVector(pair.candidate);
+    const auto [low_norm, high_norm] = std::minmax({reference.norm(), candidate.norm()});
+    return high_norm > kMaxNormRatio * low_norm &&
+           reference.dot(candidate) > kMinScaledCosine * low_norm * high_norm;
+  });
+}
+
+std::optional<double> MeasureNeighbourLoss(std::span<const VectorPair> pairs) {
+  if (pairs.size() < kMinNeighbourSampleCount) return std::nullopt;
+  const Eigen::MatrixXf directions = CenterDirections(pairs, &VectorPair::reference);
+  const Eigen::MatrixXf reference = ComputeCosines(directions);
+  const Eigen::MatrixXf control = ComputeCosines(ShiftDimensions(directions));
+  if (reference.colwise().maxCoeff().mean() - control.colwise().maxCoeff().mean() <
+      kMinNeighbourAdvantage) {
+    return std::nullopt;
+  }
+  const Eigen::MatrixXf candidate = ComputeCosines(CenterDirections(pairs, &VectorPair::candidate));
+  Eigen::Index closer_count = 0;
+  for (Eigen::Index item = 0; item < reference.cols(); ++item) {
+    Eigen::Index neighbour = 0;
+    reference.col(item).maxCoeff(&neighbour);
+    closer_count += (candidate.col(item).array() > candidate(neighbour, item)).count();
+  }
+  return 2.0 * static_cast<double>(closer_count) / static_cast<double>(reference.size());
+}
+
+}  // namespace lockstep::manifest
