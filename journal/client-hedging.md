@@ -49,3 +49,16 @@ already there. At peak load, hedges were 2.1% of the calls. The alternatives to 
   nghttp2 treats as a protocol error. The router now ignores that frame.
 - **Client hedges do little for node stragglers.** A query that meets one is already being hedged by
   its router, which is one round trip closer.
+
+## Rounds
+
+With `isolate router > kill router`, the first router answers `UNAVAILABLE` until its connections to the nodes are
+back, which follows TCP's retransmission timer. Each router had one attempt, so queries failed for up to 0.7 s of
+a 3 s timeout, in 2 of 7 episodes.
+
+Holding the query in the router would delay every failover from a router that is really cut off, most of all for
+stock gRPC clients, which do not hedge. So the clients repeat the round with a backoff. They do not after a shed or
+refused attempt, so an overload gets no extra load, and a timeout below 50 ms never has a second round. The cost is
+that a real outage is reported after up to 2.5 s, with up to 9 attempts per router, each refused without a search.
+
+No query failed in 16 episodes (6 seeds) afterwards. The slowest answer took 1.7 s.

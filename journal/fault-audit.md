@@ -160,11 +160,12 @@ findings 16 and 17 and the new checks, and nobody else has checked those.
 |---|---|---|---|---|
 | 16 | P4 | The scenario `catalog`, with no fault | In a version with string ids, a JSON `exclude_ids` or `item_id` that is a decimal number of 2^63 or more was read as a hash. The excluded item was returned, and the item was not found. The API reference had a caveat for it. | A number also names the string that spells it. |
 | 17 | P4 | Reading "an upsert is not measured" | An upsert of 1% rows unlike the training sample took the recall from 0.96 to 0.61-0.67, with exit status 0. The suite missed it, because its upserts follow the base's distribution. | [A lower outlier limit](ivf-calibration.md#what-failed): 0.98. An upsert is still not measured. On `two-tower`, searches by the id of an item from another model reach 0.88. |
-| 18 | Beyond P8 | `isolate router > kill router`, in both runs on separate machines that had it, and in 2 of 7 episodes on one | The first router has no connection to a node yet when the second dies. Queries failed for 0.1 to 0.7 s. | **None.** A router that waited for its connections would delay the failover from one that is really cut off. Clients could try all routers again, which changes the retry policy of both. The case is not in `scenarios.toml`; `--scenario successive_faults --fault "isolate router > kill router"` runs it. |
+| 18 | Beyond P8 | `isolate router > kill router`, in both runs on separate machines that had it, and in 2 of 7 episodes on one | The first router has no connection to a node yet when the second dies. Queries failed for 0.1 to 0.7 s. | Both clients [repeat their attempts](client-hedging.md#rounds), and the case is in `scenarios.toml`. A router that waited for its connections would delay the failover from one that is really cut off. |
 
 No answer was mixed, incomplete or wrongly scored, no acknowledged command was lost, and no process exited by itself.
 
-These defaults can still give an unintended result, and were left:
+These defaults could still give an unintended result. [Lost upserts](lost-upserts.md), [takedowns](takedowns.md) and
+[zones](default-zone.md) have since been fixed.
 
 | Default | Consequence | Why it stays |
 |---|---|---|

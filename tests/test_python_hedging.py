@@ -38,7 +38,8 @@ class Simulation:
                 if step.new_call:
                     pending_replies.append(self.start_attempt(step.new_call))
                     pending_replies.sort(key=lambda entry: entry[0])
-                if step.timeout_s is not None and self.now + step.timeout_s < pending_replies[0][0]:
+                reply_time = pending_replies[0][0] if pending_replies else float("inf")
+                if step.timeout_s is not None and self.now + step.timeout_s < reply_time:
                     self.now, reply = self.now + step.timeout_s, None
                 else:
                     self.now, reply = pending_replies.pop(0)
@@ -93,7 +94,8 @@ def test_follows_the_table_that_the_cpp_client_follows(case):
     except LockstepError as error:
         code = error.code
     assert code == case["code"]
-    assert len(simulation.called_routers) == len(set(simulation.called_routers))
+    first_round = simulation.called_routers[:3]
+    assert len(first_round) == len(set(first_round))
     assert len(simulation.called_routers) == len(case["results"])
 
 
@@ -106,6 +108,15 @@ def test_refusal_of_a_stale_router_counts_only_if_no_router_succeeds(code):
         simulation.behaviors["b"] = other_behavior
         with pytest.raises(LockstepError, match=code):
             simulation.run_call()
+
+
+def test_repeats_attempts_with_a_backoff_until_the_deadline_is_near():
+    simulation = Simulation()
+    simulation.behaviors = dict.fromkeys("ab", "UNAVAILABLE")
+    with pytest.raises(LockstepError, match="UNAVAILABLE"):
+        simulation.run_call()
+    assert simulation.now == pytest.approx(0.05 + 0.1 + 0.2 + 0.4)
+    assert len(simulation.called_routers) == 10
 
 
 def test_hedges_a_stalled_router_after_the_usual_latency():

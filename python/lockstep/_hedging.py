@@ -29,6 +29,10 @@ MAX_TOKEN_COUNT = 100.0
 SILENCE_FRACTION = 1 / 3
 # How long a router that failed or lost a hedge is tried last.
 PENALTY_S = 1.0
+# A router needs a moment to reconnect to its nodes when a partition has healed.
+FIRST_ROUND_DELAY_S = 0.05
+MAX_ROUND_DELAY_S = 0.4
+ROUND_PERIOD_S = 2.5
 
 
 # A method and the logarithm of the request's size. Large batches would always be hedged if they
@@ -79,15 +83,40 @@ class RouterPool:
         self._token_count = MAX_TOKEN_COUNT
 
     def call_routers(self, method: str, request: bytes, timeout_s: float) -> Operation[bytes]:
-        """Returns the first response. Each router gets at most one attempt."""
+        """Returns the first response. Repeats the attempts while the routers are unavailable."""
+        start_time = self._get_time()
+        deadline = start_time + timeout_s
+        with self._lock:
+            self._token_count = min(MAX_TOKEN_COUNT, self._token_count + TOKENS_PER_CALL)
+        errors: list[LockstepError] = []
+        delay_s = FIRST_ROUND_DELAY_S
+        while True:
+            round_errors: list[LockstepError] = []
+            response = yield from self._call_each_router(method, request, deadline, round_errors)
+            if response is not None:
+                return response
+            errors += round_errors
+            codes = {error.code for error in round_errors}
+            round_time = self._get_time() + delay_s
+            if (
+                "UNAVAILABLE" not in codes
+                or not codes <= FAILOVER_CODES - {SHED_CODE}
+                or round_time >= min(deadline, start_time + ROUND_PERIOD_S)
+            ):
+                raise max(errors, key=_get_error_rank)
+            yield Wait(delay_s)
+            delay_s = min(2 * delay_s, MAX_ROUND_DELAY_S)
+
+    def _call_each_router(
+        self, method: str, request: bytes, deadline: float, errors: list[LockstepError]
+    ) -> Operation[bytes | None]:
+        """Gives each router at most one attempt. Returns None if they all fail, with `errors`."""
         now = self._get_time()
-        deadline = now + timeout_s
         untried_addresses, hedge_delay_s = self._plan_attempts(
             _classify_request(method, request), now
         )
-        silence_s = SILENCE_FRACTION * timeout_s
+        silence_s = SILENCE_FRACTION * (deadline - now)
         start_times: dict[Call, float] = {}
-        errors: list[LockstepError] = []
         starts_attempt = True
         while True:
             call = None
@@ -116,7 +145,7 @@ class RouterPool:
                     reply.call, reply.outcome, bool(untried_addresses)
                 )
                 if not starts_attempt and not start_times:
-                    raise max(errors, key=_get_error_rank)
+                    return None
             else:
                 self._record_success(reply.call, start_times, now)
                 return reply.outcome
@@ -134,7 +163,6 @@ class RouterPool:
     def _plan_attempts(self, request_class: RequestClass, now: float) -> tuple[list[str], float]:
         with self._lock:
             self._rotation.rotate()
-            self._token_count = min(MAX_TOKEN_COUNT, self._token_count + TOKENS_PER_CALL)
             order = sorted(self._rotation, key=lambda address: self._penalty_ends[address] > now)
             hedge_delay_s = self._latencies[request_class].hedge_delay_s
         return order, hedge_delay_s if self._hedging else float("inf")

@@ -10,6 +10,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/synchronization/mutex.h"
 #include "client/router_channel.h"
+#include "common/backoff.h"
 #include "common/pacer.h"
 #include "common/process.h"
 
@@ -23,6 +24,10 @@ constexpr double kGatherLatencyFraction = 0.125;
 constexpr Duration kMaxGatherInterval = std::chrono::milliseconds(2);
 // Over twice the longest backoff of a channel.
 constexpr Duration kMaxConnectionWait = std::chrono::seconds(2);
+// A router needs a moment to reconnect to its nodes when a partition has healed.
+constexpr Duration kFirstRoundDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxRoundDelay = std::chrono::milliseconds(400);
+constexpr Duration kRoundPeriod = std::chrono::milliseconds(2500);
 
 enum class AttemptKind { kNormal, kProbe, kWaitForConnection };
 
@@ -36,6 +41,9 @@ struct Call {
   // If no attempt succeeds, an error that a router sent is reported, else another.
   absl::Status router_error;
   absl::Status transport_error;
+  Backoff round_backoff{kFirstRoundDelay, kMaxRoundDelay};
+  bool has_unavailable_router = false;
+  bool is_between_rounds = false;
   bool finished = false;
 };
 
@@ -195,7 +203,9 @@ class AsioCallDispatcher final : public CallDispatcher {
     if (!is_connected && kind != AttemptKind::kWaitForConnection) {
       call->disconnected_routers.push_back(router);
     }
+    call->has_unavailable_router |= absl::IsUnavailable(status);
     if (RetryCall(call, status.code(), now)) return UpdateTimer();
+    if (!absl::IsDeadlineExceeded(status) && ScheduleRound(call, now)) return;
     FinishCall(*call, call->router_error.ok() ? call->transport_error : call->router_error, now);
   }
 
@@ -207,11 +217,15 @@ class AsioCallDispatcher final : public CallDispatcher {
       mean_latency_ += (now - call.info.send_time - mean_latency_) / 64;
     }
     std::exchange(call.unary.on_result, nullptr)(payload, call.info);
+    CancelAttempts(call, now);
+    StopIfIdle();
+  }
+
+  void CancelAttempts(Call& call, TimePoint now) {
     for (const auto running_ids = call.running_attempt_ids; const uint64_t id : running_ids) {
       if (attempts_.at(id).kind == AttemptKind::kProbe) continue;
       channels_[RemoveAttempt(id, absl::StatusCode::kCancelled, now).router].CancelRequest(id);
     }
-    StopIfIdle();
   }
 
   // Returns whether the call has an attempt left after a transient failure.
@@ -229,6 +243,31 @@ class AsioCallDispatcher final : public CallDispatcher {
       return attempt.kind != AttemptKind::kWaitForConnection || !has_connection ||
              channels_[attempt.router].IsConnected();
     });
+  }
+
+  // Returns whether all routers get another attempt after a delay. They do if one was unavailable
+  // and none has shed or refused the call.
+  bool ScheduleRound(const std::shared_ptr<Call>& call, TimePoint now) {
+    const TimePoint time = now + call->round_backoff.TakeDelay();
+    if (!std::exchange(call->has_unavailable_router, false) ||
+        GetErrorRank(call->router_error.code()) > GetErrorRank(absl::StatusCode::kUnavailable) ||
+        time >= std::min(call->unary.deadline, call->info.send_time + kRoundPeriod)) {
+      return false;
+    }
+    CancelAttempts(*call, now);
+    call->is_between_rounds = true;
+    ScheduleTask(time, [this, call] {
+      if (call->finished) return;
+      const TimePoint start_time = Clock::now();
+      call->is_between_rounds = false;
+      call->used_routers.clear();
+      call->disconnected_routers.clear();
+      ++call->info.retry_count;
+      StartAttempt(call, policy_.ChooseFirstRouter(start_time, /*call_count=*/0),
+                   AttemptKind::kNormal, start_time);
+      UpdateTimer();
+    });
+    return true;
   }
 
   // A router that has restarted fails attempts at once while its channel is in backoff.
@@ -262,7 +301,7 @@ class AsioCallDispatcher final : public CallDispatcher {
       // A call that a router has shed is not hedged: the cluster is saturated.
       if (absl::IsResourceExhausted(call->router_error)) continue;
       if (call->used_routers.size() >= channels_.size()) {
-        RetryDisconnectedRouters(call, now);
+        if (!call->is_between_rounds) RetryDisconnectedRouters(call, now);
       } else if (const auto router = policy_.ChooseHedgeRouter(call->used_routers, now)) {
         ++call->info.hedge_count;
         StartAttempt(call, *router, AttemptKind::kNormal, now);

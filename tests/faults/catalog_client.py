@@ -1,6 +1,7 @@
 """Sends filtered, grouped and item queries over HTTP until SIGINT, and logs them as `bench` does.
 
-It fails over, hedges and sends min_epoch. It needs only the standard library.
+It fails over, hedges, retries unavailable routers and sends min_epoch. It needs only the standard
+library.
 """
 
 import argparse
@@ -17,6 +18,8 @@ from array import array
 from pathlib import Path
 
 HEDGE_DELAY_S = 0.5
+# As in docs/clients.md.
+ROUND_DELAYS_S = [0.05, 0.1, 0.2, 0.4, 0.4, 0.4, 0.4, 0.4]
 
 
 def encode_array(type_code, values):
@@ -55,7 +58,13 @@ class CatalogClient:
             "timeout_ms": int(1000 * self._timeout_s),
         }
         routers = self._routers[first_router_index:] + self._routers[:first_router_index]
-        router, reply = self._call_routers(routers, json.dumps(body))
+        deadline = time.monotonic() + self._timeout_s
+        router, reply = self._call_routers(routers, json.dumps(body), deadline)
+        for delay_s in ROUND_DELAYS_S:
+            if reply.get("code") != "UNAVAILABLE" or time.monotonic() + delay_s >= deadline:
+                break
+            time.sleep(delay_s)
+            router, reply = self._call_routers(routers, json.dumps(body), deadline)
         line |= reply | {"end_time": time.time(), "router": router}
         line["vectors"] = {
             space: encode_array("f", values) for space, values in request["vectors"].items()
@@ -68,10 +77,9 @@ class CatalogClient:
             self._min_epoch = max(self._min_epoch, line.get("epoch", 0))
             print(json.dumps(line), file=self._log, flush=True)
 
-    def _call_routers(self, routers, body):
+    def _call_routers(self, routers, body, deadline):
         """Returns a router's name and the first answer, or else the first error."""
         replies, errors = queue.SimpleQueue(), []
-        deadline = time.monotonic() + self._timeout_s
 
         def call_router(name, address):
             replies.put((name, post_search(address, body, self._timeout_s + 1)))
