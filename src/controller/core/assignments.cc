@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "cluster/table.h"
+#include "controller/core/failure_domains.h"
 #include "controller/core/format_check.h"
 #include "controller/core/membership.h"
 #include "controller/core/shard_loads.h"
@@ -44,18 +45,21 @@ struct SegmentList {
 
 std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
   std::map<std::string, uint32_t> zones;
+  const std::vector<FailureDomain> domains =
+      ListFailureDomains(update.table, update.options.placement.min_replicas);
   std::vector<PlacementNode> nodes;
   for (const internal::NodeEntry& node : update.table.nodes()) {
+    const FailureDomain& domain = domains[nodes.size()];
     const bool lost = update.observations.GetAbsence(node.name(), update.now) >=
                       update.options.repair_grace_period;
     const NodeHealth missing_health = lost ? NodeHealth::kLost : NodeHealth::kSuspect;
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     const bool is_too_old = report != nullptr && !CanReadVersions(*report, update.table);
     nodes.push_back({.name = node.name(),
-                     .zone = zones.try_emplace(node.zone(), zones.size()).first->second,
+                     .zone = zones.try_emplace(domain.name, zones.size()).first->second,
                      .limit_bytes = node.index_memory_limit_bytes(),
                      .health = node.suspect() ? missing_health : NodeHealth::kLive,
-                     .draining = node.draining() || is_too_old});
+                     .draining = node.draining() || is_too_old || domain.is_excluded});
   }
   return nodes;
 }

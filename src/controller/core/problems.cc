@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/status.h"
+#include "controller/core/failure_domains.h"
 #include "controller/core/format_check.h"
 #include "controller/core/membership.h"
 #include "controller/core/rollout.h"
@@ -75,6 +76,24 @@ void AddQueryProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
   }
 }
 
+// Nodes that all share one host have no zones to name.
+void AddZoneProblems(const internal::RoutingTable& table, v1::ClusterStatus& status) {
+  const std::vector<FailureDomain> domains = ListFailureDomains(table, status.min_replicas());
+  std::vector<std::string> names;
+  for (int node = 0; node < table.nodes_size(); ++node) {
+    if (domains[node].is_host) names.push_back(table.nodes(node).name());
+  }
+  if (names.empty() || std::ranges::adjacent_find(domains, std::not_equal_to(),
+                                                  &FailureDomain::name) == domains.end()) {
+    return;
+  }
+  AddProblem(status, "zones_missing", Severity::kWarning,
+             fmt::format("{} have no --zone, so {}", FormatNames(names),
+                         std::ranges::any_of(domains, &FailureDomain::is_excluded)
+                             ? "those without replicas get none"
+                             : "their replicas are separated by host only"));
+}
+
 void AddNodeProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
   if (const auto names = ListMissingNodes(*snapshot.table); !names.empty()) {
     AddProblem(status, "nodes_down", Severity::kWarning,
@@ -120,6 +139,7 @@ void AddClusterProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
   AddReplicaProblems(snapshot, table.active(), /*is_active=*/true, status);
   AddReplicaProblems(snapshot, table.previous(), /*is_active=*/false, status);
   AddNodeProblems(snapshot, status);
+  AddZoneProblems(table, status);
   if (const absl::Status support = CheckFormatSupport(snapshot.reports, table.active());
       !support.ok()) {
     AddProblem(status, "old_release", Severity::kWarning, std::string(support.message()));
