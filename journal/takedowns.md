@@ -20,8 +20,26 @@ complete, and only a node's can hide too much. A node therefore drops its list w
 an id, until it has the new one. It keeps an old list after additions, which spares the routers the extra round.
 
 After a restore of etcd and of the disks, only the store knows the list, so a starting router reads the
-store's record. It waits 5 s at most, because it must also start during an outage of the store. That leaves
-one gap: etcd restored, the store unreachable and no controller, all at once.
+store's record. It waits 5 s at most, because it must also start during an outage of the store. A list from the
+store was not saved, so the next restart could undo it, as could a later table with an older list. A router
+now saves its newest record and never goes below that sequence number. If every disk is restored too and the
+store is unreachable, the state equals that after a power loss. Waiting for the store there would make each
+restart depend on it, so that stays a limit.
+
+## Routers without a lease
+
+A router that is cut off keeps answering, by design, and `blocklist add` only warned about it.
+
+| Option | Outcome |
+|---|---|
+| A router without a lease stops answering | Losing etcd would fail every query. |
+| Fail while any router is missing | One crashed router fails every takedown. |
+| Fail while any node is missing | Needs no list of routers, but one paused node fails every takedown. |
+| Fail while a missing router may reach a node without the list (chosen) | Needs the routers in the table, because the same partition often removes the leader. |
+
+A refused connection shows that a process is stopped. A host that does not answer may be dead or cut off,
+which no protocol can tell apart, so the operator decides with `remove-node`. A server is a router and a
+node, so one silent server is enough. Nodes do not filter string ids, so for those a missing router is too.
 
 ## What a change writes
 

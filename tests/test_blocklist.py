@@ -118,15 +118,6 @@ def test_holds_a_million_ids_from_a_crlf_file(cluster, version, tmp_path):
     check_routers(cluster, version, range(2800))
 
 
-def test_warns_unless_every_router_confirms(cluster):
-    cluster.routers[0].pause()
-    assert "not every router" in cluster.run_command("blocklist", "add", 1).stderr
-    cluster.routers[1].pause()
-    cluster.wait_for_status(lambda status: not status["routers"])
-    assert "not every router" in cluster.run_command("blocklist", "add", 2).stderr
-    assert list_blocked_ids(cluster) == [1, 2]
-
-
 def test_malformed_file_changes_nothing(cluster):
     result = cluster.run_command("blocklist", "add", "--file=-", input="1\n-2\n", expected_status=1)
     assert '(line 2): "-2" is not an id' in result.stderr

@@ -54,11 +54,16 @@ def apply_changes(shop, changed, deleted_ids):
     )
 
 
+def convert_to_model_b(shop):
+    return replace(shop, vectors=shop.vectors[:, ::-1].copy())
+
+
 class Pipeline:
     """Builds versions from Parquet, and remembers the catalog of each."""
 
     def __init__(self, store, directory):
         self.shops = {}
+        self._written_ids = {}
         self._store = store
         self._directory = directory
         self._random = np.random.default_rng(2)
@@ -90,6 +95,19 @@ class Pipeline:
             name, None, changed, columns, base=base, upsert=True, delete_ids=deleted_ids
         )
         self.shops[name] = apply_changes(shop, changed, deleted_ids)
+        self._written_ids[name] = changed.ids
+
+    def build_catch_up(self, name, base, upsert_names):
+        """Gives the version `base` in model-b the changes of the upserts in model-a."""
+        shop = convert_to_model_b(self.shops[upsert_names[-1]])
+        written_ids = {sku for upsert in upsert_names for sku in self._written_ids[upsert]}
+        changed = select_rows(shop, [row for row, sku in enumerate(shop.ids) if sku in written_ids])
+        deleted_ids = sorted(set(self.shops[base].ids) - set(shop.ids))
+        columns = ["vector", "tags", *ATTRIBUTES]
+        self._build_from_parquet(
+            name, None, changed, columns, base=base, upsert=True, delete_ids=deleted_ids
+        )
+        self.shops[name] = shop
 
     def _build_from_parquet(self, name, space, shop, columns, **options):
         values = {"sku": shop.ids, "vector": list(shop.vectors), "tags": shop.tags}
@@ -154,16 +172,18 @@ def run_day(pipeline, admin, wait_for_answers):
             assert admin.roll_back().version == "monday-9"
             wait_for_answers("monday-9")
         if hour == 20:
-            snapshot = pipeline.shops["monday-20"]
-            pipeline.build_nightly(
-                "tuesday", "model-b", replace(snapshot, vectors=snapshot.vectors[:, ::-1].copy())
-            )
+            snapshot = convert_to_model_b(pipeline.shops["monday-20"])
+            pipeline.build_nightly("tuesday", "model-b", snapshot)
             admin.roll_out("tuesday", hold=True)
-    admin.activate_rollout("tuesday")
-    wait_for_answers("tuesday")
+    with pytest.raises(lockstep.FailedPreconditionError, match="deleted ones would return"):
+        admin.activate_rollout("tuesday")
+    pipeline.build_catch_up("tuesday-current", "tuesday", ["monday-21", "monday-22", "monday-23"])
+    admin.roll_out("tuesday-current", hold=True)
+    admin.activate_rollout("tuesday-current")
+    wait_for_answers("tuesday-current")
     for hour in range(2):
         apply_upsert(f"tuesday-{hour}", hour)
-    assert admin.roll_back(past_upserts=True).version == "monday-23"
+    assert admin.roll_back(past_upserts=True, discard_upserts=True).version == "monday-23"
     wait_for_answers("monday-23")
 
 
@@ -193,6 +213,6 @@ def test_every_answer_of_a_day_is_that_of_its_version(store, start_cluster, tmp_
             for load in loads:
                 load.result()
     check_records(records, pipeline.shops)
-    assert {answer.version for _, _, answer in records} == set(pipeline.shops)
+    assert {answer.version for _, _, answer in records} == set(pipeline.shops) - {"tuesday"}
     manifests = [read_manifest(store, f"monday-{hour}") for hour in range(24)]
     assert sum(len(manifest["upsert"].get("merged_shards", [])) for manifest in manifests) >= 12

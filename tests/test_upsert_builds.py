@@ -55,7 +55,7 @@ def check_whole_version(cluster, version):
 def start_version(cluster, name, **fields):
     version = cluster.store.build_version(name, make_tagged_catalog(space=name, **fields))
     cluster.run_command("retire")
-    cluster.run_command("rollout", name, "--accept-content-change")
+    cluster.run_command("rollout", name, "--accept-content-change", "--discard-upserts")
     return version
 
 
@@ -205,7 +205,7 @@ def test_versions_of_the_first_release_serve_as_a_base(store, start_cluster, tmp
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
     for name in ("exact", "ivf"):
         version = load_versions(tmp_path / "fixture")[name]
-        cluster.run_command("rollout", name, "--accept-content-change")
+        cluster.run_command("rollout", name, "--accept-content-change", "--discard-upserts")
         for step, count in enumerate([20, len(version.catalog.ids) // 5]):
             changes = draw_changes(version.catalog, step, count, added_count=5, deleted_count=5)
             version = build_upsert(store, f"{name}-{step}", version, *changes)

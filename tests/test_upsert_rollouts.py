@@ -78,7 +78,7 @@ def test_upserts_go_on_while_a_full_version_is_held(store, base, start_cluster):
         caught_up = build_changes(store, "v2-u1", nightly)
         assert "use --hold" in cluster.run_command("rollout", "v2-u1", expected_status=1).stderr
         cluster.run_command("rollout", "v2-u1", "--hold")
-        cluster.run_command("activate", "v2-u1")
+        cluster.run_command("activate", "v2-u1", "--discard-upserts")
         check_served(cluster, caught_up)
         check_served(cluster, version)
         build_changes(store, "stale", version)
@@ -97,7 +97,9 @@ def test_upserts_keep_the_rollback_of_the_last_full_rollout(store, base, start_c
     cluster.run_command("rollout", "v1")
     yesterday = roll_out_changes(cluster, "v1-u1", base)
     wait_for = "complete" if retain == "0s" else "active"
-    cluster.run_command("rollout", "v2", f"--retain={retain}", f"--wait-for={wait_for}")
+    cluster.run_command(
+        "rollout", "v2", f"--retain={retain}", f"--wait-for={wait_for}", "--discard-upserts"
+    )
     for step in range(4):
         version = roll_out_changes(cluster, f"v2-u{step}", version, 800)
     if retain == "1h":
@@ -110,7 +112,7 @@ def test_upserts_keep_the_rollback_of_the_last_full_rollout(store, base, start_c
         "v2-u3",
     ]
     fetch_count = count_fetches(cluster)
-    cluster.run_command("rollback", "--past-upserts")
+    cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
     check_served(cluster, yesterday)
     assert cluster.get_status()["active"]["version"] == "v1-u1"
     assert count_fetches(cluster) == fetch_count

@@ -103,8 +103,12 @@ class AdminSession(Connection):
         header = yield from self._make_header_at_current_epoch()
         return (yield from self._call_leader(method, header, CommandResponse)).rollout_id
 
-    def _send_version_command(self, method: str, version: str) -> Operation[int]:
-        request = admin_pb2.VersionRequest(header=_make_header(), version=version)
+    def _send_version_command(
+        self, method: str, version: str, discard_upserts: bool = False
+    ) -> Operation[int]:
+        request = admin_pb2.VersionRequest(
+            header=_make_header(), version=version, discard_upserts=discard_upserts
+        )
         return (yield from self._call_leader(method, request, CommandResponse)).rollout_id
 
     def _send_node_command(self, method: str, node: str) -> Operation[None]:
@@ -163,10 +167,17 @@ def get_status(session: AdminSession, *, omit_replicas: bool = False) -> Operati
 
 
 def plan_rollout(
-    session: AdminSession, version: str, *, force: bool = False, accept_content_change: bool = False
+    session: AdminSession,
+    version: str,
+    *,
+    force: bool = False,
+    accept_content_change: bool = False,
+    discard_upserts: bool = False,
 ) -> Operation[RolloutPlan]:
     """Returns the waves, peak memory and content checks, or raises the refusal. Changes nothing."""
-    options = admin_pb2.RolloutOptions(force=force, accept_content_change=accept_content_change)
+    options = admin_pb2.RolloutOptions(
+        force=force, accept_content_change=accept_content_change, discard_upserts=discard_upserts
+    )
     request = admin_pb2.StartRolloutRequest(version=version, options=options)
     return (yield from session._call_leader("PlanRollout", request, RolloutPlan))
 
@@ -179,6 +190,7 @@ def roll_out(
     hold: bool = False,
     force: bool = False,
     accept_content_change: bool = False,
+    discard_upserts: bool = False,
     retain_s: float | None = None,
     max_retain_s: float | None = None,
     on_progress: ProgressCallback | None = None,
@@ -190,6 +202,7 @@ def roll_out(
         hold=hold,
         force=force,
         accept_content_change=accept_content_change,
+        discard_upserts=discard_upserts,
         retain_ms=None if retain_s is None else math.ceil(1000 * retain_s),
         max_retain_ms=None if max_retain_s is None else math.ceil(1000 * max_retain_s),
     )
@@ -227,12 +240,18 @@ def wait_for_rollout(
             yield Invoke(functools.partial(on_progress, rollout))
 
 
-def activate_rollout(session: AdminSession, version: str | None = None) -> Operation[Rollout]:
+def activate_rollout(
+    session: AdminSession, version: str | None = None, *, discard_upserts: bool = False
+) -> Operation[Rollout]:
     """Acts like `lockstep activate`. With version, it refuses unless that is the held one."""
+    if version is None and discard_upserts:
+        raise ValueError("discard_upserts needs version")
     if version is None:
         rollout_id = yield from session._send_rollout_command("Activate")
     else:
-        rollout_id = yield from session._send_version_command("ActivateVersion", version)
+        rollout_id = yield from session._send_version_command(
+            "ActivateVersion", version, discard_upserts
+        )
     return (yield from wait_for_rollout(session, rollout_id))
 
 
@@ -245,12 +264,16 @@ def abort_rollout(session: AdminSession, version: str | None = None) -> Operatio
 
 
 def roll_back(
-    session: AdminSession, *, from_version: str | None = None, past_upserts: bool = False
+    session: AdminSession,
+    *,
+    from_version: str | None = None,
+    past_upserts: bool = False,
+    discard_upserts: bool = False,
 ) -> Operation[Rollout]:
     """Acts like `lockstep rollback`. With from_version, it refuses unless that one is active."""
     if past_upserts:
         rollout_id = yield from session._send_version_command(
-            "RollbackPastUpserts", from_version or ""
+            "RollbackPastUpserts", from_version or "", discard_upserts
         )
     elif from_version is None:
         rollout_id = yield from session._send_rollout_command("Rollback")
@@ -269,7 +292,7 @@ def retire_previous_version(session: AdminSession) -> Operation[None]:
 
 
 def block_ids(session: AdminSession, ids: Ids) -> Operation[int]:
-    """Adds ids to the blocklist, and returns its size once every router with a lease applies it."""
+    """Adds ids to the blocklist, and returns its size once no router can return them."""
     return (yield from session._update_blocklist(ids, removes=False))
 
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "builder/stored_shard.h"
 #include "common/parallel.h"
 #include "manifest/id_hash.h"
+#include "manifest/stored_shard.h"
 
 namespace lockstep::builder {
 namespace {
@@ -50,7 +50,7 @@ absl::StatusOr<std::vector<EncodedSegment>> EncodeHashedSample(store::Store& sto
   // By segment, and by position in `shards`.
   std::vector parts(kSegmentCount, std::vector<SampledRows>(shards.size()));
   const auto sample_shard = [&](size_t position) -> absl::Status {
-    StoredShard stored(store, manifest.segments(shards[position]));
+    manifest::StoredShard stored(store, manifest.segments(shards[position]));
     LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer layer, stored.LoadLayer(0));
     for (size_t row = 0; row < layer.segment->GetRowCount(); ++row) {
       const uint64_t id = layer.segment->GetIds()[row];

@@ -5,10 +5,10 @@
 #include <optional>
 #include <ranges>
 
-#include "builder/stored_shard.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
 #include "manifest/space_check.h"
+#include "manifest/stored_shard.h"
 
 namespace lockstep::builder {
 namespace {
@@ -56,9 +56,9 @@ std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const 
 
 absl::Status AddShardVectors(store::Store& store, const internal::SegmentReference& segment,
                              const std::vector<uint64_t>& ids, manifest::VectorsById& vectors) {
-  StoredShard stored(store, segment);
+  manifest::StoredShard stored(store, segment);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto layers, stored.FindLiveRows(ids));
-  for (const StoredShard::LayerRows& layer : layers) {
+  for (const manifest::StoredShard::LayerRows& layer : layers) {
     for (const uint32_t row : layer.rows)
       vectors[layer.segment->GetIds()[row]] = layer.segment->GetVector(row);
   }

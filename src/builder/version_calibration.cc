@@ -7,12 +7,12 @@
 
 #include "builder/hashed_sample.h"
 #include "builder/input/vector_file.h"
-#include "builder/stored_shard.h"
 #include "common/parallel.h"
 #include "common/process.h"
 #include "index/kernels/score.h"
 #include "manifest/cell_shards.h"
 #include "manifest/id_hash.h"
+#include "manifest/stored_shard.h"
 
 namespace lockstep::builder {
 namespace {
@@ -44,7 +44,7 @@ struct CalibrationSegments {
   std::vector<const index::Segment*> segments;
   size_t item_segment_count = 0;
   // One of these owns them.
-  std::vector<std::optional<StoredShard>> stored_shards;
+  std::vector<std::optional<manifest::StoredShard>> stored_shards;
   std::vector<EncodedSegment> samples;
 };
 
@@ -57,10 +57,11 @@ absl::Status LoadShards(store::Store& store, const ManifestBuilder& builder,
   std::ranges::copy(SelectShards(manifest, kept_shards, shards.empty(), remaining_bytes),
                     std::back_inserter(shards));
   spdlog::info("calibrating on {} of {} shards", shards.size(), manifest.segments_size());
-  loaded.stored_shards = std::vector<std::optional<StoredShard>>(shards.size());
+  loaded.stored_shards = std::vector<std::optional<manifest::StoredShard>>(shards.size());
   loaded.segments.resize(shards.size());
   return RunInParallel(shards.size(), [&](size_t i) -> absl::Status {
-    StoredShard& stored = loaded.stored_shards[i].emplace(store, manifest.segments(shards[i]));
+    manifest::StoredShard& stored =
+        loaded.stored_shards[i].emplace(store, manifest.segments(shards[i]));
     LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer base_layer, stored.LoadLayer(0));
     loaded.segments[i] = base_layer.segment;
     return absl::OkStatus();

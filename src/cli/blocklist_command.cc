@@ -51,11 +51,6 @@ absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   (removes ? request.mutable_removed_string_ids() : request.mutable_added_string_ids())
       ->Add(items.string_ids.begin(), items.string_ids.end());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto response, admin.UpdateBlocklist(std::move(request)));
-  if (response.has_unconfirmed_routers()) {
-    fmt::print(
-        stderr,
-        "not every router has confirmed the change: one without a lease may not apply it yet\n");
-  }
   fmt::print("the blocklist holds {} ids\n", response.blocked_id_count());
   return absl::OkStatus();
 }

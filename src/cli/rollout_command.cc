@@ -66,12 +66,19 @@ absl::Status FollowRollout(AdminClient& admin, const absl::StatusOr<uint64_t>& r
   return absl::OkStatus();
 }
 
+CLI::Option* AddDiscardUpsertsFlag(CLI::App& command, bool& discards_upserts) {
+  return command.add_flag(
+      "--discard-upserts", discards_upserts,
+      "Proceed although changes of upserts are undone and deleted items return");
+}
+
 struct RolloutFlags {
   std::string version;
   std::string wait_for = "active";
   bool hold = false;
   bool force = false;
   bool accept_content_change = false;
+  bool discards_upserts = false;
   bool dry_run = false;
   bool json = false;
   Duration retain = std::chrono::minutes(2);
@@ -85,6 +92,7 @@ v1::RolloutOptions MakeRolloutOptions(const RolloutFlags& flags) {
   options.set_hold(flags.hold);
   options.set_force(flags.force);
   options.set_accept_content_change(flags.accept_content_change);
+  options.set_discard_upserts(flags.discards_upserts);
   options.set_retain_ms(std::chrono::ceil<milliseconds>(flags.retain).count());
   if (!flags.max_retain_flag->empty()) {
     options.set_max_retain_ms(std::chrono::ceil<milliseconds>(flags.max_retain).count());
@@ -135,6 +143,7 @@ CommandRunner ConfigureRollout(CLI::App& command) {
   command.add_flag("--force", flags->force, "Override the stale-base and capacity refusals");
   command.add_flag("--accept-content-change", flags->accept_content_change,
                    "Allow a version that lost or changed much of the active catalog");
+  AddDiscardUpsertsFlag(command, flags->discards_upserts);
   return MakeAdminRunner(command,
                          [flags](AdminClient& admin) { return RunRollout(admin, *flags); });
 }
@@ -144,8 +153,11 @@ CommandRunner ConfigureActivate(CLI::App& command) {
   command.add_option_function<std::string>(
       "VERSION", [version](const std::string& name) { *version = name; },
       "Refuse unless this is the held version");
-  return MakeAdminRunner(command, [version](AdminClient& admin) {
-    return FollowRollout(admin, admin.ActivateRollout(*version), v1::ROLLOUT_PHASE_ACTIVE);
+  auto discards_upserts = std::make_shared<bool>();
+  AddDiscardUpsertsFlag(command, *discards_upserts)->needs("VERSION");
+  return MakeAdminRunner(command, [version, discards_upserts](AdminClient& admin) {
+    return FollowRollout(admin, admin.ActivateRollout(*version, *discards_upserts),
+                         v1::ROLLOUT_PHASE_ACTIVE);
   });
 }
 
@@ -172,11 +184,13 @@ CommandRunner ConfigureRollback(CLI::App& command) {
   command.add_flag(
       "--past-upserts", *past_upserts,
       "Withdraw the last full rollout and all upserts since, not only the last upsert");
-  return MakeAdminRunner(command, [version, past_upserts](AdminClient& admin) {
-    return FollowRollout(
-        admin,
-        *past_upserts ? admin.StartRollbackPastUpserts(*version) : admin.StartRollback(*version),
-        v1::ROLLOUT_PHASE_ACTIVE);
+  auto discards_upserts = std::make_shared<bool>();
+  AddDiscardUpsertsFlag(command, *discards_upserts)->needs("--past-upserts");
+  return MakeAdminRunner(command, [version, past_upserts, discards_upserts](AdminClient& admin) {
+    return FollowRollout(admin,
+                         *past_upserts ? admin.StartRollbackPastUpserts(*version, *discards_upserts)
+                                       : admin.StartRollback(*version),
+                         v1::ROLLOUT_PHASE_ACTIVE);
   });
 }
 

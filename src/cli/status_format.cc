@@ -187,6 +187,7 @@ std::string FormatRollout(const v1::Rollout& rollout) {
                         rollout.planned_replica_count());
   }
   if (!rollout.waiting_for().empty()) text += "; waiting for " + rollout.waiting_for();
+  if (!rollout.withdrawn_upserts().empty()) text += "; withdraws " + rollout.withdrawn_upserts();
   if (!rollout.reason().empty()) text += "; " + rollout.reason();
   return text;
 }

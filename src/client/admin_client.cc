@@ -159,16 +159,19 @@ absl::StatusOr<uint64_t> AdminClient::SendRolloutCommand(
 }
 
 absl::StatusOr<uint64_t> AdminClient::SendVersionCommand(
-    Method<v1::VersionRequest, v1::CommandResponse> method, const std::string& version) {
+    Method<v1::VersionRequest, v1::CommandResponse> method, const std::string& version,
+    bool discards_upserts) {
   v1::VersionRequest request;
   *request.mutable_header() = MakeHeader();
   request.set_version(version);
+  request.set_discard_upserts(discards_upserts);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, request));
   return response.rollout_id();
 }
 
-absl::StatusOr<uint64_t> AdminClient::ActivateRollout(const std::optional<std::string>& version) {
-  if (version) return SendVersionCommand(&Stub::ActivateVersion, *version);
+absl::StatusOr<uint64_t> AdminClient::ActivateRollout(const std::optional<std::string>& version,
+                                                      bool discards_upserts) {
+  if (version) return SendVersionCommand(&Stub::ActivateVersion, *version, discards_upserts);
   return SendRolloutCommand(&Stub::Activate);
 }
 
@@ -178,8 +181,9 @@ absl::StatusOr<uint64_t> AdminClient::AbortRollout(const std::optional<std::stri
 }
 
 absl::StatusOr<uint64_t> AdminClient::StartRollbackPastUpserts(
-    const std::optional<std::string>& from_version) {
-  return SendVersionCommand(&Stub::RollbackPastUpserts, from_version.value_or(""));
+    const std::optional<std::string>& from_version, bool discards_upserts) {
+  return SendVersionCommand(&Stub::RollbackPastUpserts, from_version.value_or(""),
+                            discards_upserts);
 }
 
 absl::StatusOr<uint64_t> AdminClient::StartRollback(

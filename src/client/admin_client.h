@@ -38,10 +38,12 @@ class AdminClient {
   // These return the id of the rollout that they started or changed, or 0 for none.
   absl::StatusOr<uint64_t> StartRollout(const std::string& version,
                                         const v1::RolloutOptions& options = {});
-  // With `version`, it refuses unless that is the held one.
-  absl::StatusOr<uint64_t> ActivateRollout(const std::optional<std::string>& version = {});
+  // With `version`, it refuses unless that is the held one. `discards_upserts` needs `version`.
+  absl::StatusOr<uint64_t> ActivateRollout(const std::optional<std::string>& version = {},
+                                           bool discards_upserts = false);
   absl::StatusOr<uint64_t> AbortRollout(const std::optional<std::string>& version = std::nullopt);
-  absl::StatusOr<uint64_t> StartRollbackPastUpserts(const std::optional<std::string>& from_version);
+  absl::StatusOr<uint64_t> StartRollbackPastUpserts(const std::optional<std::string>& from_version,
+                                                    bool discards_upserts);
   // With `from_version`, it refuses unless that is the active one.
   absl::StatusOr<uint64_t> StartRollback(const std::optional<std::string>& from_version = {});
   absl::StatusOr<uint64_t> RetirePreviousVersion();
@@ -85,7 +87,8 @@ class AdminClient {
   absl::StatusOr<uint64_t> SendRolloutCommand(
       Method<v1::CommandHeader, v1::CommandResponse> method);
   absl::StatusOr<uint64_t> SendVersionCommand(
-      Method<v1::VersionRequest, v1::CommandResponse> method, const std::string& version);
+      Method<v1::VersionRequest, v1::CommandResponse> method, const std::string& version,
+      bool discards_upserts = false);
   absl::Status SendNodeCommand(Method<v1::NodeRequest, v1::CommandResponse> method,
                                const std::string& node);
 

@@ -4,6 +4,8 @@
 
 #include "cluster/loaded_manifest.h"
 #include "cluster/record_log.h"
+#include "cluster/table_file.h"
+#include "common/file.h"
 #include "common/metrics.h"
 
 namespace lockstep::cluster {
@@ -17,7 +19,8 @@ constexpr Duration kStoreTimeout = 5s;
 
 }  // namespace
 
-BlocklistSources MakeBlocklistSources(BlobCache& cache, std::string own_name) {
+BlocklistSources MakeBlocklistSources(BlobCache& cache, std::string own_name,
+                                      const std::filesystem::path& data_directory) {
   auto load_blob = [&cache, own_name = std::move(own_name)](
                        const internal::BlobReference& blob,
                        const internal::RoutingTable& table) -> absl::StatusOr<std::string> {
@@ -32,7 +35,16 @@ BlocklistSources MakeBlocklistSources(BlobCache& cache, std::string own_name) {
     LOCKSTEP_RETURN_IF_ERROR(loaded.status());
     return std::string(loaded->buffer.GetStringView());
   };
-  return {GetThreadScheduler(), cache.GetStore(), std::move(load_blob), &cache.GetBlocklists()};
+  BlocklistSources sources{
+      GetThreadScheduler(), cache.GetStore(), std::move(load_blob), {}, &cache.GetBlocklists()};
+  if (data_directory.empty()) return sources;
+  const std::filesystem::path list_directory = data_directory / "blocklist";
+  auto save_list = [list_directory](const internal::RoutingTable& list) {
+    LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(list_directory));
+    return SaveTable(list_directory, list);
+  };
+  sources.saved_list = {std::bind_front(LoadSavedTable, list_directory), std::move(save_list)};
+  return sources;
 }
 
 BlocklistFollower::BlocklistFollower(BlocklistSources sources, Role role, Callback on_blocklist)
@@ -93,11 +105,20 @@ absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table,
     store_read_->WaitUntil(mutex_, store_deadline_, stop_token, is_store_read);
     if (stop_token.stop_requested()) return absl::OkStatus();
     if (stored_record_ && stored_record_->sequence() > record.sequence()) record = *stored_record_;
+  }
+  internal::RoutingTable list;
+  list.set_cluster_id(table.cluster_id());
+  SetBlocklistRecord(record, list);
+  list.set_blocklist_content(FindInlineBlob(table, record.blob()).value_or(""));
+  if (sources_.saved_list.save_table != nullptr) list = KeepNewestList(std::move(list));
+  record = GetBlocklistRecord(list);
+  {
+    const absl::MutexLock lock(&mutex_);
     if (applied_record_ && applied_record_->SerializeAsString() == record.SerializeAsString()) {
       return absl::OkStatus();
     }
   }
-  const auto load_list = [&] { return LoadList(record, table); };
+  const auto load_list = [&] { return LoadList(list, table); };
   LOCKSTEP_ASSIGN_OR_RETURN(
       std::shared_ptr<const Blocklist> blocklist,
       sources_.shared_lists == nullptr
@@ -113,12 +134,30 @@ absl::Status BlocklistFollower::ApplyTable(const internal::RoutingTable& table,
   return absl::OkStatus();
 }
 
+internal::RoutingTable BlocklistFollower::KeepNewestList(internal::RoutingTable list) {
+  if (!saved_list_)
+    saved_list_ = sources_.saved_list.load_table().value_or(internal::RoutingTable());
+  if (saved_list_->cluster_id() == list.cluster_id() &&
+      saved_list_->controller().blocklist_sequence() > list.controller().blocklist_sequence()) {
+    return *saved_list_;
+  }
+  if (list.controller().blocklist_sequence() > 0 &&
+      list.SerializeAsString() != saved_list_->SerializeAsString()) {
+    saved_list_ = list;
+    // A full disk must not keep a takedown from applying.
+    if (const absl::Status status = sources_.saved_list.save_table(list); !status.ok()) {
+      spdlog::warn("cannot save the blocklist: {}", status);
+    }
+  }
+  return list;
+}
+
 absl::Status BlocklistFollower::ReadStoredRecord(const internal::RoutingTable& table) {
   internal::BlocklistRecord record;
   absl::Status status =
       RecordLog::OpenBlocklistLog(sources_.store, table.cluster_id()).ReadLatest(record);
   if (status.ok() && record.sequence() > table.controller().blocklist_sequence()) {
-    status = LoadBlobs(record, table).status();
+    status = LoadBlobs(record, table, table).status();
   }
   const absl::MutexLock lock(&mutex_);
   if (table_->cluster_id() != table.cluster_id()) return absl::OkStatus();
@@ -132,8 +171,9 @@ absl::Status BlocklistFollower::ReadStoredRecord(const internal::RoutingTable& t
 }
 
 absl::StatusOr<std::shared_ptr<const Blocklist>> BlocklistFollower::LoadList(
-    const internal::BlocklistRecord& record, const internal::RoutingTable& table) {
-  LOCKSTEP_ASSIGN_OR_RETURN(BlockedItems items, LoadBlobs(record, table));
+    const internal::RoutingTable& list, const internal::RoutingTable& table) {
+  const internal::BlocklistRecord record = GetBlocklistRecord(list);
+  LOCKSTEP_ASSIGN_OR_RETURN(BlockedItems items, LoadBlobs(record, list, table));
   items = ApplyBlocklistChanges(std::move(items), record.delta());
   auto blocklist = std::make_shared<Blocklist>();
   blocklist->record = record;
@@ -145,10 +185,11 @@ absl::StatusOr<std::shared_ptr<const Blocklist>> BlocklistFollower::LoadList(
 }
 
 absl::StatusOr<BlockedItems> BlocklistFollower::LoadBlobs(const internal::BlocklistRecord& record,
+                                                          const internal::RoutingTable& list,
                                                           const internal::RoutingTable& table) {
   return ReadBlocklistBlobs(
       record, [&](const internal::BlobReference& blob) -> absl::StatusOr<std::string> {
-        if (std::optional<std::string> content = FindInlineBlob(table, blob)) return *content;
+        if (std::optional<std::string> content = FindInlineBlob(list, blob)) return *content;
         return sources_.load_blob(blob, table);
       });
 }

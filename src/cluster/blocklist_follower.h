@@ -8,6 +8,7 @@
 #include "cluster/blob_cache.h"
 #include "cluster/blocklist.h"
 #include "cluster/latest_value_worker.h"
+#include "cluster/member.h"
 #include "cluster/table.h"
 #include "common/backoff.h"
 #include "common/time.h"
@@ -21,12 +22,17 @@ struct BlocklistSources {
   std::function<absl::StatusOr<std::string>(const internal::BlobReference&,
                                             const internal::RoutingTable& table)>
       load_blob;
+  // Where a router keeps its newest list, as a table that has only the blocklist's fields. Unset
+  // for a node.
+  TableStorage saved_list;
   // Shares the lists with the other followers of the process. May be null.
   SharedValues<Blocklist>* shared_lists = nullptr;
 };
 
-// Loads blobs through `cache`, from the store or else from nodes other than `own_name`.
-BlocklistSources MakeBlocklistSources(BlobCache& cache, std::string own_name);
+// Loads blobs through `cache`, from the store or else from nodes other than `own_name`. A router
+// needs `data_directory`.
+BlocklistSources MakeBlocklistSources(BlobCache& cache, std::string own_name,
+                                      const std::filesystem::path& data_directory = {});
 
 // Loads the blocklist that the newest table names, in its own task, and retries until it has it.
 // Thread-safe.
@@ -39,7 +45,8 @@ class BlocklistFollower {
   enum class Role : uint8_t {
     // Gets an empty list from the table that unblocks an id until the new list is loaded.
     kNode,
-    // Gets the store's list if that is newer than the first table's, as after a restore of etcd.
+    // Gets the newest of the table's list, the store's, and any that it has had before, also across
+    // a restart. They differ after a restore of etcd.
     kRouter,
   };
 
@@ -53,10 +60,15 @@ class BlocklistFollower {
  private:
   absl::Status ApplyTable(const internal::RoutingTable& table, const std::stop_token& stop_token)
       ABSL_LOCKS_EXCLUDED(mutex_);
+  // Returns the newer of `list` and the saved list, and saves it.
+  internal::RoutingTable KeepNewestList(internal::RoutingTable list);
   absl::Status ReadStoredRecord(const internal::RoutingTable& table) ABSL_LOCKS_EXCLUDED(mutex_);
-  absl::StatusOr<std::shared_ptr<const Blocklist>> LoadList(const internal::BlocklistRecord& record,
+  absl::StatusOr<std::shared_ptr<const Blocklist>> LoadList(const internal::RoutingTable& list,
                                                             const internal::RoutingTable& table);
+  // Takes a blob from `list` if that carries it, and otherwise from the store or the nodes of
+  // `table`.
   absl::StatusOr<BlockedItems> LoadBlobs(const internal::BlocklistRecord& record,
+                                         const internal::RoutingTable& list,
                                          const internal::RoutingTable& table);
 
   const BlocklistSources sources_;
@@ -76,6 +88,7 @@ class BlocklistFollower {
   TimePoint store_deadline_ ABSL_GUARDED_BY(mutex_);
 
   // Each is used by one of the workers below.
+  std::optional<internal::RoutingTable> saved_list_;
   Backoff list_backoff_{std::chrono::milliseconds(50), std::chrono::milliseconds(400)};
   Backoff store_backoff_{std::chrono::milliseconds(500), std::chrono::seconds(2)};
 

@@ -54,6 +54,9 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
     return absl::InvalidArgumentError(fmt::format("two shards have segment {}", *duplicate));
   }
   LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("samples", manifest.samples()));
+  if (const auto& history = manifest.upsert_history(); history.has_sample()) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("upsert_history.sample", history.sample()));
+  }
   if (GetSchema(manifest).type == index::IndexType::kIvf) {
     LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("quantizer", manifest.quantizer()));
   } else if (manifest.has_quantizer()) {
@@ -133,6 +136,7 @@ std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference&
 std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifest) {
   std::vector<internal::BlobReference> blobs = {manifest.samples()};
   if (manifest.has_quantizer()) blobs.push_back(manifest.quantizer());
+  if (manifest.upsert_history().has_sample()) blobs.push_back(manifest.upsert_history().sample());
   for (const internal::SegmentReference& segment : manifest.segments()) {
     std::ranges::copy(ListBlobs(segment), std::back_inserter(blobs));
   }

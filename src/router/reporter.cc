@@ -37,6 +37,12 @@ void Reporter::NotifyChange() {
   changed_.NotifyAll();
 }
 
+void Reporter::AnnounceStop() {
+  const absl::MutexLock lock(&mutex_);
+  is_stopping_ = has_changed_ = true;
+  changed_.NotifyAll();
+}
+
 void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSource& routes_source,
                               cluster::Member& member, const std::stop_token& stop_token) {
   prometheus::Gauge& epoch_gauge = GetGauge("lockstep_router_epoch", "The router's epoch.");
@@ -53,6 +59,7 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
       const internal::RoutingTable& table = *snapshot.routes->table;
       internal::RouterReport report = identity;
       report.MergeFrom(builder_.BuildReport(table, snapshot.blocklist_digest, Clock::now()));
+      report.set_stopping(is_stopping_);
       member.PublishReport(cluster::kRouterKeyPrefix, report.SerializeAsString());
       epoch_gauge.Set(table.epoch());
       table_gauge.Set(table.number());

@@ -21,6 +21,8 @@ class Reporter {
   // The reporter must outlive the worker's thread.
   WorkerObserver MakeObserver(size_t worker_index);
   void NotifyChange();
+  // Reports that the process is shutting down.
+  void AnnounceStop();
   QueryMonitor& GetQueryMonitor() { return query_monitor_; }
 
   // `identity` has the name and the addresses. Returns when `stop_token` is stopped.
@@ -33,6 +35,7 @@ class Reporter {
   absl::Mutex mutex_;
   StoppableCondition changed_;
   bool has_changed_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
   ReportBuilder builder_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -18,7 +18,8 @@ constexpr Duration kDrainTimeout = std::chrono::seconds(10);
 Router::Router(const RouterOptions& options, cluster::Runtime& runtime, bool trims_blob_cache)
     : options_(options),
       runtime_(runtime),
-      routes_source_(runtime.GetBlobCache(), trims_blob_cache, [this] { NotifyRoutesChange(); }) {}
+      routes_source_(runtime.GetBlobCache(), runtime.GetServerOptions().data_directory,
+                     trims_blob_cache, [this] { NotifyRoutesChange(); }) {}
 
 absl::Status Router::StartWorkers() {
   NodeConnectionOptions connections = {
@@ -63,6 +64,7 @@ std::vector<HttpRoute> Router::ListHttpRoutes() {
 
 void Router::AnnounceStop() {
   is_stopping_ = true;
+  reporter_.AnnounceStop();
   grpc_api_->ReportNotServing();
 }
 

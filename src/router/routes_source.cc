@@ -17,12 +17,12 @@ constexpr uint64_t kSpareCacheBytes = 64 << 20;
 
 }  // namespace
 
-RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
-                           std::function<void()> on_change)
+RoutesSource::RoutesSource(cluster::BlobCache& cache, const std::filesystem::path& data_directory,
+                           bool trims_cache, std::function<void()> on_change)
     : cache_(cache),
       trims_cache_(trims_cache),
       on_change_(std::move(on_change)),
-      blocklist_follower_(cluster::MakeBlocklistSources(cache, ""),
+      blocklist_follower_(cluster::MakeBlocklistSources(cache, "", data_directory),
                           cluster::BlocklistFollower::Role::kRouter,
                           [this](const auto& blocklist) { ApplyBlocklist(blocklist); }),
       version_loader_(

@@ -26,7 +26,8 @@ class RoutesSource {
   };
 
   // `cache` must outlive the source. `on_change` is called after each new snapshot, on any thread.
-  RoutesSource(cluster::BlobCache& cache, bool trims_cache, std::function<void()> on_change);
+  RoutesSource(cluster::BlobCache& cache, const std::filesystem::path& data_directory,
+               bool trims_cache, std::function<void()> on_change);
 
   // GetSnapshot reflects `table` when this returns.
   void FollowTable(cluster::TablePointer table);

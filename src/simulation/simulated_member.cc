@@ -6,6 +6,23 @@ namespace lockstep::simulation {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+cluster::TableStorage MakeStorage(std::optional<internal::RoutingTable>& file,
+                                  Incarnation& incarnation) {
+  return {.load_table = [&file]() -> absl::StatusOr<internal::RoutingTable> {
+            if (!file) return absl::NotFoundError("no table was saved");
+            return *file;
+          },
+          .save_table =
+              [&file, &incarnation](const internal::RoutingTable& table) {
+                if (incarnation.IsAlive()) file = table;
+                return absl::OkStatus();
+              }};
+}
+
+}  // namespace
+
 bool SimulatedMember::IsRegistered() const {
   return coordinator_ != nullptr && coordinator_->HoldsKey(GetKeyPrefix() + GetName());
 }
@@ -53,24 +70,16 @@ void SimulatedMember::RunMainTask(Incarnation& incarnation, const std::stop_toke
     return content;
   };
   using Role = cluster::BlocklistFollower::Role;
-  cluster::BlocklistFollower follower({incarnation, store, load_blob},
-                                      is_router_ ? Role::kRouter : Role::kNode,
-                                      [&](std::shared_ptr<const cluster::Blocklist> blocklist) {
-                                        if (!incarnation.IsAlive()) return;
-                                        blocklist_ = std::move(blocklist);
-                                        ApplyTable();
-                                        PublishReport();
-                                      });
+  cluster::BlocklistFollower follower(
+      {incarnation, store, load_blob, MakeStorage(disk_.blocklist, incarnation)},
+      is_router_ ? Role::kRouter : Role::kNode,
+      [&](std::shared_ptr<const cluster::Blocklist> blocklist) {
+        if (!incarnation.IsAlive()) return;
+        blocklist_ = std::move(blocklist);
+        ApplyTable();
+        PublishReport();
+      });
 
-  cluster::TableStorage storage;
-  storage.load_table = [&]() -> absl::StatusOr<internal::RoutingTable> {
-    if (!disk_.table) return absl::NotFoundError("no table was saved");
-    return *disk_.table;
-  };
-  storage.save_table = [&](const internal::RoutingTable& table) {
-    if (incarnation.IsAlive()) disk_.table = table;
-    return absl::OkStatus();
-  };
   const auto on_table = [&](const cluster::TablePointer& table) {
     if (!incarnation.IsAlive()) return;
     table_ = table;
@@ -78,7 +87,7 @@ void SimulatedMember::RunMainTask(Incarnation& incarnation, const std::stop_toke
     ApplyTable();
   };
   const auto member = cluster::Member::StartOn(
-      coordinator, std::move(storage),
+      coordinator, MakeStorage(disk_.table, incarnation),
       {.server = {.name = GetName()}, .is_router = is_router_, .on_table = on_table});
   if (!incarnation.IsAlive()) return;
   member_ = member.get();

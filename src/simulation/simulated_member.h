@@ -49,6 +49,7 @@ class SimulatedMember : public Process {
  private:
   struct Disk {
     std::optional<internal::RoutingTable> table;
+    std::optional<internal::RoutingTable> blocklist;
     // By digest.
     std::map<std::string, std::string> blobs;
   };

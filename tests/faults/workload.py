@@ -89,11 +89,13 @@ class Operator:
         space, held_version = self._activate_base(), self._get_other_space_version()
         self._run_command("rollout", held_version, "--hold", "--retain=0s")
         yield from self._roll_out_upserts(space)
-        self._activate(held_version, "activate", held_version)
+        self._run_command("activate", held_version, must_fail=True)
+        self._activate(held_version, "activate", held_version, "--discard-upserts")
         self._run_steps(self._retire())
         last_upsert = self._rollback_target
         self._run_steps(self._roll_out_upserts(held_version[0]))
-        self._activate(last_upsert, "rollback", "--past-upserts", "--from", self._active_version)
+        flags = ["--past-upserts", "--discard-upserts", "--from", self._active_version]
+        self._activate(last_upsert, "rollback", *flags)
         yield from self._retire()
 
     def _activate_base(self):
@@ -148,7 +150,11 @@ class Operator:
         # Only the queries of its own clients keep the previous space resident.
         retention = "1h" if version[0] == self._active_version[0] else "0s"
         yield "staging"
-        self._run_command("rollout", version, "--hold", f"--retain={retention}")
+        flags = ["--hold", f"--retain={retention}"]
+        # The full versions lack the changes of the upserts.
+        if version.endswith("1") and self._active_version.endswith(("3", "4")):
+            flags.append("--discard-upserts")
+        self._run_command("rollout", version, *flags)
         yield "staged"
         self._toggle_blocked_ids()
         yield "activating"

@@ -116,16 +116,21 @@ class VersionRequest(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     HEADER_FIELD_NUMBER: builtins.int
     VERSION_FIELD_NUMBER: builtins.int
+    DISCARD_UPSERTS_FIELD_NUMBER: builtins.int
     @property
     def header(self) -> global___CommandHeader: ...
     version: typing.Text
+    discard_upserts: builtins.bool
+    """As in RolloutOptions, for ActivateVersion and RollbackPastUpserts."""
+
     def __init__(self,
         *,
         header: typing.Optional[global___CommandHeader] = ...,
         version: typing.Text = ...,
+        discard_upserts: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["header",b"header","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["discard_upserts",b"discard_upserts","header",b"header","version",b"version"]) -> None: ...
 global___VersionRequest = VersionRequest
 
 class CommandResponse(google.protobuf.message.Message):
@@ -148,6 +153,7 @@ class RolloutOptions(google.protobuf.message.Message):
     RETAIN_MS_FIELD_NUMBER: builtins.int
     MAX_RETAIN_MS_FIELD_NUMBER: builtins.int
     ACCEPT_CONTENT_CHANGE_FIELD_NUMBER: builtins.int
+    DISCARD_UPSERTS_FIELD_NUMBER: builtins.int
     hold: builtins.bool
     """Stop at STAGED until Activate."""
 
@@ -163,6 +169,9 @@ class RolloutOptions(google.protobuf.message.Message):
     accept_content_change: builtins.bool
     """Overrides the content gate, which rejects a version if a ContentCheck exceeds its limit."""
 
+    discard_upserts: builtins.bool
+    """Activates the version although it lacks changes that upserts made to the active version."""
+
     def __init__(self,
         *,
         hold: builtins.bool = ...,
@@ -170,9 +179,10 @@ class RolloutOptions(google.protobuf.message.Message):
         retain_ms: typing.Optional[builtins.int] = ...,
         max_retain_ms: typing.Optional[builtins.int] = ...,
         accept_content_change: builtins.bool = ...,
+        discard_upserts: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","force",b"force","hold",b"hold","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","discard_upserts",b"discard_upserts","force",b"force","hold",b"hold","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
     @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms"]) -> typing.Optional[typing_extensions.Literal["max_retain_ms"]]: ...
     @typing.overload
@@ -325,6 +335,7 @@ class Rollout(google.protobuf.message.Message):
     WARM_REPLICA_COUNT_FIELD_NUMBER: builtins.int
     PLANNED_REPLICA_COUNT_FIELD_NUMBER: builtins.int
     UPSERT_FIELD_NUMBER: builtins.int
+    WITHDRAWN_UPSERTS_FIELD_NUMBER: builtins.int
     id: builtins.int
     version: typing.Text
     phase: global___RolloutPhase.ValueType
@@ -332,7 +343,7 @@ class Rollout(google.protobuf.message.Message):
     """What the next phase depends on; empty once the rollout has ended."""
 
     reason: typing.Text
-    """Why the rollout was rejected or aborted."""
+    """Why the rollout was rejected or aborted, or is held without having asked for it."""
 
     @property
     def options(self) -> global___RolloutOptions: ...
@@ -348,6 +359,9 @@ class Rollout(google.protobuf.message.Message):
     upsert: builtins.bool
     """An upsert of the active version, or the rollback of one. It runs beside any other rollout."""
 
+    withdrawn_upserts: typing.Text
+    """For a rollback: the upserts that it withdraws, with their row counts. Empty for none."""
+
     def __init__(self,
         *,
         id: builtins.int = ...,
@@ -362,9 +376,10 @@ class Rollout(google.protobuf.message.Message):
         warm_replica_count: builtins.int = ...,
         planned_replica_count: builtins.int = ...,
         upsert: builtins.bool = ...,
+        withdrawn_upserts: typing.Text = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["options",b"options"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","id",b"id","options",b"options","phase",b"phase","planned_replica_count",b"planned_replica_count","reason",b"reason","rollback",b"rollback","start_time_ms",b"start_time_ms","upsert",b"upsert","version",b"version","waiting_for",b"waiting_for","warm_replica_count",b"warm_replica_count"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","id",b"id","options",b"options","phase",b"phase","planned_replica_count",b"planned_replica_count","reason",b"reason","rollback",b"rollback","start_time_ms",b"start_time_ms","upsert",b"upsert","version",b"version","waiting_for",b"waiting_for","warm_replica_count",b"warm_replica_count","withdrawn_upserts",b"withdrawn_upserts"]) -> None: ...
 global___Rollout = Rollout
 
 class WaitForRolloutRequest(google.protobuf.message.Message):
@@ -463,19 +478,12 @@ global___UpdateBlocklistRequest = UpdateBlocklistRequest
 class UpdateBlocklistResponse(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     BLOCKED_ID_COUNT_FIELD_NUMBER: builtins.int
-    HAS_UNCONFIRMED_ROUTERS_FIELD_NUMBER: builtins.int
     blocked_id_count: builtins.int
-    has_unconfirmed_routers: builtins.bool
-    """No router holds a lease, or one lost its lease before it confirmed the change. A router without
-    a lease may still answer queries.
-    """
-
     def __init__(self,
         *,
         blocked_id_count: builtins.int = ...,
-        has_unconfirmed_routers: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["blocked_id_count",b"blocked_id_count","has_unconfirmed_routers",b"has_unconfirmed_routers"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["blocked_id_count",b"blocked_id_count"]) -> None: ...
 global___UpdateBlocklistResponse = UpdateBlocklistResponse
 
 class ListBlocklistRequest(google.protobuf.message.Message):

@@ -108,6 +108,11 @@ absl::Status AssignRows(const internal::Manifest& base, BaseShards base_shards,
     const std::optional<uint16_t> base_shard = base_shards[row];
     const uint32_t shard = base_shard && !moves_rows ? *base_shard : input_shards[row];
     input.shard_rows[shard].push_back(row);
+    if (base_shard) {
+      changes.changed_ids.replaced_rows.push_back({input.ids[row], *base_shard, shard});
+    } else {
+      changes.changed_ids.added_ids.push_back(input.ids[row]);
+    }
     ShardUpdate& update = changes.updates[shard];
     update.keeps_fields = !omitted_flags.empty();
     if (base_shard == shard) continue;
@@ -120,14 +125,14 @@ absl::Status AssignRows(const internal::Manifest& base, BaseShards base_shards,
     ++update.added_count;
     if (base_shard) changes.updates[*base_shard].deleted_ids.push_back(input.ids[row]);
   }
-  const auto replaced_count =
-      std::ranges::count_if(base_shards, &std::optional<uint16_t>::has_value);
-  changes.summary.set_replaced_count(replaced_count);
-  changes.summary.set_added_count(input.ids.size() - replaced_count);
+  changes.changed_ids.has_vectors = input.vectors != nullptr;
+  changes.summary.set_replaced_count(changes.changed_ids.replaced_rows.size());
+  changes.summary.set_added_count(changes.changed_ids.added_ids.size());
   return absl::OkStatus();
 }
 
 void AssignDeletions(std::span<const uint64_t> ids, BaseShards base_shards, ChangeSet& changes) {
+  changes.changed_ids.deleted_ids.assign(ids.begin(), ids.end());
   for (size_t index = 0; index < ids.size(); ++index) {
     const std::optional<uint16_t> shard = base_shards[index];
     if (!shard.has_value()) continue;

@@ -9,6 +9,7 @@
 #include "builder/input/id_file.h"
 #include "builder/upsert/shard_update.h"
 #include "common/status.h"
+#include "manifest/upsert_history.h"
 #include "store/store.h"
 
 namespace lockstep::builder {
@@ -20,6 +21,7 @@ struct ChangeSet {
   std::vector<ShardUpdate> updates;
   // Has the counts of added, replaced and deleted rows.
   internal::UpsertSummary summary;
+  manifest::UpsertChanges changed_ids;
 };
 
 // Reads the id lists of `base`, but no segment. `delete_ids_file` may be empty.

@@ -4,14 +4,14 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "builder/segment_writer.h"
-#include "builder/stored_shard.h"
 #include "index/ivf/format/ivf_index.h"
 #include "manifest/delta.h"
+#include "manifest/stored_shard.h"
 
 namespace lockstep::builder {
 namespace {
 
-using LayerRows = StoredShard::LayerRows;
+using LayerRows = manifest::StoredShard::LayerRows;
 
 size_t GetFirstMergedLayer(const internal::SegmentReference& segment, const ShardMerge& merge) {
   return merge.merges_base ? 0 : 1 + segment.changes().deltas_size() - merge.merged_delta_count;
@@ -81,7 +81,7 @@ class RowCollector {
   std::vector<uint32_t> known_cells_;
 };
 
-absl::Status AddRowsWithKeptFields(StoredShard& stored, const BuildInput& input,
+absl::Status AddRowsWithKeptFields(manifest::StoredShard& stored, const BuildInput& input,
                                    std::span<const uint32_t> input_rows,
                                    std::span<const float> values, RowCollector& collector) {
   std::vector<uint64_t> ids;
@@ -110,7 +110,7 @@ struct SurvivingRows {
   std::vector<uint64_t> deleted_ids;
 };
 
-absl::StatusOr<SurvivingRows> FindSurvivingRows(StoredShard& stored, size_t first_layer,
+absl::StatusOr<SurvivingRows> FindSurvivingRows(manifest::StoredShard& stored, size_t first_layer,
                                                 std::span<const uint64_t> changed_ids) {
   std::vector<manifest::ShardLayer> layers;
   for (size_t layer = first_layer; layer < stored.GetLayerCount(); ++layer) {
@@ -150,7 +150,7 @@ absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const BuildInput&
   std::vector<uint64_t> changed_ids = update.deleted_ids;
   for (const uint32_t row : input_rows) changed_ids.push_back(input.ids[row]);
   std::ranges::sort(changed_ids);
-  StoredShard stored(store, reference);
+  manifest::StoredShard stored(store, reference);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const SurvivingRows surviving,
       FindSurvivingRows(stored, GetFirstMergedLayer(reference, update.merge), changed_ids));

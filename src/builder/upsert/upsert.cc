@@ -119,8 +119,12 @@ absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
       ChangeSet changes,
       LoadChangeSet(store, base.manifest, builder, options.files, upsert.delete_ids_file));
   LOCKSTEP_RETURN_IF_ERROR(ApplyChanges(store, options, base.manifest, upsert, changes, builder));
-  changes.summary.set_written_bytes(CountNewBytes(base.manifest, builder.manifest));
   *builder.manifest.mutable_upsert() = changes.summary;
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      *builder.manifest.mutable_upsert_history(),
+      manifest::ExtendUpsertHistory(store, base.manifest, builder.manifest, changes.changed_ids));
+  builder.manifest.mutable_upsert()->set_written_bytes(
+      CountNewBytes(base.manifest, builder.manifest));
   return PublishVersion(store, builder);
 }
 

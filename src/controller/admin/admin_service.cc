@@ -8,8 +8,10 @@
 #include "controller/admin/validation.h"
 #include "controller/core/problems.h"
 #include "controller/core/status.h"
+#include "controller/core/versions.h"
 #include "manifest/column_schema.h"
 #include "manifest/names.h"
+#include "net/port_probe.h"
 
 namespace lockstep::controller {
 namespace {
@@ -17,6 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxWaitTimeout = 10s;
+constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kIdlePollInterval = 50ms;
 // Routers report their idle time once per second.
 constexpr Duration kIdleReportDelay = 2s;
@@ -27,6 +30,10 @@ const v1::Rollout* FindRollout(const LeaderState& state, uint64_t id) {
   const auto& rollouts = state.snapshot.table->controller().rollouts();
   const auto position = std::ranges::find(rollouts, id, &v1::Rollout::id);
   return position == rollouts.end() ? nullptr : &*position;
+}
+
+bool IsHeldForUpserts(const v1::Rollout& rollout) {
+  return rollout.phase() == v1::ROLLOUT_PHASE_STAGED && !rollout.reason().empty();
 }
 
 }  // namespace
@@ -94,7 +101,8 @@ absl::Status AdminService::WaitForRollout(const rpc::BlockingCall&,
                                           v1::WaitForRolloutResponse& response) {
   const auto is_decided = [&](const LeaderState& state) {
     const v1::Rollout* rollout = FindRollout(state, request.rollout_id());
-    return rollout == nullptr || HasEnded(*rollout) || rollout->phase() >= request.phase();
+    return rollout == nullptr || HasEnded(*rollout) || rollout->phase() >= request.phase() ||
+           IsHeldForUpserts(*rollout);
   };
   const Duration timeout = std::min<Duration>(request.timeout_ms() * 1ms, kMaxWaitTimeout);
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state,
@@ -105,6 +113,10 @@ absl::Status AdminService::WaitForRollout(const rpc::BlockingCall&,
     return absl::NotFoundError(
         fmt::format("no recent rollout has rollout_id {}", request.rollout_id()));
   }
+  if (IsHeldForUpserts(*rollout) && request.phase() > v1::ROLLOUT_PHASE_STAGED) {
+    return absl::FailedPreconditionError(
+        fmt::format("version {} is not active: {}", rollout->version(), rollout->reason()));
+  }
   *response.mutable_rollout() = DescribeRollout(*rollout, state->progress);
   response.set_reached(rollout->phase() >= request.phase() &&
                        rollout->phase() <= v1::ROLLOUT_PHASE_COMPLETE);
@@ -113,7 +125,9 @@ absl::Status AdminService::WaitForRollout(const rpc::BlockingCall&,
 
 absl::Status AdminService::Activate(const rpc::BlockingCall&, const v1::CommandHeader& request,
                                     v1::CommandResponse& response) {
-  return RunCommand(request, ReleaseHold, response);
+  v1::VersionRequest unnamed;
+  *unnamed.mutable_header() = request;
+  return RunActivation(unnamed, ReleaseHold, response);
 }
 
 absl::Status AdminService::ActivateVersion(const rpc::BlockingCall&,
@@ -122,7 +136,7 @@ absl::Status AdminService::ActivateVersion(const rpc::BlockingCall&,
   const auto command = [&](TableUpdate& update) {
     return ReleaseHoldOf(update, request.version());
   };
-  return RunCommand(request.header(), command, response);
+  return RunActivation(request, command, response);
 }
 
 absl::Status AdminService::Abort(const rpc::BlockingCall&, const v1::CommandHeader& request,
@@ -148,7 +162,7 @@ absl::Status AdminService::RollbackPastUpserts(const rpc::BlockingCall&,
                                                const v1::VersionRequest& request,
                                                v1::CommandResponse& response) {
   const auto command = [&](TableUpdate& update) {
-    return StartRollbackPastUpserts(update, request.version());
+    return StartRollbackPastUpserts(update, request.version(), request.discard_upserts());
   };
   return RunCommand(request.header(), command, response);
 }
@@ -197,7 +211,11 @@ absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
     LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateStringId(string_id));
   }
   LOCKSTEP_RETURN_IF_ERROR(archive_.UpdateBlocklist(request));
-  LOCKSTEP_ASSIGN_OR_RETURN(response, WaitForBlocklistConfirmation(leader_));
+  const bool adds_ids = !request.added_ids().empty() || !request.added_string_ids().empty();
+  const auto is_stopped = [](const std::string& address) {
+    return IsConnectionRefused(address, kProbeTimeout);
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(response, WaitForBlocklistConfirmation(leader_, adds_ids, is_stopped));
   return absl::OkStatus();
 }
 
@@ -228,6 +246,28 @@ absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, leader_.RunCommand(header, command));
   response.set_rollout_id(rollout_id);
   return absl::OkStatus();
+}
+
+absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
+                                         const CommandFunction& release_hold,
+                                         v1::CommandResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const internal::RoutingTable& table = *state->snapshot.table;
+  UpsertComparison comparison;
+  for (const v1::Rollout& rollout : table.controller().rollouts()) {
+    if (rollout.upsert() || rollout.epoch() != 0 || HasEnded(rollout)) continue;
+    const bool is_named = request.version().empty() || request.version() == rollout.version();
+    if (is_named && !request.discard_upserts() && !MayReplaceUpserts(table, rollout)) {
+      comparison = CompareWithUpserts(store_, table, GetTargetVersion(table, false));
+    }
+  }
+  const auto command = [&](TableUpdate& update) -> absl::StatusOr<uint64_t> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, release_hold(update));
+    LOCKSTEP_RETURN_IF_ERROR(
+        ReleaseUpsertHold(update, rollout_id, comparison, request.discard_upserts()));
+    return rollout_id;
+  };
+  return RunCommand(request.header(), command, response);
 }
 
 absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& call,

@@ -82,6 +82,9 @@ class AdminService final {
  private:
   absl::Status RunCommand(const v1::CommandHeader& header, const CommandFunction& command,
                           v1::CommandResponse& response);
+  // Runs `release_hold` if the held version includes the upserts of the active one.
+  absl::Status RunActivation(const v1::VersionRequest& request, const CommandFunction& release_hold,
+                             v1::CommandResponse& response);
   absl::StatusOr<uint64_t> AdmitRollout(const rpc::BlockingCall& call,
                                         const v1::StartRolloutRequest& request);
   absl::StatusOr<Candidate> ReadCandidate(const std::string& version);

@@ -6,6 +6,7 @@
 #include "manifest/content_gate.h"
 #include "manifest/manifest.h"
 #include "manifest/space_check.h"
+#include "manifest/upsert_history.h"
 
 namespace lockstep::controller {
 namespace {
@@ -67,7 +68,33 @@ absl::Status GetTransientError(const absl::Status& status) {
   return MapStoreError(status);
 }
 
+absl::Status CheckUpserts(store::Store& store, const internal::VersionEntry& active,
+                          const internal::VersionEntry& version) {
+  const bool is_upsert_of_active =
+      version.upsert() && version.base_manifest_digest() == active.manifest().digest();
+  if (!active.upsert_history().has_sample() || is_upsert_of_active ||
+      IsSameVersion(active, version)) {
+    return absl::OkStatus();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference, ReadManifestOf(store, active));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest candidate, ReadManifestOf(store, version));
+  return manifest::CheckIncludesUpserts(store, reference, candidate);
+}
+
 }  // namespace
+
+UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
+                                    const internal::VersionEntry& version) {
+  absl::Status status = CheckUpserts(store, table.active(), version);
+  if (absl::IsDataLoss(status)) {
+    status = absl::FailedPreconditionError(
+        fmt::format("version {} cannot be compared with the upserts of the active version: {}",
+                    version.name(), std::string(status.message())));
+  } else if (!absl::IsFailedPrecondition(status)) {
+    status = MapStoreError(status);
+  }
+  return {version.manifest().digest(), table.active().upsert_history(), std::move(status)};
+}
 
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
                                           const std::string& name) {
@@ -75,6 +102,7 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
   absl::Status content_check = VerifyChangedSegments(store, table, manifest);
+  if (content_check.ok()) content_check = manifest::ReadChangeSample(store, manifest).status();
   if (content_check.ok()) content_check = CompareSpaces(store, table, manifest);
   LOCKSTEP_RETURN_IF_ERROR(GetTransientError(content_check));
   Candidate candidate{.version = MakeVersionEntry(manifest, stored->blob),
@@ -85,6 +113,8 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
   if (content_check.ok()) {
     candidate.content_gate = RunContentGate(store, table, manifest, candidate);
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.content_gate));
+    candidate.upserts = CompareWithUpserts(store, table, candidate.version);
+    LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.upserts.status));
   }
   return candidate;
 }

@@ -12,4 +12,9 @@ namespace lockstep::controller {
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
                                           const std::string& name);
 
+// Compares `version` with the upserts of the active version of `table`. Blocks. The status is
+// ABORTED while the store is unavailable.
+UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
+                                    const internal::VersionEntry& version);
+
 }  // namespace lockstep::controller

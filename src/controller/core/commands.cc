@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/table.h"
+#include "controller/core/known_routers.h"
 #include "controller/core/rollout.h"
 #include "controller/core/upserts.h"
 #include "controller/core/versions.h"
+#include "manifest/upsert_history.h"
 
 namespace lockstep::controller {
 namespace {
@@ -61,7 +64,8 @@ absl::Status CheckIsActive(const TableUpdate& update, const std::string& version
                   update.table.has_active() ? update.table.active().name() : "none", version));
 }
 
-absl::StatusOr<uint64_t> BeginRollback(TableUpdate& update, bool upsert) {
+absl::StatusOr<uint64_t> BeginRollback(TableUpdate& update, bool upsert,
+                                       bool discards_upserts = false) {
   const v1::Rollout* pending = FindPendingRollout(update, upsert);
   if (pending != nullptr && pending->rollback()) return pending->id();
   const internal::ControllerState& state = update.GetState();
@@ -72,10 +76,23 @@ absl::StatusOr<uint64_t> BeginRollback(TableUpdate& update, bool upsert) {
   if (!version.has_manifest()) {
     return absl::FailedPreconditionError("no other version has been active before");
   }
+  const std::string withdrawn_upserts =
+      manifest::DescribeUpsertsSince(upsert ? version.upsert_history() : state.activated_upserts(),
+                                     update.table.active().upsert_history());
+  if (!upsert && !withdrawn_upserts.empty() && !discards_upserts) {
+    return absl::FailedPreconditionError(fmt::format(
+        "a rollback to version {0} would undo {1}; add --discard-upserts to roll back at once, or "
+        "build those changes with `build --base {0} --upsert` and roll that version out with "
+        "--force",
+        version.name(), withdrawn_upserts));
+  }
+  if (!upsert) RejectPendingUpsert(update, version.name());
   v1::RolloutOptions options;
   options.set_force(true);
+  options.set_discard_upserts(true);
   LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(update, version, options, upsert));
   rollout->set_rollback(true);
+  rollout->set_withdrawn_upserts(withdrawn_upserts);
   return rollout->id();
 }
 
@@ -171,15 +188,18 @@ absl::StatusOr<uint64_t> StartRollbackFrom(TableUpdate& update,
 }
 
 absl::StatusOr<uint64_t> StartRollbackPastUpserts(TableUpdate& update,
-                                                  const std::string& withdrawn_version) {
+                                                  const std::string& withdrawn_version,
+                                                  bool discards_upserts) {
   if (!withdrawn_version.empty()) {
     LOCKSTEP_RETURN_IF_ERROR(CheckIsActive(update, withdrawn_version));
-    return BeginRollback(update, false);
+    return BeginRollback(update, false, discards_upserts);
   }
   if (update.table.upsert_count() == 0) return StartRollback(update);
   const auto history = update.GetState().history() | std::views::reverse;
   const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
-  if (last_full == history.end() || !last_full->rollback()) return BeginRollback(update, false);
+  if (last_full == history.end() || !last_full->rollback()) {
+    return BeginRollback(update, false, discards_upserts);
+  }
   return absl::FailedPreconditionError(
       fmt::format("the upserts follow a rollback to version {}; to undo that rollback, name the "
                   "active version: "
@@ -213,6 +233,7 @@ absl::StatusOr<uint64_t> SetNodeDraining(TableUpdate& update, const std::string&
 }
 
 absl::StatusOr<uint64_t> RemoveNode(TableUpdate& update, const std::string& name) {
+  if (RemoveKnownRouter(update, name) && cluster::FindNode(update.table, name) == nullptr) return 0;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(update, name));
   if (!node->suspect()) {
     return absl::FailedPreconditionError(

@@ -23,7 +23,8 @@ absl::StatusOr<uint64_t> StartRollbackFrom(TableUpdate& update,
                                            const std::string& withdrawn_version);
 // `withdrawn_version` may be empty.
 absl::StatusOr<uint64_t> StartRollbackPastUpserts(TableUpdate& update,
-                                                  const std::string& withdrawn_version);
+                                                  const std::string& withdrawn_version,
+                                                  bool discards_upserts = false);
 absl::StatusOr<uint64_t> RetireNow(TableUpdate& update);
 
 absl::StatusOr<uint64_t> SetNodeDraining(TableUpdate& update, const std::string& name,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/core/capacity_gate.h"
+#include "controller/core/known_routers.h"
 #include "controller/core/membership.h"
 #include "controller/core/shard_loads.h"
 #include "controller/core/versions.h"
@@ -17,11 +18,12 @@ constexpr uint64_t kAdoptionNumberGap = 10'000;
 
 // Such a table can wait. In a large cluster, one table for each lease that expires or returns would
 // load etcd and the nodes so much that more leases expire.
-bool DiffersOnlyInSuspects(internal::RoutingTable table, const internal::RoutingTable& current) {
+bool DiffersOnlyInLeases(internal::RoutingTable table, const internal::RoutingTable& current) {
   if (table.nodes_size() != current.nodes_size()) return false;
   for (int node = 0; node < table.nodes_size(); ++node) {
     table.mutable_nodes(node)->set_suspect(current.nodes(node).suspect());
   }
+  *table.mutable_controller()->mutable_routers() = current.controller().routers();
   return table.SerializeAsString() == current.SerializeAsString();
 }
 
@@ -58,6 +60,7 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
                      options_,        snapshot.now,     snapshot.wall_time_ms};
   update.table.set_number(update.table.number() + 1);
   UpdateNodes(update);
+  UpdateKnownRouters(update);
   UpdateRoutability(update);
   if (!IsFrozen(update.table)) RemoveDrainedAssignments(update);
   RecordPeakLoad(update);
@@ -78,7 +81,7 @@ Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
   if (update.table.SerializeAsString() != current.SerializeAsString() &&
       (observations_.GetTableAge(current.number(), snapshot.now) >=
            cluster::GetSpreadPeriod(current) ||
-       !DiffersOnlyInSuspects(update.table, current))) {
+       !DiffersOnlyInLeases(update.table, current))) {
     update.table.set_number(number);
     decision.table = std::move(update.table);
   }

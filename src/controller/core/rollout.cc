@@ -7,6 +7,7 @@
 #include "controller/core/assignments.h"
 #include "controller/core/capacity_gate.h"
 #include "controller/core/format_check.h"
+#include "controller/core/lost_upserts.h"
 #include "controller/core/membership.h"
 #include "controller/core/upserts.h"
 #include "controller/core/versions.h"
@@ -149,6 +150,7 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
     return waiting_for;
   }
   rollout.set_phase(v1::ROLLOUT_PHASE_STAGED);
+  if (!rollout.upsert()) HoldIfUpsertsFollowed(update, rollout);
   if (rollout.options().hold()) return "the activate command";
   if (std::string waiting_for =
           DescribeUnpreparedRouters(update, GetTargetVersion(update.table, rollout.upsert()));
@@ -156,12 +158,7 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
     return waiting_for;
   }
   ActivateVersion(update, rollout);
-  if (v1::Rollout* upsert = FindOpenRollout(update, true);
-      upsert != nullptr && upsert->epoch() == 0) {
-    FailRollout(update, *upsert, v1::ROLLOUT_PHASE_REJECTED,
-                fmt::format("version {} replaced its base; rebuild it on the active version",
-                            rollout.version()));
-  }
+  RejectPendingUpsert(update, rollout.version());
   return "routers to confirm the epoch";
 }
 
@@ -247,6 +244,14 @@ void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase pha
     if (phase == v1::ROLLOUT_PHASE_REJECTED && !rollout.rollback())
       update.GetMutableState().set_refused_version(rollout.version());
   }
+}
+
+void RejectPendingUpsert(TableUpdate& update, const std::string& version) {
+  v1::Rollout* upsert = FindOpenRollout(update, true);
+  if (upsert == nullptr || upsert->epoch() != 0) return;
+  FailRollout(
+      update, *upsert, v1::ROLLOUT_PHASE_REJECTED,
+      fmt::format("version {} replaced its base; rebuild it on the active version", version));
 }
 
 Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {

@@ -31,6 +31,9 @@ v1::Rollout* FindOpenRollout(TableUpdate& update, bool upsert = false);
 void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason);
 
+// Rejects an upsert that is not yet active, because `version` replaces its base.
+void RejectPendingUpsert(TableUpdate& update, const std::string& version);
+
 // Plans the replicas, and takes the rollout in progress as far as the reports allow.
 Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner);
 

@@ -52,6 +52,13 @@ absl::Status CheckOptions(const v1::RolloutOptions& options) {
       "retain_ms and max_retain_ms must not exceed {}, but one is {}", kMaxRetainMs, longest_ms));
 }
 
+// A full version may be held without the latest upserts, so that it can be brought up to date.
+absl::Status CheckUpserts(const Candidate& candidate, const v1::RolloutOptions& options,
+                          bool upsert) {
+  if (options.discard_upserts() || (options.hold() && !upsert)) return absl::OkStatus();
+  return CheckUpsertComparison(candidate.upserts, candidate.version.name());
+}
+
 absl::Status CheckContent(TableUpdate& update, const Candidate& candidate,
                           const v1::RolloutOptions& options) {
   const internal::VersionEntry& active = update.table.active();
@@ -70,7 +77,8 @@ absl::Status CheckContent(TableUpdate& update, const Candidate& candidate,
         candidate.base_name, update.table.has_active() ? active.name() : "none"));
   }
   LOCKSTEP_RETURN_IF_ERROR(candidate.content_check);
-  return options.accept_content_change() ? absl::OkStatus() : candidate.content_gate;
+  if (!options.accept_content_change()) LOCKSTEP_RETURN_IF_ERROR(candidate.content_gate);
+  return CheckUpserts(candidate, options, UsesUpsertSlots(update, candidate.version));
 }
 
 // A table that etcd refuses would block repairs too. The estimate is for two versions of this size
@@ -152,7 +160,10 @@ absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& ve
                            bool upsert) {
   const std::string& active_digest = update.table.active().manifest().digest();
   const internal::VersionEntry& full = upsert ? update.table.next() : version;
-  if (!active_digest.empty() && full.base_manifest_digest() == active_digest) {
+  const v1::Rollout* full_rollout = FindOpenRollout(update);
+  if ((!active_digest.empty() && full.base_manifest_digest() == active_digest) ||
+      (upsert && full_rollout != nullptr && full_rollout->rollback() &&
+       full_rollout->epoch() == 0)) {
     LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update, !upsert));
   }
   return IsUpsertOfHeldVersion(update, version) ? absl::OkStatus()
@@ -175,7 +186,12 @@ absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& cand
   const bool upsert = UsesUpsertSlots(update, candidate.version);
   if (IsSameVersion(candidate.version, GetNextVersion(update.table, upsert))) {
     v1::Rollout& rollout = *FindOpenRollout(update, upsert);
+    // A rollback stays one when `rollout` joins it.
+    if (!rollout.rollback()) LOCKSTEP_RETURN_IF_ERROR(CheckUpserts(candidate, options, upsert));
+    if (!upsert) RecordUpsertComparison(update, candidate.upserts);
     *rollout.mutable_options() = options;
+    if (rollout.rollback()) rollout.mutable_options()->set_discard_upserts(true);
+    rollout.clear_reason();
     return rollout.id();
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate.version, upsert));
@@ -201,6 +217,7 @@ absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& cand
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* rollout,
                             BeginStaging(update, candidate.version, options, upsert));
+  if (!upsert) RecordUpsertComparison(update, candidate.upserts);
   return rollout->id();
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "controller/core/lost_upserts.h"
 #include "controller/core/table_update.h"
 #include "lockstep/v1/admin.pb.h"
 
@@ -23,6 +24,7 @@ struct Candidate {
   // The comparison with the active version, and the refusal that accept_content_change overrides.
   std::vector<v1::ContentCheck> content_checks;
   absl::Status content_gate;
+  UpsertComparison upserts;
 };
 
 // A version whose content is at fault is recorded as a rejected rollout.
@@ -37,7 +39,7 @@ bool IsWaitingForIdle(TableUpdate& update, const Candidate& candidate);
 // Fails with ABORTED if a rollout with this value of Rollout.upsert is not yet active.
 absl::Status CheckNoPendingRollout(TableUpdate& update, bool upsert = false);
 // Like CheckNoPendingRollout. An upsert and a refresh of the same base exclude each other: the
-// later activation would undo the earlier one.
+// later activation would undo the earlier one. So do an upsert and a pending full rollback.
 absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& version, bool upsert);
 // Adds a rollout of `version`, unless it does not fit or a process cannot read it.
 absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,

@@ -96,6 +96,7 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   if (manifest::HasCellShards(manifest)) {
     version.set_cell_shards_hash(index::HashStringId(manifest.cell_shards()));
   }
+  if (manifest.has_upsert_history()) *version.mutable_upsert_history() = manifest.upsert_history();
   return version;
 }
 
@@ -134,6 +135,8 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
     }
     state.clear_upsert_rollback_target();
     state.clear_upsert_retention();
+    state.clear_activated_upserts();
+    if (version.has_upsert_history()) *state.mutable_activated_upserts() = version.upsert_history();
     table.set_upsert_count(0);
   }
   table.set_epoch(table.epoch() + 1);

@@ -145,7 +145,9 @@ class LeaderThreadsTest : public ::testing::Test {
     request.add_added_ids(id);
     EXPECT_OK(CallLeader([&](TestController& controller) {
       LOCKSTEP_RETURN_IF_ERROR(controller.archive.UpdateBlocklist(request));
-      return WaitForBlocklistConfirmation(controller.leader).status();
+      return WaitForBlocklistConfirmation(controller.leader, /*adds_ids=*/true,
+                                          [](const std::string&) { return false; })
+          .status();
     }));
     for (const StubServer& server : servers_) {
       EXPECT_THAT(server.GetBlocklist()->ids, testing::Contains(id));

@@ -50,6 +50,7 @@ bool ReportThrottle::IsUrgent(internal::NodeReport report,
   if (published_.table_number() < GetRequiredTableNumber(table, report.name())) return true;
   report.set_table_number(published_.table_number());
   report.set_resident_set_bytes(published_.resident_set_bytes());
+  report.set_blocklist_digest(published_.blocklist_digest());
   // An idle time that is too low only delays a retirement, but one that is too high permits it.
   for (internal::ManifestReport& manifest : *report.mutable_manifests()) {
     const auto published = std::ranges::find(published_.manifests(), manifest.manifest_digest(),

@@ -183,6 +183,7 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
     manifest.set_delta_error(reconciler_.FindDeltaError(version->manifest));
     shard_joiner_.FillReport(manifest);
   }
+  if (blocklist_ != nullptr) report.set_blocklist_digest(blocklist_->digest);
   report.set_fetched_segment_count(fetched_segment_count_);
   caught_up_ = caught_up_ || (blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_) &&
                               !list_merger_.IsAwaitingMerge(table_->active()));

@@ -12,7 +12,7 @@
 #include "manifest/delta.h"
 #include "store/store.h"
 
-namespace lockstep::builder {
+namespace lockstep::manifest {
 
 // The base segment and the deltas of one shard, each read from the store and verified when it is
 // first needed. Layer 0 is the base segment. Not thread-safe.
@@ -24,7 +24,7 @@ class StoredShard {
 
   size_t GetLayerCount() const { return layers_.size(); }
   // The result is valid as long as this object.
-  absl::StatusOr<manifest::ShardLayer> LoadLayer(size_t layer);
+  absl::StatusOr<ShardLayer> LoadLayer(size_t layer);
 
   struct LayerRows {
     const index::Segment* segment = nullptr;
@@ -53,4 +53,4 @@ class StoredShard {
   std::vector<Layer> layers_;
 };
 
-}  // namespace lockstep::builder
+}  // namespace lockstep::manifest

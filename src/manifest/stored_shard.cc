@@ -1,24 +1,24 @@
-#include "builder/stored_shard.h"
+#include "manifest/stored_shard.h"
 
 #include <algorithm>
 #include <functional>
 
-namespace lockstep::builder {
+namespace lockstep::manifest {
 
-absl::StatusOr<manifest::ShardLayer> StoredShard::LoadLayer(size_t layer) {
+absl::StatusOr<ShardLayer> StoredShard::LoadLayer(size_t layer) {
   Layer& loaded = layers_[layer];
   if (loaded.segment == nullptr) {
     LOCKSTEP_ASSIGN_OR_RETURN(loaded.buffer, PageBuffer::Allocate(GetBlob(layer).size_bytes()));
     LOCKSTEP_RETURN_IF_ERROR(store::ReadBlobInto(store_, GetBlob(layer), loaded.buffer.GetBytes()));
-    manifest::ParsedDelta content{.segment_bytes = loaded.buffer.GetBytes()};
+    ParsedDelta content{.segment_bytes = loaded.buffer.GetBytes()};
     if (layer > 0) {
-      LOCKSTEP_ASSIGN_OR_RETURN(content, manifest::ParseDelta(loaded.buffer.GetBytes()));
+      LOCKSTEP_ASSIGN_OR_RETURN(content, ParseDelta(loaded.buffer.GetBytes()));
     }
     loaded.deleted_ids.assign(content.trailer.deleted_ids().begin(),
                               content.trailer.deleted_ids().end());
     LOCKSTEP_ASSIGN_OR_RETURN(loaded.segment, index::Segment::Open(content.segment_bytes));
   }
-  return manifest::ShardLayer{loaded.segment.get(), loaded.deleted_ids};
+  return ShardLayer{loaded.segment.get(), loaded.deleted_ids};
 }
 
 const internal::BlobReference& StoredShard::GetBlob(size_t layer) const {
@@ -63,4 +63,4 @@ absl::StatusOr<std::vector<StoredShard::LayerRows>> StoredShard::FindLiveRows(
       fmt::format("segment {} and its deltas lack id {}", reference_.blob().digest(), ids.front()));
 }
 
-}  // namespace lockstep::builder
+}  // namespace lockstep::manifest

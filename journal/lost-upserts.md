@@ -1,0 +1,41 @@
+# Full versions that undo upserts
+
+## Problem
+
+The nightly export is hours old when its version is ready, and upserts run every minute. Its rollout
+replaced them with exit status 0, so sold listings returned. So did a refresh from an older export, a
+repeated `rollout` of the last full version, and `rollback --past-upserts`.
+
+## How the controller knows
+
+| Option | Outcome |
+|---|---|
+| Refuse every full version after an upsert | No I/O, but every night needs the override, which is the old default again. |
+| Compare publication times | A build starts after its export, so an upsert between the two is missed. Manifests hold no time, so that equal input gives equal bytes. |
+| A log position that the user passes to each build | Exact, but a pipeline that omits it is unprotected, or always refused. |
+| A complete log of changed ids | 24 upserts of 2% of 45M items are 21.6M ids, 173 MB, in the controller for each comparison. |
+| Replay the upserts onto the new version | A new space has no vectors for them, and the replay would overwrite newer rows of the export. |
+| A bounded sample of the latest changes, looked up in the candidate (chosen) | At most about 90 kB per upsert, and no new input. |
+
+A sample is enough because an export lacks a suffix of the changes. If it lacks a share f of the last
+upsert's deletes, 1,024 sampled ids miss that with probability (1 - f)^1024: 0.003% at f = 1%.
+
+Comparing a replaced row with its new value alone would refuse every export that is newer than the last
+upsert, and every second run of a model. The sample therefore holds the old value too, per field, and
+only that one counts as lost. A vector is stored as 8 sums, and counts as old within a quarter of the
+distance that the upsert moved it.
+
+## Upserts during the staging
+
+The state machine does no I/O, so it cannot compare again at the activation. The table records which
+upsert history the version was compared with. If the active one differs at the end of the staging, the
+rollout is held and its command fails; `activate` compares again. Rejecting it would discard minutes of
+staging. Refusing upserts meanwhile would stop the pipeline for as long.
+
+## Rollbacks
+
+`rollback` withdraws one activation, and undoing that one upsert is its purpose. It now prints the row
+counts. `--past-upserts` refuses with the counts, which are in the table, so the override is still one
+write and needs no store. Upserts are busy while such a rollback loads from the disks, so none is
+acknowledged and then lost. Moving the deleted ids to the blocklist in the same write was rejected: the
+sample is not complete, and a listing that returns later would stay hidden.

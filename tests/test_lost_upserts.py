@@ -1,0 +1,183 @@
+"""No rollout undoes an upsert, and no rollback undoes several, without --discard-upserts."""
+
+import os
+import subprocess
+from dataclasses import replace
+
+import lockstep
+import numpy as np
+import pytest
+from harness import make_catalog
+from harness.binary import BINARY
+from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
+
+ITEM_COUNT = 3000
+CATALOG = make_catalog(ITEM_COUNT, shards=None, tags=[["in stock"]] * ITEM_COUNT)
+NO_ROWS = CATALOG.select_rows(np.arange(0))
+FIRST_ROW = CATALOG.select_rows(np.arange(1))
+# The rows and the deleted ids of an upsert, by the figure in the refusal.
+CHANGES = {
+    "1 of 1 deleted": (NO_ROWS, [7]),
+    "1 of 1 added": (replace(FIRST_ROW, ids=np.array([10**6], np.uint64)), []),
+    "1 of 1 replaced": (replace(FIRST_ROW, vectors=-FIRST_ROW.vectors), []),
+}
+
+
+@pytest.fixture
+def cluster(store, start_cluster):
+    store.build_version("v1", CATALOG)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    return cluster
+
+
+def roll_out_upsert(cluster, name, base_name, changes, *flags):
+    build_upsert(cluster.store, name, cluster.store.versions[base_name], *changes)
+    cluster.run_command("rollout", name, *flags)
+
+
+def run_refused_command(cluster, *arguments):
+    epoch = cluster.get_status()["epoch"]
+    error = cluster.run_command(*arguments, expected_status=1).stderr
+    assert cluster.get_status()["epoch"] == epoch
+    assert "--discard-upserts" in error
+    return error
+
+
+def get_active_version(cluster):
+    return cluster.get_status()["active"]["version"]
+
+
+@pytest.mark.parametrize("figure", CHANGES)
+def test_export_from_before_one_change_is_refused(store, cluster, figure):
+    roll_out_upsert(cluster, "u1", "v1", CHANGES[figure])
+    # A second run of the model gives slightly different vectors.
+    store.build_version("stale", replace(CATALOG, vectors=np.float32(1.001) * CATALOG.vectors))
+    for arguments in [["stale"], ["stale", "--force"], ["stale", "--dry-run"], ["v1"]]:
+        assert figure in run_refused_command(cluster, "rollout", *arguments)
+    store.build_version("current", store.versions["u1"].catalog)
+    cluster.run_command("rollout", "current")
+
+
+def test_change_is_protected_after_merges_and_gc(store, cluster):
+    roll_out_upsert(cluster, "u0", "v1", (NO_ROWS, [7]))
+    for step in range(1, 4):
+        changes = draw_changes(store.versions[f"u{step - 1}"].catalog, step, 400, 20, 20)
+        roll_out_upsert(cluster, f"u{step}", f"u{step - 1}", changes)
+    cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s")
+    current = store.versions["u3"].catalog
+    store.build_version("stale", apply_upsert(current, CATALOG.select_rows(np.array([7]))))
+    assert "1 of 61 deleted" in run_refused_command(cluster, "rollout", "stale")
+    cluster.run_command("rollout", "stale", "--discard-upserts")
+
+
+def test_item_that_was_deleted_and_added_again_may_be_in_the_export(store, cluster):
+    roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [0]))
+    roll_out_upsert(cluster, "u2", "u1", (FIRST_ROW, []))
+    store.build_version("v2", CATALOG)
+    cluster.run_command("rollout", "v2")
+
+
+def test_refresh_from_an_older_export_is_refused(store, start_cluster):
+    catalog = make_catalog()
+    base = store.build_version("v1", catalog)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    upsert = build_upsert(store, "u1", base, catalog.select_rows(np.arange(0)), [0])
+    cluster.run_command("rollout", "u1")
+    store.build_refresh("other-shard", upsert, catalog, [1])
+    cluster.run_command("rollout", "other-shard", "--dry-run")
+    stale = store.build_refresh("stale", upsert, catalog, [0])
+    assert "1 of 1 deleted" in run_refused_command(cluster, "rollout", "stale")
+    cluster.run_command("rollout", "stale", "--discard-upserts")
+    store.build_refresh("later", stale, catalog.perturb_shards([0]), [0])
+    cluster.run_command("rollout", "later")
+
+
+def test_old_price_or_tags_are_refused_in_a_new_space(store, start_cluster):
+    ids = [f"SKU-{row}" for row in range(ITEM_COUNT)]
+
+    def build_export(name, space, price, tags):
+        lockstep.build_version(
+            store.uri,
+            name,
+            space,
+            CATALOG.vectors,
+            ids=ids,
+            tags=[tags, *CATALOG.tags[1:]],
+            attributes={"price": [price] + [5.0] * (ITEM_COUNT - 1)},
+            binary=BINARY,
+        )
+
+    build_export("v1", "model-a", 10.0, ["in stock"])
+    cluster = start_cluster()
+    with lockstep.AdminClient([item.grpc_address for item in cluster.controllers]) as admin:
+        admin.roll_out("v1")
+        changes = [{"attributes": {"price": [price]}} for price in (11.0, 12.0)]
+        for step, fields in enumerate([*changes, {"tags": [["sold out"]]}]):
+            base = admin.get_status().active.version
+            lockstep.build_version(
+                store.uri, f"u{step}", base=base, upsert=True, ids=ids[:1], binary=BINARY, **fields
+            )
+            admin.roll_out(f"u{step}")
+        stale_values = [(10.0, ["sold out"]), (11.0, ["sold out"]), (12.0, ["in stock"])]
+        for index, (price, tags) in enumerate(stale_values):
+            build_export(f"stale-{index}", "model-b", price, tags)
+            with pytest.raises(lockstep.FailedPreconditionError, match="1 of 1 replaced"):
+                admin.roll_out(f"stale-{index}")
+        build_export("newer", "model-b", 13.0, ["sold out"])
+        admin.plan_rollout("newer")
+        admin.roll_out("stale-0", hold=True)
+        admin.activate_rollout("stale-0", discard_upserts=True)
+
+
+def test_held_version_is_activated_once_it_has_the_changes(store, cluster):
+    store.build_version("v2", replace(CATALOG, space="model-b"))
+    cluster.run_command("rollout", "v2", "--hold")
+    roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [7]))
+    for arguments in [["activate"], ["activate", "v2"], ["rollout", "v2"]]:
+        assert "1 of 1 deleted" in run_refused_command(cluster, *arguments)
+    roll_out_upsert(cluster, "v2-u1", "v2", (NO_ROWS, [7]), "--hold")
+    roll_out_upsert(cluster, "u2", "u1", (NO_ROWS, [8]))
+    assert "1 of 2 deleted" in run_refused_command(cluster, "activate")
+    roll_out_upsert(cluster, "v2-u2", "v2-u1", (NO_ROWS, [8]), "--hold")
+    cluster.run_command("activate")
+    assert get_active_version(cluster) == "v2-u2"
+
+
+@pytest.mark.parametrize("includes_change", [False, True])
+def test_upsert_during_staging_holds_the_rollout(store, cluster, includes_change):
+    catalog = apply_upsert(CATALOG, NO_ROWS, [7]) if includes_change else CATALOG
+    store.build_version("v2", replace(catalog, vectors=-catalog.vectors, space="model-b"))
+    # A named pipe in a node's cache blocks its load of one segment.
+    digest = read_manifest(store, "v2")["segments"][0]["blob"]["digest"]
+    pipe_path = cluster.nodes[0].data_directory / "blobs" / digest
+    os.mkfifo(pipe_path)
+    with cluster.start_command("rollout", "v2", stderr=subprocess.PIPE, text=True) as rollout:
+        cluster.wait_for_phase("staging")
+        roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [7]))
+        pipe_path.write_bytes(b"")
+        assert "held because upsert u1" in rollout.communicate()[1]
+    assert (rollout.returncode, get_active_version(cluster)) == (1, "u1")
+    # As in `rollout v2 || rollback`.
+    cluster.run_command("rollback", expected_status=1)
+    cluster.run_command("activate", "v2", expected_status=0 if includes_change else 1)
+
+
+def test_rollback_past_upserts_needs_consent_or_the_changes(store, cluster):
+    store.build_version("v2", replace(CATALOG, space="model-b"))
+    cluster.run_command("rollout", "v2")
+    roll_out_upsert(cluster, "u1", "v2", (NO_ROWS, [7, 8]))
+    roll_out_upsert(cluster, "u2", "u1", (FIRST_ROW, [9]))
+    figures = "2 upserts that added 0, replaced 1 and deleted 3 items"
+    assert figures in run_refused_command(cluster, "rollback", "--past-upserts")
+    build_upsert(store, "incomplete", store.versions["v1"], NO_ROWS, [7, 8])
+    assert "1 of 3 deleted" in run_refused_command(cluster, "rollout", "incomplete", "--force")
+    build_upsert(store, "complete", store.versions["v1"], NO_ROWS, [7, 8, 9])
+    cluster.run_command("rollout", "complete", "--force", "--dry-run")
+
+    output = cluster.run_command("rollback", "--from=u2").stdout
+    assert "withdraws 1 upsert that added 0, replaced 1 and deleted 1 items" in output
+    output = cluster.run_command("rollback", "--past-upserts", "--discard-upserts").stdout
+    assert "withdraws 1 upsert that added 0, replaced 0 and deleted 2 items" in output
+    assert get_active_version(cluster) == "v1"
