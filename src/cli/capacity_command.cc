@@ -1,4 +1,5 @@
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "builder/input/vector_file.h"
 #include "cli/command.h"
@@ -42,6 +43,7 @@ void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size
         {"version_size_bytes", demand.version_size_bytes},
         {"host_count", size.host_count},
         {"core_count", core_count},
+        {"replica_count", size.replica_count},
         {"hosts_per_query", size.hosts_per_query},
         {"busy_core_count", size.busy_core_count},
         {"utilization", size.utilization},
@@ -51,11 +53,11 @@ void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size
   }
   fmt::print(
       "peak        {:.1f} busy cores at {:.0f} QPS, with {} x {:.0f} us of overhead\n"
-      "hosts       {} of {} cores, {} in all; {:.0f}% busy with one down\n"
+      "hosts       {} of {} cores, {} in all, with --replicas {}; {:.0f}% busy with one down\n"
       "memory      {} per host, with --index-memory-limit {}\n",
       size.busy_core_count, demand.peak_qps, size.hosts_per_query,
       ToMicroseconds(demand.overhead_per_host), size.host_count, demand.cores_per_host, core_count,
-      100 * size.utilization, FormatSize(size.memory_bytes),
+      size.replica_count, 100 * size.utilization, FormatSize(size.memory_bytes),
       FormatSize(size.index_memory_limit_bytes));
 }
 
@@ -75,9 +77,8 @@ absl::Status RunCapacity(const CapacityFlags& flags) {
   // Each host of a query adds to its search time, which may call for more hosts.
   LOCKSTEP_ASSIGN_OR_RETURN(capacity::ClusterSize size, capacity::ChooseClusterSize(demand));
   std::vector<capacity::BatchCost> batches;
-  for (uint32_t measured_count = 0; measured_count < size.hosts_per_query;) {
-    measured_count = size.hosts_per_query;
-    LOCKSTEP_ASSIGN_OR_RETURN(batches, meter.MeasureCost(options, measured_count));
+  for (std::set<uint32_t> measured_counts; measured_counts.insert(size.hosts_per_query).second;) {
+    LOCKSTEP_ASSIGN_OR_RETURN(batches, meter.MeasureCost(options, size.hosts_per_query));
     demand.search_time = batches.back().GetQueryTime();
     const absl::StatusOr<capacity::ClusterSize> chosen = capacity::ChooseClusterSize(demand);
     if (!chosen.ok() && !flags.json) PrintCost(meter.GetSize(), batches);
@@ -92,8 +93,8 @@ void AddDemandFlags(CLI::App& command, capacity::Demand& demand) {
   command.add_option("--qps", demand.peak_qps, "The peak number of queries per second")
       ->required()
       ->check(CLI::Range(0.001, 1e8));
-  command.add_option("--replicas", demand.replica_count, "Replicas of each shard")
-      ->check(CLI::Range(2, 64));
+  command.add_option("--replicas", demand.replica_count, "The fewest replicas of each shard")
+      ->check(CLI::Range(2U, capacity::kMaxReplicaCount));
   command.add_option("--host-cores", demand.cores_per_host, "The cores of one host")
       ->check(CLI::Range(1, 1024));
   AddSizeFlag(command, "--host-memory", demand.max_host_memory_bytes, "The memory of one host");

@@ -9,6 +9,8 @@ namespace lockstep::capacity {
 namespace {
 
 constexpr uint32_t kMaxHostCount = 1000;
+// A query that needs more hosts has a long tail, and its overhead outweighs the search.
+constexpr uint32_t kMaxHostsPerQuery = 8;
 // Index memory during a rollout in waves, relative to the steady state.
 constexpr double kWaveMemoryFactor = 1.4;
 // For a server's buffers and for the operating system.
@@ -21,7 +23,7 @@ ClusterSize EvaluateHostCount(const Demand& demand, uint32_t host_count) {
   const double memory_factor = replica_count < demand.replica_count ? 2 : kWaveMemoryFactor;
   const uint32_t shards_per_host =
       (demand.shard_count * replica_count + live_count - 1) / live_count;
-  ClusterSize size{.host_count = host_count};
+  ClusterSize size{.host_count = host_count, .replica_count = demand.replica_count};
   size.hosts_per_query =
       std::min(demand.shard_count, (host_count + demand.replica_count - 1) / demand.replica_count);
   size.busy_core_count =
@@ -35,25 +37,40 @@ ClusterSize EvaluateHostCount(const Demand& demand, uint32_t host_count) {
   return size;
 }
 
-}  // namespace
+bool MeetsDemand(const ClusterSize& size, const Demand& demand) {
+  return size.utilization <= demand.max_utilization &&
+         size.memory_bytes <= demand.max_host_memory_bytes;
+}
 
-absl::StatusOr<ClusterSize> ChooseClusterSize(const Demand& demand) {
-  LOCKSTEP_CHECK(demand.replica_count >= 2);
+// Returns the fewest hosts for `demand.replica_count`, or the most if no number suffices.
+ClusterSize FindHostCount(const Demand& demand) {
   // A host without a replica searches nothing.
   const uint32_t max_host_count =
       std::min(kMaxHostCount, demand.shard_count * demand.replica_count);
   ClusterSize size;
   for (uint32_t host_count = demand.replica_count; host_count <= max_host_count; ++host_count) {
     size = EvaluateHostCount(demand, host_count);
-    if (size.utilization <= demand.max_utilization &&
-        size.memory_bytes <= demand.max_host_memory_bytes) {
-      return size;
-    }
+    if (MeetsDemand(size, demand)) break;
   }
-  return absl::OutOfRangeError(
-      fmt::format("even {} hosts would be {:.0f}% busy and need {} each; use larger hosts, more "
-                  "replicas or more shards",
-                  size.host_count, 100 * size.utilization, FormatSize(size.memory_bytes)));
+  return size;
+}
+
+}  // namespace
+
+absl::StatusOr<ClusterSize> ChooseClusterSize(const Demand& demand) {
+  LOCKSTEP_CHECK(demand.replica_count >= 2 && demand.replica_count <= kMaxReplicaCount);
+  ClusterSize best = FindHostCount(demand);
+  if (MeetsDemand(best, demand) && best.hosts_per_query <= kMaxHostsPerQuery) return best;
+  for (Demand other = demand; ++other.replica_count <= kMaxReplicaCount;) {
+    const ClusterSize size = FindHostCount(other);
+    if (!MeetsDemand(best, demand) ||
+        (MeetsDemand(size, demand) && size.host_count < best.host_count))
+      best = size;
+  }
+  if (MeetsDemand(best, demand)) return best;
+  return absl::OutOfRangeError(fmt::format(
+      "even {} hosts would be {:.0f}% busy and need {} each; use larger hosts or more shards",
+      best.host_count, 100 * best.utilization, FormatSize(best.memory_bytes)));
 }
 
 }  // namespace lockstep::capacity

@@ -9,6 +9,9 @@
 
 namespace lockstep::capacity {
 
+// The controller's limit.
+inline constexpr uint32_t kMaxReplicaCount = 16;
+
 struct Demand {
   double peak_qps = 0;
   // CPU time to plan and search one query over all shards, on `hosts_per_query` hosts.
@@ -26,6 +29,7 @@ struct Demand {
 
 struct ClusterSize {
   uint32_t host_count = 0;
+  uint32_t replica_count = 0;
   uint32_t hosts_per_query = 0;
   double busy_core_count = 0;
   // At the peak, with one host down.
@@ -36,7 +40,8 @@ struct ClusterSize {
 };
 
 // Returns the fewest hosts that carry the peak and complete a rollout while one of them is down.
-// Fails with OUT_OF_RANGE if no number of hosts does.
+// It raises the replica count if a query would otherwise need more than 8 hosts and that saves
+// hosts. Fails with OUT_OF_RANGE if no number of hosts does.
 absl::StatusOr<ClusterSize> ChooseClusterSize(const Demand& demand);
 
 }  // namespace lockstep::capacity

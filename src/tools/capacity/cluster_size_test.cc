@@ -38,9 +38,18 @@ TEST(ClusterSizeTest, MemoryCanDecideTheHostCount) {
   EXPECT_EQ(size.index_memory_limit_bytes, 17 * kGiB);
 }
 
+TEST(ClusterSizeTest, AnExpensiveSearchGetsMoreReplicasInsteadOfMoreHostsPerQuery) {
+  Demand demand = MakeDemand(80'000);
+  demand.search_time = std::chrono::milliseconds(4);
+  const ClusterSize size = *ChooseClusterSize(demand);
+  EXPECT_EQ(size.host_count, 37);
+  EXPECT_EQ(size.hosts_per_query, 3);
+  EXPECT_EQ(size.replica_count, 13);
+}
+
 TEST(ClusterSizeTest, RefusesADemandThatNoClusterMeets) {
   EXPECT_THAT(ChooseClusterSize(MakeDemand(1e7)),
-              HasError(absl::StatusCode::kOutOfRange, "even 144 hosts"));
+              HasError(absl::StatusCode::kOutOfRange, "even 768 hosts"));
 }
 
 }  // namespace
