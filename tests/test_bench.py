@@ -19,6 +19,7 @@ from harness import (
     start_lockstep,
 )
 from harness.binary import BINARY, make_environment
+from harness.servers import reserve_port_range
 
 CATALOG = make_catalog(tags=[["even"] if row % 2 == 0 else [] for row in range(3000)])
 QUERIES = make_queries(100)
@@ -138,7 +139,10 @@ def test_peak_hour_scenario_on_one_machine(tmp_path):
     command += [f"--lockstep={BINARY}", f"--minio={find_tool('minio')}"]
     command += [f"--probe={BINARY.parent}/round_trip_probe"]
     command += [f"--chart={tmp_path}/chart.png"]
-    subprocess.run(command, env=make_environment(), timeout=900)
+    with reserve_port_range() as first_port:
+        subprocess.run(
+            [*command, f"--first-port={first_port}"], env=make_environment(), timeout=900
+        )
 
     report = json.loads((tmp_path / "report.json").read_text())
     # Latency depends on the machine, and the initial version gets too few samples for a mean.

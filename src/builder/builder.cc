@@ -13,6 +13,7 @@
 #include "builder/upsert/hashed_refresh.h"
 #include "builder/version_calibration.h"
 #include "common/process.h"
+#include "manifest/id_list.h"
 
 namespace lockstep::builder {
 namespace {
@@ -106,9 +107,11 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
-  LOCKSTEP_RETURN_IF_ERROR(AssignRefreshedRows(store, builder, shards, input));
-  LOCKSTEP_RETURN_IF_ERROR(
-      CheckRefresh(store, base.manifest, builder.manifest, input, shards, trust_space));
+  LOCKSTEP_ASSIGN_OR_RETURN(const BaseShards base_shards,
+                            manifest::FindShards(store, base.manifest, input.ids));
+  LOCKSTEP_RETURN_IF_ERROR(AssignRefreshedRows(builder, base_shards, shards, input));
+  LOCKSTEP_RETURN_IF_ERROR(CheckRefresh(store, base.manifest, builder.manifest, input, base_shards,
+                                        shards, trust_space));
   LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));
   if (!options.version.queries_file.empty() && builder.quantizer != nullptr) {
     LOCKSTEP_RETURN_IF_ERROR(ReplaceSampleQueries(options.version.queries_file, builder));

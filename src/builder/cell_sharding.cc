@@ -9,7 +9,6 @@
 #include "index/ivf/sharding/cell_groups.h"
 #include "index/kernels/score.h"
 #include "manifest/cell_shards.h"
-#include "manifest/id_list.h"
 
 namespace lockstep::builder {
 namespace {
@@ -22,10 +21,9 @@ const index::IvfQuantizer& GetIvfQuantizer(const ManifestBuilder& builder) {
   return static_cast<const index::IvfQuantizer&>(*builder.quantizer);
 }
 
-// Other checks report a wrong dimension.
 bool AssignsByCell(const ManifestBuilder& builder, const BuildInput& input) {
   return manifest::HasCellShards(builder.manifest) && input.files.shard_assignment.empty() &&
-         input.vectors != nullptr && input.vectors->GetDimension() == builder.manifest.dimension();
+         input.vectors != nullptr;
 }
 
 absl::StatusOr<std::vector<uint16_t>> ParseCellShards(const ManifestBuilder& builder) {
@@ -39,9 +37,30 @@ absl::StatusOr<std::vector<uint16_t>> ParseCellShards(const ManifestBuilder& bui
                                          shards.size(), builder.manifest.segments_size()));
 }
 
-// Returns the shard of each row's nearest cell.
+// Returns the validated vectors of the ascending, non-empty `rows`, with one read of the range that
+// they span.
+absl::StatusOr<std::vector<float>> ReadChunkRows(const BuildInput& input,
+                                                 const index::Schema& schema,
+                                                 std::span<const uint32_t> rows) {
+  std::vector<float> values(size_t{rows.back() - rows.front() + 1} * schema.dimension);
+  LOCKSTEP_RETURN_IF_ERROR(input.vectors->ReadRows(rows.front(), values));
+  const index::MatrixView vectors = {values, schema.dimension};
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const std::span<const float> vector = vectors.GetRow(rows[index] - rows.front());
+    if (const absl::Status status = index::ValidateVector(schema.metric, vector); !status.ok()) {
+      return AddContext(status, fmt::format("{}: row {}", input.files.vectors, rows[index]));
+    }
+    std::memmove(&values[index * schema.dimension], vector.data(), vector.size_bytes());
+  }
+  values.resize(rows.size() * schema.dimension);
+  return values;
+}
+
+// Returns the shard of each row: the one in `base_shards`, which may be empty, or else that of its
+// nearest cell.
 absl::StatusOr<std::vector<uint16_t>> FindRowShards(const ManifestBuilder& builder,
-                                                    const BuildInput& input) {
+                                                    const BuildInput& input,
+                                                    const BaseShards& base_shards = {}) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint16_t> cell_shards, ParseCellShards(builder));
   const index::IvfQuantizer& quantizer = GetIvfQuantizer(builder);
   const index::Schema schema = quantizer.GetSchema();
@@ -52,17 +71,20 @@ absl::StatusOr<std::vector<uint16_t>> FindRowShards(const ManifestBuilder& build
   const auto assign_chunk = [&](size_t chunk) -> absl::Status {
     const size_t first_row = chunk * kChunkRowCount;
     const size_t row_count = std::min(kChunkRowCount, shards.size() - first_row);
-    std::vector<float> values(row_count * schema.dimension);
-    LOCKSTEP_RETURN_IF_ERROR(input.vectors->ReadRows(first_row, values));
-    const index::MatrixView vectors = {values, schema.dimension};
-    for (size_t row = 0; row < row_count; ++row) {
-      const absl::Status status = index::ValidateVector(schema.metric, vectors.GetRow(row));
-      if (!status.ok())
-        return AddContext(status, fmt::format("{}: row {}", input.files.vectors, first_row + row));
+    std::vector<uint32_t> new_rows;
+    for (uint32_t row = first_row; row < first_row + row_count; ++row) {
+      const std::optional<uint16_t> base_shard =
+          base_shards.empty() ? std::nullopt : base_shards[row];
+      shards[row] = base_shard.value_or(0);
+      if (!base_shard) new_rows.push_back(row);
     }
-    std::ranges::transform(index::FindNearestCells(quantizer, vectors), &shards[first_row],
-                           [&](uint32_t cell) { return cell_shards[cell]; });
     progress.AddWork(row_count);
+    if (new_rows.empty()) return absl::OkStatus();
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
+                              ReadChunkRows(input, schema, new_rows));
+    const auto cells = index::FindNearestCells(quantizer, {values, schema.dimension});
+    for (size_t index = 0; index < new_rows.size(); ++index)
+      shards[new_rows[index]] = cell_shards[cells[index]];
     return absl::OkStatus();
   };
   LOCKSTEP_RETURN_IF_ERROR(
@@ -91,15 +113,13 @@ absl::Status AssignRowsByCell(const ManifestBuilder& builder, BuildInput& input)
   return absl::OkStatus();
 }
 
-absl::Status AssignRefreshedRows(store::Store& store, const ManifestBuilder& builder,
+absl::Status AssignRefreshedRows(const ManifestBuilder& builder, const BaseShards& base_shards,
                                  std::span<const uint32_t> shards, BuildInput& input) {
   if (!AssignsByCell(builder, input)) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<uint16_t> row_shards, FindRowShards(builder, input));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto base_shards,
-                            manifest::FindShards(store, builder.manifest, input.ids));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint16_t> row_shards,
+                            FindRowShards(builder, input, base_shards));
   size_t omitted_new_count = 0;
   for (size_t row = 0; row < row_shards.size(); ++row) {
-    row_shards[row] = base_shards[row].value_or(row_shards[row]);
     if (!base_shards[row] && !std::ranges::binary_search(shards, row_shards[row]))
       ++omitted_new_count;
   }

@@ -22,7 +22,7 @@ absl::Status AssignRowsByCell(const ManifestBuilder& builder, BuildInput& input)
 // The same for a refresh of the ascending `shards`, except that an id of the base keeps its shard.
 // A user cannot compute the shards, so the input may be the whole catalog: the rows of other shards
 // are left out of `input.shard_rows`.
-absl::Status AssignRefreshedRows(store::Store& store, const ManifestBuilder& builder,
+absl::Status AssignRefreshedRows(const ManifestBuilder& builder, const BaseShards& base_shards,
                                  std::span<const uint32_t> shards, BuildInput& input);
 
 // Returns the `cells` of the segment's reference.

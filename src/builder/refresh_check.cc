@@ -13,14 +13,9 @@
 namespace lockstep::builder {
 namespace {
 
-// By input row: the shard of the base that has the row's id.
-using BaseShards = std::vector<std::optional<uint16_t>>;
-
 // Fails if an id of the input is in a shard of the base that stays.
-absl::StatusOr<BaseShards> FindBaseShards(store::Store& store, const internal::Manifest& base,
-                                          const BuildInput& input,
-                                          std::span<const uint32_t> shards) {
-  LOCKSTEP_ASSIGN_OR_RETURN(BaseShards base_shards, manifest::FindShards(store, base, input.ids));
+absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInput& input,
+                                 const BaseShards& base_shards, std::span<const uint32_t> shards) {
   for (const uint32_t row : input.shard_rows | std::views::join) {
     const std::optional<uint16_t> shard = base_shards[row];
     if (!shard.has_value() || std::ranges::binary_search(shards, *shard)) continue;
@@ -29,7 +24,7 @@ absl::StatusOr<BaseShards> FindBaseShards(store::Store& store, const internal::M
                     "shard {}, which is not in --refresh-shards",
                     input.files.ids, row, input.FormatId(row), base.name(), *shard));
   }
-  return base_shards;
+  return absl::OkStatus();
 }
 
 // Returns a hash-chosen sample of those `rows` whose ids are in the base. It is limited to
@@ -102,11 +97,6 @@ absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
 
 absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput& input,
                                std::span<const uint32_t> shards) {
-  if (input.vectors->GetDimension() != base.dimension()) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} has dimension {}, but base \"{}\" has dimension {}", input.files.vectors,
-                    input.vectors->GetDimension(), base.name(), base.dimension()));
-  }
   if (base.has_tags() && !input.tags.has_value() && !input.ids.empty()) {
     return absl::InvalidArgumentError(fmt::format(
         "base \"{}\" has tags, so --tags is required: the refreshed items would lose theirs",
@@ -134,11 +124,11 @@ absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInpu
 
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
-                          std::span<const uint32_t> shards, bool trust_space) {
+                          const BaseShards& base_shards, std::span<const uint32_t> shards,
+                          bool trust_space) {
   LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base, input, shards));
   if (input.ids.empty()) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const BaseShards base_shards,
-                            FindBaseShards(store, base, input, shards));
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoDuplicateIds(base, input, base_shards, shards));
   const auto is_in_base = [](const auto& shard) { return shard.has_value(); };
   if (!trust_space && std::ranges::none_of(base_shards, is_in_base)) {
     return MakeNoCommonIdError(base, input);

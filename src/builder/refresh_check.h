@@ -17,12 +17,13 @@ absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput&
 absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInput& input);
 
 // Checks that `input` can replace the ascending `shards` of `base` to make `refresh`: it has the
-// base's dimension and use of tags, all of its rows are in those shards, none of its ids is in
+// base's use of tags, all of its rows are in those shards, none of its ids is in
 // another shard, and its vectors are in the base's space. `trust_space` accepts an input that has
 // no id in common with the base; it never overrides a disagreement. Reads no segment of another
 // shard.
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
-                          std::span<const uint32_t> shards, bool trust_space);
+                          const BaseShards& base_shards, std::span<const uint32_t> shards,
+                          bool trust_space);
 
 }  // namespace lockstep::builder

@@ -159,11 +159,6 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                             ParseShardList(shard_list, manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, manifest));
   LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, manifest));
-  if (input.vectors->GetDimension() != manifest.dimension()) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} has dimension {}, but the build was prepared for dimension {}",
-                    options.files.vectors, input.vectors->GetDimension(), manifest.dimension()));
-  }
   LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(plan.builder, input));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, shards, options.memory_limit_bytes, plan.builder));

@@ -40,10 +40,10 @@ std::vector<uint32_t> SelectShards(const internal::Manifest& manifest,
 }
 
 struct CalibrationSegments {
-  // Those with the rows of new shards come first, and are `item_segment_count`.
+  // The first `item_segment_count` have the rows of the new shards.
   std::vector<const index::Segment*> segments;
   size_t item_segment_count = 0;
-  // One of these owns them.
+  // The owners of `segments`.
   std::vector<std::optional<manifest::StoredShard>> stored_shards;
   std::vector<EncodedSegment> samples;
 };

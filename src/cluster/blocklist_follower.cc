@@ -163,7 +163,7 @@ absl::Status BlocklistFollower::ReadStoredRecord(const internal::RoutingTable& t
   if (table_->cluster_id() != table.cluster_id()) return absl::OkStatus();
   store_deadline_ = TimePoint();
   store_read_->NotifyAll();
-  // The leader decides about a record that cannot be read.
+  // A corrupt record is not retried: the leader discards or restores it.
   if (!status.ok()) return absl::IsDataLoss(status) ? absl::OkStatus() : status;
   stored_record_ = std::move(record);
   list_loader_.SubmitValue(table_);

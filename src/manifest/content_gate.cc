@@ -38,7 +38,7 @@ constexpr double kMaxLostTagShare = 1.0 / 3;
 constexpr double kMinCheckedTagShare = 0.02;
 constexpr double kMaxLostShareOfOneTag = 0.9;
 constexpr double kMaxTagDisagreement = 0.75;
-// Fewer sampled items decide nothing, unless they are the whole catalog.
+// A check is skipped with fewer sampled items, unless they are the whole catalog.
 constexpr size_t kMinSampleCount = 20;
 
 double ComputeLostShare(double before, double after) {

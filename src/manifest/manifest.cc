@@ -22,15 +22,29 @@ absl::Status ValidateRange(std::string_view field, uint64_t value, uint64_t maxi
       fmt::format("{} is {}, expected 1 to {}", field, value, maximum));
 }
 
-absl::Status ValidateChanges(const std::string& field, const internal::ShardChanges& changes) {
-  LOCKSTEP_RETURN_IF_ERROR(
-      ValidateRange("the size of " + field, changes.deltas_size(), kMaxDeltaCount));
-  for (const internal::DeltaReference& delta : changes.deltas()) {
-    for (const auto* blob : {&delta.blob(), &delta.ids(), &delta.fingerprint()}) {
-      LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("a blob of " + field, *blob));
-    }
+struct NamedBlob {
+  // Relative to the SegmentReference.
+  std::string field;
+  const internal::BlobReference* blob = nullptr;
+  // The blob of the base segment or the delta that `blob` is or describes.
+  const internal::BlobReference* layer_blob = nullptr;
+};
+
+std::vector<NamedBlob> ListNamedBlobs(const internal::SegmentReference& segment) {
+  std::vector<NamedBlob> blobs;
+  const auto add_layer = [&](const std::string& prefix, const auto& layer) {
+    blobs.push_back({prefix + "blob", &layer.blob(), &layer.blob()});
+    blobs.push_back({prefix + "ids", &layer.ids(), &layer.blob()});
+    blobs.push_back({prefix + "fingerprint", &layer.fingerprint(), &layer.blob()});
+    if (layer.has_id_checks())
+      blobs.push_back({prefix + "id_checks", &layer.id_checks(), &layer.blob()});
+  };
+  add_layer("", segment);
+  if (segment.has_evidence()) blobs.push_back({"evidence", &segment.evidence(), &segment.blob()});
+  for (int index = 0; index < segment.changes().deltas_size(); ++index) {
+    add_layer(fmt::format("changes.deltas[{}].", index), segment.changes().deltas(index));
   }
-  return absl::OkStatus();
+  return blobs;
 }
 
 absl::Status ValidateManifest(const internal::Manifest& manifest) {
@@ -38,14 +52,12 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
   std::vector<std::string_view> digests;
   for (const internal::SegmentReference& segment : manifest.segments()) {
     const std::string field = fmt::format("segments[{}]", digests.size());
-    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".blob", segment.blob()));
-    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".ids", segment.ids()));
-    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".fingerprint", segment.fingerprint()));
-    if (segment.has_evidence()) {
-      LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + ".evidence", segment.evidence()));
-    }
     if (segment.has_changes()) {
-      LOCKSTEP_RETURN_IF_ERROR(ValidateChanges(field + ".changes.deltas", segment.changes()));
+      LOCKSTEP_RETURN_IF_ERROR(ValidateRange("the size of " + field + ".changes.deltas",
+                                             segment.changes().deltas_size(), kMaxDeltaCount));
+    }
+    for (const NamedBlob& named : ListNamedBlobs(segment)) {
+      LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + "." + named.field, *named.blob));
     }
     digests.emplace_back(segment.blob().digest());
   }
@@ -122,14 +134,8 @@ uint64_t GetRowCount(const internal::Manifest& manifest) {
 }
 
 std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment) {
-  std::vector<internal::BlobReference> blobs = {segment.blob(), segment.ids(),
-                                                segment.fingerprint()};
-  if (segment.has_evidence()) blobs.push_back(segment.evidence());
-  if (segment.has_id_checks()) blobs.push_back(segment.id_checks());
-  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
-    blobs.insert(blobs.end(), {delta.blob(), delta.ids(), delta.fingerprint()});
-    if (delta.has_id_checks()) blobs.push_back(delta.id_checks());
-  }
+  std::vector<internal::BlobReference> blobs;
+  for (const NamedBlob& named : ListNamedBlobs(segment)) blobs.push_back(*named.blob);
   return blobs;
 }
 
@@ -169,22 +175,19 @@ absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::stri
   return StoredManifest{*std::move(manifest), std::move(blob)};
 }
 
+absl::StatusOr<internal::Manifest> ReadManifestBlob(store::Store& store,
+                                                    const internal::BlobReference& blob) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
+  return ParseManifest(bytes);
+}
+
 absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,
                                 const std::set<std::string>& verified_digests) {
-  std::vector<internal::BlobReference> blobs;
-  if (!verified_digests.contains(segment.blob().digest())) {
-    blobs = {segment.ids(), segment.fingerprint()};
-    if (segment.has_evidence()) blobs.push_back(segment.evidence());
-    if (segment.has_id_checks()) blobs.push_back(segment.id_checks());
-  }
-  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
-    if (verified_digests.contains(delta.blob().digest())) continue;
-    blobs.insert(blobs.end(), {delta.ids(), delta.fingerprint()});
-    if (delta.has_id_checks()) blobs.push_back(delta.id_checks());
-  }
-  for (const internal::BlobReference& blob : blobs) {
+  for (const NamedBlob& named : ListNamedBlobs(segment)) {
+    if (named.blob == named.layer_blob || verified_digests.contains(named.layer_blob->digest()))
+      continue;
     LOCKSTEP_RETURN_IF_ERROR(
-        store::StreamBlob(store, blob, [](std::string_view) { return absl::OkStatus(); }));
+        store::StreamBlob(store, *named.blob, [](std::string_view) { return absl::OkStatus(); }));
   }
   return absl::OkStatus();
 }

@@ -50,6 +50,9 @@ std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifes
 // Fails with INVALID_ARGUMENT for a bad name, NOT_FOUND if no such version was published, and
 // DATA_LOSS if its manifest is corrupt. Other errors are transient.
 absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::string& name);
+// Reads a manifest by its digest. Fails with DATA_LOSS if it is missing or corrupt.
+absl::StatusOr<internal::Manifest> ReadManifestBlob(store::Store& store,
+                                                    const internal::BlobReference& blob);
 
 // Reads the blobs of `segment` that only later builds need, and that no node therefore verifies.
 // Skips those of the segments and deltas in `verified_digests`. Fails with DATA_LOSS if one is

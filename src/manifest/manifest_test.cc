@@ -72,6 +72,9 @@ TEST_F(ManifestTest, ParseNamesTheInvalidField) {
   expect_error("base_manifest_digest", [](Manifest& manifest) { manifest.set_base_name("v0"); });
   expect_error("two shards",
                [](Manifest& manifest) { *manifest.mutable_segments(1) = manifest.segments(0); });
+  expect_error("segments[1].id_checks", [](Manifest& manifest) {
+    manifest.mutable_segments(1)->mutable_id_checks()->set_digest("../other");
+  });
   expect_error("segments[2].blob", [](Manifest& manifest) {
     manifest.mutable_segments(2)->mutable_blob()->set_digest("../versions/v1.json");
   });

@@ -12,6 +12,8 @@ from harness.binary import find_tool, make_environment
 from harness.store import Store
 from harness.waiting import wait_until
 
+PORT_RANGE_SIZE = 200
+
 
 @contextlib.contextmanager
 def reserve_address():
@@ -20,6 +22,22 @@ def reserve_address():
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         yield f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+@contextlib.contextmanager
+def reserve_port_range():
+    """Yields the first of PORT_RANGE_SIZE free ports, below the ports that `up` takes."""
+    for first_port in range(8200, 10_000, PORT_RANGE_SIZE):
+        with socket.socket(socket.AF_UNIX) as lock:
+            try:
+                lock.bind(f"\0lockstep-test-ports-{first_port}")
+                for port in range(first_port, first_port + PORT_RANGE_SIZE):
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError:
+                continue
+            yield first_port
+            return
+    raise AssertionError(f"no {PORT_RANGE_SIZE} consecutive ports are free from 8200 to 9999")
 
 
 @contextlib.contextmanager

@@ -25,9 +25,11 @@ absl::Status CheckRowCount(const BuildInput& input, const std::string& path, siz
   const bool has_vectors = input.vectors != nullptr;
   const size_t expected_count = has_vectors ? input.vectors->GetRowCount() : input.ids.size();
   if (row_count == expected_count) return absl::OkStatus();
+  const bool may_have_empty_lines = row_count > expected_count && !path.ends_with(".npy");
   return absl::InvalidArgumentError(
-      fmt::format("mismatched row counts: {} has {} rows, but {} has {} rows", path, row_count,
-                  has_vectors ? input.files.vectors : input.files.ids, expected_count));
+      fmt::format("mismatched row counts: {} has {} rows, but {} has {} rows{}", path, row_count,
+                  has_vectors ? input.files.vectors : input.files.ids, expected_count,
+                  may_have_empty_lines ? "; a header line or an empty line counts as a row" : ""));
 }
 
 absl::Status CheckRowLimit(const std::string& path, uint64_t row_count) {
@@ -168,7 +170,12 @@ absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shar
 }
 
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const internal::Manifest& base) {
-  return LoadInput(files, base.segments_size(), &base.columns());
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input,
+                            LoadInput(files, base.segments_size(), &base.columns()));
+  if (input.vectors == nullptr || input.vectors->GetDimension() == base.dimension()) return input;
+  return absl::InvalidArgumentError(
+      fmt::format("{} has dimension {}, but version \"{}\" has dimension {}", files.vectors,
+                  input.vectors->GetDimension(), base.name(), base.dimension()));
 }
 
 void SetColumnSchema(const BuildInput& input, internal::Manifest& manifest) {

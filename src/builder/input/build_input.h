@@ -47,10 +47,13 @@ struct BuildInput {
   std::string FormatId(uint32_t row) const;
 };
 
+// By input row: the shard of the base version that has the row's id.
+using BaseShards = std::vector<std::optional<uint16_t>>;
+
 // Checks everything but the values of the vectors.
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shard_count);
-// The same for rows that join the version `base`: the ids must fit its id type, and the attributes
-// must be among its own, whose types they get.
+// The same for rows that join the version `base`: the vectors must have its dimension, the ids must
+// fit its id type, and the attributes must be among its own, whose types they get.
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const internal::Manifest& base);
 
 // Sets `manifest.columns`, unless the input has only unsigned ids.

@@ -15,21 +15,12 @@
 namespace lockstep::builder {
 namespace {
 
-// By position: the shard of the base in which an id is live.
-using BaseShards = std::span<const std::optional<uint16_t>>;
-
 absl::StatusOr<BuildInput> LoadInput(const internal::Manifest& base, const InputFiles& files) {
   if (files.ids.empty()) {
     return BuildInput{.shard_rows = std::vector<std::vector<uint32_t>>(base.segments_size()),
                       .id_type = base.columns().id_type()};
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(files, base));
-  if (input.vectors != nullptr && input.vectors->GetDimension() != base.dimension()) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} has dimension {}, but base \"{}\" has dimension {}", files.vectors,
-                    input.vectors->GetDimension(), base.name(), base.dimension()));
-  }
-  return input;
+  return LoadBuildInput(files, base);
 }
 
 absl::StatusOr<IdList> ReadDeletedIds(const std::string& path, v1::IdType id_type) {
@@ -93,8 +84,8 @@ std::vector<std::string> ListOmittedFields(const internal::Manifest& base,
   return flags;
 }
 
-absl::Status AssignRows(const internal::Manifest& base, BaseShards base_shards,
-                        ChangeSet& changes) {
+absl::Status AssignRows(const internal::Manifest& base,
+                        std::span<const std::optional<uint16_t>> base_shards, ChangeSet& changes) {
   BuildInput& input = changes.input;
   const std::vector<std::string> omitted_flags = ListOmittedFields(base, input);
   // A row follows its new vector to another cell's shard only if the input has all of its fields.
@@ -131,7 +122,8 @@ absl::Status AssignRows(const internal::Manifest& base, BaseShards base_shards,
   return absl::OkStatus();
 }
 
-void AssignDeletions(std::span<const uint64_t> ids, BaseShards base_shards, ChangeSet& changes) {
+void AssignDeletions(std::span<const uint64_t> ids,
+                     std::span<const std::optional<uint16_t>> base_shards, ChangeSet& changes) {
   changes.changed_ids.deleted_ids.assign(ids.begin(), ids.end());
   for (size_t index = 0; index < ids.size(); ++index) {
     const std::optional<uint16_t> shard = base_shards[index];
@@ -157,7 +149,10 @@ absl::StatusOr<ChangeSet> MakeChangeSet(store::Store& store, const internal::Man
                                         IdList deleted, const std::string& delete_ids_file) {
   ChangeSet changes{.input = std::move(input),
                     .updates = std::vector<ShardUpdate>(base.segments_size())};
-  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, changes.input));
+  // A row that keeps fields of the base also keeps its shard.
+  if (ListOmittedFields(base, changes.input).empty()) {
+    LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, changes.input));
+  }
   std::optional<ResolvedIds> resolved;
   if (changes.input.id_type == v1::ID_TYPE_STRING) {
     LOCKSTEP_ASSIGN_OR_RETURN(resolved, ResolveIds(store, base, changes.input, deleted));

@@ -21,8 +21,8 @@ size_t GetFirstMergedLayer(const internal::SegmentReference& segment, const Shar
 class RowCollector {
  public:
   // `vectors` has the size of all rows that will be added.
-  RowCollector(PageBuffer vectors, size_t dimension)
-      : vectors_(std::move(vectors)), dimension_(dimension) {}
+  RowCollector(PageBuffer vectors, size_t dimension, const index::Quantizer* quantizer)
+      : vectors_(std::move(vectors)), dimension_(dimension), quantizer_(quantizer) {}
 
   void AddInputRows(const BuildInput& input, std::span<const uint32_t> rows,
                     std::span<const float> values) {
@@ -30,12 +30,7 @@ class RowCollector {
     AppendRows(SelectRows(input, rows), rows_);
   }
 
-  void AddStoredRows(const LayerRows& stored, const index::Quantizer* quantizer) {
-    if (const auto cells = index::ListKnownCells(*stored.segment, quantizer); !cells.empty()) {
-      known_cells_.resize(ViewFloats(vectors_).size() / dimension_, index::kUnknownCell);
-      std::ranges::transform(stored.rows, known_cells_.begin() + std::ssize(rows_.ids),
-                             [&](uint32_t row) { return cells[row]; });
-    }
+  void AddStoredRows(const LayerRows& stored) {
     AddVectors(stored);
     AppendRows(SelectRows(*stored.segment, stored.rows), rows_);
   }
@@ -67,7 +62,13 @@ class RowCollector {
     return ViewFloats(vectors_).subspan(rows_.ids.size() * dimension_);
   }
 
+  // Also keeps the cells of the rows, if the layer was read with its index.
   void AddVectors(const LayerRows& stored) {
+    if (const auto cells = index::ListKnownCells(*stored.segment, quantizer_); !cells.empty()) {
+      known_cells_.resize(ViewFloats(vectors_).size() / dimension_, index::kUnknownCell);
+      std::ranges::transform(stored.rows, known_cells_.begin() + std::ssize(rows_.ids),
+                             [&](uint32_t row) { return cells[row]; });
+    }
     const std::span<float> values = GetFreeValues();
     for (size_t index = 0; index < stored.rows.size(); ++index) {
       stored.segment->ReadVectors(stored.rows[index],
@@ -77,6 +78,8 @@ class RowCollector {
 
   PageBuffer vectors_;
   size_t dimension_;
+  // Null for an exact index.
+  const index::Quantizer* quantizer_;
   RowMetadata rows_;
   std::vector<uint32_t> known_cells_;
 };
@@ -157,15 +160,14 @@ absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const BuildInput&
   LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer,
                             PageBuffer::Allocate((input_rows.size() + surviving.row_count) *
                                                  manifest.dimension() * sizeof(float)));
-  RowCollector collector(std::move(buffer), manifest.dimension());
+  RowCollector collector(std::move(buffer), manifest.dimension(), builder.quantizer.get());
   if (update.keeps_fields) {
     LOCKSTEP_RETURN_IF_ERROR(
         AddRowsWithKeptFields(stored, input, input_rows, ViewFloats(vectors), collector));
   } else {
     collector.AddInputRows(input, input_rows, ViewFloats(vectors));
   }
-  for (const LayerRows& layer : surviving.layers)
-    collector.AddStoredRows(layer, builder.quantizer.get());
+  for (const LayerRows& layer : surviving.layers) collector.AddStoredRows(layer);
   return CollectedRows{std::move(collector),
                        manifest::UniteIds(surviving.deleted_ids, update.deleted_ids)};
 }

@@ -13,12 +13,6 @@ namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 8;
 
-absl::StatusOr<internal::Manifest> ReadManifestOf(store::Store& store,
-                                                  const internal::VersionEntry& version) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, version.manifest()));
-  return manifest::ParseManifest(bytes);
-}
-
 // Clients reuse their vectors for any version with the same label, so the candidate must agree with
 // the latest one that had its label.
 absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& table,
@@ -28,7 +22,8 @@ absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& ta
     // The rows of an upsert are meant to differ. The builder has compared them with this base.
     if (candidate.has_upsert() && candidate.base_manifest_digest() == earlier->manifest().digest())
       break;
-    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference, ReadManifestOf(store, *earlier));
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference,
+                              manifest::ReadManifestBlob(store, earlier->manifest()));
     return manifest::CheckSameSpace(store, reference, candidate);
   }
   return absl::OkStatus();
@@ -56,7 +51,8 @@ absl::Status RunContentGate(store::Store& store, const internal::RoutingTable& t
   if (!table.has_active() || IsSameVersion(table.active(), candidate.version)) {
     return absl::OkStatus();
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest active, ReadManifestOf(store, table.active()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest active,
+                            manifest::ReadManifestBlob(store, table.active().manifest()));
   LOCKSTEP_ASSIGN_OR_RETURN(candidate.content_checks,
                             manifest::CompareContent(store, active, manifest));
   return manifest::CheckContentLimits(candidate.content_checks);
@@ -76,8 +72,10 @@ absl::Status CheckUpserts(store::Store& store, const internal::VersionEntry& act
       IsSameVersion(active, version)) {
     return absl::OkStatus();
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference, ReadManifestOf(store, active));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest candidate, ReadManifestOf(store, version));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference,
+                            manifest::ReadManifestBlob(store, active.manifest()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest candidate,
+                            manifest::ReadManifestBlob(store, version.manifest()));
   return manifest::CheckIncludesUpserts(store, reference, candidate);
 }
 

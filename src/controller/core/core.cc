@@ -16,8 +16,8 @@ constexpr int kAppliedCommandCount = 128;
 // An unreachable process may hold a table that is newer than the adopted one by a few writes.
 constexpr uint64_t kAdoptionNumberGap = 10'000;
 
-// Such a table can wait. In a large cluster, one table for each lease that expires or returns would
-// load etcd and the nodes so much that more leases expire.
+// A table that changes only `suspect` flags may be delayed. In a large cluster, one table for each
+// lease that expires or returns would load etcd and the nodes so much that more leases expire.
 bool DiffersOnlyInLeases(internal::RoutingTable table, const internal::RoutingTable& current) {
   if (table.nodes_size() != current.nodes_size()) return false;
   for (int node = 0; node < table.nodes_size(); ++node) {

@@ -122,7 +122,8 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
     } else {
       RetirePreviousVersion(update);
       internal::VersionEntry next = version;
-      // It replaces the held version, and so depends on that one's base.
+      // An upsert of the held version replaces it, and so inherits its base for the stale-base
+      // check.
       if (IsUpsertOfHeldVersion(update, version))
         next.set_base_manifest_digest(update.table.next().base_manifest_digest());
       *update.table.mutable_next() = std::move(next);
@@ -137,7 +138,7 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
   return plan;
 }
 
-// A rollout of the active version has nothing to do but to follow the one that activated it.
+// A rollout of the active version only returns the id of the rollout that activated it.
 uint64_t RepeatRollout(TableUpdate& update, const v1::RolloutOptions& options, bool upsert) {
   if (const v1::Rollout* open = FindOpenRollout(update, upsert)) return open->id();
   v1::Rollout& rollout =

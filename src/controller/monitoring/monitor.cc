@@ -21,8 +21,8 @@ absl::StatusOr<const internal::VersionEntry*> FindVersion(const internal::Routin
 
 absl::Status ListBuildQueries(store::Store& store, const internal::VersionEntry& version,
                               uint32_t max_count, v1::BatchSearchRequest& response) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string text, store::ReadBlob(store, version.manifest()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest manifest, manifest::ParseManifest(text));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest manifest,
+                            manifest::ReadManifestBlob(store, version.manifest()));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, manifest.samples()));
   internal::SampleSet samples;
   if (!samples.ParseFromString(bytes)) {

@@ -138,6 +138,21 @@ bool ReplicaManager::HasCaughtUp() const {
 
 internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
                                              const std::stop_token& stop_token) {
+  Step step = ReconcileReplicas(deadline, stop_token);
+  // Joining a shard with new deltas visits its rows, so the mutex is not held meanwhile.
+  step.catalog.versions = JoinVersions(step.versions, step.warm_replicas, shard_joiner_);
+  for (internal::ManifestReport& manifest : *step.report.mutable_manifests()) {
+    shard_joiner_.FillReport(manifest);
+  }
+  const absl::MutexLock lock(&mutex_);
+  for (ServedVersion& version : step.catalog.versions) list_merger_.AttachLists(version);
+  catalog_.PublishCatalog(std::make_shared<const Catalog>(std::move(step.catalog)));
+  caught_up_ = caught_up_ || step.has_caught_up;
+  return std::move(step.report);
+}
+
+ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
+                                                       const std::stop_token& stop_token) {
   std::vector<std::jthread> ended_threads;
   const absl::MutexLock lock(&mutex_);
   deadline = std::min(deadline, reconciler_.GetNextRetryTime(Clock::now()).value_or(deadline));
@@ -168,26 +183,23 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
   }
   const auto versions = versions_.RetainVersions(*table_, now);
   list_merger_.RunStep(*table_, warm_replicas_, now);
-  Catalog catalog{.versions = JoinVersions(versions, warm_replicas_, shard_joiner_),
-                  .blocklist = blocklist_,
-                  .table_number = table_->number()};
-  for (ServedVersion& version : catalog.versions) list_merger_.AttachLists(version);
-  catalog_.PublishCatalog(std::make_shared<const Catalog>(std::move(catalog)));
 
-  internal::NodeReport report;
+  Step step = {.versions = versions,
+               .warm_replicas = warm_replicas_,
+               .catalog = {.blocklist = blocklist_, .table_number = table_->number()}};
+  internal::NodeReport& report = step.report;
   reconciler_.FillReport(report);
   list_merger_.AmendReport(report);
   for (const auto& version : versions) {
     internal::ManifestReport& manifest = *report.add_manifests() =
         ReportManifest(*version, *table_, now);
     manifest.set_delta_error(reconciler_.FindDeltaError(version->manifest));
-    shard_joiner_.FillReport(manifest);
   }
   if (blocklist_ != nullptr) report.set_blocklist_digest(blocklist_->digest);
   report.set_fetched_segment_count(fetched_segment_count_);
-  caught_up_ = caught_up_ || (blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_) &&
-                              !list_merger_.IsAwaitingMerge(table_->active()));
-  return report;
+  step.has_caught_up = blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_) &&
+                       !list_merger_.IsAwaitingMerge(table_->active());
+  return step;
 }
 
 void ReplicaManager::ApplyChange(const std::function<void()>& change) {

@@ -46,6 +46,18 @@ class ReplicaManager {
   bool HasCaughtUp() const;
 
  private:
+  // The state after one reconciliation. The catalog and the report lack the result of JoinVersions.
+  struct Step {
+    std::vector<std::shared_ptr<const LoadedVersion>> versions;
+    ReplicaMap warm_replicas;
+    Catalog catalog;
+    internal::NodeReport report;
+    bool has_caught_up = false;
+  };
+
+  // The part of RunStep that waits, and starts and cancels loads.
+  Step ReconcileReplicas(TimePoint deadline, const std::stop_token& stop_token)
+      ABSL_LOCKS_EXCLUDED(mutex_);
   // Runs `change` under the mutex, and wakes RunStep.
   void ApplyChange(const std::function<void()>& change);
   void RunStagingThread(const LoadAction& action, const std::stop_token& stop_token);
@@ -79,11 +91,12 @@ class ReplicaManager {
   std::shared_ptr<const cluster::Blocklist> blocklist_ ABSL_GUARDED_BY(mutex_);
   Reconciler reconciler_ ABSL_GUARDED_BY(mutex_);
   ReplicaMap warm_replicas_ ABSL_GUARDED_BY(mutex_);
-  ShardJoiner shard_joiner_ ABSL_GUARDED_BY(mutex_);
   uint64_t fetched_segment_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::map<std::string, std::jthread> staging_threads_ ABSL_GUARDED_BY(mutex_);
   // Joined by the next step.
   std::vector<std::jthread> ended_threads_ ABSL_GUARDED_BY(mutex_);
+  // Used by RunStep only.
+  ShardJoiner shard_joiner_;
   boost::asio::thread_pool unmapper_{1};
   ListMerger list_merger_;
   std::jthread cache_thread_;
