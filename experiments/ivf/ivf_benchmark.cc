@@ -1,7 +1,7 @@
 // Measures the recall, the work and the CPU time of ivf searches in one thread, without a service.
 // Its flags replace the choices of training and of the node, to show what each is worth.
 //
-//   build/release/ivf_benchmark DIRECTORY [--metric dot] [--filters] [--no-merge] [--bits 4] ...
+//   build/release/ivf_benchmark DIRECTORY [--metric dot] [--filters] [--no-merge] ...
 
 #include <oneapi/tbb/parallel_for.h>
 
@@ -119,14 +119,16 @@ class Benchmark {
       }
       for (const auto& result : searcher_.Search(queries, catalog_.quantizer.get())) {
         work.scanned_row_count += result.value().scanned_row_count;
+        work.refined_row_count += result->refined_row_count;
         work.rescored_row_count += result->rescored_row_count;
         work.probed_cell_count += result->probed_cell_count;
       }
     }
     const double seconds = ToSeconds(GetThreadCpuTime() - start_time);
     if (batch_size == options_.batch_sizes.front()) {
-      fmt::print("rows {:7} cells {:5} rescored {:5} ", work.scanned_row_count / count,
-                 work.probed_cell_count / count, work.rescored_row_count / count);
+      fmt::print("rows {:7} cells {:5} refined {:5} rescored {:5} ", work.scanned_row_count / count,
+                 work.probed_cell_count / count, work.refined_row_count / count,
+                 work.rescored_row_count / count);
     }
     fmt::print(" {:5.0f} us at {}", 1e6 * seconds / count, batch_size);
   }
@@ -163,7 +165,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_flag("--float16", options.catalog.uses_float16);
   app.add_option("--quantizer-file", options.catalog.quantizer_file);
   app.add_option("--cells", options.catalog.training.cell_count);
-  app.add_option("--bits", options.catalog.training.bit_count);
+  app.add_option("--coarse-dimension", options.catalog.training.coarse_dimension);
   app.add_option("--query-metric", options.catalog.training.uses_query_metric);
   app.add_option("--total-items", options.catalog.training.total_row_count,
                  "Trains as for a larger catalog");

@@ -60,9 +60,10 @@ absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segme
   std::vector<Section> sections = MergeFilterIndexes(sources, order.row_count);
   std::ranges::move(EncodeListDirectory(quantizer, std::move(order.lists), order.row_count),
                     std::back_inserter(sections));
-  const CodeFormat& format = quantizer.code_format;
+  const auto [blocks_size, fine_codes_size] = GetCodeSectionSizes(quantizer, order.row_count);
   std::vector<SectionSize> sizes = {
-      {SectionKind::kIvfCodeBlocks, GetBlockCount(order.row_count) * format.GetBlockSizeBytes()},
+      blocks_size,
+      fine_codes_size,
       {SectionKind::kIvfRowSources, order.row_count * sizeof(uint32_t)}};
   for (const Section& section : sections) sizes.push_back({section.kind, section.bytes.size()});
   LOCKSTEP_ASSIGN_OR_RETURN(SegmentFileWriter writer,
@@ -70,22 +71,25 @@ absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segme
                                                        .row_count = order.row_count},
                                                       sizes, allocate));
   for (size_t i = 0; i < sections.size(); ++i) {
-    std::ranges::copy(sections[i].bytes, writer.GetSectionBytes(i + 2).begin());
+    std::ranges::copy(sections[i].bytes, writer.GetSectionBytes(i + 3).begin());
   }
-  auto* const blocks = reinterpret_cast<uint8_t*>(writer.GetSectionBytes(0).data());
-  auto* const row_sources = reinterpret_cast<uint32_t*>(writer.GetSectionBytes(1).data());
+  const TableCodes<uint8_t> codes = {reinterpret_cast<uint8_t*>(writer.GetSectionBytes(0).data()),
+                                     reinterpret_cast<uint8_t*>(writer.GetSectionBytes(1).data())};
+  auto* const row_sources = reinterpret_cast<uint32_t*>(writer.GetSectionBytes(2).data());
   for (size_t i = 0; i < segments.size(); ++i) {
     for (size_t row = 0; row < order.merged_rows[i].size(); ++row) {
       row_sources[order.merged_rows[i][row]] = i * MergedLists::kMaxSegmentRowCount + row;
     }
   }
   // In merged order, so that each segment is read, and the copy is written, sequentially.
-  std::vector<const uint8_t*> source_blocks;
-  for (const Segment* segment : segments)
-    source_blocks.push_back(GetListTable(*segment).GetBlocks());
+  std::vector<TableCodes<const uint8_t>> source_codes;
+  for (const Segment* segment : segments) {
+    const ListTable& table = GetListTable(*segment);
+    source_codes.push_back({table.GetBlocks(), table.GetFineCodes()});
+  }
   for (size_t row = 0; row < order.row_count; ++row) {
-    CopyRow(format, source_blocks[row_sources[row] / MergedLists::kMaxSegmentRowCount],
-            row_sources[row] % MergedLists::kMaxSegmentRowCount, blocks, row);
+    CopyRowCodes(quantizer, source_codes[row_sources[row] / MergedLists::kMaxSegmentRowCount],
+                 row_sources[row] % MergedLists::kMaxSegmentRowCount, codes, row);
   }
   return writer.FinishFile();
 }

@@ -129,6 +129,7 @@ struct SearchResult {
   // The rows that the search scanned: the unit of work for cost measurements.
   uint64_t scanned_row_count = 0;
   // The other work of an `ivf` search.
+  uint32_t refined_row_count = 0;
   uint32_t rescored_row_count = 0;
   uint32_t probed_cell_count = 0;
 };

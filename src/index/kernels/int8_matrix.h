@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "index/kernels/lanes.h"
 #include "index/types.h"
 
 namespace lockstep::index {
@@ -23,29 +22,6 @@ struct Int8Matrix {
     return {codes.data() + row * dimension, dimension};
   }
   void DecodeRow(size_t row, std::span<float> values) const;
-
-  // These two need a dimension that is a multiple of kLaneCount.
-  [[gnu::always_inline]] float MultiplyRow(size_t row, const float* vector) const {
-    Floats sums = 0;
-    for (size_t i = 0; i < dimension; i += kLaneCount) {
-      sums += LoadFloats(&codes[row * dimension + i]) * LoadFloats(vector + i);
-    }
-    return scales[row] * SumLanes(sums);
-  }
-  [[gnu::always_inline]] float ComputeSquaredDistance(size_t row, const float* vector) const {
-    Floats sums = 0;
-    for (size_t i = 0; i < dimension; i += kLaneCount) {
-      const Floats difference =
-          LoadFloats(&codes[row * dimension + i]) * scales[row] - LoadFloats(vector + i);
-      sums += difference * difference;
-    }
-    return SumLanes(sums);
-  }
-
-  void PrefetchRow(size_t row) const {
-    for (size_t i = 0; i < dimension; i += 64) __builtin_prefetch(&codes[row * dimension + i]);
-    __builtin_prefetch(&scales[row]);
-  }
 
   uint32_t dimension = 0;
   std::vector<int8_t> codes;

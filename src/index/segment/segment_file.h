@@ -46,8 +46,9 @@ enum class SectionKind : uint32_t {
   kIvfLists = 41,
   kIvfListBuckets = 42,
   kIvfCodeBlocks = 43,
+  kIvfFineCodes = 44,
   // Only in MergedLists.
-  kIvfRowSources = 44,
+  kIvfRowSources = 45,
   // From here on, each attribute has 8 kinds.
   kFirstAttribute = 256,
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "index/ivf/format/code_blocks.h"
 #include "index/segment/segment.h"
 
 namespace lockstep::index {
@@ -11,7 +12,7 @@ namespace {
 
 // A level is the base-2 logarithm of the allowed miss over the miss tolerance. At the highest, a
 // search scans all lists.
-constexpr double kMinLevel = -0.7;
+constexpr double kMinLevel = -1.5;
 constexpr double kMaxLevel = 15;
 constexpr float kSpreadStep = 1.18F;
 constexpr float kMinSpreadFactor = 0.6F;
@@ -126,14 +127,15 @@ ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegm
 }
 
 double EstimateSearchCost(const IvfQuantizer& quantizer, const SearchWork& work) {
-  constexpr double kScannedByteCost = 0.03;
+  constexpr double kScannedByteCost = 0.06;
   constexpr double kRankedByteCost = 0.02;
   constexpr double kRescoredValueCost = 0.35;
   constexpr double kRescoredRowCost = 20;
   constexpr double kProbeCost = 400;
   const IvfModel& model = quantizer.GetModel();
-  return kScannedByteCost * work.scanned_row_count * model.GetCodeFormat().GetRowSizeBytes() +
-         kRankedByteCost * model.GetCellCount() * quantizer.GetCellCodeFormat().GetRowSizeBytes() +
+  return kScannedByteCost * work.scanned_row_count * GetBlockSizeBytes(model.GetCoarseFormat()) /
+             kBlockRowCount +
+         kRankedByteCost * model.GetCellCount() * quantizer.GetCellCodeFormat().GetCodeSizeBytes() +
          (kRescoredRowCost + kRescoredValueCost * model.dimension) * work.rescored_row_count +
          kProbeCost * work.probed_cell_count;
 }

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 
+#include "index/ivf/format/fine_codes.h"
 #include "index/kernels/score.h"
 
 namespace lockstep::index {
@@ -36,13 +37,29 @@ float ChooseRatioLimit(const IvfModel& model, std::vector<float> ratios) {
   return std::max(ratios[rank], lowest_limit);
 }
 
+void EncodeCoarseRows(const IvfModel& model, MatrixView residuals, MatrixView centroids,
+                      const float* biases, uint8_t* blocks) {
+  const CodeFormat format = model.GetCoarseFormat();
+  std::vector<float> projected_residuals(residuals.GetRowCount() * format.dimension);
+  std::vector<float> projected_centroids(projected_residuals.size());
+  model.projection.ProjectResiduals(residuals, projected_residuals);
+  // A centroid stands for the part of a query that is along it.
+  model.projection.ProjectQueries(centroids, projected_centroids);
+  for (size_t row = 0; row < residuals.GetRowCount(); ++row) {
+    EncodeBlockRow(format, model.metric,
+                   {MatrixView{projected_residuals, format.dimension}.GetRow(row),
+                    MatrixView{projected_centroids, format.dimension}.GetRow(row), biases[row]},
+                   blocks, row);
+  }
+}
+
 // Writes the list key of each of `rows`, the norm of its residual relative to its cell's, and their
-// codes to `blocks`. Rows with a known cell are last.
+// codes. Rows with a known cell are last.
 void EncodeBatch(const IvfQuantizer& quantizer, const SegmentInput& input,
                  std::span<const uint32_t> rows, float ratio_limit, uint32_t* list_keys,
-                 float* ratios, uint8_t* blocks) {
+                 float* ratios, TableCodes<uint8_t> codes) {
   const IvfModel& model = quantizer.GetModel();
-  const CodeFormat format = model.GetCodeFormat();
+  const CodeFormat format = model.GetFineFormat();
   std::vector<float> points(rows.size() * format.dimension);
   const auto get_point = [&](size_t i) {
     return std::span(points).subspan(i * format.dimension, format.dimension);
@@ -60,10 +77,12 @@ void EncodeBatch(const IvfQuantizer& quantizer, const SegmentInput& input,
     quantizer.GetAssigner().AssignCells(std::span(points).first(unknown_count * format.dimension),
                                         {cells.data(), unknown_count});
   }
-  std::vector<float> centroid(format.dimension);
+  std::vector<float> centroids(points.size());
+  std::array<float, kBatchRowCount> biases;
   std::vector<float> residual(format.dimension);
   for (size_t i = 0; i < rows.size(); ++i) {
     const std::span<float> point = get_point(i);
+    const auto centroid = std::span(centroids).subspan(i * format.dimension, format.dimension);
     model.centroids.DecodeRow(cells[i], centroid);
     std::ranges::copy(point, residual.begin());
     SubtractCentroid(model.metric, centroid, residual);
@@ -75,16 +94,26 @@ void EncodeBatch(const IvfQuantizer& quantizer, const SegmentInput& input,
     }
     list_keys[i] = GetListKey(cells[i], model.bands.FindBand(norms[i]));
     for (float& value : point) value *= norms[i];
-    EncodeRow(format, model.metric, centroid, point, 0, blocks, i);
+    biases[i] = SubtractCentroid(model.metric, centroid, point);
+    EncodeFineRow(model.metric, {point, centroid, biases[i]},
+                  codes.fine_codes + i * GetFineRowSizeBytes(format.dimension));
   }
+  EncodeCoarseRows(model, {points, format.dimension}, {centroids, format.dimension}, biases.data(),
+                   codes.blocks);
 }
+
+Section MakeZeroedSection(const SectionSize& size) {
+  return {size.kind, std::vector<std::byte>(size.size_bytes)};
+}
+
+uint8_t* GetBytes(Section& section) { return reinterpret_cast<uint8_t*>(section.bytes.data()); }
 
 }  // namespace
 
 EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, const SegmentInput& input,
                             std::span<const uint32_t> rows_by_id) {
   const size_t row_count = rows_by_id.size();
-  const CodeFormat format = quantizer.GetModel().GetCodeFormat();
+  const QuantizerReference reference = GetReference(quantizer);
   // The assigner is efficient only on whole batches, so the rows that need it come first. Element i
   // of `order` is the index in `rows` of the row with the i-th id.
   std::vector<uint32_t> rows(row_count);
@@ -96,36 +125,41 @@ EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, const SegmentInput& i
     rows[order[i]] = rows_by_id[i];
   }
   std::vector<uint32_t> list_keys(row_count);
-  std::vector<uint8_t> unsorted_blocks(GetBlockCount(row_count) * format.GetBlockSizeBytes());
+  const auto [blocks_size, fine_codes_size] = GetCodeSectionSizes(reference, row_count);
+  std::vector<uint8_t> unsorted_blocks(blocks_size.size_bytes);
+  std::vector<uint8_t> unsorted_fine_codes(fine_codes_size.size_bytes);
   std::vector<float> ratios(row_count);
   const auto encode_rows = [&](float ratio_limit) {
     tbb::parallel_for(size_t{0}, row_count, kBatchRowCount, [&](size_t first) {
       EncodeBatch(quantizer, input,
                   std::span(rows).subspan(first, std::min(kBatchRowCount, row_count - first)),
                   ratio_limit, &list_keys[first], &ratios[first],
-                  &unsorted_blocks[first * format.GetRowSizeBytes()]);
+                  {&unsorted_blocks[first / kBlockRowCount *
+                                    GetBlockSizeBytes(reference.GetCoarseFormat())],
+                   &unsorted_fine_codes[first * GetFineRowSizeBytes(reference.dimension)]});
     });
   };
   encode_rows(quantizer.GetModel().max_residual_ratio);
   if (const float limit = ChooseRatioLimit(quantizer.GetModel(), ratios);
       limit < quantizer.GetModel().max_residual_ratio) {
-    std::ranges::fill(unsorted_blocks, 0);
     encode_rows(limit);
   }
 
   std::ranges::stable_sort(order, {}, [&](uint32_t i) { return list_keys[i]; });
   EncodedIndex index = {.input_rows = std::vector<uint32_t>(row_count)};
   std::vector<ListEntry> lists;
-  Section blocks = {SectionKind::kIvfCodeBlocks, std::vector<std::byte>(unsorted_blocks.size())};
+  Section blocks = MakeZeroedSection(blocks_size);
+  Section fine_codes = MakeZeroedSection(fine_codes_size);
   for (uint32_t row = 0; row < row_count; ++row) {
     const uint32_t i = order[row];
     if (lists.empty() || lists.back().key != list_keys[i]) lists.push_back({list_keys[i], row});
     index.input_rows[row] = rows[i];
-    CopyRow(format, unsorted_blocks.data(), i, reinterpret_cast<uint8_t*>(blocks.bytes.data()),
-            row);
+    CopyRowCodes(reference, {unsorted_blocks.data(), unsorted_fine_codes.data()}, i,
+                 {GetBytes(blocks), GetBytes(fine_codes)}, row);
   }
-  index.sections = EncodeListDirectory(GetReference(quantizer), std::move(lists), row_count);
+  index.sections = EncodeListDirectory(reference, std::move(lists), row_count);
   index.sections.push_back(std::move(blocks));
+  index.sections.push_back(std::move(fine_codes));
   return index;
 }
 

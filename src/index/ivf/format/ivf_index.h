@@ -24,7 +24,8 @@ EncodedIndex EncodeIvfIndex(const IvfQuantizer& quantizer, const SegmentInput& i
 std::vector<uint32_t> ListKnownCells(const Segment& segment, const Quantizer* quantizer);
 
 inline QuantizerReference GetReference(const IvfQuantizer& quantizer) {
-  return {quantizer.GetHash(), quantizer.GetModel().GetCodeFormat()};
+  const IvfModel& model = quantizer.GetModel();
+  return {quantizer.GetHash(), model.centroids.dimension, model.projection.dimension};
 }
 
 // Thread-safe.

@@ -11,13 +11,18 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/ivf/format/code_blocks.h"
+#include "index/ivf/format/coarse_projection.h"
+#include "index/ivf/format/codes.h"
 #include "index/kernels/int8_matrix.h"
+#include "index/kernels/lanes.h"
 #include "index/types.h"
 
 namespace lockstep::index {
 
 inline constexpr uint32_t kMaxCellCount = 1 << 16;
+// Above it, the cells have the plain metric and the projection is the identity: both take time
+// quadratic in the dimension.
+inline constexpr uint32_t kMaxQueryMetricDimension = 1024;
 inline constexpr uint32_t kBandCount = kLaneCount;
 
 // One value per norm band.
@@ -60,11 +65,11 @@ struct IvfModel {
   // The cell after the last one has the rows that the statistics of their own cell do not describe,
   // such as those of a category that training did not see. Every search scans it.
   uint32_t GetOutlierCell() const { return GetCellCount(); }
-  CodeFormat GetCodeFormat() const { return {centroids.dimension, bit_count}; }
+  CodeFormat GetCoarseFormat() const { return {projection.dimension, 2}; }
+  CodeFormat GetFineFormat() const { return {centroids.dimension, 4}; }
 
   Metric metric = Metric::kDot;
   uint32_t dimension = 0;
-  uint32_t bit_count = 0;
   // Of the catalog that the model was trained for.
   float row_count = 0;
   // A row is an outlier if its norm is higher, or its residual this many times that of its cell.
@@ -84,6 +89,7 @@ struct IvfModel {
   std::vector<CellStatistics> cells;
   // By cell: the estimated fraction of the catalog's rows that each list has.
   std::vector<BandValues> list_fractions;
+  CoarseProjection projection;
 };
 
 }  // namespace lockstep::index

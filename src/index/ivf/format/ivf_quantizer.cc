@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "index/binary_format.h"
+#include "index/ivf/format/code_blocks.h"
 #include "index/ivf/format/ivf_index.h"
 #include "index/ivf/planning/ivf_planner.h"
 
@@ -33,9 +34,10 @@ absl::StatusOr<std::shared_ptr<const Quantizer>> IvfQuantizer::ParseContent(
 
 IvfQuantizer::IvfQuantizer(IvfModel model)
     : model_(std::move(model)),
+      cell_table_(model_),
       transform_(model_.metric, model_.origin),
       cell_code_format_(ChooseCellCodeFormat(model_)),
-      cell_blocks_(GetBlockCount(model_.GetCellCount()) * cell_code_format_.GetBlockSizeBytes()),
+      cell_blocks_(GetBlockCount(model_.GetCellCount()) * GetBlockSizeBytes(cell_code_format_)),
       hash_(ComputeHash()) {
   EncodeCells();
   FindHeadNorm();
@@ -70,14 +72,16 @@ void IvfQuantizer::EncodeCells() {
   for (uint32_t cell = 0; cell < model_.GetCellCount(); ++cell) {
     decode_mean(cell, mean);
     if (is_l2) {
-      EncodeRow(cell_code_format_, Metric::kL2, center, mean, 0, cell_blocks_.GetData(), cell);
+      const float bias = SubtractCentroid(Metric::kL2, center, mean);
+      EncodeBlockRow(cell_code_format_, Metric::kL2, {mean, center, bias}, cell_blocks_.GetData(),
+                     cell);
       continue;
     }
     // A zero centroid leaves the bias to the deviation of the cell's scores.
     for (size_t i = 0; i < dimension; ++i) mean[i] -= center[i];
     const float deviation = model_.cells[cell].residual_spread / std::sqrt(model_.dimension);
-    EncodeRow(cell_code_format_, Metric::kDot, zero, mean, kRankingDeviationCount * deviation,
-              cell_blocks_.GetData(), cell);
+    EncodeBlockRow(cell_code_format_, Metric::kDot,
+                   {mean, zero, kRankingDeviationCount * deviation}, cell_blocks_.GetData(), cell);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "index/ivf/format/cell_table.h"
 #include "index/ivf/format/ivf_model.h"
 #include "index/ivf/format/vector_transform.h"
 #include "index/kernels/cell_assigner.h"
@@ -33,6 +34,7 @@ class IvfQuantizer final : public Quantizer {
 
   uint64_t GetHash() const { return hash_; }
   const IvfModel& GetModel() const { return model_; }
+  const CellTable& GetCellTable() const { return cell_table_; }
   const VectorTransform& GetTransform() const { return transform_; }
   // What it costs to probe a cell besides its rows, as a fraction of the catalog's rows.
   float GetProbeCost() const { return kProbeCostInRows / model_.row_count; }
@@ -54,6 +56,7 @@ class IvfQuantizer final : public Quantizer {
   void FindHeadNorm();
 
   IvfModel model_;
+  CellTable cell_table_;
   VectorTransform transform_;
   CodeFormat cell_code_format_;
   TableMemory<uint8_t> cell_blocks_;

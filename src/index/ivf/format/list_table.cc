@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <limits>
+
+#include "index/ivf/format/fine_codes.h"
 
 namespace lockstep::index {
 namespace {
@@ -19,6 +22,20 @@ uint32_t GetBucketShift(std::span<const ListEntry> lists) {
 }
 
 }  // namespace
+
+std::array<SectionSize, 2> GetCodeSectionSizes(const QuantizerReference& quantizer,
+                                               size_t row_count) {
+  return {{{SectionKind::kIvfCodeBlocks,
+            GetBlockCount(row_count) * GetBlockSizeBytes(quantizer.GetCoarseFormat())},
+           {SectionKind::kIvfFineCodes, GetFineCodesSizeBytes(quantizer.dimension, row_count)}}};
+}
+
+void CopyRowCodes(const QuantizerReference& quantizer, TableCodes<const uint8_t> source,
+                  size_t source_row, TableCodes<uint8_t> target, size_t row) {
+  CopyBlockRow(quantizer.GetCoarseFormat(), source.blocks, source_row, target.blocks, row);
+  const size_t size = GetFineRowSizeBytes(quantizer.dimension);
+  std::memcpy(target.fine_codes + row * size, source.fine_codes + source_row * size, size);
+}
 
 std::vector<Section> EncodeListDirectory(const QuantizerReference& quantizer,
                                          std::vector<ListEntry> lists, uint32_t row_count) {
@@ -38,14 +55,15 @@ absl::StatusOr<ListTable> ListTable::Open(const SegmentFile& file) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto references,
                             file.GetArray<QuantizerReference>(SectionKind::kIvfCodeFormat, 1));
   table.quantizer_ = references.front();
-  const CodeFormat& format = table.quantizer_.code_format;
-  if (format.dimension > kMaxDimension || format.bit_count > 4) {
-    return MakeDataLoss("the codes have {} components of {} bits", format.dimension,
-                        format.bit_count);
+  const QuantizerReference& quantizer = table.quantizer_;
+  if (std::max(quantizer.dimension, quantizer.coarse_dimension) > kMaxDimension) {
+    return MakeDataLoss("the codes have {} fine and {} coarse components", quantizer.dimension,
+                        quantizer.coarse_dimension);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      table.blocks_, file.GetArray<uint8_t>(SectionKind::kIvfCodeBlocks,
-                                            GetBlockCount(row_count) * format.GetBlockSizeBytes()));
+  const auto [blocks, fine_codes] = GetCodeSectionSizes(quantizer, row_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(table.blocks_, file.GetArray<uint8_t>(blocks.kind, blocks.size_bytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(table.fine_codes_,
+                            file.GetArray<uint8_t>(fine_codes.kind, fine_codes.size_bytes));
   LOCKSTEP_ASSIGN_OR_RETURN(table.lists_, file.GetArray<ListEntry>(SectionKind::kIvfLists));
   LOCKSTEP_ASSIGN_OR_RETURN(table.buckets_, file.GetArray<uint32_t>(SectionKind::kIvfListBuckets));
   const std::span<const ListEntry> lists = table.lists_;

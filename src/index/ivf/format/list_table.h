@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -31,12 +32,30 @@ struct RowRange {
 // The quantizer whose lists and codes a table has.
 struct QuantizerReference {
   uint64_t hash = 0;
-  CodeFormat code_format;
+  // Of the fine and of the coarse codes.
+  uint32_t dimension = 0;
+  uint32_t coarse_dimension = 0;
 
   bool operator==(const QuantizerReference&) const = default;
+
+  CodeFormat GetCoarseFormat() const { return {coarse_dimension, 2}; }
 };
 
-// Returns the sections of a ListTable other than its blocks. `lists` are the non-empty ones, in
+// The two sections of a table that hold its rows' codes.
+template <typename Byte>
+struct TableCodes {
+  Byte* blocks;
+  Byte* fine_codes;
+};
+
+// Returns the sizes of those sections, in that order.
+std::array<SectionSize, 2> GetCodeSectionSizes(const QuantizerReference& quantizer,
+                                               size_t row_count);
+
+void CopyRowCodes(const QuantizerReference& quantizer, TableCodes<const uint8_t> source,
+                  size_t source_row, TableCodes<uint8_t> target, size_t row);
+
+// Returns the sections of a ListTable other than its codes. `lists` are the non-empty ones, in
 // ascending order of key.
 std::vector<Section> EncodeListDirectory(const QuantizerReference& quantizer,
                                          std::vector<ListEntry> lists, uint32_t row_count);
@@ -51,6 +70,7 @@ class ListTable {
   // The non-empty lists, and then an entry with the highest key and the row count.
   std::span<const ListEntry> GetLists() const { return lists_; }
   const uint8_t* GetBlocks() const { return blocks_.data(); }
+  const uint8_t* GetFineCodes() const { return fine_codes_.data(); }
 
   // Returns the rows of the lists from `first_key` up to `end_key`, which are of one cell.
   RowRange FindRows(uint32_t first_key, uint32_t end_key) const {
@@ -75,6 +95,7 @@ class ListTable {
   std::span<const uint32_t> buckets_;
   uint32_t bucket_shift_ = 0;
   std::span<const uint8_t> blocks_;
+  std::span<const uint8_t> fine_codes_;
 };
 
 }  // namespace lockstep::index

@@ -1,6 +1,7 @@
 #include "index/ivf/planning/cell_ranker.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -30,20 +31,40 @@ std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantize
     return listed_cells_;
   }
   query_codes_.RoundQuery(quantizer.GetCellCodeFormat(), quantizer.GetModel().metric, vector);
-  references_.resize(GetBlockCount(cell_count));
-  for (uint32_t block = 0; block < references_.size(); ++block)
-    references_[block] = {block, kAllBlockRows};
-  references_.back().row_mask >>= -cell_count % kBlockRowCount;
-  best_cells_.StartQuery(count, std::numeric_limits<float>::lowest(), nullptr);
+  best_cells_.resize(std::max<size_t>(best_cells_.size(), cell_count + kSelectionPadding));
+  keys_.resize(best_cells_.size());
+  const BlockKernel kernel = GetBlockKernel(instruction_set_);
   // The hardware prefetcher follows a sequential scan.
   PrefetchQueue no_prefetches;
-  best_cells_.ScanBlocks({.query_codes = &query_codes_,
-                          .blocks = quantizer.GetCellBlocks(),
-                          .references = references_,
-                          .terms = {.bias_weight = 1}},
-                         no_prefetches);
-  best_cells_.UpdateThreshold();
-  return best_cells_.GetRows();
+  std::array<BlockReference, kMaxScannedBlockCount> references;
+  BlockScan scan = {.query_codes = &query_codes_,
+                    .blocks = quantizer.GetCellBlocks(),
+                    .terms = {.bias_weight = 1},
+                    .threshold = std::numeric_limits<float>::lowest()};
+  size_t size = 0;
+  const size_t block_count = GetBlockCount(cell_count);
+  for (uint32_t first = 0; first < block_count; first += references.size()) {
+    scan.references = std::span(references).first(std::min(references.size(), block_count - first));
+    for (uint32_t i = 0; i < scan.references.size(); ++i)
+      references[i] = {first + i, kAllBlockRows};
+    if (first + references.size() >= block_count)
+      references[block_count - 1 - first].row_mask >>= -cell_count % kBlockRowCount;
+    size += kernel(scan, {&best_cells_[size], &keys_[size]}, no_prefetches);
+    // The cells are in random order, so the first ones give a threshold that enough others reach.
+    if (first == 0 && size < cell_count) {
+      const double expected_count = static_cast<double>(count * size) / cell_count;
+      scan.threshold = DecodeSortKey(FindThreshold(
+          instruction_set_, {keys_.data(), size},
+          static_cast<size_t>(expected_count + 4 * std::sqrt(expected_count) + 8), 4));
+    }
+  }
+  const std::span<const SortKey> keys(keys_.data(), size);
+  indexes_.resize(size + kSelectionPadding);
+  indexes_.resize(SelectKeys(instruction_set_, keys,
+                             FindThreshold(instruction_set_, keys, count, count / 32), 0,
+                             indexes_.data()));
+  for (uint32_t& index : indexes_) index = best_cells_[index];
+  return indexes_;
 }
 
 size_t CellRanker::ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector,
@@ -58,12 +79,14 @@ size_t CellRanker::ScoreBestCells(const IvfQuantizer& quantizer, std::span<const
   if (best.size() < model.GetCellCount()) {
     // Training leaves the cells in random order.
     const uint32_t stride = model.GetCellCount() / kSampledCellCount + 1;
+    auto next_best = best.begin();
     for (uint32_t cell = 0; cell < model.GetCellCount(); cell += stride) {
-      if (!std::ranges::binary_search(best, cell))
+      while (next_best != best.end() && *next_best < cell) ++next_best;
+      if (next_best == best.end() || *next_best != cell)
         cells.push_back({cell, static_cast<float>(stride)});
     }
   }
-  ScoreCentroids(instruction_set_, model, vector, cells);
+  ScoreCentroids(instruction_set_, quantizer, vector, cells);
   return best.size();
 }
 

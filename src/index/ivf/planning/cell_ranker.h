@@ -9,7 +9,6 @@
 #include "index/ivf/planning/cell_scores.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/ivf/search/block_kernel.h"
-#include "index/ivf/search/candidate_buffer.h"
 #include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
@@ -23,10 +22,9 @@ size_t GetFirstRankingSize(const SearchParameters& parameters);
 // thread-safe.
 class CellRanker {
  public:
-  explicit CellRanker(InstructionSet instruction_set)
-      : instruction_set_(instruction_set), best_cells_(instruction_set) {}
+  explicit CellRanker(InstructionSet instruction_set) : instruction_set_(instruction_set) {}
 
-  // Returns at least `count` cells, or all of them, in ascending order. `vector` is in the
+  // Returns about `count` cells, or all of them, in ascending order. `vector` is in the
   // quantizer's space. The result is valid until the next call.
   std::span<const uint32_t> FindBestCells(const IvfQuantizer& quantizer,
                                           std::span<const float> vector, size_t count);
@@ -39,8 +37,9 @@ class CellRanker {
  private:
   InstructionSet instruction_set_;
   QueryCodes query_codes_;
-  std::vector<BlockReference> references_;
-  CandidateBuffer best_cells_;
+  std::vector<uint32_t> best_cells_;
+  std::vector<SortKey> keys_;
+  std::vector<uint32_t> indexes_;
   std::vector<uint32_t> listed_cells_;
 };
 

@@ -6,25 +6,51 @@
 namespace lockstep::index {
 namespace {
 
-constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kPrefetchDistance = 12;
 // These estimate the cosine to about 5%.
 constexpr size_t kMaxSampleCount = 192;
 
+// The dimension is a multiple of 32.
+[[gnu::always_inline]] inline float MultiplyCodes(const int8_t* codes,
+                                                  std::span<const float> vector) {
+  Floats sums[2] = {};
+  for (size_t i = 0; i < vector.size(); i += 2 * kLaneCount) {
+    sums[0] += LoadFloats(codes + i) * LoadFloats(&vector[i]);
+    sums[1] += LoadFloats(codes + i + kLaneCount) * LoadFloats(&vector[i + kLaneCount]);
+  }
+  return SumLanes(sums[0] + sums[1]);
+}
+
+[[gnu::always_inline]] inline float ComputeSquaredDistance(const int8_t* codes, float scale,
+                                                           std::span<const float> vector) {
+  Floats sums = 0;
+  for (size_t i = 0; i < vector.size(); i += kLaneCount) {
+    const Floats difference = LoadFloats(codes + i) * scale - LoadFloats(&vector[i]);
+    sums += difference * difference;
+  }
+  return SumLanes(sums);
+}
+
 }  // namespace
 
-void ScoreCentroids(InstructionSet instruction_set, const IvfModel& model,
+void ScoreCentroids(InstructionSet instruction_set, const IvfQuantizer& quantizer,
                     std::span<const float> vector, std::span<CellScores> cells) {
-  CallVectorized(instruction_set, [&] {
+  const CellTable& table = quantizer.GetCellTable();
+  const bool is_l2 = quantizer.GetModel().metric == Metric::kL2;
+  for (const CellScores& scores : cells.first(std::min(cells.size(), kPrefetchDistance)))
+    table.PrefetchCellAndCentroid(scores.cell);
+  CallVectorized(instruction_set, [=, &table] {
     for (size_t i = 0; i < cells.size(); ++i) {
-      model.centroids.PrefetchRow(cells[std::min(i + kPrefetchDistance, cells.size() - 1)].cell);
+      if (i + kPrefetchDistance < cells.size())
+        table.PrefetchCellAndCentroid(cells[i + kPrefetchDistance].cell);
       CellScores& scores = cells[i];
-      __builtin_prefetch(model.cells.data() + scores.cell);
-      __builtin_prefetch(model.list_fractions.data() + scores.cell);
-      if (model.metric == Metric::kL2) {
-        scores.centroid_score = -model.centroids.ComputeSquaredDistance(scores.cell, vector.data());
+      const int8_t* const centroid = table.GetCentroid(scores.cell);
+      const float scale = table.GetCell(scores.cell).centroid_scale;
+      if (is_l2) {
+        scores.centroid_score = -ComputeSquaredDistance(centroid, scale, vector);
         scores.residual_weight = 2 * std::sqrt(-scores.centroid_score);
       } else {
-        const float cosine = model.centroids.MultiplyRow(scores.cell, vector.data());
+        const float cosine = scale * MultiplyCodes(centroid, vector);
         scores.centroid_score = cosine;
         scores.residual_weight = std::sqrt(std::max(1 - cosine * cosine, 1e-6F));
       }
@@ -32,20 +58,23 @@ void ScoreCentroids(InstructionSet instruction_set, const IvfModel& model,
   });
 }
 
-float EstimateResidualCosine(InstructionSet instruction_set, const IvfModel& model,
+float EstimateResidualCosine(InstructionSet instruction_set, const IvfQuantizer& quantizer,
                              std::span<const float> vector, std::span<const CellScores> cells) {
-  const size_t stride = cells.size() / kMaxSampleCount + 1;
+  const CellTable& table = quantizer.GetCellTable();
+  const IvfModel& model = quantizer.GetModel();
+  const size_t sample_count = std::min(cells.size(), kMaxSampleCount);
+  const std::span<const CellScores> samples = cells.first(sample_count);
+  for (const CellScores& scores : samples) table.PrefetchSampleResidual(scores.cell);
   return CallVectorized(instruction_set, [&] {
     // One isotropic sample keeps the estimate from few cells positive.
     float sum = 1.0F / static_cast<float>(model.dimension);
     float count = 1;
-    for (size_t i = 0; i < cells.size(); i += stride) {
-      model.sample_residuals.PrefetchRow(
-          cells[std::min(i + kPrefetchDistance * stride, cells.size() - 1)].cell);
-      const CellScores& scores = cells[i];
+    for (const CellScores& scores : samples) {
       if (scores.residual_weight == 0) continue;
-      const float product = model.sample_residuals.MultiplyRow(scores.cell, vector.data()) -
-                            model.cells[scores.cell].sample_offset;
+      const CellTable::Cell& cell = table.GetCell(scores.cell);
+      const float product =
+          cell.sample_residual_scale * MultiplyCodes(table.GetSampleResidual(scores.cell), vector) -
+          cell.statistics.sample_offset;
       const float cosine = (model.metric == Metric::kL2 ? 2 : 1) * product / scores.residual_weight;
       sum += std::min(cosine * cosine, 4.0F);
       ++count;
@@ -54,11 +83,11 @@ float EstimateResidualCosine(InstructionSet instruction_set, const IvfModel& mod
   });
 }
 
-void FitScoreDistributions(const IvfModel& model, float residual_cosine, float spread_factor,
-                           std::span<CellScores> cells) {
-  const bool is_l2 = model.metric == Metric::kL2;
+void FitScoreDistributions(const IvfQuantizer& quantizer, float residual_cosine,
+                           float spread_factor, std::span<CellScores> cells) {
+  const bool is_l2 = quantizer.GetModel().metric == Metric::kL2;
   for (CellScores& scores : cells) {
-    const CellStatistics& statistics = model.cells[scores.cell];
+    const CellStatistics& statistics = quantizer.GetCellTable().GetCell(scores.cell).statistics;
     const double bias_weight = is_l2 ? 1 : scores.centroid_score;
     scores.mean =
         static_cast<float>((is_l2 ? scores.centroid_score : 0) + bias_weight * statistics.mean);

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "index/ivf/format/ivf_model.h"
+#include "index/ivf/format/ivf_quantizer.h"
 #include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
@@ -25,16 +25,17 @@ struct CellScores {
 };
 
 // Sets the centroid_score and the residual_weight of `cells`. `vector` is in the model's space.
-void ScoreCentroids(InstructionSet instruction_set, const IvfModel& model,
+void ScoreCentroids(InstructionSet instruction_set, const IvfQuantizer& quantizer,
                     std::span<const float> vector, std::span<CellScores> cells);
 
-// Returns the root mean square cosine of `vector` with the residuals in `cells`, whose centroids
-// are scored. It is high for a query that lies in the subspace in which their rows differ.
-float EstimateResidualCosine(InstructionSet instruction_set, const IvfModel& model,
+// Returns the root mean square cosine of `vector` with the residuals in the first of `cells`, whose
+// centroids are scored. It is high for a query that lies in the subspace in which their rows
+// differ.
+float EstimateResidualCosine(InstructionSet instruction_set, const IvfQuantizer& quantizer,
                              std::span<const float> vector, std::span<const CellScores> cells);
 
 // Sets the mean and the inverse_deviation of `cells`, whose centroids are scored.
-void FitScoreDistributions(const IvfModel& model, float residual_cosine, float spread_factor,
-                           std::span<CellScores> cells);
+void FitScoreDistributions(const IvfQuantizer& quantizer, float residual_cosine,
+                           float spread_factor, std::span<CellScores> cells);
 
 }  // namespace lockstep::index

@@ -31,8 +31,7 @@ void ListPriorities::RateLists(const IvfQuantizer& quantizer, std::span<const Ce
   const IvfModel& model = quantizer.GetModel();
   count_ = cells.size();
   lists_.resize(std::max(lists_.size(), count_));
-  CallVectorized(instruction_set_, [&, lists = lists_.data(),
-                                    fractions = model.list_fractions.data()] {
+  CallVectorized(instruction_set_, [&, lists = lists_.data()] {
     const Integers band_bits = Integers(1)
                                << Integers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
     const Floats norms = LoadFloats(model.bands.typical_norms.data());
@@ -47,7 +46,8 @@ void ListPriorities::RateLists(const IvfQuantizer& quantizer, std::span<const Ce
     Floats max_priority = -kMaxPriority;
     for (size_t i = 0; i < cells.size(); ++i) {
       const CellScores scores = cells[i];
-      const Floats rows = LoadFloats(fractions[scores.cell].data()) * scores.weight;
+      const Floats rows =
+          quantizer.GetCellTable().GetCell(scores.cell).GetListFractions() * scores.weight;
       Floats priorities;
       Floats hits = rows;
       if (has_threshold) {

@@ -18,7 +18,7 @@ constexpr float kMaxProbedFraction = 0.8F;
 // The first round scans this fraction of a typical search, and at least this many rows per hit.
 // Each later one multiplies the rows scanned by at most the growth factor, so that the threshold of
 // the last is near the final one.
-constexpr float kFirstRoundFraction = 0.4F;
+constexpr float kFirstRoundFraction = 0.3F;
 constexpr float kMinFirstRoundRowsPerHit = 3;
 constexpr float kRoundGrowthFactor = 4;
 // The model overestimates the scanned lists by up to this factor, and then the others too.
@@ -60,15 +60,14 @@ void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const fl
 
 void ProbeSelector::RankCells(size_t count, std::span<const uint16_t> ranked_cells,
                               Workspace& workspace) {
-  const IvfModel& model = quantizer_->GetModel();
   ranked_cell_count_ =
       workspace.ranker.ScoreBestCells(*quantizer_, vector_, count, ranked_cells, cells_);
   const InstructionSet instruction_set = workspace.instruction_set;
   if (!residual_cosine_.has_value()) {
-    residual_cosine_ = EstimateResidualCosine(instruction_set, model, vector_,
+    residual_cosine_ = EstimateResidualCosine(instruction_set, *quantizer_, vector_,
                                               std::span(cells_).first(ranked_cell_count_));
   }
-  FitScoreDistributions(model, *residual_cosine_, parameters_->spread_factor, cells_);
+  FitScoreDistributions(*quantizer_, *residual_cosine_, parameters_->spread_factor, cells_);
 }
 
 std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
@@ -106,7 +105,7 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
   }
   if (round_count_++ == 0) {
     CellScores outliers = {model.GetOutlierCell()};
-    ScoreCentroids(workspace.instruction_set, model, vector_, {&outliers, 1});
+    ScoreCentroids(workspace.instruction_set, *quantizer_, vector_, {&outliers, 1});
     AddProbe(outliers, 0, kBandCount);
   }
   return probes_;
@@ -201,7 +200,7 @@ void ProbeSelector::AddProbes(const ListPriorities::Selection& selection) {
 
 void ProbeSelector::AddProbe(const CellScores& scores, uint32_t first_band, uint32_t end_band) {
   const bool is_l2 = quantizer_->GetModel().metric == Metric::kL2;
-  const double code_error = query_codes_->GetFormat().GetErrorFactor() * scores.residual_weight;
+  const double code_error = kFineErrorFactor * scores.residual_weight;
   const double rounding_error = query_codes_->GetRoundingError();
   const auto error =
       static_cast<float>(std::sqrt(code_error * code_error + rounding_error * rounding_error));
@@ -209,8 +208,8 @@ void ProbeSelector::AddProbe(const CellScores& scores, uint32_t first_band, uint
                      .end_key = GetListKey(scores.cell, end_band),
                      .terms = {.base = is_l2 ? scores.centroid_score : 0,
                                .bias_weight = is_l2 ? 1 : scores.centroid_score,
-                               .upper_bound_offset = parameters_->upper_bound_offset * error,
-                               .key_offset = parameters_->key_offset * error}});
+                               .error = error},
+                     .has_outliers = scores.cell == quantizer_->GetModel().GetOutlierCell()});
 }
 
 }  // namespace lockstep::index

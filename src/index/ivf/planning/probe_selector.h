@@ -11,7 +11,7 @@
 #include "index/ivf/planning/cell_scores.h"
 #include "index/ivf/planning/list_priorities.h"
 #include "index/ivf/planning/search_parameters.h"
-#include "index/ivf/search/block_kernel.h"
+#include "index/ivf/search/query_codes.h"
 
 namespace lockstep::index {
 
@@ -20,6 +20,8 @@ struct Probe {
   uint32_t first_key;
   uint32_t end_key;
   ListTerms terms;
+  // The projection of the coarse codes does not suit these rows.
+  bool has_outliers;
 };
 
 // What a search knows before a round. Scores are in the quantizer's space.

@@ -5,26 +5,26 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cmath>
 #include <cstring>
-#include <numeric>
 
-#include "index/kernels/int8_matrix.h"
 #include "index/kernels/lanes.h"
 
 namespace lockstep::index {
 namespace {
 
-constexpr int kMaxQueryCode = 127;
-
-struct BlockKeys {
-  Integers upper_bounds;
-  Integers keys;
-};
+constexpr Integers kLaneIndexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
 [[gnu::always_inline]] inline Integers EncodeSortKeys(const Floats& values) {
   const auto bits = __builtin_bit_cast(Integers, values);
   return bits ^ ((bits >> 31) & 0x7FFFFFFF);
+}
+
+[[gnu::always_inline]] inline Floats GetScales(const Integers& factors) {
+  return __builtin_bit_cast(Floats, (factors & kScaleMask) << kScaleShift);
+}
+
+[[gnu::always_inline]] inline Integers GetRowNumbers(BlockReference reference, uint32_t first_row) {
+  return kLaneIndexes | static_cast<int32_t>(first_row + reference.block * kBlockRowCount);
 }
 
 [[gnu::always_inline]] inline int32_t LoadGroup(const int8_t* codes) {
@@ -34,15 +34,13 @@ struct BlockKeys {
 }
 
 // Each instruction set has two functions. MultiplyCodes writes the products of the query's codes
-// with those of a block's rows. WriteRows writes the rows of `row_mask` to the start of `output`.
+// with those of a block's rows. WriteLanes writes the lanes of `mask` to the start of `array`.
 struct ScalarWriter {
-  static void WriteRows(const BlockKeys& values, uint32_t row_mask, uint32_t first_row,
-                        ScanOutput output) {
-    for (; row_mask != 0; row_mask &= row_mask - 1) {
-      const int i = std::countr_zero(row_mask);
-      *output.rows++ = first_row + i;
-      *output.upper_bounds++ = values.upper_bounds[i];
-      *output.keys++ = values.keys[i];
+  static void WriteLanes(const Integers& lanes, uint32_t mask, void* array) {
+    for (auto* next = static_cast<char*>(array); mask != 0; mask &= mask - 1) {
+      const int32_t lane = lanes[std::countr_zero(mask)];
+      std::memcpy(next, &lane, sizeof(lane));
+      next += sizeof(lane);
     }
   }
 };
@@ -131,14 +129,6 @@ struct Avx512 {
     products = __builtin_bit_cast(Integers, total);
   }
 
-  LOCKSTEP_TARGET_AVX512 static void WriteRows(const BlockKeys& values, uint32_t row_mask,
-                                               uint32_t first_row, ScanOutput output) {
-    const Integers lanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-    WriteLanes(lanes | static_cast<int32_t>(first_row), row_mask, output.rows);
-    WriteLanes(values.upper_bounds, row_mask, output.upper_bounds);
-    WriteLanes(values.keys, row_mask, output.keys);
-  }
-
   LOCKSTEP_TARGET_AVX512 static void WriteLanes(const Integers& lanes, __mmask16 mask,
                                                 void* array) {
     const auto all = __builtin_bit_cast(__m512i, lanes);
@@ -153,18 +143,16 @@ template <typename Instructions, uint32_t kBitCount, uint32_t kDimension>
                                                         PrefetchQueue& queue) {
   const QueryCodes& query = *scan.query_codes;
   const CodeFormat format = {kDimension > 0 ? kDimension : query.GetFormat().dimension, kBitCount};
-  const size_t block_size = format.GetBlockSizeBytes();
+  const size_t block_size = GetBlockSizeBytes(format);
   // The stores to `output` could alias whatever is not copied.
   const int8_t* const query_codes = query.GetCodes();
   const BlockScan copy = scan;
   const float step = query.GetStep();
-  const float offset = query.GetOffset() + copy.terms.upper_bound_offset;
-  const float key_offset = copy.terms.key_offset - copy.terms.upper_bound_offset;
+  const float offset = query.GetOffset() + copy.error_factor * copy.terms.error;
   auto [next_prefetch, end_prefetch] = queue;
-  const auto get_scales = [&](size_t index) {
-    return reinterpret_cast<const float*>(copy.blocks +
-                                          (copy.references[index].block + size_t{1}) * block_size) -
-           2 * kBlockRowCount;
+  const auto get_factors = [&](size_t index) -> const Integers& {
+    return reinterpret_cast<const Integers*>(
+        copy.blocks + (copy.references[index].block + size_t{1}) * block_size)[-1];
   };
   // No address in this loop depends on a score. Where the hypervisor disables speculative store
   // bypass, such a store would make each block wait for the one before it.
@@ -177,10 +165,11 @@ template <typename Instructions, uint32_t kBitCount, uint32_t kDimension>
     Integers products;
     Instructions::template MultiplyCodes<kBitCount>(copy.blocks + reference.block * block_size,
                                                     query_codes, format.dimension, products);
-    const float* const scales = get_scales(i);
+    const Floats bias_terms =
+        __builtin_bit_cast(Floats, get_factors(i) & ~kScaleMask) * copy.terms.bias_weight;
     const Floats values =
-        LoadFloats(scales) * (__builtin_convertvector(products, Floats) * step + offset) +
-        (LoadFloats(scales + kBlockRowCount) * copy.terms.bias_weight + copy.terms.base);
+        GetScales(get_factors(i)) * (__builtin_convertvector(products, Floats) * step + offset) +
+        (bias_terms + (__builtin_elementwise_abs(bias_terms) * kBiasPrecision + copy.terms.base));
     const uint32_t row_mask = GetLaneBits(values >= copy.threshold) & reference.row_mask;
     upper_bounds[i] = values;
     row_masks[i] = row_mask;
@@ -190,12 +179,16 @@ template <typename Instructions, uint32_t kBitCount, uint32_t kDimension>
   size_t count = 0;
   for (; matching_blocks != 0; matching_blocks &= matching_blocks - 1) {
     const int i = std::countr_zero(matching_blocks);
-    const Floats keys = upper_bounds[i] + LoadFloats(get_scales(i)) * key_offset;
     const uint32_t row_mask = row_masks[i];
-    Instructions::WriteRows(
-        {EncodeSortKeys(upper_bounds[i]), EncodeSortKeys(keys)}, row_mask,
-        copy.first_row + copy.references[i].block * kBlockRowCount,
-        {output.rows + count, output.upper_bounds + count, output.keys + count});
+    Instructions::WriteLanes(GetRowNumbers(copy.references[i], copy.first_row), row_mask,
+                             output.rows + count);
+    Instructions::WriteLanes(EncodeSortKeys(upper_bounds[i]), row_mask,
+                             output.upper_bounds + count);
+    if (output.errors != nullptr) {
+      const Floats errors = GetScales(get_factors(i)) * copy.terms.error;
+      Instructions::WriteLanes(__builtin_bit_cast(Integers, errors), row_mask,
+                               output.errors + count);
+    }
     count += std::popcount(row_mask);
   }
   return count;
@@ -205,13 +198,30 @@ template <typename Instructions>
 [[gnu::always_inline]] inline size_t ScanBlocks(const BlockScan& scan, const ScanOutput& output,
                                                 PrefetchQueue& queue) {
   const CodeFormat& format = scan.query_codes->GetFormat();
-  if (format == CodeFormat{128, 4})
-    return ScanBlocksOfFormat<Instructions, 4, 128>(scan, output, queue);
-  if (format == CodeFormat{128, 2})
-    return ScanBlocksOfFormat<Instructions, 2, 128>(scan, output, queue);
   if (format.bit_count == 4) return ScanBlocksOfFormat<Instructions, 4, 0>(scan, output, queue);
-  if (format.bit_count == 2) return ScanBlocksOfFormat<Instructions, 2, 0>(scan, output, queue);
-  return ScanBlocksOfFormat<Instructions, 1, 0>(scan, output, queue);
+  switch (format.dimension) {
+    case 32:
+      return ScanBlocksOfFormat<Instructions, 2, 32>(scan, output, queue);
+    case 64:
+      return ScanBlocksOfFormat<Instructions, 2, 64>(scan, output, queue);
+    case 96:
+      return ScanBlocksOfFormat<Instructions, 2, 96>(scan, output, queue);
+    case 128:
+      return ScanBlocksOfFormat<Instructions, 2, 128>(scan, output, queue);
+    default:
+      return ScanBlocksOfFormat<Instructions, 2, 0>(scan, output, queue);
+  }
+}
+
+template <typename Instructions>
+[[gnu::always_inline]] inline size_t WriteRowNumbers(std::span<const BlockReference> references,
+                                                     uint32_t first_row, uint32_t* rows) {
+  size_t count = 0;
+  for (const BlockReference reference : references) {
+    Instructions::WriteLanes(GetRowNumbers(reference, first_row), reference.row_mask, rows + count);
+    count += std::popcount(reference.row_mask);
+  }
+  return count;
 }
 
 size_t ScanPortable(const BlockScan& scan, const ScanOutput& output, PrefetchQueue& queue) {
@@ -232,16 +242,11 @@ size_t ScanPortable(const BlockScan& scan, const ScanOutput& output, PrefetchQue
 
 }  // namespace
 
-void QueryCodes::RoundQuery(const CodeFormat& format, Metric metric,
-                            std::span<const float> vector) {
-  format_ = format;
-  codes_.resize(vector.size());
-  const float query_step =
-      (metric == Metric::kL2 ? 2 : 1) * RoundToCodes(vector, kMaxQueryCode, codes_.data());
-  step_ = query_step * format.GetLevelStep();
-  offset_ = -step_ * format.GetCenterCode() *
-            static_cast<float>(std::accumulate(codes_.begin(), codes_.end(), 0));
-  rounding_error_ = query_step * std::sqrt(static_cast<float>(vector.size()) / 12);
+size_t ListBlockRows(InstructionSet instruction_set, std::span<const BlockReference> references,
+                     uint32_t first_row, uint32_t* rows) {
+  if (instruction_set != InstructionSet::kAvx512)
+    return WriteRowNumbers<ScalarWriter>(references, first_row, rows);
+  return CallWithAvx512([&] { return WriteRowNumbers<Avx512>(references, first_row, rows); });
 }
 
 BlockKernel GetBlockKernel(InstructionSet instruction_set) {

@@ -6,35 +6,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "index/ivf/format/code_blocks.h"
+#include "index/ivf/search/query_codes.h"
 #include "index/kernels/instruction_set.h"
 #include "index/kernels/selection.h"
 
 namespace lockstep::index {
-
-// The vector p of code_blocks.h, rounded to 8 bits.
-class QueryCodes {
- public:
-  // `vector` is the query in the quantizer's space.
-  void RoundQuery(const CodeFormat& format, Metric metric, std::span<const float> vector);
-
-  const CodeFormat& GetFormat() const { return format_; }
-  const int8_t* GetCodes() const { return codes_.data(); }
-  // p.R is the step times the product of these codes with a row's, plus the offset.
-  float GetStep() const { return step_; }
-  float GetOffset() const { return offset_; }
-  // The standard deviation that the rounding adds to p.R.
-  float GetRoundingError() const { return rounding_error_; }
-
- private:
-  CodeFormat format_;
-  std::vector<int8_t> codes_;
-  float step_ = 0;
-  float offset_ = 0;
-  float rounding_error_ = 0;
-};
 
 inline constexpr uint32_t kAllBlockRows = (1 << kBlockRowCount) - 1;
 
@@ -50,15 +28,6 @@ struct PrefetchQueue {
   const uint8_t* const* end = nullptr;
 };
 
-// The terms of code_blocks.h for one list, and the offsets of two values from a row's estimate.
-struct ListTerms {
-  float base = 0;
-  float bias_weight = 0;
-  // In multiples of the row's scale.
-  float upper_bound_offset = 0;
-  float key_offset = 0;
-};
-
 inline constexpr size_t kMaxScannedBlockCount = 64;
 
 struct BlockScan {
@@ -68,6 +37,9 @@ struct BlockScan {
   // At most kMaxScannedBlockCount.
   std::span<const BlockReference> references;
   ListTerms terms;
+  // A row's upper bound is its estimate, plus the rounding error of its bias, plus this multiple of
+  // its error: of its scale times that of `terms`.
+  float error_factor;
   // Rows with a lower upper bound are omitted.
   float threshold;
   // Added to the row numbers of the output; a multiple of kBlockRowCount.
@@ -78,13 +50,19 @@ struct BlockScan {
 struct ScanOutput {
   uint32_t* rows;
   SortKey* upper_bounds;
-  SortKey* keys;
+  // May be null.
+  float* errors;
 };
 
 // Returns the number of rows written.
 using BlockKernel = size_t (*)(const BlockScan& scan, const ScanOutput& output,
                                PrefetchQueue& prefetch_queue);
 BlockKernel GetBlockKernel(InstructionSet instruction_set);
+
+// Writes the numbers of the rows of `references`, plus `first_row`, and returns how many there are.
+// `rows` has room for all rows of the blocks.
+size_t ListBlockRows(InstructionSet instruction_set, std::span<const BlockReference> references,
+                     uint32_t first_row, uint32_t* rows);
 
 // Starts the reads of a block into the cache.
 [[gnu::always_inline]] inline void PrefetchBlock(const uint8_t* block, size_t size_bytes) {

@@ -10,28 +10,35 @@ constexpr SortKey kHighestKey = std::numeric_limits<SortKey>::max();
 
 }  // namespace
 
-void CandidateBuffer::StartQuery(size_t hit_count, float min_threshold, RowVerifier* verifier) {
+void CandidateBuffer::StartQuery(size_t hit_count, float min_threshold,
+                                 const SearchParameters& parameters, RowVerifier* verifier) {
+  upper_bound_offset_ = parameters.upper_bound_offset;
+  key_offset_ = parameters.key_offset;
   hit_count_ = hit_count;
   verifier_ = verifier;
   threshold_ = EncodeSortKey(min_threshold);
   found_hit_count_ = size_ = updated_size_ = verified_count_ = rejected_count_ = 0;
 }
 
-void CandidateBuffer::ScanBlocks(BlockScan scan, PrefetchQueue& prefetch_queue) {
-  for (auto remaining = scan.references; !remaining.empty();) {
-    scan.references = remaining.first(std::min(remaining.size(), kMaxScannedBlockCount));
-    remaining = remaining.subspan(scan.references.size());
-    if (const size_t capacity = size_ + kMaxScannedBlockCount * kBlockRowCount + kSelectionPadding;
-        rows_.size() < capacity) {
-      rows_.resize(2 * capacity);
-      upper_bounds_.resize(rows_.size());
-      keys_.resize(rows_.size());
-    }
-    scan.threshold = GetThreshold();
-    size_ += kernel_(scan, {&rows_[size_], &upper_bounds_[size_], &keys_[size_]}, prefetch_queue);
-    // An update takes time in proportion to the size.
-    if (size_ >= 2 * std::max(updated_size_, 2 * hit_count_) + 256) UpdateThreshold();
+void CandidateBuffer::AddRows(std::span<const uint32_t> rows, const float* estimates,
+                              const float* errors) {
+  if (const size_t capacity = size_ + rows.size() + kSelectionPadding; rows_.size() < capacity) {
+    rows_.resize(2 * capacity);
+    upper_bounds_.resize(rows_.size());
+    keys_.resize(rows_.size());
   }
+  std::ranges::copy(rows, &rows_[size_]);
+  CallVectorized(instruction_set_, [=, upper_bounds = &upper_bounds_[size_], keys = &keys_[size_],
+                                    upper_offset = upper_bound_offset_, offset = key_offset_] {
+    for (size_t i = 0; i < rows.size(); ++i) {
+      upper_bounds[i] = EncodeSortKey(estimates[i] + upper_offset * errors[i]);
+      keys[i] = EncodeSortKey(estimates[i] + offset * errors[i]);
+    }
+  });
+  size_ += CompactByKey(instruction_set_, {&upper_bounds_[size_], rows.size()}, threshold_,
+                        reinterpret_cast<int32_t*>(&rows_[size_]), &keys_[size_]);
+  // An update takes time in proportion to the size.
+  if (size_ >= 2 * std::max(updated_size_, 2 * hit_count_) + 256) UpdateThreshold();
 }
 
 SortKey CandidateBuffer::FindKeyThreshold(size_t count) const {

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "index/ivf/search/block_kernel.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/instruction_set.h"
 #include "index/kernels/selection.h"
 
@@ -19,18 +19,18 @@ class RowVerifier {
   virtual void KeepRejectedRows(std::span<const uint32_t> rows, std::vector<uint32_t>& indexes) = 0;
 };
 
-// The scanned rows whose upper bound reaches the threshold: the `hit_count`th highest key of a row
-// that the verifier accepts. The rows stay in the order of the scan. Not thread-safe.
+// The refined rows whose upper bound reaches the threshold: the `hit_count`th highest key of a row
+// that the verifier accepts. The rows stay in the order of their addition. Not thread-safe.
 class CandidateBuffer {
  public:
-  explicit CandidateBuffer(InstructionSet instruction_set)
-      : instruction_set_(instruction_set), kernel_(GetBlockKernel(instruction_set)) {}
+  explicit CandidateBuffer(InstructionSet instruction_set) : instruction_set_(instruction_set) {}
 
   // `verifier` may be null, and outlives the following calls.
-  void StartQuery(size_t hit_count, float min_threshold, RowVerifier* verifier);
+  void StartQuery(size_t hit_count, float min_threshold, const SearchParameters& parameters,
+                  RowVerifier* verifier);
 
-  // Ignores the threshold of `scan`.
-  void ScanBlocks(BlockScan scan, PrefetchQueue& prefetch_queue);
+  // Takes each row's estimate, and the standard deviation of its error.
+  void AddRows(std::span<const uint32_t> rows, const float* estimates, const float* errors);
 
   // Raises the threshold as far as the rows allow, and drops those below it.
   void UpdateThreshold();
@@ -41,6 +41,7 @@ class CandidateBuffer {
 
   // Never decreases during a query.
   float GetThreshold() const { return DecodeSortKey(threshold_); }
+  size_t GetRequiredHitCount() const { return hit_count_; }
   // The rows whose key reached the threshold at its last update.
   size_t GetHitCount() const { return found_hit_count_; }
   // Of the verified rows; positive.
@@ -59,8 +60,9 @@ class CandidateBuffer {
   void DropRowsBelowThreshold();
 
   InstructionSet instruction_set_;
-  BlockKernel kernel_;
   size_t hit_count_ = 0;
+  float upper_bound_offset_ = 0;
+  float key_offset_ = 0;
   RowVerifier* verifier_ = nullptr;
   SortKey threshold_ = kLowestKey;
   size_t found_hit_count_ = 0;

@@ -16,10 +16,15 @@ namespace {
 constexpr size_t kMaxBatchSize = 128;
 constexpr size_t kMaxBatchHitCount = 1 << 16;
 constexpr size_t kMaxRetainedCandidateCount = 1 << 14;
+constexpr size_t kMaxRetainedRowCount = 1 << 17;
 // A threshold from fewer rows varies too much.
 constexpr size_t kMinHitCount = 8;
 // If at most this many rows per hit pass, rescoring all of them is cheaper than a scan.
 constexpr size_t kMaxUnscannedRowsPerHit = 6;
+// In a round with fewer rows per hit, the coarse codes would exclude too few to be worth reading.
+constexpr size_t kMinCoarseRowsPerHit = 6;
+// Refining a row costs a tenth of rescoring it, so it is done for less likely hits.
+constexpr float kExtraCoarseDeviationCount = 1.1F;
 // Verifying a row costs about this fraction of rescoring it.
 constexpr float kVerificationCost = 0.2F;
 
@@ -33,7 +38,8 @@ void CountRepeatedSearch() {
 }  // namespace
 
 struct IvfSearcher::QueryState {
-  explicit QueryState(InstructionSet instruction_set) : candidates(instruction_set) {}
+  explicit QueryState(InstructionSet instruction_set)
+      : refiner(instruction_set), candidates(instruction_set) {}
 
   const SearchQuery* query = nullptr;
   SearchPlan plan;
@@ -43,11 +49,14 @@ struct IvfSearcher::QueryState {
   RowSet rows;
   // False if all passing rows are rescored.
   bool needs_scan = false;
-  QueryCodes query_codes;
+  QueryCodes coarse_codes;
+  QueryCodes fine_codes;
   ProbeSelector selector;
   ScanProgress progress;
+  RowRefiner refiner;
   CandidateBuffer candidates;
   uint64_t scanned_row_count = 0;
+  uint32_t refined_row_count = 0;
   uint32_t rescored_row_count = 0;
   bool exceeds_scan_limit = false;
   // The scan starts from the score of a first scan's last hit.
@@ -93,7 +102,10 @@ void IvfSearcher::SearchBatch(std::span<const SearchQuery> queries, const IvfQua
     if (!results[i].ok()) continue;
     QueryState& state = *states_[i];
     results[i] = FinishQuery(quantizer, state);
-    if (state.candidates.GetRows().size() > kMaxRetainedCandidateCount) states_[i] = nullptr;
+    if (state.candidates.GetRows().size() > kMaxRetainedCandidateCount ||
+        state.refiner.GetCapacity() > kMaxRetainedRowCount) {
+      states_[i] = nullptr;
+    }
   }
 }
 
@@ -110,7 +122,7 @@ absl::Status IvfSearcher::StartQuery(const SearchQuery& query, const IvfQuantize
   LOCKSTEP_RETURN_IF_ERROR(
       ParseSearchPlan(query.plan, quantizer.GetModel().GetCellCount(), state.plan));
   state.query = &query;
-  state.scanned_row_count = state.rescored_row_count = 0;
+  state.scanned_row_count = state.refined_row_count = state.rescored_row_count = 0;
   state.exceeds_scan_limit = state.is_repeated = false;
   state.rows.StartQuery(query);
   state.progress.hit_count = std::max<size_t>(query.limit + size_t{1}, kMinHitCount);
@@ -124,7 +136,10 @@ absl::Status IvfSearcher::StartQuery(const SearchQuery& query, const IvfQuantize
   state.vector.resize(model.centroids.dimension);
   const double norm = quantizer.GetTransform().TransformVector(query.vector, state.vector);
   state.score_factor = model.metric == Metric::kDot ? norm : 1;
-  state.query_codes.RoundQuery(model.GetCodeFormat(), model.metric, state.vector);
+  state.fine_codes.RoundQuery(model.GetFineFormat(), model.metric, state.vector);
+  coarse_vector_.resize(model.projection.dimension);
+  model.projection.ProjectQueries({state.vector, model.centroids.dimension}, coarse_vector_);
+  state.coarse_codes.RoundQuery(model.GetCoarseFormat(), model.metric, coarse_vector_);
   return absl::OkStatus();
 }
 
@@ -133,15 +148,18 @@ void IvfSearcher::StartScan(const IvfQuantizer& quantizer, float min_score, Quer
   const double scaled = min_score / state.score_factor;
   // The margin covers the rounding of the estimates, for rows whose codes have no error.
   const double threshold = scaled - 1e-5 * std::min(std::abs(scaled), kLimit);
-  state.candidates.StartQuery(state.progress.hit_count,
-                              static_cast<float>(std::clamp(threshold, -kLimit, kLimit)),
-                              state.rows.NeedsVerification() ? &state.rows : nullptr);
+  state.candidates.StartQuery(
+      state.progress.hit_count, static_cast<float>(std::clamp(threshold, -kLimit, kLimit)),
+      state.plan.parameters, state.rows.NeedsVerification() ? &state.rows : nullptr);
+  state.refiner.StartQuery(state.coarse_codes, state.fine_codes,
+                           state.plan.parameters.upper_bound_offset + kExtraCoarseDeviationCount,
+                           state.candidates);
   state.progress = {.hit_count = state.progress.hit_count,
                     .has_filter = state.rows.HasFilter(),
                     .passing_row_count = state.rows.EstimatePassingCount()};
   state.progress.passing_fraction =
       state.progress.passing_row_count / static_cast<float>(state.rows.GetRowCount());
-  state.selector.StartQuery(quantizer, state.vector, state.query_codes, state.plan, workspace_);
+  state.selector.StartQuery(quantizer, state.vector, state.fine_codes, state.plan, workspace_);
 }
 
 void IvfSearcher::ScanLists(std::vector<QueryState*> states) {
@@ -153,7 +171,7 @@ void IvfSearcher::ScanLists(std::vector<QueryState*> states) {
 
 bool IvfSearcher::QueueNextLists(QueryState& state) {
   CandidateBuffer& candidates = state.candidates;
-  candidates.UpdateThreshold();
+  state.refiner.RefineBestRows();
   ScanProgress& progress = state.progress;
   if (candidates.GetThreshold() > std::numeric_limits<float>::lowest()) {
     progress.threshold = candidates.GetThreshold();
@@ -166,7 +184,8 @@ bool IvfSearcher::QueueNextLists(QueryState& state) {
       state.selector.GetSelectedFraction() * static_cast<double>(state.rows.GetMaxPassingCount()) >
       static_cast<double>(state.query->max_scanned_row_count);
   if (state.exceeds_scan_limit) return false;
-  const size_t row_count = scanner_.QueueProbes(probes, state.query_codes, state.rows, candidates);
+  const size_t row_count = scanner_.QueueProbes(probes, kMinCoarseRowsPerHit * progress.hit_count,
+                                                state.rows, state.refiner);
   state.scanned_row_count += row_count;
   progress.last_row_count = static_cast<float>(row_count);
   return true;
@@ -190,6 +209,8 @@ absl::StatusOr<SearchResult> IvfSearcher::FinishQuery(const IvfQuantizer& quanti
 
 SearchResult IvfSearcher::RescoreCandidates(Metric metric, QueryState& state) {
   if (state.needs_scan) {
+    state.refiner.RefineAllRows();
+    state.refined_row_count += state.refiner.GetRefinedCount();
     if (state.candidates.GetAcceptedFraction() < 1 - kVerificationCost) {
       state.candidates.VerifyAllRows();
     }
@@ -210,6 +231,7 @@ SearchResult IvfSearcher::RescoreCandidates(Metric metric, QueryState& state) {
   rescorer_.StartQuery(*state.query, metric, instruction_set_);
   SearchResult result = rescorer_.FinishQueryWithRows(references_);
   result.scanned_row_count = state.scanned_row_count;
+  result.refined_row_count = state.refined_row_count;
   result.rescored_row_count = state.rescored_row_count;
   result.probed_cell_count = state.needs_scan ? state.selector.GetProbedCellCount() : 0;
   return result;

@@ -48,6 +48,7 @@ class IvfSearcher {
   ProbeSelector::Workspace workspace_;
   ListScanner scanner_;
   Rescorer rescorer_;
+  std::vector<float> coarse_vector_;
   std::vector<uint32_t> rows_;
   std::vector<RowReference> references_;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "index/ivf/format/fine_codes.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -11,42 +13,61 @@ namespace {
 constexpr size_t kMinPrefetchBytes = 6 << 10;
 constexpr size_t kMaxPrefetchBytes = 128 << 10;
 
+// Reading a byte of scattered fine codes costs about this many bytes of coarse ones.
+constexpr float kFineByteCost = 1.5F;
+
 }  // namespace
 
-size_t ListScanner::QueueProbes(std::span<const Probe> probes, const QueryCodes& query_codes,
-                                RowSet& rows, CandidateBuffer& candidates) {
-  const size_t block_size_bytes = query_codes.GetFormat().GetBlockSizeBytes();
-  size_t row_count = 0;
-  ranges_.resize(probes.size());
-  for (RowSet::Table& table : rows.GetTables()) {
+size_t ListScanner::QueueProbes(std::span<const Probe> probes, size_t min_coarse_row_count,
+                                RowSet& rows, RowRefiner& refiner) {
+  ranges_.clear();
+  size_t list_row_count = 0;
+  for (const RowSet::Table& table : rows.GetTables()) {
     if (table.matcher.GetMaxPassingCount() == 0) continue;
     const ListTable& lists = *table.lists;
     for (const Probe& probe : probes) lists.PrefetchBucket(probe.first_key);
     for (const Probe& probe : probes) lists.PrefetchLists(probe.first_key);
-    std::ranges::transform(probes, ranges_.begin(), [&](const Probe& probe) {
-      return lists.FindRows(probe.first_key, probe.end_key);
-    });
-    for (size_t i = 0; i < probes.size(); ++i) {
-      const RowRange range = ranges_[i];
-      if (range.begin >= range.end) continue;
-      const auto first_reference = static_cast<uint32_t>(reference_count_);
-      row_count +=
-          rows.HasFilter() ? QueuePassingRows(range, table.matcher) : range.end - range.begin;
-      if (rows.HasFilter() && reference_count_ == first_reference) continue;
-      order_.push_back({lists.GetBlocks() + range.begin / kBlockRowCount * block_size_bytes,
-                        static_cast<uint32_t>(tasks_.size())});
-      tasks_.push_back(
-          {.blocks = lists.GetBlocks(),
-           .first_row = table.first_row,
-           .rows = range,
-           .first_reference = first_reference,
-           .reference_count = static_cast<uint32_t>(reference_count_ - first_reference),
-           .terms = &probes[i].terms,
-           .query_codes = &query_codes,
-           .candidates = &candidates});
+    for (const Probe& probe : probes) {
+      const RowRange range = ranges_.emplace_back(lists.FindRows(probe.first_key, probe.end_key));
+      list_row_count += range.end - range.begin;
     }
   }
-  return row_count;
+  const size_t block_size_bytes = GetBlockSizeBytes(refiner.GetCoarseFormat());
+  size_t passing_count = 0;
+  const RowRange* next_range = ranges_.data();
+  for (RowSet::Table& table : rows.GetTables()) {
+    if (table.matcher.GetMaxPassingCount() == 0) continue;
+    const ListTable& lists = *table.lists;
+    const float fine_row_cost =
+        kFineByteCost * static_cast<float>(GetFineRowSizeBytes(lists.GetQuantizer().dimension));
+    for (const Probe& probe : probes) {
+      const RowRange range = *next_range++;
+      if (range.begin >= range.end) continue;
+      Task task = {.blocks = lists.GetBlocks(),
+                   .list = {lists.GetFineCodes(), table.first_row, probe.terms},
+                   .rows = range,
+                   .first_reference = static_cast<uint32_t>(reference_count_),
+                   .refiner = &refiner};
+      const size_t row_count =
+          rows.HasFilter() ? QueuePassingRows(range, table.matcher) : range.end - range.begin;
+      if (row_count == 0) continue;
+      passing_count += row_count;
+      task.reference_count = reference_count_ - task.first_reference;
+      const size_t block_count = rows.HasFilter()
+                                     ? task.reference_count
+                                     : GetBlockCount(range.end) - range.begin / kBlockRowCount;
+      if (probe.has_outliers || list_row_count < min_coarse_row_count ||
+          row_count * fine_row_cost < block_count * block_size_bytes) {
+        refiner.AddRows(task.list, ListReferences(task));
+        reference_count_ = task.first_reference;
+        continue;
+      }
+      order_.push_back({task.blocks + range.begin / kBlockRowCount * block_size_bytes,
+                        static_cast<uint32_t>(tasks_.size())});
+      tasks_.push_back(task);
+    }
+  }
+  return passing_count;
 }
 
 std::span<const BlockReference> ListScanner::ListReferences(const Task& task) {
@@ -111,7 +132,7 @@ void ListScanner::ListFetchedBlocks(size_t block_size_bytes) {
 
 void ListScanner::ScanQueuedLists() {
   if (tasks_.empty()) return;
-  const size_t block_size_bytes = tasks_.front().query_codes->GetFormat().GetBlockSizeBytes();
+  const size_t block_size_bytes = GetBlockSizeBytes(tasks_.front().refiner->GetCoarseFormat());
   std::ranges::sort(order_, {}, &TaskOrder::first_block);
   ListFetchedBlocks(block_size_bytes);
   const auto get_fetched = [&](size_t index) {
@@ -125,12 +146,7 @@ void ListScanner::ScanQueuedLists() {
   for (const TaskOrder& entry : order_) {
     const Task& task = tasks_[entry.task];
     queue.end = get_fetched(task.fetched_end + max_lead);
-    task.candidates->ScanBlocks({.query_codes = task.query_codes,
-                                 .blocks = task.blocks,
-                                 .references = ListReferences(task),
-                                 .terms = *task.terms,
-                                 .first_row = task.first_row},
-                                queue);
+    task.refiner->ScanBlocks(task.list, task.blocks, ListReferences(task), queue);
   }
   tasks_.clear();
   order_.clear();

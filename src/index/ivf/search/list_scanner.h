@@ -7,7 +7,7 @@
 
 #include "index/ivf/planning/probe_selector.h"
 #include "index/ivf/search/block_kernel.h"
-#include "index/ivf/search/candidate_buffer.h"
+#include "index/ivf/search/row_refiner.h"
 #include "index/ivf/search/row_set.h"
 
 namespace lockstep::index {
@@ -17,10 +17,11 @@ namespace lockstep::index {
 // thread-safe.
 class ListScanner {
  public:
-  // The arguments stay valid until ScanQueuedLists. Returns the number of queued rows, all of which
-  // pass the filter.
-  size_t QueueProbes(std::span<const Probe> probes, const QueryCodes& query_codes, RowSet& rows,
-                     CandidateBuffer& candidates);
+  // The arguments stay valid until ScanQueuedLists. Returns the number of the probes' rows that
+  // pass the filter. Those whose coarse codes are not worth reading go to `refiner` at once, as all
+  // do if the lists have fewer than `min_coarse_row_count` rows.
+  size_t QueueProbes(std::span<const Probe> probes, size_t min_coarse_row_count, RowSet& rows,
+                     RowRefiner& refiner);
 
   // The queued tables have one code format.
   void ScanQueuedLists();
@@ -28,16 +29,14 @@ class ListScanner {
  private:
   struct Task {
     const uint8_t* blocks;
-    uint32_t first_row;
+    FineList list;
     RowRange rows;
     // In `references_`, for a filter. Without one, the count is 0 and all `rows` are scanned.
     uint32_t first_reference;
     uint32_t reference_count;
     // In `fetched_blocks_`: the end of those that this task and the earlier ones read.
     uint32_t fetched_end;
-    const ListTerms* terms;
-    const QueryCodes* query_codes;
-    CandidateBuffer* candidates;
+    RowRefiner* refiner;
   };
 
   struct TaskOrder {

@@ -97,9 +97,9 @@ void HitPredictor::ScoreQuery(std::span<const float> vector, std::string_view pl
       ranker.ScoreBestCells(*quantizer_, scores.vector, GetFirstRankingSize(plan.parameters),
                             plan.best_cells, scores.cells);
   const float residual_cosine =
-      EstimateResidualCosine(GetInstructionSet(), model, scores.vector,
+      EstimateResidualCosine(GetInstructionSet(), *quantizer_, scores.vector,
                              std::span(scores.cells).first(scores.ranked_cell_count));
-  FitScoreDistributions(model, residual_cosine, plan.parameters.spread_factor, scores.cells);
+  FitScoreDistributions(*quantizer_, residual_cosine, plan.parameters.spread_factor, scores.cells);
 
   scores.outlier_scores = initial_outlier_scores_;
   const Eigen::Map<const Eigen::VectorXf> query(scores.vector.data(), std::ssize(scores.vector));

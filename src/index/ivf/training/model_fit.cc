@@ -37,7 +37,7 @@ std::vector<float> ComputeMedianRow(MatrixView rows) {
   return median;
 }
 
-QueryMetric FitQueryMetric(const TrainingSample& sample, MatrixView queries) {
+std::vector<float> TransformQueries(const TrainingSample& sample, MatrixView queries) {
   const uint32_t dimension = sample.GetPoints().dimension;
   const VectorTransform transform(sample.schema.metric, sample.origin);
   std::vector<float> values(queries.GetRowCount() * dimension);
@@ -45,7 +45,7 @@ QueryMetric FitQueryMetric(const TrainingSample& sample, MatrixView queries) {
     transform.TransformVector(queries.GetRow(row),
                               std::span(values).subspan(row * dimension, dimension));
   }
-  return QueryMetric({values, dimension});
+  return values;
 }
 
 void SetAssigner(const QueryMetric& metric, MatrixView centers, IvfModel& model) {
@@ -92,9 +92,8 @@ void MeasureCell(const TrainingSample& sample, uint32_t cell, std::span<const ui
   const auto count = static_cast<double>(members.size());
   for (const uint32_t point : members) {
     std::ranges::copy(points.GetRow(point), residual.begin());
-    const float multiple = SubtractCentroid(model.metric, centroid, residual);
+    const double bias = SubtractCentroid(model.metric, centroid, residual);
     const double norm = ComputeNorm(residual);
-    const double bias = model.metric == Metric::kL2 ? -norm * norm : multiple;
     sum += bias;
     square_sum += bias * bias;
     residual_square_sum += norm * norm;
@@ -111,15 +110,15 @@ void MeasureCell(const TrainingSample& sample, uint32_t cell, std::span<const ui
     residual[i] = first_norm > 0 ? static_cast<float>(first_residuals[i] / first_norm) : 0;
   model.sample_residuals.scales[cell] =
       RoundToCodes(residual, kMaxCode, &model.sample_residuals.codes[cell * points.dimension]);
+  model.sample_residuals.DecodeRow(cell, residual);
   const double mean = sum / count;
   model.cells[cell] = {
       .mean = static_cast<float>(mean),
       .deviation = static_cast<float>(std::sqrt(std::max(square_sum / count - mean * mean, 0.0))),
       .residual_norm = static_cast<float>(std::sqrt(residual_square_sum / count)),
       .residual_spread = static_cast<float>(spread),
-      .sample_offset = model.metric == Metric::kL2
-                           ? model.sample_residuals.MultiplyRow(cell, centroid.data())
-                           : 0};
+      .sample_offset =
+          model.metric == Metric::kL2 ? ComputeScore(Metric::kDot, residual, centroid) : 0};
 }
 
 // A centroid fits its few sample points better than the other rows, and a list may have no sample
@@ -205,8 +204,9 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
   sample.sorted_norms = sample.norms;
   std::erase_if(sample.sorted_norms, [&](float norm) { return norm > sample.max_norm; });
   std::ranges::sort(sample.sorted_norms, std::greater());
+  sample.queries = TransformQueries(sample, queries);
   if (schema.metric != Metric::kL2 && schema.dimension <= kMaxQueryMetricDimension) {
-    sample.query_metric = FitQueryMetric(sample, queries);
+    sample.query_metric = QueryMetric({sample.queries, dimension});
   }
   return sample;
 }

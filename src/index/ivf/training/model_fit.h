@@ -12,9 +12,6 @@
 
 namespace lockstep::index {
 
-// Multiplying by a QueryMetric takes time quadratic in the dimension.
-inline constexpr uint32_t kMaxQueryMetricDimension = 1024;
-
 // Rows in random order, after a VectorTransform.
 struct TrainingSample {
   MatrixView GetPoints() const { return {points, GetRotatedDimension(schema.dimension)}; }
@@ -28,6 +25,8 @@ struct TrainingSample {
   float max_norm = 0;
   // Descending, and without the outliers.
   std::vector<float> sorted_norms;
+  // The sample queries, after the same transform.
+  std::vector<float> queries;
   // The identity for l2, and above kMaxQueryMetricDimension.
   QueryMetric query_metric;
   uint64_t total_row_count = 0;
@@ -38,7 +37,7 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
                              uint64_t total_row_count);
 
 // `centers` are those of cells of the sample's points times `metric`. The statistics come from the
-// first `point_count` points. Leaves the bit count to the caller. Uses oneTBB.
+// first `point_count` points. Leaves the projection to the caller. Uses oneTBB.
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryMetric& metric,
                   MatrixView centers);
 

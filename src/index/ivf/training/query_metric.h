@@ -8,6 +8,10 @@
 
 namespace lockstep::index {
 
+// Returns the multiple of the identity to add to a second moment of `queries` whose mean diagonal
+// is 1.
+double GetShrinkage(MatrixView queries);
+
 // A linear map W after which the distance of two rows is the typical difference of their scores:
 // W W^T is the second moment of the sample queries. Cells that are compact in this metric hold the
 // hits of a query in fewer rows. Immutable and thread-safe.

@@ -11,6 +11,7 @@
 #include "index/ivf/training/cost_estimator.h"
 #include "index/ivf/training/kmeans.h"
 #include "index/ivf/training/model_fit.h"
+#include "index/ivf/training/projection_fit.h"
 #include "index/kernels/score.h"
 
 namespace lockstep::index {
@@ -21,9 +22,7 @@ constexpr size_t kMinPointsPerCell = 32;
 // The statistics of a candidate come from this many points per cell, and at least from the second.
 constexpr size_t kMeasuredPointsPerCell = 64;
 constexpr size_t kMinMeasuredPointCount = 200'000;
-// Below this, 1-bit codes leave so many rows to rescore that the sample underestimates them.
-constexpr uint32_t kMinOneBitDimension = 256;
-// A candidate with more cells or longer codes must lower the cost by this factor.
+// A candidate with more cells must lower the cost by this factor.
 constexpr double kMinGain = 0.98;
 // One that lowers the scanned rows by the first factor may raise the cost by the second, or by any
 // while a query scans more of the catalog than the third.
@@ -93,26 +92,27 @@ class Trainer {
         sample_(PrepareSample(input.schema, input.rows, GetQueries(), input.total_row_count)),
         estimator_(input.schema, input.rows, GetQueries(), input.total_row_count),
         max_cell_count_(
-            std::clamp<size_t>(sample_.norms.size() / kMinPointsPerCell, 1, kMaxCellCount)),
-        bit_count_(input.bit_count.value_or(2)) {}
+            std::clamp<size_t>(sample_.norms.size() / kMinPointsPerCell, 1, kMaxCellCount)) {}
 
   IvfModel TrainModel() {
     const double root = std::sqrt(static_cast<double>(input_.total_row_count));
     cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 8), 1, max_cell_count_);
     ChooseMetric();
     if (!input_.cell_count.has_value()) ChooseCellCount();
-    IvfModel model = partitioning_->RefineCells();
-    if (!input_.bit_count.has_value()) ChooseBitCount(model);
-    model.bit_count = bit_count_;
-    return model;
+    return AddProjection(partitioning_->RefineCells());
   }
 
  private:
   MatrixView GetQueries() const { return {query_values_, input_.schema.dimension}; }
 
-  CostEstimate EstimateCost(IvfModel model, uint32_t bit_count) {
-    model.bit_count = bit_count;
-    return estimator_.EstimateCost(std::make_shared<const IvfQuantizer>(std::move(model)));
+  IvfModel AddProjection(IvfModel model) const {
+    model.projection = FitCoarseProjection(sample_, model, input_.coarse_dimension);
+    return model;
+  }
+
+  CostEstimate EstimateCost(IvfModel model) {
+    return estimator_.EstimateCost(
+        std::make_shared<const IvfQuantizer>(AddProjection(std::move(model))));
   }
 
   void ChooseMetric() {
@@ -122,7 +122,7 @@ class Trainer {
       if (has_choice && input_.uses_query_metric == !uses_query_metric) continue;
       auto partitioning = std::make_unique<Partitioning>(
           sample_, uses_query_metric ? sample_.query_metric : QueryMetric());
-      const CostEstimate cost = EstimateCost(partitioning->GrowCells(cell_count_), bit_count_);
+      const CostEstimate cost = EstimateCost(partitioning->GrowCells(cell_count_));
       // The plain metric serves unusual queries better, so it wins a near tie.
       if (partitioning_ != nullptr && cost.nanoseconds > kMinGain * cost_.nanoseconds) continue;
       partitioning_ = std::move(partitioning);
@@ -144,7 +144,7 @@ class Trainer {
     for (int failure_count = 0; failure_count < 2 && 3 * cell_count_ <= 2 * max_cell_count_;) {
       if (last.scan_nanoseconds < kMinScanShare * last.nanoseconds && !ScansManyRows(last)) break;
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
-      const CostEstimate cost = EstimateCost(partitioning_->GrowCells(cell_count_), bit_count_);
+      const CostEstimate cost = EstimateCost(partitioning_->GrowCells(cell_count_));
       // Fewer rows are worth a slightly higher cost: filters and idle queries read more of them.
       const bool is_affordable =
           cost.nanoseconds < kMaxLoss * min_nanoseconds || ScansManyRows(cost_);
@@ -162,19 +162,6 @@ class Trainer {
     partitioning_->RestoreCells(best_cells);
   }
 
-  void ChooseBitCount(const IvfModel& model) {
-    cost_ = EstimateCost(model, bit_count_);
-    for (const uint32_t bit_count : {4, 1}) {
-      if (bit_count == 1 && input_.schema.dimension < kMinOneBitDimension) break;
-      // Longer codes also take more memory.
-      const double cost =
-          EstimateCost(model, bit_count).nanoseconds / (bit_count == 4 ? kMinGain : 1);
-      if (cost >= cost_.nanoseconds) continue;
-      bit_count_ = bit_count;
-      return;
-    }
-  }
-
   const TrainingInput& input_;
   std::vector<float> query_values_;
   TrainingSample sample_;
@@ -183,7 +170,6 @@ class Trainer {
   // The best choice so far, and its cost.
   std::unique_ptr<Partitioning> partitioning_;
   size_t cell_count_ = 0;
-  uint32_t bit_count_;
   CostEstimate cost_;
 };
 

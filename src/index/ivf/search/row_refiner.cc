@@ -1,0 +1,167 @@
+#include "index/ivf/search/row_refiner.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+
+namespace lockstep::index {
+namespace {
+
+// The rows with the highest coarse estimates, this many per hit, hold most of the hits.
+constexpr float kBestRowsPerHit = 2;
+// These measure the coarse error to about 6%.
+constexpr size_t kMinBestRowCount = 128;
+// More pending rows than this many per best one are refined before the round ends.
+constexpr size_t kMaxPendingRowsPerBestRow = 12;
+constexpr size_t kMaxAddedRowCount = 4096;
+constexpr double kMaxErrorFactor = 1e6;
+
+size_t GetBestRowCount(const CandidateBuffer& candidates) {
+  return std::max(static_cast<size_t>(kBestRowsPerHit * candidates.GetRequiredHitCount() /
+                                      candidates.GetAcceptedFraction()),
+                  kMinBestRowCount);
+}
+
+}  // namespace
+
+void RowRefiner::StartQuery(const QueryCodes& coarse_query, const QueryCodes& fine_query,
+                            float deviation_count, CandidateBuffer& candidates) {
+  coarse_query_ = &coarse_query;
+  fine_query_ = &fine_query;
+  deviation_count_ = deviation_count;
+  candidates_ = &candidates;
+  error_factor_.reset();
+  lists_.clear();
+  size_ = added_count_ = refined_count_ = 0;
+  max_size_ = kMaxPendingRowsPerBestRow * GetBestRowCount(candidates);
+}
+
+void RowRefiner::ScanBlocks(const FineList& list, const uint8_t* blocks,
+                            std::span<const BlockReference> references,
+                            PrefetchQueue& prefetch_queue) {
+  const auto list_index = static_cast<uint32_t>(lists_.size());
+  lists_.push_back(list);
+  while (!references.empty()) {
+    if (const size_t capacity = size_ + kMaxScannedBlockCount * kBlockRowCount + kSelectionPadding;
+        rows_.size() < capacity) {
+      rows_.resize(2 * capacity);
+      list_indexes_.resize(rows_.size());
+      upper_bounds_.resize(rows_.size());
+      errors_.resize(rows_.size());
+    }
+    const BlockScan scan = {
+        .query_codes = coarse_query_,
+        .blocks = blocks,
+        .references = references.first(std::min(references.size(), kMaxScannedBlockCount)),
+        .terms = list.terms,
+        .error_factor = error_factor_.value_or(0),
+        .threshold = error_factor_.has_value() ? candidates_->GetThreshold()
+                                               : std::numeric_limits<float>::lowest(),
+        .first_row = list.first_row};
+    references = references.subspan(scan.references.size());
+    const size_t count = kernel_(
+        scan, {&rows_[size_], &upper_bounds_[size_], error_factor_ ? nullptr : &errors_[size_]},
+        prefetch_queue);
+    std::fill_n(&list_indexes_[size_], count, list_index);
+    size_ += count;
+    if (size_ >= max_size_) RefineBestRows();
+  }
+}
+
+void RowRefiner::AddRows(const FineList& list, std::span<const BlockReference> references) {
+  const auto list_index = static_cast<uint32_t>(lists_.size());
+  lists_.push_back(list);
+  while (!references.empty()) {
+    const auto part = references.first(std::min(references.size(), kMaxScannedBlockCount));
+    references = references.subspan(part.size());
+    ReserveSelectedRows(added_count_ + part.size() * kBlockRowCount);
+    const size_t count =
+        ListBlockRows(instruction_set_, part, list.first_row, &selected_rows_[added_count_]);
+    std::fill_n(&selected_list_indexes_[added_count_], count, list_index);
+    added_count_ += count;
+    if (added_count_ >= kMaxAddedRowCount) RefineSelectedRows(std::exchange(added_count_, 0));
+  }
+}
+
+void RowRefiner::RefineBestRows() {
+  if (added_count_ > 0) RefineSelectedRows(std::exchange(added_count_, 0));
+  candidates_->UpdateThreshold();
+  for (size_t factor = 1; size_ > 0; factor *= 2) {
+    const size_t count = factor * GetBestRowCount(*candidates_);
+    RefinePendingRows(
+        FindThreshold(instruction_set_, {upper_bounds_.data(), size_}, count, count / 4));
+    if (candidates_->GetHitCount() >= candidates_->GetRequiredHitCount()) break;
+  }
+  max_size_ = std::max(max_size_, 2 * size_);
+}
+
+void RowRefiner::RefineAllRows() {
+  if (size_ > 0) RefinePendingRows(kLowestKey);
+}
+
+void RowRefiner::RefinePendingRows(SortKey min_key) {
+  const std::span<SortKey> upper_bounds(upper_bounds_.data(), size_);
+  if (error_factor_.has_value())
+    min_key = std::max(min_key, EncodeSortKey(candidates_->GetThreshold()));
+  indexes_.resize(size_ + kSelectionPadding);
+  indexes_.resize(SelectKeys(instruction_set_, upper_bounds, min_key, 0, indexes_.data()));
+  ReserveSelectedRows(indexes_.size());
+  for (size_t i = 0; i < indexes_.size(); ++i) {
+    selected_rows_[i] = rows_[indexes_[i]];
+    selected_list_indexes_[i] = list_indexes_[indexes_[i]];
+  }
+  RefineSelectedRows(indexes_.size());
+  candidates_->UpdateThreshold();
+  if (!error_factor_.has_value()) MeasureError();
+  for (const uint32_t i : indexes_) upper_bounds[i] = kLowestKey;
+  size_ = CompactByKey(instruction_set_, upper_bounds, EncodeSortKey(candidates_->GetThreshold()),
+                       reinterpret_cast<int32_t*>(rows_.data()),
+                       reinterpret_cast<int32_t*>(list_indexes_.data()));
+}
+
+void RowRefiner::RefineSelectedRows(size_t count) {
+  const std::span<const uint32_t> rows(selected_rows_.data(), count);
+  EstimateFineScores(instruction_set_,
+                     {fine_query_, lists_.data(), rows, selected_list_indexes_.data()},
+                     fine_estimates_.data(), fine_errors_.data());
+  candidates_->AddRows(rows, fine_estimates_.data(), fine_errors_.data());
+  refined_count_ += count;
+}
+
+// The error of a least-squares estimate is independent of the estimate, so the best rows are a fair
+// sample. Its mean is positive where the dropped components correlate with the others.
+void RowRefiner::MeasureError() {
+  double weight_sum = std::numeric_limits<double>::min();
+  double product_sum = 0;
+  double square_sum = 0;
+  for (size_t i = 0; i < indexes_.size(); ++i) {
+    const double error = errors_[indexes_[i]];
+    const double difference = fine_estimates_[i] - DecodeSortKey(upper_bounds_[indexes_[i]]);
+    weight_sum += error * error;
+    product_sum += error * difference;
+    square_sum += difference * difference;
+  }
+  const double mean = product_sum / weight_sum;
+  const double deviation = std::sqrt(std::max(square_sum / weight_sum - mean * mean, 0.0));
+  // This order of the arguments turns NaN into the maximum.
+  const auto factor = static_cast<float>(
+      std::min(kMaxErrorFactor, std::max(mean, 0.0) + deviation_count_ * deviation));
+  error_factor_ = factor;
+  CallVectorized(instruction_set_, [=, size = size_, upper_bounds = upper_bounds_.data(),
+                                    errors = errors_.data()] {
+    for (size_t i = 0; i < size; ++i) {
+      upper_bounds[i] = EncodeSortKey(DecodeSortKey(upper_bounds[i]) + factor * errors[i]);
+    }
+  });
+}
+
+void RowRefiner::ReserveSelectedRows(size_t count) {
+  if (selected_rows_.size() >= count + kSelectionPadding) return;
+  selected_rows_.resize(2 * (count + kSelectionPadding));
+  selected_list_indexes_.resize(selected_rows_.size());
+  fine_estimates_.resize(selected_rows_.size());
+  fine_errors_.resize(selected_rows_.size());
+}
+
+}  // namespace lockstep::index
