@@ -1,6 +1,10 @@
 // Parses the input as it is, and with each byte above 0x7F replaced by a field name or a value.
 // What both the fast reader and protobuf accept must give the same message.
 
+#include <span>
+#include <string>
+#include <vector>
+
 #include "net/catalog_fields.h"
 #include "net/json.h"
 #include "net/search_json.h"
