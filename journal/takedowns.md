@@ -41,6 +41,9 @@ A refused connection shows that a process is stopped. A host that does not answe
 which no protocol can tell apart, so the operator decides with `remove-node`. A server is a router and a
 node, so one silent server is enough. Nodes do not filter string ids, so for those a missing router is too.
 
+`blocklist replace` with a truncated file ended takedowns. It now compares its input with the current list, unless
+that is lost.
+
 ## What a change writes
 
 | Option | Outcome |

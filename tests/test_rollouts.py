@@ -180,11 +180,12 @@ def test_refresh_of_an_inactive_base_needs_force(store, start_cluster):
     cluster.run_command("rollout", "second", "--force")
 
 
-@pytest.mark.parametrize("earlier_versions", [["v1"], ["v1", "v2"]])
+@pytest.mark.parametrize("earlier_versions", [["v1"], ["v1", "v2"], ["v1", "v2", "v3"]])
 def test_version_under_the_label_of_another_space_is_rejected(
     store, start_cluster, earlier_versions
 ):
     build_two_spaces(store)
+    store.build_version("v3", make_catalog(seed=2, space="model-c"))
     catalog = store.versions["v1"].catalog
     store.build_version("mislabelled", replace(catalog, vectors=catalog.vectors[:, ::-1].copy()))
     cluster = start_cluster()

@@ -23,9 +23,9 @@ def cluster(store, start_cluster):
     return cluster
 
 
-def update_list(cluster, action, ids, **options):
+def update_list(cluster, action, ids, *flags, **options):
     text = "\n".join(map(str, ids))
-    return cluster.run_command("blocklist", action, "--file=-", input=text, **options)
+    return cluster.run_command("blocklist", action, "--file=-", *flags, input=text, **options)
 
 
 def list_blocked_ids(cluster):
@@ -99,7 +99,9 @@ def test_node_that_cannot_load_the_list_hides_no_unblocked_item(cluster):
     content = b"".join(item.to_bytes(8, "little") for item in remaining_ids)
     for node in cluster.nodes:
         os.mkfifo(node.data_directory / "blobs" / hashlib.sha256(content).hexdigest())
-    update_list(cluster, "replace", remaining_ids)
+    error = update_list(cluster, "replace", remaining_ids, expected_status=1).stderr
+    assert "would unblock 3001 of the 50001 blocked ids" in error
+    update_list(cluster, "replace", remaining_ids, "--allow-unblock")
     wait_until(lambda: find_best_ids(cluster) == {best_id}, "the unblocked item")
     for node in cluster.nodes:
         node.kill()

@@ -129,6 +129,14 @@ def test_refresh_takes_the_rows_of_its_shards_from_the_whole_catalog(cluster):
     assert np.mean([row in cluster.search(vectors[row], K).ids for row in moved_rows]) >= 0.95
 
 
+def test_refresh_refuses_new_ids_of_other_shards(cell_store):
+    base = cell_store.versions["v1"].catalog
+    grown = make_rows(np.concatenate([base.vectors, draw_vectors(100, seed=9)]))
+    flags = {"base": "v1", "refresh_shards": "0-3"}
+    result = cell_store.run_build("grown", grown, expected_status=1, **flags)
+    assert "belong to shards that are not in --refresh-shards" in result.stderr
+
+
 def test_lost_shard_fails_the_queries_that_need_it_and_no_others(cell_store, start_cluster):
     cluster = start_cluster(store=cell_store, nodes=4, replicas=1, routers=1)
     cluster.run_command("rollout", "v1", "--wait-for=complete")

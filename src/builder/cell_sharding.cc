@@ -1,7 +1,5 @@
 #include "builder/cell_sharding.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -124,10 +122,10 @@ absl::Status AssignRefreshedRows(const ManifestBuilder& builder, const BaseShard
       ++omitted_new_count;
   }
   if (omitted_new_count > 0) {
-    spdlog::warn(
-        "{} new ids of {} belong to shards that are not in --refresh-shards, and are not "
-        "added; --upsert adds rows to any shard",
-        omitted_new_count, input.files.ids);
+    return absl::InvalidArgumentError(fmt::format(
+        "{} new ids of {} belong to shards that are not in --refresh-shards; add them with "
+        "--upsert first, which writes to any shard",
+        omitted_new_count, input.files.ids));
   }
   SetShardRows(row_shards, input);
   for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {

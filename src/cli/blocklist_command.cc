@@ -14,6 +14,7 @@ struct BlocklistFlags {
   std::string action;
   std::vector<std::string> id_arguments;
   std::string file;
+  bool allows_unblocking = false;
 };
 
 absl::StatusOr<IdTypes> FetchIdTypes(AdminClient& admin) {
@@ -33,6 +34,23 @@ absl::StatusOr<cluster::BlockedItems> CollectIds(const BlocklistFlags& flags, Id
   return items;
 }
 
+// A truncated file would end takedowns. A list that is lost has nothing to compare with.
+absl::Status CheckKeepsBlockedIds(AdminClient& admin, const v1::UpdateBlocklistRequest& request) {
+  const absl::StatusOr<v1::ListBlocklistResponse> current = admin.ListBlocklist();
+  if (absl::IsDataLoss(current.status())) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(current.status());
+  v1::UpdateBlocklistRequest difference;
+  *difference.mutable_added_ids() = current->ids();
+  *difference.mutable_added_string_ids() = current->string_ids();
+  *difference.mutable_removed_ids() = request.added_ids();
+  *difference.mutable_removed_string_ids() = request.added_string_ids();
+  const size_t unblocked_count = cluster::ApplyBlocklistChanges({}, difference).CountEntries();
+  if (unblocked_count == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "`replace` would unblock {} of the {} blocked ids; check the input, or use --allow-unblock",
+      unblocked_count, current->ids_size() + current->string_ids_size()));
+}
+
 absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (flags.id_arguments.empty() && flags.file.empty()) throw CLI::RequiredError("ID or --file");
   const bool removes = flags.action == "remove";
@@ -50,6 +68,9 @@ absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
       ->Add(items.ids.begin(), items.ids.end());
   (removes ? request.mutable_removed_string_ids() : request.mutable_added_string_ids())
       ->Add(items.string_ids.begin(), items.string_ids.end());
+  if (request.replace() && !flags.allows_unblocking) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckKeepsBlockedIds(admin, request));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto response, admin.UpdateBlocklist(std::move(request)));
   fmt::print("the blocklist holds {} ids\n", response.blocked_id_count());
   return absl::OkStatus();
@@ -75,6 +96,8 @@ CommandRunner ConfigureBlocklist(CLI::App& command) {
       ->check(CLI::IsMember({"add", "remove", "replace", "list"}));
   command.add_option("ID", flags->id_arguments, "Item ids");
   command.add_option("--file", flags->file, "A text file with one id a line; - is standard input");
+  command.add_flag("--allow-unblock", flags->allows_unblocking,
+                   "Let `replace` unblock the ids that its input lacks");
   return MakeAdminRunner(command, [flags](AdminClient& admin) {
     return flags->action == "list" ? PrintBlocklist(admin, *flags) : UpdateBlocklist(admin, *flags);
   });

@@ -1,5 +1,7 @@
 #include "controller/admin/validation.h"
 
+#include <ranges>
+
 #include "common/parallel.h"
 #include "controller/core/versions.h"
 #include "controller/leader/archive.h"
@@ -21,10 +23,18 @@ absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& ta
     if (earlier->space() != candidate.space()) continue;
     // The rows of an upsert are meant to differ. The builder has compared them with this base.
     if (candidate.has_upsert() && candidate.base_manifest_digest() == earlier->manifest().digest())
-      break;
+      return absl::OkStatus();
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference,
                               manifest::ReadManifestBlob(store, earlier->manifest()));
     return manifest::CheckSameSpace(store, reference, candidate);
+  }
+  for (const v1::Activation& activation : std::views::reverse(table.controller().history())) {
+    if (activation.space() != candidate.space()) continue;
+    const auto reference = manifest::ReadManifest(store, activation.version());
+    // Garbage collection does not keep these versions.
+    if (absl::IsNotFound(reference.status())) continue;
+    LOCKSTEP_RETURN_IF_ERROR(reference.status());
+    return manifest::CheckSameSpace(store, reference->manifest, candidate);
   }
   return absl::OkStatus();
 }
