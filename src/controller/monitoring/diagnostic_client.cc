@@ -87,7 +87,8 @@ absl::StatusOr<internal::ListQuerySamplesResponse> DiagnosticClient::ListQuerySa
 
 absl::StatusOr<ExactAnswers> DiagnosticClient::SearchExactly(
     const Snapshot& snapshot, const internal::VersionEntry& version,
-    const std::vector<v1::SearchRequest>& requests, const std::stop_token& stop_token) {
+    const std::vector<v1::SearchRequest>& requests, const std::stop_token& stop_token,
+    bool is_paced) {
   LOCKSTEP_ASSIGN_OR_RETURN(const Cover cover, ChooseCover(snapshot, version));
   std::vector<internal::SubQuery> queries;
   internal::ExactSearchRequest lookups;
@@ -97,6 +98,7 @@ absl::StatusOr<ExactAnswers> DiagnosticClient::SearchExactly(
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto vectors, ScatterQueries(cover, lookups, stop_token));
   internal::ExactSearchRequest searches;
+  searches.set_is_paced(is_paced);
   int position = 0;
   for (internal::SubQuery& query : queries) {
     if (query.has_lookup_id()) {

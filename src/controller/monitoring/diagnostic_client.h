@@ -33,7 +33,8 @@ class DiagnosticClient {
   absl::StatusOr<ExactAnswers> SearchExactly(const Snapshot& snapshot,
                                              const internal::VersionEntry& version,
                                              const std::vector<v1::SearchRequest>& requests,
-                                             const std::stop_token& stop_token);
+                                             const std::stop_token& stop_token,
+                                             bool is_paced = false);
 
  private:
   // The shards to search, by the address of their node.

@@ -89,8 +89,9 @@ absl::StatusOr<double> RecallMonitor::CheckSamples(const Snapshot& snapshot,
     requests.push_back(sample.request());
   }
   if (samples.empty()) return 0;
-  LOCKSTEP_ASSIGN_OR_RETURN(const ExactAnswers answers,
-                            client_.SearchExactly(snapshot, active, requests, stop_token));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const ExactAnswers answers,
+      client_.SearchExactly(snapshot, active, requests, stop_token, /*is_paced=*/true));
   if (answers.cpu_seconds > 0) {
     const double count =
         kCpuSecondsPerKind * static_cast<double>(samples.size()) / answers.cpu_seconds;

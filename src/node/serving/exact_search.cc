@@ -1,6 +1,7 @@
 #include "node/serving/exact_search.h"
 
 #include <future>
+#include <thread>
 
 #include "common/process.h"
 #include "index/columns/string_ids.h"
@@ -8,6 +9,28 @@
 
 namespace lockstep::node {
 namespace {
+
+// Idle priority does not keep a scan from slowing the other thread of its core, or from using the
+// memory bandwidth. Without pauses, a busy server's queue grows for as long as the scan lasts.
+class ScanPacer {
+ public:
+  explicit ScanPacer(bool is_paced) : remaining_pause_(is_paced ? kMaxTotalPause : Duration()) {}
+
+  void PauseAfterScan() {
+    const Duration start_time = std::exchange(cpu_time_, GetThreadCpuTime());
+    const Duration pause = std::min(kPauseFactor * (cpu_time_ - start_time), remaining_pause_);
+    remaining_pause_ -= pause;
+    std::this_thread::sleep_for(pause);
+  }
+
+ private:
+  static constexpr int kPauseFactor = 7;
+  // Well within the controller's timeout.
+  static constexpr Duration kMaxTotalPause = std::chrono::seconds(15);
+
+  Duration remaining_pause_;
+  Duration cpu_time_ = GetThreadCpuTime();
+};
 
 absl::Status CheckOutcome(const SearchTask& task) {
   if (task.code == internal::SUB_REPLY_CODE_OK) return absl::OkStatus();
@@ -33,7 +56,7 @@ std::shared_ptr<const cluster::Blocklist> AddStringIdHashes(const cluster::Block
 // Adds the hits or the item vector that `shard` has for each query to the query's reply.
 absl::Status SearchShard(const internal::ExactSearchRequest& request, uint32_t shard,
                          const std::shared_ptr<const Catalog>& catalog, TaskSearcher& searcher,
-                         internal::ExactSearchResponse& response) {
+                         ScanPacer& pacer, internal::ExactSearchResponse& response) {
   std::vector<TaskPointer> searches;
   std::vector<internal::SubReply*> replies;
   for (int position = 0; position < request.queries_size(); ++position) {
@@ -54,8 +77,7 @@ absl::Status SearchShard(const internal::ExactSearchRequest& request, uint32_t s
       replies.push_back(response.mutable_replies(position));
     }
   }
-  if (searches.empty()) return absl::OkStatus();
-  auto results = searcher.SearchTasks(searches);
+
   for (size_t position = 0; position < searches.size(); ++position) {
     SearchTask& task = *searches[position];
     internal::SubReply& reply = *replies[position];
@@ -64,7 +86,8 @@ absl::Status SearchShard(const internal::ExactSearchRequest& request, uint32_t s
       earlier.hits.push_back({reply.ids(rank), reply.scores(rank)});
     }
     MergeResult(std::move(earlier), task);
-    MergeResult(std::move(results[position]), task);
+    MergeResult(std::move(searcher.SearchTasks({&searches[position], 1}).front()), task);
+    pacer.PauseAfterScan();
     LOCKSTEP_RETURN_IF_ERROR(CheckOutcome(task));
     reply.Clear();
     for (const index::Hit& hit : task.result.hits) {
@@ -87,13 +110,14 @@ absl::Status SearchExactly(const internal::ExactSearchRequest& request,
     SetIdleThreadPriority();
     const FaultInjector no_faults;
     TaskSearcher searcher(no_faults);
+    ScanPacer pacer(request.is_paced());
     const auto node_blocklist = catalog.GetCatalog()->blocklist;
     const auto blocklist = AddStringIdHashes(node_blocklist.get());
     for (const uint32_t shard : request.queries(0).shards()) {
       if (is_cancelled()) return absl::CancelledError("the exact search was cancelled");
       const auto pinned = std::make_shared<Catalog>(*catalog.GetCatalog());
       if (blocklist != nullptr) pinned->blocklist = blocklist;
-      LOCKSTEP_RETURN_IF_ERROR(SearchShard(request, shard, pinned, searcher, response));
+      LOCKSTEP_RETURN_IF_ERROR(SearchShard(request, shard, pinned, searcher, pacer, response));
     }
     response.set_cpu_seconds(ToSeconds(GetThreadCpuTime()));
     return absl::OkStatus();
