@@ -5,6 +5,7 @@
 #include <cstring>
 #include <limits>
 
+#include "index/filter/bitmap.h"
 #include "index/ivf/format/fine_codes.h"
 
 namespace lockstep::index {
@@ -82,6 +83,12 @@ absl::StatusOr<ListTable> ListTable::Open(const SegmentFile& file) {
                         table.buckets_.size(), lists.size());
   }
   table.bucket_shift_ = GetBucketShift(lists);
+  for (const ListEntry& list : lists.first(lists.size() - 1)) {
+    const uint32_t cell = list.key / kBandCount;
+    table.cell_bitmap_.resize(GetWordCount(cell + 1));
+    SetBits({&cell, 1}, table.cell_bitmap_);
+  }
+  table.cell_count_ = CountBits(table.cell_bitmap_);
   return table;
 }
 

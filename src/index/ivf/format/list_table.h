@@ -69,6 +69,9 @@ class ListTable {
   uint32_t GetRowCount() const { return lists_.back().first_row; }
   // The non-empty lists, and then an entry with the highest key and the row count.
   std::span<const ListEntry> GetLists() const { return lists_; }
+  // One bit per cell that has a list, up to the last such cell.
+  std::span<const uint64_t> GetCellBitmap() const { return cell_bitmap_; }
+  uint32_t GetCellCount() const { return cell_count_; }
   const uint8_t* GetBlocks() const { return blocks_.data(); }
   const uint8_t* GetFineCodes() const { return fine_codes_.data(); }
 
@@ -94,6 +97,8 @@ class ListTable {
   // Element i is the index of the first list whose key is at least i << bucket_shift_.
   std::span<const uint32_t> buckets_;
   uint32_t bucket_shift_ = 0;
+  std::vector<uint64_t> cell_bitmap_;
+  uint32_t cell_count_ = 0;
   std::span<const uint8_t> blocks_;
   std::span<const uint8_t> fine_codes_;
 };

@@ -69,25 +69,35 @@ std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantize
 
 size_t CellRanker::ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector,
                                   size_t count, std::span<const uint16_t> ranked_cells,
-                                  std::vector<CellScores>& cells) {
-  const IvfModel& model = quantizer.GetModel();
-  listed_cells_.assign(ranked_cells.begin(), ranked_cells.end());
-  const std::span<const uint32_t> best =
-      ranked_cells.empty() ? FindBestCells(quantizer, vector, count) : listed_cells_;
-  cells.resize(best.size());
-  std::ranges::transform(best, cells.begin(), [](uint32_t cell) { return CellScores{cell}; });
-  if (best.size() < model.GetCellCount()) {
+                                  std::vector<CellScores>& cells, const HeldCells* held_cells) {
+  const uint32_t cell_count = quantizer.GetModel().GetCellCount();
+  const bool is_subset = held_cells != nullptr && held_cells->IsSubset();
+  const uint32_t held_count = is_subset ? held_cells->GetCount() : cell_count;
+  cells.clear();
+  const auto add_cell = [&](uint32_t cell) {
+    if (!is_subset || held_cells->HasCell(cell)) cells.push_back({cell});
+  };
+  if (!ranked_cells.empty()) {
+    std::ranges::for_each(ranked_cells, add_cell);
+  } else if (is_subset && held_count <= count) {
+    VisitBits(held_cells->GetBitmap(), add_cell);
+  } else {
+    std::ranges::for_each(FindBestCells(quantizer, vector, count), add_cell);
+  }
+  const size_t best_count = cells.size();
+  if (best_count < held_count) {
     // Training leaves the cells in random order.
-    const uint32_t stride = model.GetCellCount() / kSampledCellCount + 1;
-    auto next_best = best.begin();
-    for (uint32_t cell = 0; cell < model.GetCellCount(); cell += stride) {
-      while (next_best != best.end() && *next_best < cell) ++next_best;
-      if (next_best == best.end() || *next_best != cell)
+    const uint32_t stride = held_count / kSampledCellCount + 1;
+    size_t next_best = 0;
+    for (uint32_t cell = 0; cell < cell_count; cell += stride) {
+      if (is_subset && !held_cells->HasCell(cell)) continue;
+      while (next_best < best_count && cells[next_best].cell < cell) ++next_best;
+      if (next_best == best_count || cells[next_best].cell != cell)
         cells.push_back({cell, static_cast<float>(stride)});
     }
   }
   ScoreCentroids(instruction_set_, quantizer, vector, cells);
-  return best.size();
+  return best_count;
 }
 
 }  // namespace lockstep::index

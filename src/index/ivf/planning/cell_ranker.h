@@ -9,6 +9,7 @@
 #include "index/ivf/planning/cell_scores.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/ivf/search/block_kernel.h"
+#include "index/ivf/sharding/held_cells.h"
 #include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
@@ -31,8 +32,10 @@ class CellRanker {
 
   // Makes `cells` the `ranked_cells`, or if there are none the result of FindBestCells, followed by
   // a sample of the others, and scores their centroids. Returns their number without the sample.
+  // Leaves out the cells that are not among the optional `held_cells`.
   size_t ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector, size_t count,
-                        std::span<const uint16_t> ranked_cells, std::vector<CellScores>& cells);
+                        std::span<const uint16_t> ranked_cells, std::vector<CellScores>& cells,
+                        const HeldCells* held_cells = nullptr);
 
  private:
   InstructionSet instruction_set_;

@@ -13,8 +13,11 @@ namespace lockstep::index {
 namespace {
 
 constexpr size_t kRankingGrowthFactor = 3;
+constexpr size_t kCosineCellCount = 96;
 // A search that probes more of the ranked cells than this ranks more.
 constexpr float kMaxProbedFraction = 0.8F;
+// Added to the ranked cells of a subset, which are often so few that chance puts them all first.
+constexpr size_t kSubsetProbeMargin = 4;
 // The first round scans this fraction of a typical search, and at least this many rows per hit.
 // Each later one multiplies the rows scanned by at most the growth factor, so that the threshold of
 // the last is near the final one.
@@ -43,7 +46,7 @@ constexpr float kToleranceSlack = 1.2F;
 
 void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const float> vector,
                                const QueryCodes& query_codes, const SearchPlan& plan,
-                               Workspace& workspace) {
+                               const HeldCells& held_cells, Workspace& workspace) {
   quantizer_ = &quantizer;
   vector_ = vector;
   query_codes_ = &query_codes;
@@ -55,13 +58,26 @@ void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const fl
   probed_cells_.clear();
   round_count_ = 0;
   scanned_rows_ = last_rows_ = passing_row_count_ = 0;
+  held_cells_ = &held_cells;
+  if (held_cells.IsSubset() && !plan.best_cells.empty()) {
+    // The held cells among the best may be too few for this estimate.
+    cells_.resize(std::min(plan.best_cells.size(), kCosineCellCount));
+    for (size_t i = 0; i < cells_.size(); ++i) cells_[i] = {plan.best_cells[i]};
+    ScoreCentroids(workspace.instruction_set, quantizer, vector, cells_);
+    residual_cosine_ = EstimateResidualCosine(workspace.instruction_set, quantizer, vector, cells_);
+  }
   RankCells(GetFirstRankingSize(plan.parameters), plan.best_cells, workspace);
+  held_ranking_fraction_ = !held_cells.IsSubset()
+                               ? 1
+                               : std::min(1.0F, static_cast<float>(ranked_cell_count_) /
+                                                    static_cast<float>(ranking_size_));
 }
 
 void ProbeSelector::RankCells(size_t count, std::span<const uint16_t> ranked_cells,
                               Workspace& workspace) {
-  ranked_cell_count_ =
-      workspace.ranker.ScoreBestCells(*quantizer_, vector_, count, ranked_cells, cells_);
+  ranked_cell_count_ = workspace.ranker.ScoreBestCells(*quantizer_, vector_, count, ranked_cells,
+                                                       cells_, held_cells_);
+  ranking_size_ = std::max(count, ranked_cell_count_);
   const InstructionSet instruction_set = workspace.instruction_set;
   if (!residual_cosine_.has_value()) {
     residual_cosine_ = EstimateResidualCosine(instruction_set, *quantizer_, vector_,
@@ -101,7 +117,7 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
       AddProbes(*selection);
       break;
     }
-    RankCells(kRankingGrowthFactor * ranked_cell_count_ + kMinRankedCellCount, {}, workspace);
+    RankCells(kRankingGrowthFactor * ranking_size_ + kMinRankedCellCount, {}, workspace);
   }
   if (round_count_++ == 0) {
     CellScores outliers = {model.GetOutlierCell()};
@@ -116,9 +132,10 @@ const ListPriorities::Selection* ProbeSelector::SelectLists(const ScanProgress& 
   if (!priorities.HasUnscannedLists()) return nullptr;
   float max_rows = (kRoundGrowthFactor - 1) * scanned_rows_;
   if (round_count_ == 0) {
-    max_rows = std::max(kFirstRoundFraction * parameters_->scanned_fraction,
-                        kMinFirstRoundRowsPerHit * static_cast<float>(progress.hit_count) /
-                            progress.passing_row_count);
+    max_rows =
+        std::max(kFirstRoundFraction * parameters_->scanned_fraction * held_ranking_fraction_,
+                 kMinFirstRoundRowsPerHit * static_cast<float>(progress.hit_count) /
+                     progress.passing_row_count);
   }
   if (!progress.threshold.has_value() || round_count_ == 0)
     return &priorities.SelectLists(max_rows, 0);
@@ -172,14 +189,16 @@ float ProbeSelector::ComputeMaxMissedHits(const ScanProgress& progress, float sc
 
 bool ProbeSelector::NeedsMoreCells(const ListPriorities::Selection* selection,
                                    const ScanProgress& progress) const {
-  if (ranked_cell_count_ == quantizer_->GetModel().GetCellCount()) return false;
+  if (ranked_cell_count_ == held_cells_->GetCount()) return false;
   if (selection == nullptr) return !progress.threshold.has_value();
   const auto new_cell_count = std::ranges::count_if(selection->cells, [&](const auto& selected) {
     return scanned_bands_[cells_[selected.index].cell] == 0;
   });
   return selection->cells.back().index >= ranked_cell_count_ ||
          static_cast<float>(probed_cells_.size() + new_cell_count) >
-             kMaxProbedFraction * static_cast<float>(ranked_cell_count_);
+             kMaxProbedFraction *
+                 static_cast<float>(ranked_cell_count_ +
+                                    (held_cells_->IsSubset() ? kSubsetProbeMargin : 0));
 }
 
 void ProbeSelector::AddProbes(const ListPriorities::Selection& selection) {

@@ -28,7 +28,7 @@ struct Probe {
 struct ScanProgress {
   size_t hit_count = 0;
   bool has_filter = false;
-  // An estimate of the searched rows that pass the filter.
+  // An estimate of the searched rows that pass the filter, over HeldCells::GetFraction.
   float passing_row_count = 0;
   float passing_fraction = 1;
   // The score that a hit must reach; nothing until `hit_count` rows are found.
@@ -58,7 +58,8 @@ class ProbeSelector {
 
   // The arguments outlive the following calls. `vector` is in the quantizer's space.
   void StartQuery(const IvfQuantizer& quantizer, std::span<const float> vector,
-                  const QueryCodes& query_codes, const SearchPlan& plan, Workspace& workspace);
+                  const QueryCodes& query_codes, const SearchPlan& plan,
+                  const HeldCells& held_cells, Workspace& workspace);
 
   // Returns lists that it has not returned before; none if the search is
   // complete. The result is valid until the next call.
@@ -90,7 +91,11 @@ class ProbeSelector {
   std::span<const float> vector_;
   const QueryCodes* query_codes_ = nullptr;
   const SearchParameters* parameters_ = nullptr;
+  const HeldCells* held_cells_ = nullptr;
   std::optional<float> residual_cosine_;
+  // The size of the last ranking of all cells, and the fraction of the first that is held.
+  size_t ranking_size_ = 0;
+  float held_ranking_fraction_ = 1;
   std::vector<CellScores> cells_;
   size_t ranked_cell_count_ = 0;
   // By cell, one bit per band.

@@ -51,6 +51,7 @@ struct IvfSearcher::QueryState {
   bool needs_scan = false;
   QueryCodes coarse_codes;
   QueryCodes fine_codes;
+  HeldCells held_cells;
   ProbeSelector selector;
   ScanProgress progress;
   RowRefiner refiner;
@@ -159,7 +160,10 @@ void IvfSearcher::StartScan(const IvfQuantizer& quantizer, float min_score, Quer
                     .passing_row_count = state.rows.EstimatePassingCount()};
   state.progress.passing_fraction =
       state.progress.passing_row_count / static_cast<float>(state.rows.GetRowCount());
-  state.selector.StartQuery(quantizer, state.vector, state.fine_codes, state.plan, workspace_);
+  state.held_cells.FindCells(state.query->segments, quantizer.GetModel().GetCellCount());
+  state.progress.passing_row_count /= state.held_cells.GetFraction();
+  state.selector.StartQuery(quantizer, state.vector, state.fine_codes, state.plan, state.held_cells,
+                            workspace_);
 }
 
 void IvfSearcher::ScanLists(std::vector<QueryState*> states) {
@@ -180,9 +184,9 @@ bool IvfSearcher::QueueNextLists(QueryState& state) {
   progress.accepted_fraction = candidates.GetAcceptedFraction();
   const std::span<const Probe> probes = state.selector.SelectProbes(progress, workspace_);
   if (probes.empty()) return false;
-  state.exceeds_scan_limit =
-      state.selector.GetSelectedFraction() * static_cast<double>(state.rows.GetMaxPassingCount()) >
-      static_cast<double>(state.query->max_scanned_row_count);
+  state.exceeds_scan_limit = state.selector.GetSelectedFraction() / state.held_cells.GetFraction() *
+                                 static_cast<double>(state.rows.GetMaxPassingCount()) >
+                             static_cast<double>(state.query->max_scanned_row_count);
   if (state.exceeds_scan_limit) return false;
   const size_t row_count = scanner_.QueueProbes(probes, kMinCoarseRowsPerHit * progress.hit_count,
                                                 state.rows, state.refiner);
