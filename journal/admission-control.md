@@ -86,3 +86,18 @@ the excess is only deferred, newest first. Shedding begins when a deferred call 
 - **Batches feed on the target.** The target is at least one batch's search time, and a pool thread takes its share
   of the queue, so both grew until batches had 64 queries: search 15 ms, queue 22 ms, p50 66 ms. An `ivf` batch is now
   limited to 6 ms, or 16 queries if that is more.
+
+## A router that is its own bottleneck
+
+A starved router answered nothing for 7 s at 3,000 QPS. It read its whole backlog, planned it for 1 s, and by then the queries had
+timed out and the limit had expired. One turn now starts at most 128 queries; the others are deferred, and so can be shed.
+The same load then left it without answers for 2 s (one run each, on a busy machine).
+
+## Single slow seconds on one machine
+
+Three servers of one thread at 2,000 QPS on `trained`, on an idle virtual machine, had a second with a p99 of 25 to 50 ms in 6 of 9
+runs of 25 or 30 s with live recall, and in 1 of 5 without. A real-time thread on every core saw no stall, so the host did not pause. The
+slow queries waited in a server's queue: its thread is about 60% busy, and a search became slower for a few hundred milliseconds.
+Live recall's scans now pause after each shard, and in the two runs that recorded the scans, most slow seconds did not coincide with one. The gain of that change
+is not established (2 of 2 runs before, 4 of 7 after). The speed of the host is the remaining suspect: the median latency of equal
+runs varied from 0.8 to 1.5 ms.

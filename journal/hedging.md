@@ -50,3 +50,25 @@ applied to the round trip too, which hedges do not lengthen. Nodes now report th
 is at least twice that part plus 1.25 times the rest, and its quantile moves from 1.25 x p95 to p93 as the network's
 share grows. Its gain was not measured alone. With 1% stragglers on six servers, 3% of the sub-queries are hedges, and
 the hedge delay is still the largest stage of the slowest 1%: about 10 of 21 ms.
+
+## Wide queries
+
+On 144 machines with hashed shards, 10% of the queries took over 30 ms. Hedges that did not meet an injected delay almost never
+won (0.6 wins of 1.3 hedges per query, with 0.5 injected delays). So most of a sub-query's variance is common to its query, such as
+the router's own network queue, and a quantile over all queries is too late for a fast query and too early for a slow one.
+
+`experiments/wide_hedging` simulates one router on hosts that stall for 5 ms seven times a second. With the old policy it gave a p50
+of 19 ms, a p99 of 51 and 9% late, like the machines, but it was fitted to those. Results in 50,000 simulated queries:
+
+| Policy | Hedges per query | Above 30 ms |
+|---|---|---|
+| The delay alone | 2.2 | 6.2% |
+| Quantile 0.93, or 0.8 with a budget of 25% | 3.0, 6.0 | 6.6%, 7.0% |
+| The last eighth of a query's sub-queries is late at 1.25 times their age (chosen) | 2.8 | 4.5% |
+
+In shorter runs, a quarter or a half instead of an eighth spent the whole budget for no gain, and so did an early second hedge. What
+remains are stalls of the router's and the client's hosts, which only the client can hedge.
+
+With shards of cells at 40,000 QPS, hedging had made the cluster shed 22% of a load that it carried without. The three replicas of a
+hot shard were all late by the global delay, and hedged to one another. A hedge now waits for twice its target's recent queue and
+search time. The target's whole latency was tried first: it includes the common delay, and blocked the early hedges.
