@@ -25,3 +25,15 @@ CPU times are user time, on a 32-core AMD EPYC virtual machine that other jobs s
 - All cluster tests beside the builds. The demo sends a fixed rate and had queries shed, and two clusters of 144 nodes,
   at about 70 threads a process, reached the kernel's limit of 32,768. Those tests now run later, and the two large
   clusters one at a time.
+
+## Tests that read a running process's directory
+
+`test_upgrade.py` failed once in CI: a file of a node's cache was gone after its restart. On four loaded cores the
+same steps failed in 4 of 24 runs, and each time the only missing file was the blocklist's blob that the preceding
+takedown had replaced. `blocklist add` returns once the routers confirm, so a node can delete the old blob after the
+test has listed it. The other guess, a temporary file, did not occur. The test now compares the files that a manifest
+names, and holds them open so that a second fetch cannot reuse an inode: 64 of 64 runs pass under the same load.
+
+Reading the other tests for this kind of race found `stat` after `glob`, and `rmtree`, in directories that a process
+still wrote to. None had failed yet; `harness/files.py` replaces them. Repetition under load found one other cause: the
+scenario test used the fixed port 7000.

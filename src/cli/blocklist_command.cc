@@ -55,7 +55,7 @@ absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (flags.id_arguments.empty() && flags.file.empty()) throw CLI::RequiredError("ID or --file");
   const bool removes = flags.action == "remove";
   LOCKSTEP_ASSIGN_OR_RETURN(IdTypes types, FetchIdTypes(admin));
-  // An entry may remain from versions that are gone.
+  // The list may still hold string ids of a version that is no longer resident.
   if (removes) types.has_strings = true;
   LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, CollectIds(flags, types));
   v1::UpdateBlocklistRequest request;

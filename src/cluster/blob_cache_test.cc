@@ -196,6 +196,23 @@ TEST_F(BlobCacheTest, TrimsTheOldestSpareFiles) {
   EXPECT_OK(cache_.OpenCachedBlob(digests[2]));
 }
 
+TEST_F(BlobCacheTest, BlocklistFollowersOfOneProcessShareTheList) {
+  const std::vector<uint64_t> ids = {3, 5};
+  auto table = std::make_shared<internal::RoutingTable>();
+  *table->mutable_blocklist() = store::PutBlob(*store_, SerializeBlockedIds(ids)).value();
+  std::promise<std::shared_ptr<const Blocklist>> node_list;
+  std::promise<std::shared_ptr<const Blocklist>> router_list;
+  BlocklistFollower node(MakeBlocklistSources(cache_, "node"), BlocklistFollower::Role::kNode,
+                         [&](const auto& list) { node_list.set_value(list); });
+  BlocklistFollower router(MakeBlocklistSources(cache_, ""), BlocklistFollower::Role::kRouter,
+                           [&](const auto& list) { router_list.set_value(list); });
+  node.FollowTable(table);
+  router.FollowTable(table);
+  const std::shared_ptr<const Blocklist> list = node_list.get_future().get();
+  EXPECT_EQ(list->ids, ids);
+  EXPECT_EQ(router_list.get_future().get(), list);
+}
+
 TEST_F(BlobCacheTest, BlocklistFollowerRetriesUntilTheBlobExists) {
   const std::vector<uint64_t> ids = {3, uint64_t{1} << 60};
   auto table = std::make_shared<internal::RoutingTable>();

@@ -68,7 +68,7 @@ absl::Status RunContentGate(store::Store& store, const internal::RoutingTable& t
   return manifest::CheckContentLimits(candidate.content_checks);
 }
 
-// Returns `status` unless it is a verdict on the content, which a retry would not change.
+// Returns `status` unless it reports faulty content, which a retry would not change.
 absl::Status GetTransientError(const absl::Status& status) {
   if (absl::IsFailedPrecondition(status) || absl::IsDataLoss(status)) return absl::OkStatus();
   return MapStoreError(status);
