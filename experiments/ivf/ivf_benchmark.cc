@@ -23,17 +23,21 @@ namespace {
 struct Options {
   CatalogOptions catalog;
   std::vector<uint32_t> ks = {300};
-  std::vector<size_t> batch_sizes = {1, 8, 64};
+  std::vector<size_t> batch_sizes = {1};
   size_t checked_count = 200;
   size_t timed_count = 4096;
   size_t calibrated_shard_count = 0;
   bool measures_filters = false;
   bool skips_merge = false;
+  index::IvfOptions search;
 };
 
 class Benchmark {
  public:
-  Benchmark(const Options& options, const Catalog& catalog) : options_(options), catalog_(catalog) {
+  Benchmark(const Options& options, const Catalog& catalog)
+      : options_(options),
+        catalog_(catalog),
+        searcher_(index::GetInstructionSet(), options.search) {
     const size_t shard_count = options.calibrated_shard_count > 0 ? options.calibrated_shard_count
                                                                   : catalog.segments.size();
     const index::Calibration calibration =
@@ -66,7 +70,8 @@ class Benchmark {
     query.merged_lists = merged_lists_;
     fmt::print("{:16} k={:<4} ", name, query.limit);
     if (options_.checked_count > 0) PrintRecall(query);
-    for (const size_t batch_size : options_.batch_sizes) PrintTime(query, batch_size);
+    for (size_t i = 0; i < options_.batch_sizes.size(); ++i)
+      PrintTime(query, options_.batch_sizes[i], /*prints_work=*/i == 0);
     fmt::print("\n");
     std::fflush(stdout);
   }
@@ -89,7 +94,7 @@ class Benchmark {
       query.vector = GetVector(i);
       const std::string plan = PlanQuery(query);
       query.plan = plan;
-      index::Searcher searcher;
+      index::Searcher searcher(index::GetInstructionSet(), options_.search);
       const std::vector<index::Hit> hits =
           searcher.Search({&query, 1}, catalog_.quantizer.get())[0].value().hits;
       query.is_brute_force = true;
@@ -106,7 +111,7 @@ class Benchmark {
                recalls[recalls.size() / 100]);
   }
 
-  void PrintTime(const index::SearchQuery& conditions, size_t batch_size) {
+  void PrintTime(const index::SearchQuery& conditions, size_t batch_size, bool prints_work) {
     std::vector<index::SearchQuery> queries(batch_size, conditions);
     std::vector<std::string> plans(batch_size);
     const size_t count = options_.timed_count / batch_size * batch_size;
@@ -125,7 +130,7 @@ class Benchmark {
       }
     }
     const double seconds = ToSeconds(GetThreadCpuTime() - start_time);
-    if (batch_size == options_.batch_sizes.front()) {
+    if (prints_work) {
       fmt::print("rows {:7} cells {:5} refined {:5} rescored {:5} ", work.scanned_row_count / count,
                  work.probed_cell_count / count, work.refined_row_count / count,
                  work.rescored_row_count / count);
@@ -176,6 +181,8 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--timed-queries", options.timed_count);
   app.add_flag("--filters", options.measures_filters);
   app.add_flag("--no-merge", options.skips_merge);
+  app.add_flag("--share-reads", options.search.shares_reads);
+  app.add_flag("--no-coarse-codes", options.search.skips_coarse_codes);
   CLI11_PARSE(app, argc, argv);
   const Catalog catalog = BuildCatalog(options.catalog);
   Benchmark benchmark(options, catalog);

@@ -28,8 +28,9 @@ Canary::Canary(const QueryPlanner& planner, MatrixView queries, uint32_t k)
   for (uint64_t multiplier = kMultiplierStep; multiplier <= kMaxMultiplier;
        multiplier *= kMultiplierStep) {
     for (size_t i = 0; i < requests.size(); ++i) {
-      requests[i] = {
-          .vector = queries.GetRow(i), .k = k, .effort_multiplier = static_cast<float>(multiplier)};
+      requests[i] = {.vector = queries.GetRow(i),
+                     .k = k,
+                     .search_depth_factor = static_cast<float>(multiplier)};
     }
     plans_ = planner.PlanQueries(requests);
     if (std::ranges::all_of(plans_, &QueryPlan::exhaustive)) break;

@@ -20,7 +20,7 @@ struct PlanRequest {
   uint32_t k = 0;
   const TagFilter* filter = nullptr;
   // Above 1, asks for a more thorough search than the calibrated one.
-  float effort_multiplier = 1;
+  float search_depth_factor = 1;
   // `vector` is that of an item, and not from the encoder of the sample queries.
   bool is_item_vector = false;
 };

@@ -20,7 +20,7 @@ constexpr size_t kMaxPrefetchedBytes = 1024;
 void PrefetchVector(const RowReference& row) {
   const std::span<const std::byte> bytes = row.GetVectorBytes();
   const size_t size = std::min(bytes.size(), kMaxPrefetchedBytes);
-  for (size_t i = 0; i < size; i += kCacheLineBytes) __builtin_prefetch(&bytes[i]);
+  for (size_t i = 0; i < size; i += kCacheLineBytes) __builtin_prefetch(&bytes[i], 0, 0);
   if (size % kCacheLineBytes != 0) __builtin_prefetch(&bytes[size - 1]);
 }
 

@@ -33,8 +33,10 @@ absl::Status ValidateQuery(const SearchQuery& query, const Schema& schema) {
 }  // namespace
 
 struct Searcher::IndexSearchers {
-  explicit IndexSearchers(InstructionSet instruction_set)
-      : instruction_set(instruction_set), exact(instruction_set), ivf(instruction_set) {}
+  IndexSearchers(InstructionSet instruction_set, const IvfOptions& ivf_options)
+      : instruction_set(instruction_set),
+        exact(instruction_set),
+        ivf(instruction_set, ivf_options) {}
 
   // The queries are valid and have segments of `schema`.
   std::vector<absl::StatusOr<SearchResult>> Search(std::span<const SearchQuery> queries,
@@ -63,8 +65,8 @@ struct Searcher::IndexSearchers {
   std::optional<format1::IvfSearcher> format1_ivf;
 };
 
-Searcher::Searcher(InstructionSet instruction_set)
-    : searchers_(std::make_unique<IndexSearchers>(instruction_set)) {}
+Searcher::Searcher(InstructionSet instruction_set, const IvfOptions& ivf_options)
+    : searchers_(std::make_unique<IndexSearchers>(instruction_set, ivf_options)) {}
 Searcher::Searcher(Searcher&&) noexcept = default;
 Searcher& Searcher::operator=(Searcher&&) noexcept = default;
 Searcher::~Searcher() = default;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/ivf/search/ivf_options.h"
 #include "index/kernels/instruction_set.h"
 #include "index/types.h"
 
@@ -18,14 +19,15 @@ class Searcher {
  public:
   Searcher() : Searcher(GetInstructionSet()) {}
   // The processor must support `instruction_set`.
-  explicit Searcher(InstructionSet instruction_set);
+  explicit Searcher(InstructionSet instruction_set, const IvfOptions& ivf_options = {});
   Searcher(Searcher&&) noexcept;
   Searcher& operator=(Searcher&&) noexcept;
   ~Searcher();
 
   // Returns one result per query; an invalid query fails alone, with INVALID_ARGUMENT. All queries
   // belong to one version, whose `quantizer` is null for `exact`. Queries that name the same
-  // segment share its memory reads, so the cost per query falls with the size of the batch.
+  // `exact` segment share its memory reads, so their cost per query falls with the size of the
+  // batch.
   std::vector<absl::StatusOr<SearchResult>> Search(std::span<const SearchQuery> queries,
                                                    const Quantizer* quantizer);
 

@@ -20,7 +20,8 @@ constexpr SearchTraits GetSearchTraits(index::IndexType type) {
   if (type == index::IndexType::kExact) {
     return {.scans_all_rows = true, .max_batch_size = 128, .min_queue_length = 32};
   }
-  return {.scans_all_rows = false, .max_batch_size = 64, .min_queue_length = 64};
+  // An ivf batch shares only its hand-off between threads, and its first reply waits for the last.
+  return {.scans_all_rows = false, .max_batch_size = 8, .min_queue_length = 64};
 }
 
 }  // namespace lockstep::manifest

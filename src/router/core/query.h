@@ -60,7 +60,7 @@ struct Query {
   index::TagFilter filter;
   // Null unless the version has string ids or the request has catalog fields.
   std::unique_ptr<HitSelector> selector;
-  float effort_multiplier = 1;
+  float search_depth_factor = 1;
   index::QueryPlan plan;
 
   // These two are set for a version with a HitPredictor. By shard: an upper estimate of its share

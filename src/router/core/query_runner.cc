@@ -35,7 +35,7 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   const v1::SearchRequest& request = *task.request;
   query.task = task;
   query.is_running = true;
-  query.effort_multiplier =
+  query.search_depth_factor =
       task.version->prepared->hit_predictor != nullptr ? 1 / (1 - kSkippedMissShare) : 1;
   query.plan = {};
   query.excluded_replicas.clear();
@@ -80,7 +80,7 @@ void QueryRunner::PlanQueries(TimePoint now) {
       if (get_planner(query) != planner) break;
       plan_requests_.push_back({query->task.vector, query->GetK(),
                                 query->has_filter ? &query->filter : nullptr,
-                                query->effort_multiplier, query->task.request->has_item_id()});
+                                query->search_depth_factor, query->task.request->has_item_id()});
     }
     if (planner == nullptr) continue;
     std::vector<index::QueryPlan> plans = planner->PlanQueries(plan_requests_);
@@ -135,7 +135,7 @@ void QueryRunner::ConcludeRound(Query& query, TimePoint now) {
     ++statistics_.reopened_round_count;
     RepairQuery(query, now);
   } else if (!is_full && !query.plan.exhaustive && query.task.relayed == nullptr) {
-    query.effort_multiplier *= kEffortGrowth;
+    query.search_depth_factor *= kEffortGrowth;
     ++statistics_.replan_count;
     CancelAttempts(query, now);
     unsent_queries_.push_back(&query);

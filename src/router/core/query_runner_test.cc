@@ -17,7 +17,8 @@ class EffortPlanner final : public index::QueryPlanner {
       std::span<const index::PlanRequest> requests) const override {
     std::vector<index::QueryPlan> plans;
     for (const index::PlanRequest& request : requests) {
-      plans.push_back({fmt::to_string(request.effort_multiplier), request.effort_multiplier >= 16});
+      plans.push_back(
+          {fmt::to_string(request.search_depth_factor), request.search_depth_factor >= 16});
     }
     return plans;
   }

@@ -42,9 +42,9 @@ void EncodeCoarseRows(const IvfModel& model, MatrixView residuals, MatrixView ce
   const CodeFormat format = model.GetCoarseFormat();
   std::vector<float> projected_residuals(residuals.GetRowCount() * format.dimension);
   std::vector<float> projected_centroids(projected_residuals.size());
-  model.projection.ProjectResiduals(residuals, projected_residuals);
+  model.coarse_projection.ProjectResiduals(residuals, projected_residuals);
   // A centroid stands for the part of a query that is along it.
-  model.projection.ProjectQueries(centroids, projected_centroids);
+  model.coarse_projection.ProjectQueries(centroids, projected_centroids);
   for (size_t row = 0; row < residuals.GetRowCount(); ++row) {
     EncodeBlockRow(format, model.metric,
                    {MatrixView{projected_residuals, format.dimension}.GetRow(row),

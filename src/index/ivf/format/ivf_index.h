@@ -25,7 +25,7 @@ std::vector<uint32_t> ListKnownCells(const Segment& segment, const Quantizer* qu
 
 inline QuantizerReference GetReference(const IvfQuantizer& quantizer) {
   const IvfModel& model = quantizer.GetModel();
-  return {quantizer.GetHash(), model.centroids.dimension, model.projection.dimension};
+  return {quantizer.GetHash(), model.centroids.dimension, model.coarse_projection.dimension};
 }
 
 // Thread-safe.

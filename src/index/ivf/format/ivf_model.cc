@@ -14,20 +14,12 @@ namespace {
 struct Header {
   uint32_t metric;
   uint32_t dimension;
-  uint32_t coarse_dimension;
   uint32_t cell_count;
   float row_count;
   float max_norm;
   float max_residual_ratio;
   NormBands bands;
 };
-
-bool IsValidCoarseDimension(const Header& header) {
-  const uint32_t dimension = GetRotatedDimension(header.dimension);
-  const uint32_t minimum = dimension > kMaxQueryMetricDimension ? dimension : 32;
-  return header.coarse_dimension % 32 == 0 && header.coarse_dimension >= minimum &&
-         header.coarse_dimension <= dimension;
-}
 
 // `Value` consists of floats.
 template <typename Value>
@@ -49,7 +41,46 @@ void AppendMatrix(std::string& bytes, const Int8Matrix& matrix) {
   AppendArray(bytes, matrix.scales);
 }
 
+// A projection is its dimension, its dropped variance and its two matrices.
+bool ReadProjection(std::string_view& bytes, uint32_t input_dimension, Projection& projection) {
+  const bool is_identity = input_dimension > kMaxQueryMetricDimension;
+  if (!ReadValue(bytes, projection.dimension) || !ReadValue(bytes, projection.dropped_variance) ||
+      projection.dimension % 32 != 0 || projection.dimension > input_dimension ||
+      projection.dimension < (is_identity ? input_dimension : 32) ||
+      !(std::abs(projection.dropped_variance) <= 1)) {
+    return false;
+  }
+  const size_t size = is_identity ? 0 : size_t{input_dimension} * projection.dimension;
+  return ReadFloats(bytes, size, projection.residual_matrix) &&
+         ReadFloats(bytes, size, projection.query_matrix);
+}
+
+void AppendProjection(std::string& bytes, const Projection& projection) {
+  AppendValue(bytes, projection.dimension);
+  AppendValue(bytes, projection.dropped_variance);
+  AppendArray(bytes, projection.residual_matrix);
+  AppendArray(bytes, projection.query_matrix);
+}
+
 }  // namespace
+
+std::vector<float> IvfModel::DecodeMeanOffsets(std::span<float> center) const {
+  const size_t size = center.size();
+  std::vector<float> offsets(GetCellCount() * size);
+  std::ranges::fill(center, 0);
+  for (uint32_t cell = 0; cell < GetCellCount(); ++cell) {
+    const std::span<float> mean = std::span(offsets).subspan(cell * size, size);
+    centroids.DecodeRow(cell, mean);
+    for (size_t i = 0; i < size; ++i) {
+      if (metric != Metric::kL2) mean[i] *= cells[cell].mean;
+      center[i] += mean[i] / static_cast<float>(GetCellCount());
+    }
+  }
+  for (size_t first = 0; first < offsets.size(); first += size) {
+    for (size_t i = 0; i < size; ++i) offsets[first + i] -= center[i];
+  }
+  return offsets;
+}
 
 absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
   const size_t size_bytes = bytes.size();
@@ -57,23 +88,20 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
   if (!ReadValue(bytes, header) || header.metric > static_cast<uint32_t>(Metric::kL2) ||
       header.dimension < 1 || header.dimension > kMaxDimension || header.cell_count < 1 ||
       header.cell_count > kMaxCellCount || !(header.row_count >= 1) ||
-      header.bands.min_norms.back() != 0 || !IsValidCoarseDimension(header)) {
+      header.bands.min_norms.back() != 0) {
     return MakeDataLoss(
-        "the quantizer's header is invalid: metric {}, dimension {}, {} coarse components, {} "
+        "the quantizer's header is invalid: metric {}, dimension {}, {} "
         "cells",
-        header.metric, header.dimension, header.coarse_dimension, header.cell_count);
+        header.metric, header.dimension, header.cell_count);
   }
   IvfModel model = {.metric = static_cast<Metric>(header.metric),
                     .dimension = header.dimension,
                     .row_count = header.row_count,
                     .max_norm = header.max_norm,
                     .max_residual_ratio = header.max_residual_ratio,
-                    .bands = header.bands,
-                    .projection = {header.coarse_dimension}};
+                    .bands = header.bands};
   const uint32_t cell_count = header.cell_count;
   const uint32_t dimension = GetRotatedDimension(header.dimension);
-  const size_t matrix_size =
-      dimension > kMaxQueryMetricDimension ? 0 : size_t{dimension} * header.coarse_dimension;
   if (!ReadFloats(bytes, header.dimension, model.origin) ||
       !ReadMatrix(bytes, cell_count + 1, dimension, model.centroids) ||
       !ReadMatrix(bytes, cell_count, dimension, model.assigner_vectors) ||
@@ -81,8 +109,8 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
       !ReadMatrix(bytes, cell_count, dimension, model.sample_residuals) ||
       !ReadFloats(bytes, cell_count, model.cells) ||
       !ReadFloats(bytes, cell_count, model.list_fractions) ||
-      !ReadFloats(bytes, matrix_size, model.projection.residual_matrix) ||
-      !ReadFloats(bytes, matrix_size, model.projection.query_matrix) || !bytes.empty()) {
+      !ReadProjection(bytes, dimension, model.coarse_projection) ||
+      !ReadProjection(bytes, dimension, model.cell_projection) || !bytes.empty()) {
     return MakeDataLoss("the quantizer of {} bytes contradicts its header or is not finite",
                         size_bytes);
   }
@@ -90,8 +118,8 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
 }
 
 void IvfModel::AppendTo(std::string& bytes) const {
-  AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, projection.dimension,
-                            GetCellCount(), row_count, max_norm, max_residual_ratio, bands});
+  AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, GetCellCount(), row_count,
+                            max_norm, max_residual_ratio, bands});
   AppendArray(bytes, origin);
   AppendMatrix(bytes, centroids);
   AppendMatrix(bytes, assigner_vectors);
@@ -99,8 +127,8 @@ void IvfModel::AppendTo(std::string& bytes) const {
   AppendMatrix(bytes, sample_residuals);
   AppendArray(bytes, cells);
   AppendArray(bytes, list_fractions);
-  AppendArray(bytes, projection.residual_matrix);
-  AppendArray(bytes, projection.query_matrix);
+  AppendProjection(bytes, coarse_projection);
+  AppendProjection(bytes, cell_projection);
 }
 
 }  // namespace lockstep::index

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/ivf/format/coarse_projection.h"
 #include "index/ivf/format/codes.h"
+#include "index/ivf/format/projection.h"
 #include "index/kernels/int8_matrix.h"
 #include "index/kernels/lanes.h"
 #include "index/types.h"
@@ -20,7 +20,7 @@
 namespace lockstep::index {
 
 inline constexpr uint32_t kMaxCellCount = 1 << 16;
-// Above it, the cells have the plain metric and the projection is the identity: both take time
+// Above it, the cells have the plain metric and the projections are the identity: both take time
 // quadratic in the dimension.
 inline constexpr uint32_t kMaxQueryMetricDimension = 1024;
 inline constexpr uint32_t kBandCount = kLaneCount;
@@ -65,8 +65,10 @@ struct IvfModel {
   // The cell after the last one has the rows that the statistics of their own cell do not describe,
   // such as those of a category that training did not see. Every search scans it.
   uint32_t GetOutlierCell() const { return GetCellCount(); }
-  CodeFormat GetCoarseFormat() const { return {projection.dimension, 2}; }
+  CodeFormat GetCoarseFormat() const { return {coarse_projection.dimension, 2}; }
   CodeFormat GetFineFormat() const { return {centroids.dimension, 4}; }
+  // Writes the average of the cells' mean rows to `center`, and returns their offsets from it.
+  std::vector<float> DecodeMeanOffsets(std::span<float> center) const;
 
   Metric metric = Metric::kDot;
   uint32_t dimension = 0;
@@ -89,7 +91,9 @@ struct IvfModel {
   std::vector<CellStatistics> cells;
   // By cell: the estimated fraction of the catalog's rows that each list has.
   std::vector<BandValues> list_fractions;
-  CoarseProjection projection;
+  // Of the rows' coarse codes, and of the codes that rank the cells.
+  Projection coarse_projection;
+  Projection cell_projection;
 };
 
 }  // namespace lockstep::index

@@ -7,6 +7,7 @@
 #include "index/ivf/format/code_blocks.h"
 #include "index/ivf/format/ivf_index.h"
 #include "index/ivf/planning/ivf_planner.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {
@@ -18,7 +19,7 @@ constexpr size_t kMaxFourBitCodeBytes = 384 << 10;
 constexpr float kRankingDeviationCount = 2;
 
 CodeFormat ChooseCellCodeFormat(const IvfModel& model) {
-  const CodeFormat format = {model.centroids.dimension, 4};
+  const CodeFormat format = {model.cell_projection.dimension, 4};
   if (model.GetCellCount() * format.GetCodeSizeBytes() <= kMaxFourBitCodeBytes) return format;
   return {format.dimension, 2};
 }
@@ -55,33 +56,25 @@ void IvfQuantizer::FindHeadNorm() {
 }
 
 void IvfQuantizer::EncodeCells() {
-  const uint32_t dimension = cell_code_format_.dimension;
+  const uint32_t dimension = model_.centroids.dimension;
+  const Projection& projection = model_.cell_projection;
   const bool is_l2 = model_.metric == Metric::kL2;
-  const auto decode_mean = [&](uint32_t cell, std::span<float> mean) {
-    model_.centroids.DecodeRow(cell, mean);
-    for (float& value : mean) value *= is_l2 ? 1 : model_.cells[cell].mean;
-  };
   std::vector<float> center(dimension);
-  std::vector<float> mean(dimension);
-  if (is_l2) model_.centroids.DecodeRow(model_.GetOutlierCell(), center);
-  for (uint32_t cell = 0; !is_l2 && cell < model_.GetCellCount(); ++cell) {
-    decode_mean(cell, mean);
-    for (size_t i = 0; i < dimension; ++i) center[i] += mean[i] / model_.GetCellCount();
-  }
-  const std::vector<float> zero(dimension);
+  const std::vector<float> offsets = model_.DecodeMeanOffsets(center);
+  std::vector<float> projected(size_t{model_.GetCellCount()} * projection.dimension);
+  projection.ProjectResiduals({offsets, dimension}, projected);
+  // Under dot, the centre adds the same score to every cell.
+  std::vector<float> projected_center(projection.dimension);
+  if (is_l2) projection.ProjectQueries({center, dimension}, projected_center);
   for (uint32_t cell = 0; cell < model_.GetCellCount(); ++cell) {
-    decode_mean(cell, mean);
-    if (is_l2) {
-      const float bias = SubtractCentroid(Metric::kL2, center, mean);
-      EncodeBlockRow(cell_code_format_, Metric::kL2, {mean, center, bias}, cell_blocks_.GetData(),
-                     cell);
-      continue;
-    }
-    // A zero centroid leaves the bias to the deviation of the cell's scores.
-    for (size_t i = 0; i < dimension; ++i) mean[i] -= center[i];
-    const float deviation = model_.cells[cell].residual_spread / std::sqrt(model_.dimension);
-    EncodeBlockRow(cell_code_format_, Metric::kDot,
-                   {mean, zero, kRankingDeviationCount * deviation}, cell_blocks_.GetData(), cell);
+    const std::span<const float> offset = MatrixView{offsets, dimension}.GetRow(cell);
+    const float bias = is_l2 ? -ComputeScore(Metric::kDot, offset, offset)
+                             : kRankingDeviationCount * model_.cells[cell].residual_spread /
+                                   std::sqrt(static_cast<float>(model_.dimension));
+    EncodeBlockRow(
+        cell_code_format_, model_.metric,
+        {MatrixView{projected, projection.dimension}.GetRow(cell), projected_center, bias},
+        cell_blocks_.GetData(), cell);
   }
 }
 

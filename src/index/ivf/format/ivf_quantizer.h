@@ -43,7 +43,7 @@ class IvfQuantizer final : public Quantizer {
   // Built on first use, because only builders need it.
   const CellAssigner& GetAssigner() const;
 
-  // The cells as the rows of one list, with a bias_weight of 1.
+  // The cells as the rows of one list, with a bias_weight of 1 and the model's cell projection.
   // Their estimates rank the cells for a query, up to a constant.
   const CodeFormat& GetCellCodeFormat() const { return cell_code_format_; }
   const uint8_t* GetCellBlocks() const { return cell_blocks_.GetData(); }

@@ -61,7 +61,7 @@ void ChooseProbes(InstructionSet instruction_set, const Quantizer& quantizer,
 }
 
 Plan IvfPlanner::StartPlan(const PlanRequest& request) const {
-  const float multiplier = std::clamp(request.effort_multiplier, 1e-3F, kMaxEffortMultiplier);
+  const float multiplier = std::clamp(request.search_depth_factor, 1e-3F, kMaxEffortMultiplier);
   Plan plan = {.effort = GetEffort(levels_, request.k),
                .query = quantizer_->GetProjection().ProjectQuery(request.vector)};
   plan.effort.log_tolerance =

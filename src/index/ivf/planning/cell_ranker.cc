@@ -30,7 +30,10 @@ std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantize
     std::iota(listed_cells_.begin(), listed_cells_.end(), 0);
     return listed_cells_;
   }
-  query_codes_.RoundQuery(quantizer.GetCellCodeFormat(), quantizer.GetModel().metric, vector);
+  const IvfModel& model = quantizer.GetModel();
+  projected_vector_.resize(model.cell_projection.dimension);
+  model.cell_projection.ProjectQueries({vector, model.centroids.dimension}, projected_vector_);
+  query_codes_.RoundQuery(quantizer.GetCellCodeFormat(), model.metric, projected_vector_);
   best_cells_.resize(std::max<size_t>(best_cells_.size(), cell_count + kSelectionPadding));
   keys_.resize(best_cells_.size());
   const BlockKernel kernel = GetBlockKernel(instruction_set_);

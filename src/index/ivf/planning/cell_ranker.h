@@ -39,6 +39,7 @@ class CellRanker {
 
  private:
   InstructionSet instruction_set_;
+  std::vector<float> projected_vector_;
   QueryCodes query_codes_;
   std::vector<uint32_t> best_cells_;
   std::vector<SortKey> keys_;

@@ -66,7 +66,7 @@ class IvfPlanner final : public QueryPlanner {
           kUncalibratedToleranceFactor *
           std::min(parameters.miss_tolerance, parameters_.max_uncalibrated_tolerance);
     }
-    parameters.miss_tolerance /= std::max(request.effort_multiplier, 1e-2F);
+    parameters.miss_tolerance /= std::max(request.search_depth_factor, 1e-2F);
     return parameters;
   }
 

@@ -11,7 +11,7 @@
 namespace lockstep::index {
 namespace {
 
-constexpr size_t kPrefetchDistance = 32;
+constexpr size_t kPrefetchDistance = 48;
 constexpr size_t kChunkSizeBytes = 64;
 
 // The query's codes for the low and the high halves of a row's bytes. Each is padded with zeros to
@@ -87,8 +87,8 @@ template <typename Instructions, uint32_t kDimension>
   };
   const auto prefetch_row = [&](size_t i) {
     const uint8_t* const row = get_row(i);
-    for (size_t byte = 0; byte < row_size; byte += 64) __builtin_prefetch(row + byte);
-    if (row_size % 64 > 8) __builtin_prefetch(row + row_size - 1);
+    for (size_t byte = 0; byte < row_size; byte += 64) __builtin_prefetch(row + byte, 0, 0);
+    if (row_size % 64 > 8) __builtin_prefetch(row + row_size - 1, 0, 0);
   };
   const size_t count = scan.rows.size();
   for (size_t i = 0; i < std::min(count, kPrefetchDistance); ++i) prefetch_row(i);

@@ -24,7 +24,9 @@ constexpr size_t kMaxUnscannedRowsPerHit = 6;
 // In a round with fewer rows per hit, the coarse codes would exclude too few to be worth reading.
 constexpr size_t kMinCoarseRowsPerHit = 6;
 // Refining a row costs a tenth of rescoring it, so it is done for less likely hits.
-constexpr float kExtraCoarseDeviationCount = 1.1F;
+constexpr float kExtraCoarseDeviationCount = 1;
+// The errors of dropped components have a heavier tail than those of rounding.
+constexpr float kDeviationCountPerDroppedVariance = 3;
 // Verifying a row costs about this fraction of rescoring it.
 constexpr float kVerificationCost = 0.2F;
 
@@ -64,17 +66,18 @@ struct IvfSearcher::QueryState {
   bool is_repeated = false;
 };
 
-IvfSearcher::IvfSearcher(InstructionSet instruction_set)
-    : instruction_set_(instruction_set), workspace_(instruction_set) {}
+IvfSearcher::IvfSearcher(InstructionSet instruction_set, const IvfOptions& options)
+    : instruction_set_(instruction_set), options_(options), workspace_(instruction_set) {}
 IvfSearcher::~IvfSearcher() = default;
 
 std::vector<absl::StatusOr<SearchResult>> IvfSearcher::Search(std::span<const SearchQuery> queries,
                                                               const IvfQuantizer& quantizer) {
   std::vector<absl::StatusOr<SearchResult>> results(queries.size());
+  const size_t max_batch_size = options_.shares_reads ? kMaxBatchSize : 1;
   for (size_t first = 0, size = 0; first < queries.size(); first += size) {
     size_t hit_count = 0;
     for (size = 0;
-         first + size < queries.size() && size < kMaxBatchSize && hit_count < kMaxBatchHitCount;
+         first + size < queries.size() && size < max_batch_size && hit_count < kMaxBatchHitCount;
          ++size) {
       hit_count += queries[first + size].limit;
     }
@@ -138,8 +141,8 @@ absl::Status IvfSearcher::StartQuery(const SearchQuery& query, const IvfQuantize
   const double norm = quantizer.GetTransform().TransformVector(query.vector, state.vector);
   state.score_factor = model.metric == Metric::kDot ? norm : 1;
   state.fine_codes.RoundQuery(model.GetFineFormat(), model.metric, state.vector);
-  coarse_vector_.resize(model.projection.dimension);
-  model.projection.ProjectQueries({state.vector, model.centroids.dimension}, coarse_vector_);
+  coarse_vector_.resize(model.coarse_projection.dimension);
+  model.coarse_projection.ProjectQueries({state.vector, model.centroids.dimension}, coarse_vector_);
   state.coarse_codes.RoundQuery(model.GetCoarseFormat(), model.metric, coarse_vector_);
   return absl::OkStatus();
 }
@@ -153,7 +156,9 @@ void IvfSearcher::StartScan(const IvfQuantizer& quantizer, float min_score, Quer
       state.progress.hit_count, static_cast<float>(std::clamp(threshold, -kLimit, kLimit)),
       state.plan.parameters, state.rows.NeedsVerification() ? &state.rows : nullptr);
   state.refiner.StartQuery(state.coarse_codes, state.fine_codes,
-                           state.plan.parameters.upper_bound_offset + kExtraCoarseDeviationCount,
+                           state.plan.parameters.upper_bound_offset + kExtraCoarseDeviationCount +
+                               kDeviationCountPerDroppedVariance *
+                                   quantizer.GetModel().coarse_projection.dropped_variance,
                            state.candidates);
   state.progress = {.hit_count = state.progress.hit_count,
                     .has_filter = state.rows.HasFilter(),
@@ -188,8 +193,11 @@ bool IvfSearcher::QueueNextLists(QueryState& state) {
                                  static_cast<double>(state.rows.GetMaxPassingCount()) >
                              static_cast<double>(state.query->max_scanned_row_count);
   if (state.exceeds_scan_limit) return false;
-  const size_t row_count = scanner_.QueueProbes(probes, kMinCoarseRowsPerHit * progress.hit_count,
-                                                state.rows, state.refiner);
+  const size_t min_coarse_row_count = options_.skips_coarse_codes
+                                          ? std::numeric_limits<size_t>::max()
+                                          : kMinCoarseRowsPerHit * progress.hit_count;
+  const size_t row_count =
+      scanner_.QueueProbes(probes, min_coarse_row_count, state.rows, state.refiner);
   state.scanned_row_count += row_count;
   progress.last_row_count = static_cast<float>(row_count);
   return true;

@@ -7,6 +7,7 @@
 #include "common/status.h"
 #include "index/ivf/format/ivf_quantizer.h"
 #include "index/ivf/planning/probe_selector.h"
+#include "index/ivf/search/ivf_options.h"
 #include "index/ivf/search/list_scanner.h"
 #include "index/kernels/instruction_set.h"
 #include "index/rescorer.h"
@@ -14,12 +15,12 @@
 
 namespace lockstep::index {
 
-// Searches `ivf` segments in rounds. Each round scans the most promising lists of every query in
-// the batch, and the scores found decide which lists the next one needs. The rows whose upper bound
-// reaches the last threshold are then rescored. Not thread-safe.
+// Searches `ivf` segments in rounds. Each round scans the most promising lists of a query, and the
+// scores found decide which lists the next one needs. The rows whose coarse and then whose fine
+// upper bound reaches the last threshold are rescored. Not thread-safe.
 class IvfSearcher {
  public:
-  explicit IvfSearcher(InstructionSet instruction_set);
+  IvfSearcher(InstructionSet instruction_set, const IvfOptions& options);
   ~IvfSearcher();
 
   // The queries are valid but for their plans, and have segments. None is zero, except for l2.
@@ -44,6 +45,7 @@ class IvfSearcher {
   static bool IsThresholdTooHigh(const SearchResult& result, const QueryState& state);
 
   InstructionSet instruction_set_;
+  IvfOptions options_;
   std::vector<std::unique_ptr<QueryState>> states_;
   ProbeSelector::Workspace workspace_;
   ListScanner scanner_;

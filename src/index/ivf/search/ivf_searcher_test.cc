@@ -49,8 +49,8 @@ const TestCatalog& GetTaggedCatalog(Metric metric) {
 // Completes `query`, and checks that all instruction sets give one result. Returns that of the
 // merged lists, after checking that it is ordered and has true scores.
 SearchResult SearchCatalog(const TestCatalog& catalog, SearchQuery query,
-                           float effort_multiplier = 1) {
-  const PlanRequest request = {query.vector, query.limit, query.filter, effort_multiplier};
+                           float search_depth_factor = 1) {
+  const PlanRequest request = {query.vector, query.limit, query.filter, search_depth_factor};
   const std::string plan = catalog.version.planner->PlanQueries({&request, 1}).front().bytes;
   query.segments = catalog.version.segments;
   query.plan = plan;
@@ -243,7 +243,7 @@ TEST_P(IvfSearchTest, OmitsHitsBelowTheMinimumScore) {
   EXPECT_FALSE(result.truncated);
 }
 
-TEST_P(IvfSearchTest, ScansTheSameRowsInABatch) {
+TEST_P(IvfSearchTest, ScansTheSameRowsInABatchThatSharesReads) {
   const TestIvfVersion& version = GetCatalog().version;
   const std::vector<TestItem> items = MakeClusteredItems(150, kDimension, 5);
   const TagFilter filter = {.all_of = {"random-5"}};
@@ -259,7 +259,7 @@ TEST_P(IvfSearchTest, ScansTheSameRowsInABatch) {
                        .filter = item.id % 3 == 0 ? &filter : nullptr,
                        .merged_lists = version.merged_lists});
   }
-  Searcher searcher;
+  Searcher searcher(GetInstructionSet(), {.shares_reads = true});
   const auto results = searcher.Search(queries, version.quantizer.get());
   for (size_t i = 0; i < queries.size(); ++i) {
     const SearchResult expected =

@@ -14,7 +14,7 @@ constexpr size_t kMinPrefetchBytes = 6 << 10;
 constexpr size_t kMaxPrefetchBytes = 128 << 10;
 
 // Reading a byte of scattered fine codes costs about this many bytes of coarse ones.
-constexpr float kFineByteCost = 1.5F;
+constexpr float kFineByteCost = 2;
 
 }  // namespace
 

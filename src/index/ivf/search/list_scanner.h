@@ -12,9 +12,8 @@
 
 namespace lockstep::index {
 
-// Scans the lists of many queries in the order of their addresses, so that a list is read from
-// memory once for all queries that name it, and the next lists are prefetched meanwhile. Not
-// thread-safe.
+// Scans the coarse codes of lists in the order of their addresses, and prefetches the next ones
+// meanwhile. A list that several queries have queued is read from memory once. Not thread-safe.
 class ListScanner {
  public:
   // The arguments stay valid until ScanQueuedLists. Returns the number of the probes' rows that

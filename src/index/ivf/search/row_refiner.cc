@@ -1,9 +1,9 @@
 #include "index/ivf/search/row_refiner.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 namespace lockstep::index {
 namespace {
@@ -49,6 +49,7 @@ void RowRefiner::ScanBlocks(const FineList& list, const uint8_t* blocks,
       list_indexes_.resize(rows_.size());
       upper_bounds_.resize(rows_.size());
       errors_.resize(rows_.size());
+      indexes_.resize(rows_.size());
     }
     const BlockScan scan = {
         .query_codes = coarse_query_,
@@ -80,12 +81,12 @@ void RowRefiner::AddRows(const FineList& list, std::span<const BlockReference> r
         ListBlockRows(instruction_set_, part, list.first_row, &selected_rows_[added_count_]);
     std::fill_n(&selected_list_indexes_[added_count_], count, list_index);
     added_count_ += count;
-    if (added_count_ >= kMaxAddedRowCount) RefineSelectedRows(std::exchange(added_count_, 0));
+    if (added_count_ >= kMaxAddedRowCount) RefineAddedRows();
   }
 }
 
 void RowRefiner::RefineBestRows() {
-  if (added_count_ > 0) RefineSelectedRows(std::exchange(added_count_, 0));
+  RefineAddedRows();
   candidates_->UpdateThreshold();
   for (size_t factor = 1; size_ > 0; factor *= 2) {
     const size_t count = factor * GetBestRowCount(*candidates_);
@@ -97,47 +98,52 @@ void RowRefiner::RefineBestRows() {
 }
 
 void RowRefiner::RefineAllRows() {
-  if (size_ > 0) RefinePendingRows(kLowestKey);
+  RefineRows({rows_.data(), std::exchange(size_, 0)}, list_indexes_.data());
+  candidates_->UpdateThreshold();
+}
+
+void RowRefiner::RefineAddedRows() {
+  RefineRows({selected_rows_.data(), std::exchange(added_count_, 0)},
+             selected_list_indexes_.data());
 }
 
 void RowRefiner::RefinePendingRows(SortKey min_key) {
   const std::span<SortKey> upper_bounds(upper_bounds_.data(), size_);
-  if (error_factor_.has_value())
-    min_key = std::max(min_key, EncodeSortKey(candidates_->GetThreshold()));
-  indexes_.resize(size_ + kSelectionPadding);
-  indexes_.resize(SelectKeys(instruction_set_, upper_bounds, min_key, 0, indexes_.data()));
-  ReserveSelectedRows(indexes_.size());
-  for (size_t i = 0; i < indexes_.size(); ++i) {
-    selected_rows_[i] = rows_[indexes_[i]];
-    selected_list_indexes_[i] = list_indexes_[indexes_[i]];
+  const std::span<const uint32_t> indexes(
+      indexes_.data(), SelectKeys(instruction_set_, upper_bounds, min_key, 0, indexes_.data()));
+  ReserveSelectedRows(indexes.size());
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    selected_rows_[i] = rows_[indexes[i]];
+    selected_list_indexes_[i] = list_indexes_[indexes[i]];
   }
-  RefineSelectedRows(indexes_.size());
+  RefineRows({selected_rows_.data(), indexes.size()}, selected_list_indexes_.data());
   candidates_->UpdateThreshold();
-  if (!error_factor_.has_value()) MeasureError();
-  for (const uint32_t i : indexes_) upper_bounds[i] = kLowestKey;
+  if (!error_factor_.has_value()) MeasureError(indexes);
+  for (const uint32_t i : indexes) upper_bounds[i] = kLowestKey;
   size_ = CompactByKey(instruction_set_, upper_bounds, EncodeSortKey(candidates_->GetThreshold()),
                        reinterpret_cast<int32_t*>(rows_.data()),
                        reinterpret_cast<int32_t*>(list_indexes_.data()));
 }
 
-void RowRefiner::RefineSelectedRows(size_t count) {
-  const std::span<const uint32_t> rows(selected_rows_.data(), count);
-  EstimateFineScores(instruction_set_,
-                     {fine_query_, lists_.data(), rows, selected_list_indexes_.data()},
+void RowRefiner::RefineRows(std::span<const uint32_t> rows, const uint32_t* list_indexes) {
+  if (rows.empty()) return;
+  fine_estimates_.resize(std::max(fine_estimates_.size(), rows.size()));
+  fine_errors_.resize(fine_estimates_.size());
+  EstimateFineScores(instruction_set_, {fine_query_, lists_.data(), rows, list_indexes},
                      fine_estimates_.data(), fine_errors_.data());
   candidates_->AddRows(rows, fine_estimates_.data(), fine_errors_.data());
-  refined_count_ += count;
+  refined_count_ += rows.size();
 }
 
 // The error of a least-squares estimate is independent of the estimate, so the best rows are a fair
 // sample. Its mean is positive where the dropped components correlate with the others.
-void RowRefiner::MeasureError() {
+void RowRefiner::MeasureError(std::span<const uint32_t> indexes) {
   double weight_sum = std::numeric_limits<double>::min();
   double product_sum = 0;
   double square_sum = 0;
-  for (size_t i = 0; i < indexes_.size(); ++i) {
-    const double error = errors_[indexes_[i]];
-    const double difference = fine_estimates_[i] - DecodeSortKey(upper_bounds_[indexes_[i]]);
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    const double error = errors_[indexes[i]];
+    const double difference = fine_estimates_[i] - DecodeSortKey(upper_bounds_[indexes[i]]);
     weight_sum += error * error;
     product_sum += error * difference;
     square_sum += difference * difference;
@@ -160,8 +166,6 @@ void RowRefiner::ReserveSelectedRows(size_t count) {
   if (selected_rows_.size() >= count + kSelectionPadding) return;
   selected_rows_.resize(2 * (count + kSelectionPadding));
   selected_list_indexes_.resize(selected_rows_.size());
-  fine_estimates_.resize(selected_rows_.size());
-  fine_errors_.resize(selected_rows_.size());
 }
 
 }  // namespace lockstep::index

@@ -36,6 +36,7 @@ class RowRefiner {
 
   // Refines enough rows to bring the threshold near its final value.
   void RefineBestRows();
+  // Follows RefineBestRows.
   void RefineAllRows();
 
   size_t GetRefinedCount() const { return refined_count_; }
@@ -45,9 +46,11 @@ class RowRefiner {
   // Refines the pending rows whose upper bound reaches `min_key`, and drops those that then cannot
   // reach the threshold.
   void RefinePendingRows(SortKey min_key);
-  void RefineSelectedRows(size_t count);
-  // Sets `error_factor_` from the rows at `indexes_`, and adds the errors to the pending estimates.
-  void MeasureError();
+  void RefineAddedRows();
+  void RefineRows(std::span<const uint32_t> rows, const uint32_t* list_indexes);
+  // Sets `error_factor_` from the pending rows at `indexes`, which were refined last, and adds the
+  // errors to all pending estimates.
+  void MeasureError(std::span<const uint32_t> indexes);
   void ReserveSelectedRows(size_t count);
 
   InstructionSet instruction_set_;

@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kMaxRowCount = 400'000;
 constexpr size_t kMaxQueryCount = 600;
-constexpr double kK = 300;
 constexpr double kMinK = 8;
 constexpr double kRecall = 0.95;
 // A large catalog is taken to be spread over one node per this many rows, and each node probes
@@ -64,7 +63,7 @@ CostEstimate CostEstimator::EstimateCost(const std::shared_ptr<const IvfQuantize
       "{} cells with {} coarse components: a query would scan {:.0f} rows in {:.0f} cells and "
       "rescore "
       "{:.0f}, in about {:.0f} us",
-      model.GetCellCount(), model.projection.dimension, work.scanned_row_count,
+      model.GetCellCount(), model.coarse_projection.dimension, work.scanned_row_count,
       work.probed_cell_count, work.rescored_row_count, cost / 1000);
   return {cost, work.scanned_row_count,
           EstimateSearchCost(*quantizer, {.scanned_row_count = work.scanned_row_count}) -

@@ -24,6 +24,8 @@ struct CostEstimate {
 // gives an equal choice on any machine. Uses oneTBB. Not thread-safe.
 class CostEstimator {
  public:
+  static constexpr double kK = 300;
+
   // The arguments are valid and outlive this object. The searched rows are the last of `rows`,
   // which training uses least.
   CostEstimator(const Schema& schema, MatrixView rows, MatrixView queries,

@@ -37,7 +37,7 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
                              uint64_t total_row_count);
 
 // `centers` are those of cells of the sample's points times `metric`. The statistics come from the
-// first `point_count` points. Leaves the projection to the caller. Uses oneTBB.
+// first `point_count` points. Leaves the projections to the caller. Uses oneTBB.
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryMetric& metric,
                   MatrixView centers);
 

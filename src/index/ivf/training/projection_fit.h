@@ -8,9 +8,10 @@
 
 namespace lockstep::index {
 
-// Returns the projection that keeps the most of the variance of the sample queries' scores within
-// the cells of `model`. Without a `dimension`, it chooses the cheapest to search.
-CoarseProjection FitCoarseProjection(const TrainingSample& sample, const IvfModel& model,
-                                     std::optional<uint32_t> dimension);
+// Sets the projections of `model` to those that keep the most of the variance of the sample
+// queries' scores, within its cells and between them. Without a `coarse_dimension`, it chooses the
+// cheapest for a search that scans `rows_per_hit`.
+void FitProjections(const TrainingSample& sample, double rows_per_hit,
+                    std::optional<uint32_t> coarse_dimension, IvfModel& model);
 
 }  // namespace lockstep::index

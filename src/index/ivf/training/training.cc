@@ -99,20 +99,24 @@ class Trainer {
     cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 8), 1, max_cell_count_);
     ChooseMetric();
     if (!input_.cell_count.has_value()) ChooseCellCount();
-    return AddProjection(partitioning_->RefineCells());
+    return AddProjections(partitioning_->RefineCells());
   }
 
  private:
   MatrixView GetQueries() const { return {query_values_, input_.schema.dimension}; }
 
-  IvfModel AddProjection(IvfModel model) const {
-    model.projection = FitCoarseProjection(sample_, model, input_.coarse_dimension);
+  IvfModel AddProjections(IvfModel model) const {
+    // The first candidate is taken to scan the usual fraction of trained embeddings.
+    const double row_count = cost_.scanned_row_count > 0
+                                 ? cost_.scanned_row_count
+                                 : 0.04 * static_cast<double>(input_.total_row_count);
+    FitProjections(sample_, row_count / CostEstimator::kK, input_.coarse_dimension, model);
     return model;
   }
 
   CostEstimate EstimateCost(IvfModel model) {
     return estimator_.EstimateCost(
-        std::make_shared<const IvfQuantizer>(AddProjection(std::move(model))));
+        std::make_shared<const IvfQuantizer>(AddProjections(std::move(model))));
   }
 
   void ChooseMetric() {

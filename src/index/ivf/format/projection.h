@@ -10,9 +10,9 @@
 
 namespace lockstep::index {
 
-// Two linear maps to the components that coarse codes keep. The product of a mapped query and a
+// Two linear maps to the components that block codes keep. The product of a mapped query and a
 // mapped residual approximates theirs, and is closest for queries like the samples.
-struct CoarseProjection {
+struct Projection {
   void ProjectResiduals(MatrixView rows, std::span<float> output) const {
     Project(rows, residual_matrix, output);
   }
@@ -22,6 +22,8 @@ struct CoarseProjection {
 
   // Of the output; a multiple of 32.
   uint32_t dimension = 0;
+  // The fraction of the variance of the sample queries' scores that the output lacks.
+  float dropped_variance = 0;
   // One row per input component. Both are empty for the identity.
   std::vector<float> residual_matrix;
   std::vector<float> query_matrix;
