@@ -60,11 +60,11 @@ CostEstimate CostEstimator::EstimateCost(const std::shared_ptr<const IvfQuantize
   const double cost = EstimateSearchCost(*quantizer, cluster_work);
   const IvfModel& model = quantizer->GetModel();
   spdlog::info(
-      "{} cells with {} coarse components: a query would scan {:.0f} rows in {:.0f} cells and "
+      "{} cells: a query would scan {:.0f} rows in {:.0f} cells and "
       "rescore "
       "{:.0f}, in about {:.0f} us",
-      model.GetCellCount(), model.coarse_projection.dimension, work.scanned_row_count,
-      work.probed_cell_count, work.rescored_row_count, cost / 1000);
+      model.GetCellCount(), work.scanned_row_count, work.probed_cell_count, work.rescored_row_count,
+      cost / 1000);
   return {cost, work.scanned_row_count,
           EstimateSearchCost(*quantizer, {.scanned_row_count = work.scanned_row_count}) -
               EstimateSearchCost(*quantizer, {})};

@@ -1,6 +1,7 @@
 #include "index/ivf/training/training.h"
 
 #include <oneapi/tbb/parallel_for.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
@@ -29,6 +30,8 @@ constexpr double kMinGain = 0.98;
 constexpr double kMinRowGain = 0.8;
 constexpr double kMaxLoss = 1.1;
 constexpr double kMaxScannedFraction = 0.2;
+// All candidates get the coarse codes of this many rows per hit, so that only their cells differ.
+constexpr double kCandidateRowsPerHit = 300;
 // More cells cannot gain if the scan takes less of the time.
 constexpr double kMinScanShare = 0.06;
 
@@ -99,24 +102,20 @@ class Trainer {
     cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 8), 1, max_cell_count_);
     ChooseMetric();
     if (!input_.cell_count.has_value()) ChooseCellCount();
-    return AddProjections(partitioning_->RefineCells());
+    IvfModel model = partitioning_->RefineCells();
+    FitProjections(sample_, cost_.scanned_row_count / CostEstimator::kK, input_.coarse_dimension,
+                   model);
+    spdlog::info("chose {} cells, and coarse codes of {} components", model.GetCellCount(),
+                 model.coarse_projection.dimension);
+    return model;
   }
 
  private:
   MatrixView GetQueries() const { return {query_values_, input_.schema.dimension}; }
 
-  IvfModel AddProjections(IvfModel model) const {
-    // The first candidate is taken to scan the usual fraction of trained embeddings.
-    const double row_count = cost_.scanned_row_count > 0
-                                 ? cost_.scanned_row_count
-                                 : 0.04 * static_cast<double>(input_.total_row_count);
-    FitProjections(sample_, row_count / CostEstimator::kK, input_.coarse_dimension, model);
-    return model;
-  }
-
   CostEstimate EstimateCost(IvfModel model) {
-    return estimator_.EstimateCost(
-        std::make_shared<const IvfQuantizer>(AddProjections(std::move(model))));
+    FitProjections(sample_, kCandidateRowsPerHit, input_.coarse_dimension, model);
+    return estimator_.EstimateCost(std::make_shared<const IvfQuantizer>(std::move(model)));
   }
 
   void ChooseMetric() {
