@@ -20,7 +20,7 @@ class Host:
     def __init__(self, address):
         self.address = address
         self._holder = subprocess.Popen(
-            ["unshare", "--net", "--mount", "cat"], stdin=subprocess.PIPE
+            ["unshare", "--net", "--mount", "cat"], stdin=subprocess.PIPE, cwd="/"
         )
         self.pid = self._holder.pid
         wait_until(
@@ -28,8 +28,16 @@ class Host:
             "the namespaces",
             interval_s=0.002,
         )
-        # Prepended to an argv, runs it on this host without changing its pid.
-        self.command_prefix = ["nsenter", f"--target={self.pid}", "--net", "--mount"]
+        # Prepended to an argv, runs it on this host without changing its pid. Without --root,
+        # entering the mount namespace would leave a chroot.
+        self.command_prefix = [
+            "nsenter",
+            f"--target={self.pid}",
+            "--net",
+            "--mount",
+            "--root",
+            "--wd",
+        ]
 
     def run_command(self, *argv, **options):
         options = {"check": True, "text": True} | options
