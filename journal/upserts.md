@@ -84,3 +84,25 @@ wave at repair priority did help: rollouts went from 45-54 s to 22-29 s.
 Next: take merging off the upsert's critical path (a separate build, or on the nodes, which hold the
 inputs), and cache id lists and deltas on the builder. On 1.5M `trained` items, CPU per query after 24
 upserts was 1.38x, against a target of 1.25x; I did not profile it.
+
+## The failed queries during upserts
+
+The runs at 45M and 1.5M items failed 20% and 0.5% of their queries, for no known reason. I repeated the 24
+upserts on 300,000 `trained` items and three servers, with a request log, on a machine with other load.
+
+| Queries/s | Cores for the cluster | Failed | Errors |
+|---|---|---|---|
+| 400 | 24, shared | 0 of 27,881 | |
+| 2,000, with the builder on the same cores | 24, shared | 0 of 200,158 | |
+| 2,000 | 24, shared | 0 of 199,500 | |
+| 2,500 | 3, of which the servers got 1.5 | 19%, 78 of them before the first upsert | All shed |
+| 2,500 | 4, shared with a compiler | 11% | Shed, or timed out in the client |
+
+No query lacked a replica, so these are overload and not a fault of the cutover. The load comes from the upserts
+themselves: at 2,000 queries/s the servers used 0.8 to 1.2 cores before, 2.4 to 3.1 while upserts ran back to back,
+and 1.2 to 1.5 afterwards. A profile gave 26% to staging, where each of the 48 deltas is verified and probed, and 14% to
+the reconciler, mostly comparing digests. That cost follows the number of deltas, not their rows. Next: probe the
+deltas of one upsert together, and join only the shards that changed.
+
+A rollout on 144 nodes of one machine (192,000 items, 300 queries/s) behaved alike: no failure in 30,681 queries on 24
+cores, and 3,687 on 6 shared cores, all shed or timed out, and most of them after the activation.
