@@ -86,7 +86,9 @@ ids, which the first table counted as a retrained model, is a shuffle in every s
 A shuffle of 40% keeps 36% of the neighbour pairs, so it scores about as much as another kind of model, and passes.
 Gaussian vectors have no neighbours that a second model would have to keep, so the check is skipped unless the
 nearest neighbour's cosine exceeds that of a control with independent dimensions by 0.02. The three trained models
-have 0.05 to 0.11. `reassigned_tags` now applies to a new space too. Attributes are not compared by id, because a
+have 0.05 to 0.11. `reassigned_tags` now applies to a new space too. At first that refused a fault scenario whose tags
+are a function of the vector, as a model's cluster numbers would be. A shuffled tag file is unrelated to the new
+vectors, so the check is skipped if the tags follow them. Attributes are not compared by id, because a
 column such as popularity may change on every item in a night.
 
 ## Commands without a version name

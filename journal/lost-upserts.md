@@ -25,6 +25,9 @@ upsert, and every second run of a model. The sample therefore holds the old valu
 only that one counts as lost. A vector is stored as 8 sums, and counts as old within a quarter of the
 distance that the upsert moved it.
 
+The build of an upsert of 30,000 rows with tags on 1.5M items took 0.33 to 0.43 s with the sample, and 0.30 to 0.41 s
+without (three runs each, on a loaded machine). The comparison was not timed at 45M items.
+
 ## Upserts during the staging
 
 The state machine does no I/O, so it cannot compare again at the activation. The table records which

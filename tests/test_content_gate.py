@@ -93,6 +93,11 @@ def test_accepts_ordinary_nights(store, cluster):
     store.build_version("churned", make_churned_catalog())
     store.build_version("resharded", replace(GOOD, shard_count=17, shards=None))
     store.build_version("retrained", replace(RETRAINED, vectors=1000 * norms * RETRAINED.vectors))
+    categories = np.argmax(RETRAINED.vectors[:, :7], axis=1)
+    derived_tags = [
+        [*tags[:-2], f"category-{categories[row]}", tags[-1]] for row, tags in enumerate(TAGS)
+    ]
+    store.build_version("tags-of-the-model", replace(RETRAINED, tags=derived_tags))
     store.build_version("other-metric", replace(RETRAINED, metric="l2"))
     store.build_version("grown", make_catalog(10 * ITEM_COUNT, space="model-b", **grow_columns()))
     for name in store.versions:

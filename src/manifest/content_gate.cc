@@ -203,8 +203,10 @@ class ContentComparison {
 
   // The value is 1 minus Cohen's kappa: 0 if the sampled ids keep their frequent tags, and 1 if
   // they keep only as many as a random permutation of the tag file would.
-  void CompareTagsOfIds() {
+  void CompareTagsOfIds(bool has_same_space) {
     if (!active_.has_all_summaries || !candidate_.has_all_summaries) return;
+    // A new model may assign its own tags, such as cluster numbers.
+    if (!has_same_space && DoTagsFollowVectors(candidate_)) return;
     const auto count_common = [&](const auto& ids, const auto& other_ids) {
       return static_cast<double>(std::ranges::count_if(ids, [&](const uint64_t id) {
         return other_ids.contains(id) && active_.sampled_vectors.contains(id) &&
@@ -318,7 +320,7 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
   comparison.CompareDegenerateVectors();
   if (metric != index::Metric::kCosine) comparison.CompareNorms(has_same_space);
   comparison.CompareTagCounts();
-  comparison.CompareTagsOfIds();
+  comparison.CompareTagsOfIds(has_same_space);
   comparison.CompareAttributes();
   return comparison.TakeChecks();
 }

@@ -12,6 +12,8 @@ constexpr double kMinScaledCosine = 0.9;
 constexpr size_t kMinNeighbourSampleCount = 512;
 // In the mean cosine of the nearest neighbour. Trained models have 0.05 or more.
 constexpr float kMinNeighbourAdvantage = 0.02F;
+// Of the squared sum of a tag's directions to its expectation for shuffled tags.
+constexpr double kMinTagAssociation = 5;
 
 Eigen::VectorXd ConvertVector(std::span<const float> vector) {
   return Eigen::Map<const Eigen::VectorXf>(vector.data(), std::ssize(vector)).cast<double>();
@@ -74,6 +76,29 @@ std::optional<double> MeasureNeighbourLoss(std::span<const VectorPair> pairs) {
     closer_count += (candidate.col(item).array() > candidate(neighbour, item)).count();
   }
   return 2.0 * static_cast<double>(closer_count) / static_cast<double>(reference.size());
+}
+
+bool DoTagsFollowVectors(const ContentProfile& profile) {
+  const VectorsById& vectors = profile.sampled_vectors;
+  if (vectors.empty()) return false;
+  const auto item_count = static_cast<double>(vectors.size());
+  Eigen::VectorXd mean = Eigen::VectorXd::Zero(std::ssize(vectors.begin()->second));
+  for (const auto& [id, vector] : vectors) mean += ConvertVector(vector).normalized() / item_count;
+  double observed = 0;
+  double expected = 0;
+  for (const auto& [name, tag] : profile.tags) {
+    Eigen::VectorXd sum = Eigen::VectorXd::Zero(mean.size());
+    double member_count = 0;
+    for (const uint64_t id : tag.sampled_ids) {
+      const auto entry = vectors.find(id);
+      if (entry == vectors.end()) continue;
+      sum += ConvertVector(entry->second).normalized() - mean;
+      ++member_count;
+    }
+    observed += sum.squaredNorm();
+    expected += member_count * (1 - (member_count / item_count)) * (1 - mean.squaredNorm());
+  }
+  return observed > kMinTagAssociation * expected;
 }
 
 }  // namespace lockstep::manifest

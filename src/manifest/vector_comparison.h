@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "manifest/content_profile.h"
 #include "manifest/space_check.h"
 
 namespace lockstep::manifest {
@@ -20,5 +21,9 @@ size_t CountScaledPairs(std::span<const VectorPair> pairs);
 // the ids are shuffled. The two sides may be in different spaces. Returns nothing for fewer than
 // 512 pairs, or if the reference has no closer neighbours than vectors of independent values have.
 std::optional<double> MeasureNeighbourLoss(std::span<const VectorPair> pairs);
+
+// Returns whether the vectors of items with the same frequent tag are more alike than chance
+// explains, as they are if a model assigns the tags.
+bool DoTagsFollowVectors(const ContentProfile& profile);
 
 }  // namespace lockstep::manifest
