@@ -152,13 +152,15 @@ void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
       benchmark.MeasureCase(filter.all_of.front(), {.limit = k, .filter = &filter});
     }
   }
-  std::vector<uint64_t> blocked_ids;
-  for (uint64_t id = 0; id < catalog.row_count; ++id) {
-    if (manifest::GetSamplingHash(id + 1) % 5 == 0) blocked_ids.push_back(id);
+  for (const uint64_t percentage : {20, 90}) {
+    std::vector<uint64_t> blocked_ids;
+    for (uint64_t id = 0; id < catalog.row_count; ++id) {
+      if (manifest::GetSamplingHash(id + 1) % 100 < percentage) blocked_ids.push_back(id);
+    }
+    const index::IdSet id_set(blocked_ids);
+    benchmark.MeasureCase(fmt::format("blocked-{}", percentage),
+                          {.limit = k, .blocked_ids = blocked_ids, .blocked_id_set = &id_set});
   }
-  const index::IdSet id_set(blocked_ids);
-  benchmark.MeasureCase("blocked-20",
-                        {.limit = k, .blocked_ids = blocked_ids, .blocked_id_set = &id_set});
 }
 
 int RunBenchmark(int argc, char** argv) {

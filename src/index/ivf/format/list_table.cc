@@ -82,6 +82,7 @@ absl::StatusOr<ListTable> ListTable::Open(const SegmentFile& file) {
     return MakeDataLoss("one of the {} list buckets is not below the list count {}",
                         table.buckets_.size(), lists.size());
   }
+  table.blocked_rows_ = BlockedRowCache(row_count);
   table.bucket_shift_ = GetBucketShift(lists);
   for (const ListEntry& list : lists.first(lists.size() - 1)) {
     const uint32_t cell = list.key / kBandCount;

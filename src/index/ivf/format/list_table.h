@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/filter/blocked_row_cache.h"
 #include "index/ivf/format/code_blocks.h"
 #include "index/ivf/format/ivf_model.h"
 #include "index/segment/segment_file.h"
@@ -74,6 +75,7 @@ class ListTable {
   uint32_t GetCellCount() const { return cell_count_; }
   const uint8_t* GetBlocks() const { return blocks_.data(); }
   const uint8_t* GetFineCodes() const { return fine_codes_.data(); }
+  const BlockedRowCache& GetBlockedRows() const { return blocked_rows_; }
 
   // Returns the rows of the lists from `first_key` up to `end_key`, which are of one cell.
   RowRange FindRows(uint32_t first_key, uint32_t end_key) const {
@@ -101,6 +103,7 @@ class ListTable {
   uint32_t cell_count_ = 0;
   std::span<const uint8_t> blocks_;
   std::span<const uint8_t> fine_codes_;
+  BlockedRowCache blocked_rows_;
 };
 
 }  // namespace lockstep::index

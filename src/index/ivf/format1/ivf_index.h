@@ -8,7 +8,7 @@
 #include <span>
 
 #include "common/status.h"
-#include "index/ivf/format1/blocked_row_cache.h"
+#include "index/filter/blocked_row_cache.h"
 #include "index/ivf/format1/list_directory.h"
 #include "index/ivf/format1/quantizer.h"
 #include "index/segment/segment_builder.h"

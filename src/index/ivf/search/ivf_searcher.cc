@@ -128,7 +128,7 @@ absl::Status IvfSearcher::StartQuery(const SearchQuery& query, const IvfQuantize
   state.query = &query;
   state.scanned_row_count = state.refined_row_count = state.rescored_row_count = 0;
   state.exceeds_scan_limit = state.is_repeated = false;
-  state.rows.StartQuery(query);
+  state.rows.StartQuery(query, quantizer.GetModel().row_count);
   state.progress.hit_count = std::max<size_t>(query.limit + size_t{1}, kMinHitCount);
   // The threshold of few hits has an error of its own, and few rows are cheap to rescore.
   state.plan.parameters.upper_bound_offset +=

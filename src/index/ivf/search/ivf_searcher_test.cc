@@ -212,13 +212,43 @@ TEST_P(IvfSearchTest, FillsTheLimitAndHoldsRecallAsTheBlocklistChanges) {
         const std::vector<Hit> expected = SearchCatalog(GetCatalog(), query).hits;
         query.blocked_id_set = &id_set;
         const SearchResult result = SearchCatalog(GetCatalog(), query);
-        EXPECT_EQ(result.hits, expected) << "period " << period;
+        // With an IdSet, a blocklist of much of the catalog is searched like a filter.
+        if (period > 7) EXPECT_EQ(result.hits, expected) << "period " << period;
         EXPECT_EQ(result.hits.size(), query.limit) << "period " << period;
         EXPECT_TRUE(result.truncated) << "period " << period;
         for (const Hit& hit : result.hits) EXPECT_NE(hit.id % period, 0) << "period " << period;
       }
       EXPECT_GE(MeasureMeanRecall(GetCatalog(), query, 30), 0.94) << "period " << period;
     }
+  }
+}
+
+// The rows of the other segments must not be remembered as blocked, or as allowed.
+TEST_P(IvfSearchTest, MasksBlockedRowsForQueriesOfDifferentSegments) {
+  const TestIvfVersion& version = GetCatalog().version;
+  std::vector<uint64_t> ids;
+  for (uint64_t id = 0; id < kItemCount; ++id) {
+    if (id % 4 != 0) ids.push_back(id);
+  }
+  const IdSet id_set(ids);
+  const PlanRequest request = {vector_, 100};
+  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
+  for (const size_t segment_count : {1, 4, 2}) {
+    const SearchQuery query = {.segments = std::span(version.segments).first(segment_count),
+                               .vector = vector_,
+                               .plan = plan,
+                               .limit = 100,
+                               .blocked_ids = ids,
+                               .blocked_id_set = &id_set,
+                               .merged_lists = version.merged_lists};
+    const auto items = std::span(GetCatalog().items).first(segment_count * kItemCount / 4);
+    const std::vector<Hit> expected = SearchByBruteForce(GetParam(), items, query).hits;
+    const std::vector<Hit> hits =
+        Searcher().Search({&query, 1}, version.quantizer.get()).front().value().hits;
+    std::vector<Hit> found;
+    std::ranges::set_intersection(hits, expected, std::back_inserter(found), RanksBefore);
+    EXPECT_GE(found.size(), 90) << segment_count << " segments";
+    for (const Hit& hit : hits) EXPECT_EQ(hit.id % 4, 0) << segment_count << " segments";
   }
 }
 

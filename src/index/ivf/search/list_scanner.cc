@@ -49,7 +49,7 @@ size_t ListScanner::QueueProbes(std::span<const Probe> probes, size_t min_coarse
                    .first_reference = static_cast<uint32_t>(reference_count_),
                    .refiner = &refiner};
       const size_t row_count =
-          rows.HasFilter() ? QueuePassingRows(range, table.matcher) : range.end - range.begin;
+          rows.HasFilter() ? QueuePassingRows(range, rows, table) : range.end - range.begin;
       if (row_count == 0) continue;
       passing_count += row_count;
       task.reference_count = reference_count_ - task.first_reference;
@@ -83,28 +83,31 @@ std::span<const BlockReference> ListScanner::ListReferences(const Task& task) {
   return references;
 }
 
-size_t ListScanner::QueuePassingRows(RowRange range, FilterMatcher& matcher) {
+size_t ListScanner::QueuePassingRows(RowRange range, RowSet& rows, RowSet::Table& table) {
   if (const size_t capacity = reference_count_ + (range.end - range.begin) / kBlockRowCount + 12;
       references_.size() < capacity) {
     references_.resize(2 * capacity);
   }
   const uint32_t first_word = range.begin / 64;
   masks_.resize((range.end + 63) / 64 - first_word);
-  matcher.FillMasks(first_word, masks_);
+  table.matcher.FillMasks(first_word, masks_);
   masks_.front() &= ~uint64_t{0} << (range.begin % 64);
   masks_.back() &= ~uint64_t{0} >> (-range.end % 64);
   return CallVectorized(GetInstructionSet(), [&] {
-    BlockReference* reference = &references_[reference_count_];
+    BlockReference* const first = &references_[reference_count_];
+    BlockReference* reference = first;
     uint32_t block = first_word * (64 / kBlockRowCount);
-    size_t row_count = 0;
     for (const uint64_t mask : masks_) {
-      row_count += std::popcount(mask);
       for (size_t shift = 0; shift < 64; shift += kBlockRowCount) {
         *reference = {block++, static_cast<uint32_t>(mask >> shift) & kAllBlockRows};
         reference += reference->row_mask != 0 ? 1 : 0;
       }
     }
-    reference_count_ = reference - references_.data();
+    std::span<BlockReference> queued(first, reference);
+    if (rows.MasksBlockedRows()) queued = queued.first(rows.ClearBlockedRows(table, queued));
+    reference_count_ += queued.size();
+    size_t row_count = 0;
+    for (const BlockReference& block_rows : queued) row_count += std::popcount(block_rows.row_mask);
     return row_count;
   });
 }

@@ -46,7 +46,7 @@ class ListScanner {
   // Returns the blocks of `task`, which are valid until the next call.
   std::span<const BlockReference> ListReferences(const Task& task);
   // Returns the number of rows.
-  size_t QueuePassingRows(RowRange range, FilterMatcher& matcher);
+  size_t QueuePassingRows(RowRange range, RowSet& rows, RowSet::Table& table);
   // Lists each block that the ordered tasks read once, unless the reads are far apart.
   void ListFetchedBlocks(size_t block_size_bytes);
 

@@ -7,6 +7,7 @@
 
 #include "index/filter/bitmap.h"
 #include "index/filter/excluded_ids.h"
+#include "index/filter/id_set.h"
 #include "index/ivf/format/ivf_index.h"
 #include "index/merged_lists.h"
 
@@ -15,13 +16,21 @@ namespace {
 
 // A query that names less of a merged table than this searches its segments' own tables.
 constexpr double kMinMergedFraction = 0.2;
+// A shorter blocklist is checked for the best rows only, because each change of it makes the masks
+// look up every scanned row again.
+constexpr float kMinMaskedFraction = 0.3F;
+// The blocklist may name items that the catalog lacks.
+constexpr float kMaxMaskedFraction = 0.95F;
 // Of all tables together.
 constexpr size_t kSampledWordCount = 32;
 
 }  // namespace
 
-void RowSet::StartQuery(const SearchQuery& query) {
+void RowSet::StartQuery(const SearchQuery& query, float catalog_row_count) {
   query_ = &query;
+  masked_fraction_ = static_cast<float>(query.blocked_ids.size()) / catalog_row_count;
+  if (query.blocked_id_set == nullptr || masked_fraction_ < kMinMaskedFraction)
+    masked_fraction_ = 0;
   table_count_ = row_count_ = max_passing_count_ = 0;
   segments_.clear();
   unassigned_segments_.assign(query.segments.begin(), query.segments.end());
@@ -79,7 +88,8 @@ void RowSet::AddTable(const ListTable& lists, const FilterIndex& filter_index,
 }
 
 float RowSet::EstimatePassingCount() {
-  if (!HasFilter()) return static_cast<float>(row_count_);
+  const float allowed_fraction = 1 - std::min(masked_fraction_, kMaxMaskedFraction);
+  if (!HasConditions(query_->filter)) return allowed_fraction * static_cast<float>(row_count_);
   const size_t stride = GetWordCount(row_count_) / kSampledWordCount + 1;
   size_t sampled_count = 1;
   size_t word = stride / 2;
@@ -94,7 +104,44 @@ float RowSet::EstimatePassingCount() {
   }
   // The sample misses a filter that selects few cells, and the bound is loose for a conjunction.
   const auto bound = static_cast<float>(max_passing_count_);
-  return std::sqrt(bound * std::clamp<float>(sampled_count * stride, bound / 16, bound));
+  return allowed_fraction *
+         std::sqrt(bound * std::clamp<float>(sampled_count * stride, bound / 16, bound));
+}
+
+size_t RowSet::ClearBlockedRows(const Table& table, std::span<BlockReference> references) {
+  const BlockedRowCache& cache = table.lists->GetBlockedRows();
+  const uint32_t serial_number = query_->blocked_id_set->GetSerialNumber();
+  size_t count = 0;
+  for (const BlockReference reference : references) {
+    BlockedRowCache::BlockMasks masks = cache.GetMasks(reference.block, serial_number);
+    if (const uint32_t unknown = reference.row_mask & ~uint32_t{masks.known}; unknown != 0) {
+      const BlockedRowCache::BlockMasks found = FindBlockedRows(table, {reference.block, unknown});
+      masks.known |= found.known;
+      masks.blocked |= found.blocked;
+      if (found.known != 0) cache.StoreMasks(reference.block, serial_number, masks);
+    }
+    // A row that stays unknown is of a segment that the query does not name.
+    const uint32_t row_mask = reference.row_mask & masks.known & ~uint32_t{masks.blocked};
+    references[count] = {reference.block, row_mask};
+    count += row_mask != 0 ? 1 : 0;
+  }
+  return count;
+}
+
+BlockedRowCache::BlockMasks RowSet::FindBlockedRows(const Table& table, BlockReference reference) {
+  rows_.resize(kBlockRowCount);
+  rows_.resize(
+      ListBlockRows(InstructionSet::kPortable, {&reference, 1}, table.first_row, rows_.data()));
+  ResolveRows(rows_, references_);
+  BlockedRowCache::BlockMasks masks;
+  std::array<uint64_t, kBlockRowCount> ids = {};
+  for (size_t i = 0; i < rows_.size(); ++i) {
+    if (references_[i].segment == nullptr) continue;
+    ids[rows_[i] % kBlockRowCount] = references_[i].GetId();
+    masks.known |= 1U << (rows_[i] % kBlockRowCount);
+  }
+  if (masks.known != 0) masks.blocked = query_->blocked_id_set->FindIds(ids) & masks.known;
+  return masks;
 }
 
 void RowSet::ListPassingRows(std::vector<uint32_t>& rows) {

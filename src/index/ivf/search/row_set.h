@@ -7,6 +7,7 @@
 
 #include "index/filter/filter_matcher.h"
 #include "index/ivf/format/list_table.h"
+#include "index/ivf/search/block_kernel.h"
 #include "index/ivf/search/candidate_buffer.h"
 #include "index/rescorer.h"
 #include "index/types.h"
@@ -31,10 +32,12 @@ class RowSet final : public RowVerifier {
   };
 
   // `query` outlives the following calls, and its segments have an IvfIndex.
-  void StartQuery(const SearchQuery& query);
+  void StartQuery(const SearchQuery& query, float catalog_row_count);
 
   std::span<Table> GetTables() { return std::span(tables_).first(table_count_); }
-  bool HasFilter() const { return HasConditions(query_->filter); }
+  // A blocklist of much of the catalog counts as a filter.
+  bool HasFilter() const { return HasConditions(query_->filter) || MasksBlockedRows(); }
+  bool MasksBlockedRows() const { return masked_fraction_ > 0; }
   // If false, KeepRejectedRows rejects no row.
   bool NeedsVerification() const { return needs_verification_; }
   // Of the tables.
@@ -43,6 +46,10 @@ class RowSet final : public RowVerifier {
   // The rows that pass the filter, from a sample, and rather too high than too low.
   float EstimatePassingCount();
 
+  // Clears the blocked rows in `references`, which are of `table`, and moves those that keep a row
+  // to the front. Returns their number. Needs MasksBlockedRows.
+  size_t ClearBlockedRows(const Table& table, std::span<BlockReference> references);
+
   // Makes `rows` those that pass the filter.
   void ListPassingRows(std::vector<uint32_t>& rows);
   // Makes `references` those of `rows`. That of a segment that the query does not name has null.
@@ -50,6 +57,8 @@ class RowSet final : public RowVerifier {
   void KeepRejectedRows(std::span<const uint32_t> rows, std::vector<uint32_t>& indexes) override;
 
  private:
+  // Looks up the rows of `row_mask` that belong to a segment of the query.
+  BlockedRowCache::BlockMasks FindBlockedRows(const Table& table, BlockReference reference);
   void AddMergedLists(const MergedLists& merged);
   void AddTable(const ListTable& lists, const FilterIndex& filter_index,
                 std::span<const uint32_t> row_sources, size_t first_segment);
@@ -61,6 +70,8 @@ class RowSet final : public RowVerifier {
   std::vector<const Segment*> segments_;
   std::vector<const Segment*> unassigned_segments_;
   bool needs_verification_ = false;
+  // The size of the blocklist over that of the catalog, if it counts as a filter.
+  float masked_fraction_ = 0;
   size_t row_count_ = 0;
   size_t max_passing_count_ = 0;
   std::vector<uint32_t> rows_;

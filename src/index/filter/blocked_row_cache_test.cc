@@ -1,4 +1,4 @@
-#include "index/ivf/format1/blocked_row_cache.h"
+#include "index/filter/blocked_row_cache.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "index/filter/id_set.h"
 
-namespace lockstep::index::format1 {
+namespace lockstep::index {
 namespace {
 
 using RowState = BlockedRowCache::RowState;
@@ -65,4 +65,4 @@ TEST(BlockedRowCacheTest, NeverReturnsTheStateOfAConcurrentSet) {
 }
 
 }  // namespace
-}  // namespace lockstep::index::format1
+}  // namespace lockstep::index

@@ -1,11 +1,11 @@
-#include "index/ivf/format1/blocked_row_cache.h"
+#include "index/filter/blocked_row_cache.h"
 
 #include <algorithm>
 
 #include "absl/synchronization/mutex.h"
 #include "index/kernels/table_memory.h"
 
-namespace lockstep::index::format1 {
+namespace lockstep::index {
 namespace {
 
 constexpr size_t kHugePageWordCount = (2 << 20) / sizeof(uint64_t);
@@ -33,4 +33,4 @@ std::shared_ptr<uint64_t[]> AllocateWords(size_t word_count) {
 BlockedRowCache::BlockedRowCache(size_t row_count)
     : words_(AllocateWords(row_count / kRowsPerWord + 1)) {}
 
-}  // namespace lockstep::index::format1
+}  // namespace lockstep::index
