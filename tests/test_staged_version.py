@@ -16,6 +16,7 @@ from harness import (
     make_queries,
     run_lockstep,
     search_by_brute_force,
+    wait_until,
 )
 from lockstep.v1 import search_pb2
 
@@ -67,7 +68,9 @@ def test_only_a_request_that_names_it_reaches_a_staged_version(store, start_clus
         with pytest.raises(SearchError, match=f"FAILED_PRECONDITION: .*{message}"):
             cluster.search(query, **fields)
 
+    # The command returns once it is recorded, which may be before the router has the table.
     cluster.run_command("abort")
+    wait_until(lambda: cluster.get_epoch()["next"] is None, "the router to drop the version")
     with pytest.raises(SearchError, match="not resident"):
         cluster.search(query, version="held")
 
