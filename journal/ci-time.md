@@ -37,3 +37,7 @@ names, and holds them open so that a second fetch cannot reuse an inode: 64 of 6
 Reading the other tests for this kind of race found `stat` after `glob`, and `rmtree`, in directories that a process
 still wrote to. None had failed yet; `harness/files.py` replaces them. Repetition under load found one other cause: the
 scenario test used the fixed port 7000.
+
+A test that asserts the effect of a command which only waits for etcd (`abort`) or for the routers (`blocklist`) passes
+unless a process is late. One such test failed in five runs of the suite on an overloaded machine. A temporary sleep in
+`Member::AdoptTable` finds the others in one run: 150 ms on nodes alone failed two more, and 120 ms on routers none.

@@ -1,10 +1,11 @@
 """The blocklist removes items from every answer, and survives everything that the store does."""
 
+import contextlib
 import shutil
 
 import numpy as np
 import pytest
-from harness import check_answer, make_catalog, make_queries
+from harness import check_answer, make_catalog, make_queries, wait_until
 
 K = 100
 QUERY = make_queries(1)[0]
@@ -32,6 +33,18 @@ def check_routers(cluster, version, blocked_ids):
         check_answer(answer, version, QUERY, K, exclude_ids=blocked_ids)
 
 
+def check_routers_after_removal(cluster, version, blocked_ids):
+    """A removal returns before all nodes apply it, so an answer may still omit an unblocked id."""
+
+    def are_answers_complete():
+        with contextlib.suppress(AssertionError):
+            check_routers(cluster, version, blocked_ids)
+            return True
+        return False
+
+    wait_until(are_answers_complete, "the unblocked items")
+
+
 def test_add_and_remove_take_effect_on_every_router(cluster, version):
     assert list_blocked_ids(cluster) == []
     best_ids = cluster.search(QUERY, 2 * K).ids
@@ -40,10 +53,10 @@ def test_add_and_remove_take_effect_on_every_router(cluster, version):
     check_routers(cluster, version, best_ids)
 
     cluster.run_command("blocklist", "remove", *best_ids[::2], 999_999)
-    check_routers(cluster, version, best_ids[1::2])
+    check_routers_after_removal(cluster, version, best_ids[1::2])
     cluster.run_command("blocklist", "remove", *list_blocked_ids(cluster))
     assert list_blocked_ids(cluster) == []
-    check_routers(cluster, version, [])
+    check_routers_after_removal(cluster, version, [])
 
 
 def test_is_kept_across_rollout_and_rollback(cluster, store, version):

@@ -6,7 +6,14 @@ from dataclasses import replace
 import lockstep
 import numpy as np
 import pytest
-from harness import BackgroundLoad, make_catalog, make_queries, measure_recall, run_lockstep
+from harness import (
+    BackgroundLoad,
+    make_catalog,
+    make_queries,
+    measure_recall,
+    run_lockstep,
+    wait_until,
+)
 from harness.binary import BINARY
 from harness.browser import wait_for_text
 from harness.operator_view import watch_cluster
@@ -94,6 +101,7 @@ def test_exact_search_applies_every_condition_of_a_request(store, start_cluster)
     cluster.run_command("rollout", "v1")
     query = make_queries(1, 16)[0]
     best_ids = shop.search_ids(query, 3)
+    (blocked_hash,) = cluster.search(query, 1).ids
     cluster.run_command("blocklist", "add", best_ids[0])
     requests = [
         make_request(query, 50, version="v1", **fields)
@@ -115,10 +123,15 @@ def test_exact_search_applies_every_condition_of_a_request(store, start_cluster)
         serializers = (batch.__class__.SerializeToString, search_pb2.BatchSearchResponse.FromString)
         return process.get_channel().unary_unary(f"/lockstep.v1.{method}", *serializers)(batch)
 
+    def search_exactly_without_blocked_id():
+        responses = call_method(cluster.get_leader(), "AdminService/SearchExactly").responses
+        return all(blocked_hash not in response.ids for response in responses) and responses
+
     # The version is exact, so the router's answers are the true ones.
     expected = call_method(cluster.routers[0], "SearchService/BatchSearch").responses
-    actual = call_method(cluster.get_leader(), "AdminService/SearchExactly").responses
     assert len({tuple(response.ids) for response in expected}) == len(requests)
+    # `blocklist add` waits for the routers, but an exact search uses the lists of the nodes.
+    actual = wait_until(search_exactly_without_blocked_id, "the nodes to apply the blocklist")
     assert [(row.ids, row.scores) for row in actual] == [(row.ids, row.scores) for row in expected]
 
 

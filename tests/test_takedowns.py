@@ -53,7 +53,7 @@ def test_small_changes_of_a_large_list_write_no_blob(cluster, store):
         update_list(cluster, "add", [ranking[rank]])
         assert find_best_ids(cluster) == {ranking[rank + 1]}
     update_list(cluster, "remove", [ranking[0]])
-    assert find_best_ids(cluster) == {ranking[0]}
+    wait_until(lambda: find_best_ids(cluster) == {ranking[0]}, "the unblocked item")
     assert list_blobs(store) == blobs
     assert count_store_bytes(store) < size_bytes + 4096
 
