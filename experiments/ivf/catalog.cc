@@ -3,8 +3,10 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include <algorithm>
+#include <cmath>
 #include <filesystem>
 #include <fstream>
+#include <limits>
 #include <numeric>
 #include <sstream>
 
@@ -43,13 +45,31 @@ std::shared_ptr<const index::Quantizer> LoadOrTrainQuantizer(const CatalogOption
   return quantizer;
 }
 
-// Tags the rows with the highest of each kind of value.
+// Returns each row's best standard score over some sample queries: low for a row that never hits.
+std::vector<float> ComputeBestScores(const Catalog& catalog, index::MatrixView rows) {
+  const index::MatrixView queries = {catalog.calibration_queries, rows.dimension};
+  std::vector<float> best_scores(rows.GetRowCount(), std::numeric_limits<float>::lowest());
+  std::vector<float> scores(best_scores.size());
+  const index::ScoreFunction compute_score = index::GetScoreFunction(
+      catalog.schema.metric, index::GetInstructionSet(), index::VectorType::kFloat32);
+  for (size_t query = 0; query < std::min<size_t>(queries.GetRowCount(), 300); ++query) {
+    for (size_t row = 0; row < scores.size(); ++row)
+      scores[row] =
+          compute_score(queries.GetRow(query).data(), rows.GetRow(row).data(), rows.dimension);
+    const double mean = std::accumulate(scores.begin(), scores.end(), 0.0) / scores.size();
+    const double square = std::inner_product(scores.begin(), scores.end(), scores.begin(), 0.0);
+    const double deviation = std::sqrt(square / scores.size() - mean * mean);
+    for (size_t row = 0; row < scores.size(); ++row)
+      best_scores[row] = std::max<float>(best_scores[row], (scores[row] - mean) / deviation);
+  }
+  return best_scores;
+}
+
+// Tags the rows with the lowest of each kind of value.
 index::RowTags MakeTags(const Catalog& catalog, index::MatrixView rows,
                         std::span<const uint64_t> ids) {
   const index::MatrixView queries = {catalog.calibration_queries, rows.dimension};
-  std::vector<float> mean_query(rows.dimension);
-  for (size_t i = 0; i < queries.values.size(); ++i)
-    mean_query[i % rows.dimension] += queries.values[i] / queries.GetRowCount();
+  const std::vector<float> best_scores = ComputeBestScores(catalog, rows);
   std::vector<std::vector<uint32_t>> row_tags(ids.size());
   index::RowTags tags = {.offsets = {0}};
   for (const std::string_view kind : {"random", "correlated", "unusual"}) {
@@ -58,8 +78,7 @@ index::RowTags MakeTags(const Catalog& catalog, index::MatrixView rows,
       auto value = static_cast<float>(manifest::GetSamplingHash(~ids[row]));
       if (kind == "correlated")
         value = -index::ComputeScore(index::Metric::kCosine, queries.GetRow(0), rows.GetRow(row));
-      if (kind == "unusual")
-        value = index::ComputeScore(catalog.schema.metric, mean_query, rows.GetRow(row));
+      if (kind == "unusual") value = best_scores[row];
       values.emplace_back(value, row);
     }
     std::ranges::sort(values);
@@ -88,7 +107,7 @@ Catalog BuildCatalog(const CatalogOptions& options) {
   Catalog catalog = {.schema = {index::ParseMetric(options.metric).value(), index::IndexType::kIvf,
                                 rows.dimension},
                      .row_count = rows.GetRowCount(),
-                     .calibration_queries = open_file("calibration")->ReadAllRows().value(),
+                     .calibration_queries = open_file("calibration_queries")->ReadAllRows().value(),
                      .queries = open_file("queries")->ReadFirstRows(20'000).value()};
   catalog.quantizer = LoadOrTrainQuantizer(options, catalog, rows);
   catalog.files.resize(options.shard_count);
@@ -101,7 +120,8 @@ Catalog BuildCatalog(const CatalogOptions& options) {
       std::ranges::copy(rows.GetRow(id), std::back_inserter(vectors));
     }
     if (options.uses_float16) index::RoundToFloat16(vectors);
-    const index::RowTags tags = MakeTags(catalog, {vectors, rows.dimension}, ids);
+    const index::RowTags tags =
+        options.has_tags ? MakeTags(catalog, {vectors, rows.dimension}, ids) : index::RowTags();
     catalog.files[shard] =
         index::BuildSegment({.schema = catalog.schema,
                              .shard = shard,
@@ -109,7 +129,7 @@ Catalog BuildCatalog(const CatalogOptions& options) {
                              .vectors = {vectors, rows.dimension},
                              .vector_type = options.uses_float16 ? index::VectorType::kFloat16
                                                                  : index::VectorType::kFloat32,
-                             .tags = &tags,
+                             .tags = options.has_tags ? &tags : nullptr,
                              .quantizer = catalog.quantizer.get()})
             .value();
   });

@@ -15,11 +15,12 @@
 namespace lockstep::experiments {
 
 struct CatalogOptions {
-  // Holds vectors.npy, calibration.npy and queries.npy.
+  // Holds vectors.npy, calibration_queries.npy and queries.npy.
   std::string directory;
   std::string metric = "dot";
   uint32_t shard_count = 48;
   bool uses_float16 = false;
+  bool has_tags = false;
   // Read if it exists, and else written.
   std::string quantizer_file;
   // Only its choices are used.
@@ -27,7 +28,7 @@ struct CatalogOptions {
 };
 
 // The percentages P of the tags "random-P", "correlated-P" (a cap around one direction) and
-// "unusual-P" (the rows with the lowest mean score).
+// "unusual-P" (the rows that are hits least often).
 inline constexpr double kTagPercentages[] = {50, 10, 3, 1, 0.1};
 
 struct Catalog {

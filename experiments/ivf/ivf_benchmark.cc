@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <numeric>
+#include <random>
 
 #include "catalog.h"
 #include "common/process.h"
@@ -27,7 +28,7 @@ struct Options {
   size_t checked_count = 200;
   size_t timed_count = 4096;
   size_t calibrated_shard_count = 0;
-  bool measures_filters = false;
+  bool measures_unusual_queries = false;
   bool skips_merge = false;
   index::IvfOptions search;
 };
@@ -64,6 +65,12 @@ class Benchmark {
       merged_lists_.push_back(index::MergedLists::Merge(catalog.segments).value());
   }
 
+  // The following cases search for these row-major `vectors`.
+  void SetQueries(std::vector<float> vectors, bool are_items) {
+    queries_ = std::move(vectors);
+    are_items_ = are_items;
+  }
+
   // `query` has the limit and the conditions.
   void MeasureCase(std::string_view name, index::SearchQuery query) {
     query.segments = catalog_.segments;
@@ -78,12 +85,15 @@ class Benchmark {
 
  private:
   std::span<const float> GetVector(size_t query_index) const {
-    const index::MatrixView queries = {catalog_.queries, catalog_.schema.dimension};
+    const index::MatrixView queries = {queries_, catalog_.schema.dimension};
     return queries.GetRow(query_index % queries.GetRowCount());
   }
 
   std::string PlanQuery(const index::SearchQuery& query) const {
-    const index::PlanRequest request = {query.vector, query.limit, query.filter};
+    const index::PlanRequest request = {.vector = query.vector,
+                                        .k = query.limit,
+                                        .filter = query.filter,
+                                        .is_item_vector = are_items_};
     return planner_->PlanQueries({&request, 1}).front().bytes;
   }
 
@@ -143,6 +153,8 @@ class Benchmark {
   std::unique_ptr<index::QueryPlanner> planner_;
   std::vector<std::shared_ptr<const index::MergedLists>> merged_lists_;
   index::Searcher searcher_;
+  std::vector<float> queries_;
+  bool are_items_ = false;
 };
 
 void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
@@ -160,6 +172,27 @@ void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
     const index::IdSet id_set(blocked_ids);
     benchmark.MeasureCase(fmt::format("blocked-{}", percentage),
                           {.limit = k, .blocked_ids = blocked_ids, .blocked_id_set = &id_set});
+  }
+}
+
+// These resemble neither the sample queries nor the items.
+void MeasureUnusualQueries(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
+  const size_t dimension = catalog.schema.dimension;
+  std::vector<float> shuffled = catalog.queries;
+  std::vector<float> negated = catalog.queries;
+  std::vector<float> averaged = catalog.queries;
+  std::mt19937_64 random(1);
+  for (size_t first = 0; first < shuffled.size(); first += dimension)
+    std::ranges::shuffle(std::span(shuffled).subspan(first, dimension), random);
+  for (float& value : negated) value = -value;
+  for (size_t i = 0; i + dimension < averaged.size(); ++i)
+    averaged[i] = (averaged[i] + averaged[i + dimension]) / 2;
+  for (const auto& [name, vectors] :
+       {std::pair{"shuffled", &shuffled}, {"negated", &negated}, {"averaged", &averaged}}) {
+    for (const bool are_items : {false, true}) {
+      benchmark.SetQueries(*vectors, are_items);
+      benchmark.MeasureCase(fmt::format("{}{}", name, are_items ? "-item" : ""), {.limit = k});
+    }
   }
 }
 
@@ -181,7 +214,8 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--batch-sizes", options.batch_sizes);
   app.add_option("--checked-queries", options.checked_count);
   app.add_option("--timed-queries", options.timed_count);
-  app.add_flag("--filters", options.measures_filters);
+  app.add_flag("--filters", options.catalog.has_tags);
+  app.add_flag("--unusual-queries", options.measures_unusual_queries);
   app.add_flag("--no-merge", options.skips_merge);
   app.add_flag("--share-reads", options.search.shares_reads);
   app.add_flag("--no-coarse-codes", options.search.skips_coarse_codes);
@@ -189,8 +223,10 @@ int RunBenchmark(int argc, char** argv) {
   const Catalog catalog = BuildCatalog(options.catalog);
   Benchmark benchmark(options, catalog);
   for (const uint32_t k : options.ks) {
+    benchmark.SetQueries(catalog.queries, false);
     benchmark.MeasureCase("unfiltered", {.limit = k});
-    if (options.measures_filters) MeasureFilters(catalog, k, benchmark);
+    if (options.catalog.has_tags) MeasureFilters(catalog, k, benchmark);
+    if (options.measures_unusual_queries) MeasureUnusualQueries(catalog, k, benchmark);
   }
   return 0;
 }
