@@ -52,12 +52,12 @@ class Benchmark {
             .value();
     const index::CalibratedParameters parameters =
         index::ParseCalibration(calibration.bytes).value();
-    for (const auto& levels : {parameters.vector_queries, parameters.item_queries}) {
+    for (const auto& levels : {parameters.vector_queries.levels, parameters.item_queries.levels}) {
       for (const index::SearchParameters& level : levels) {
-        fmt::print("({:.3f} {:.2f} {:.2f}%) ", level.miss_tolerance, level.spread_factor,
-                   100 * level.scanned_fraction);
+        fmt::print("({:.3f} {:.2f} {:.1f} {:.2f}%) ", level.miss_tolerance, level.spread_factor,
+                   level.coarse_offset, 100 * level.scanned_fraction);
       }
-      fmt::print("tolerance, spread factor and rows by k\n");
+      fmt::print("tolerance, spread factor, coarse offset and rows by k\n");
     }
     std::fflush(stdout);
     planner_ = catalog.quantizer->CreatePlanner(calibration.bytes).value();

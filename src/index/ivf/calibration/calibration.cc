@@ -9,6 +9,7 @@
 
 #include "index/ivf/calibration/parameter_fit.h"
 #include "index/ivf/calibration/recall_meter.h"
+#include "index/ivf/planning/cell_ranker.h"
 #include "index/kernels/score.h"
 #include "index/merged_lists.h"
 
@@ -26,6 +27,8 @@ constexpr double kMaxScannedFraction = 0.5;
 // outgrown the quantizer.
 constexpr double kMaxRefreshCostFactor = 3;
 constexpr double kMinRefusedScannedFraction = 0.25;
+// This many of the sample queries count as unusual. They cost more, and must not set the p99.
+constexpr double kUnusualQueryFraction = 0.004;
 constexpr uint32_t kMinSearchedK = 40;
 constexpr int kMaxTighteningCount = 8;
 
@@ -51,29 +54,49 @@ ItemQueries SampleItems(std::span<const Segment* const> segments, size_t max_cou
   return items;
 }
 
+float FindMinCentroidScore(const Quantizer& quantizer, MatrixView queries) {
+  const auto& ivf = static_cast<const IvfQuantizer&>(quantizer);
+  CellRanker ranker(GetInstructionSet());
+  std::vector<float> vector(ivf.GetModel().centroids.dimension);
+  std::vector<float> scores(queries.GetRowCount());
+  for (size_t row = 0; row < scores.size(); ++row) {
+    ivf.GetTransform().TransformVector(queries.GetRow(row), vector);
+    ranker.FindBestCells(ivf, vector, kBestCentroidCount);
+    scores[row] = ranker.ScoreBestCentroid(ivf, vector);
+  }
+  std::ranges::sort(scores);
+  return scores[static_cast<size_t>(kUnusualQueryFraction * static_cast<double>(scores.size()))];
+}
+
 // Calibrates one kind of request.
 class Calibrator {
  public:
   Calibrator(const SearchedSegments& searched, MatrixView queries,
              std::vector<uint64_t> excluded_ids, const CalibrationInput& input)
       : searched_(searched),
+        queries_(queries),
         meter_(queries, std::move(excluded_ids)),
         gates_(RecallGates::ForTarget(input.target_recall)),
         row_fraction_(input.row_fraction) {}
 
   // `base` may be null.
+  RequestParameters FitRequests(const RequestParameters* base) {
+    if (base != nullptr) return {FitLevels(&base->levels), base->min_centroid_score};
+    return {FitLevels(nullptr), FindMinCentroidScore(*searched_.quantizer, queries_)};
+  }
+
   ParametersByK FitLevels(const ParametersByK* base) {
     meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1), GetThoroughPlan());
     ParametersByK levels;
     const RecallGates gates = gates_.AddMargin();
-    const float spread_factor =
-        base != nullptr ? (*base)[kReportedLevel].spread_factor
-                        : FitParametersAndSpread(meter_, searched_, GetSearchedK(kReportedLevel),
-                                                 gates, QuerySubset::kFitting)
-                              .parameters.spread_factor;
-    SearchParameters hint = {.spread_factor = spread_factor};
+    SearchParameters hint = base != nullptr ? (*base)[kReportedLevel] : FitModelErrors(gates);
+    hint = {.spread_factor = hint.spread_factor, .coarse_offset = hint.coarse_offset};
+    const float coarse_offset = hint.coarse_offset;
     for (size_t level = 0; level < levels.size(); ++level) {
       const uint32_t k = GetSearchedK(level);
+      // One missed row is more of a small k, and few rows are cheap to refine.
+      hint.coarse_offset =
+          coarse_offset + 0.3F * std::log(std::max(300.0F / kCalibratedKs[level], 1.0F));
       SearchParameters& parameters = levels[level];
       if (base != nullptr) parameters = (*base)[level];
       if (base == nullptr || !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting,
@@ -90,6 +113,7 @@ class Calibrator {
         // The last attempt scans all lists.
         parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? 0.7F : 0;
         parameters.spread_factor *= 1 + 0.02F * static_cast<float>(i);
+        parameters.coarse_offset += 0.1F;
         parameters.upper_bound_offset += 0.05F * static_cast<float>(i + 1);
       }
     }
@@ -114,6 +138,17 @@ class Calibrator {
   const RecallMeasurement& GetReportedMeasurement() const { return reported_; }
 
  private:
+  // Returns the spread factor and the coarse offset, which all levels share.
+  SearchParameters FitModelErrors(const RecallGates& gates) const {
+    const uint32_t k = GetSearchedK(kReportedLevel);
+    SearchParameters errors = {
+        .coarse_offset = FitCoarseOffset(meter_, searched_, k, gates, QuerySubset::kFitting)};
+    errors.spread_factor =
+        FitParametersAndSpread(meter_, searched_, k, gates, QuerySubset::kFitting, errors)
+            .parameters.spread_factor;
+    return errors;
+  }
+
   // The hits of a level that the segments hold, or enough to judge a single query's recall.
   uint32_t GetSearchedK(size_t level) const {
     const uint32_t k = kCalibratedKs[level];
@@ -129,6 +164,7 @@ class Calibrator {
   }
 
   SearchedSegments searched_;
+  MatrixView queries_;
   RecallMeter meter_;
   RecallGates gates_;
   double row_fraction_;
@@ -172,14 +208,14 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
       LOCKSTEP_ASSIGN_OR_RETURN(base, ParseCalibration(input.base_calibration));
     }
     calibration.bytes =
-        SerializeCalibration({vectors.FitLevels(base ? &base->vector_queries : nullptr),
-                              by_id.FitLevels(base ? &base->item_queries : nullptr),
+        SerializeCalibration({vectors.FitRequests(base ? &base->vector_queries : nullptr),
+                              by_id.FitRequests(base ? &base->item_queries : nullptr),
                               static_cast<float>(1 - input.target_recall)});
     calibration.meets_gates = vectors.MeetsGates() && by_id.MeetsGates();
     if (base.has_value()) {
-      max_scanned_fraction =
-          std::max(kMinRefusedScannedFraction,
-                   kMaxRefreshCostFactor * base->vector_queries[kReportedLevel].scanned_fraction);
+      max_scanned_fraction = std::max(
+          kMinRefusedScannedFraction,
+          kMaxRefreshCostFactor * base->vector_queries.levels[kReportedLevel].scanned_fraction);
     }
   } else {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto planner,

@@ -32,6 +32,8 @@ SearchParameters MakeParameters(double level, const RecallGates& gates,
   const double offset = 1.7 + 0.4 * std::log(0.05 / allowed_miss) + 0.15 * std::max(level - 2, 0.0);
   parameters.upper_bound_offset = static_cast<float>(std::max(offset, 0.5));
   parameters.key_offset = -0.3F;
+  // Gates that need a high level are missed by few queries, and often through their coarse codes.
+  parameters.coarse_offset += static_cast<float>(0.25 * std::clamp(level - 1, 0.0, 8.0));
   return parameters;
 }
 
@@ -116,6 +118,7 @@ ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegm
     if (best.parameters.spread_factor != hint.spread_factor) break;
     while (true) {
       SearchParameters next = best.parameters;
+      next.coarse_offset = hint.coarse_offset;
       next.spread_factor *= step;
       if (next.spread_factor < kMinSpreadFactor || next.spread_factor > kMaxSpreadFactor) break;
       ParameterFit fit = FitParameters(meter, searched, k, gates, subset, next);
@@ -124,6 +127,25 @@ ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegm
     }
   }
   return best;
+}
+
+float FitCoarseOffset(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
+                      const RecallGates& gates, QuerySubset subset) {
+  constexpr float kStep = 0.3F;
+  constexpr int kMaxStepCount = 8;
+  // A step refines about a third more rows. If it finds fewer of the missed hits than this,
+  // scanning more lists is the cheaper way to find them.
+  constexpr double kMinGainFraction = 0.05;
+  SearchParameters parameters = MakeParameters(0, gates, {});
+  double recall = meter.MeasureRecall(searched, k, subset, ConstantPlan{parameters}).mean;
+  for (int step = 1; step <= kMaxStepCount; ++step) {
+    parameters.coarse_offset = kStep * static_cast<float>(step);
+    const double next = meter.MeasureRecall(searched, k, subset, ConstantPlan{parameters}).mean;
+    if (next - recall < kMinGainFraction * GetAllowedMiss(gates))
+      return parameters.coarse_offset - kStep;
+    recall = next;
+  }
+  return parameters.coarse_offset;
 }
 
 double EstimateSearchCost(const IvfQuantizer& quantizer, const SearchWork& work) {

@@ -50,7 +50,7 @@ struct ConstantPlan {
 // A plan of high recall for any catalog.
 ConstantPlan GetThoroughPlan();
 
-// Starts from the spread factor and the work of `hint`.
+// Starts from the spread factor, the coarse offset and the work of `hint`.
 ParameterFit FitParameters(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
                            const RecallGates& gates, QuerySubset subset,
                            const SearchParameters& hint = {});
@@ -60,6 +60,11 @@ ParameterFit FitParameters(const RecallMeter& meter, const SearchedSegments& sea
 ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegments& searched,
                                     uint32_t k, const RecallGates& gates, QuerySubset subset,
                                     const SearchParameters& hint = {});
+
+// Returns the lowest SearchParameters::coarse_offset above which the recall gains little. The
+// dropped components of some catalogs cluster, which gives the coarse errors a heavy tail.
+float FitCoarseOffset(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
+                      const RecallGates& gates, QuerySubset subset);
 
 // Returns the nanoseconds that `work` takes in a batch of a loaded node, on the hardware of
 // journal/ivf-partitioning.md.

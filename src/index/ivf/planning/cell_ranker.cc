@@ -25,6 +25,7 @@ size_t GetFirstRankingSize(const SearchParameters& parameters) {
 std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantizer,
                                                     std::span<const float> vector, size_t count) {
   const uint32_t cell_count = quantizer.GetModel().GetCellCount();
+  best_keys_.clear();
   if (3 * count >= 2 * cell_count) {
     listed_cells_.resize(cell_count);
     std::iota(listed_cells_.begin(), listed_cells_.end(), 0);
@@ -66,8 +67,26 @@ std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantize
   indexes_.resize(SelectKeys(instruction_set_, keys,
                              FindThreshold(instruction_set_, keys, count, count / 32), 0,
                              indexes_.data()));
-  for (uint32_t& index : indexes_) index = best_cells_[index];
+  for (uint32_t& index : indexes_) {
+    best_keys_.push_back(keys[index]);
+    index = best_cells_[index];
+  }
   return indexes_;
+}
+
+float CellRanker::ScoreBestCentroid(const IvfQuantizer& quantizer, std::span<const float> vector) {
+  scores_.clear();
+  if (best_keys_.empty()) {
+    for (const uint32_t cell : listed_cells_) scores_.push_back({cell});
+  }
+  const SortKey min_key = FindThreshold(instruction_set_, best_keys_, kBestCentroidCount, 0);
+  for (size_t i = 0; i < best_keys_.size() && scores_.size() < 2 * kBestCentroidCount; ++i) {
+    if (best_keys_[i] >= min_key) scores_.push_back({indexes_[i]});
+  }
+  ScoreCentroids(instruction_set_, quantizer, vector, scores_);
+  float best_score = std::numeric_limits<float>::lowest();
+  for (const CellScores& scores : scores_) best_score = std::max(best_score, scores.centroid_score);
+  return best_score;
 }
 
 size_t CellRanker::ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector,

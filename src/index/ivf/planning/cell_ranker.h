@@ -15,6 +15,8 @@
 namespace lockstep::index {
 
 inline constexpr size_t kMinRankedCellCount = 96;
+// The cells that ScoreBestCentroid scores.
+inline constexpr size_t kBestCentroidCount = 4;
 
 // Returns how many cells a search ranks at first.
 size_t GetFirstRankingSize(const SearchParameters& parameters);
@@ -30,6 +32,10 @@ class CellRanker {
   std::span<const uint32_t> FindBestCells(const IvfQuantizer& quantizer,
                                           std::span<const float> vector, size_t count);
 
+  // Returns the highest centroid score of the few best cells of the last FindBestCells call, which
+  // had the same arguments.
+  float ScoreBestCentroid(const IvfQuantizer& quantizer, std::span<const float> vector);
+
   // Makes `cells` the `ranked_cells`, or if there are none the result of FindBestCells, followed by
   // a sample of the others, and scores their centroids. Returns their number without the sample.
   // Leaves out the cells that are not among the optional `held_cells`.
@@ -44,6 +50,9 @@ class CellRanker {
   std::vector<uint32_t> best_cells_;
   std::vector<SortKey> keys_;
   std::vector<uint32_t> indexes_;
+  // Of the cells that FindBestCells returned; empty if it returned all without a ranking.
+  std::vector<SortKey> best_keys_;
+  std::vector<CellScores> scores_;
   std::vector<uint32_t> listed_cells_;
 };
 

@@ -19,6 +19,17 @@ constexpr float kScannedPriority = -2 * kMaxPriority;
 constexpr float kGoalTolerance = 0.1F;
 constexpr int kMaxStepCount = 24;
 
+constexpr Integers kBandBits = {1 << 0,  1 << 1,  1 << 2,  1 << 3, 1 << 4,  1 << 5,
+                                1 << 6,  1 << 7,  1 << 8,  1 << 9, 1 << 10, 1 << 11,
+                                1 << 12, 1 << 13, 1 << 14, 1 << 15};
+
+// Returns the base-2 logarithm of the fraction of each list's rows that reach its threshold.
+[[gnu::always_inline]] inline Floats ComputeLogDensities(const CellScores& scores,
+                                                         const Floats& thresholds) {
+  return ComputeLogProbability(ClampLanes((scores.mean - thresholds) * scores.inverse_deviation,
+                                          -kMaxDistance, kMaxDistance));
+}
+
 float ApproximateLog2(float value) {
   return (static_cast<float>(std::bit_cast<int32_t>(value)) - kBitsOfOne) * 0x1p-23F;
 }
@@ -32,8 +43,6 @@ void ListPriorities::RateLists(const IvfQuantizer& quantizer, std::span<const Ce
   count_ = cells.size();
   lists_.resize(std::max(lists_.size(), count_));
   CallVectorized(instruction_set_, [&, lists = lists_.data()] {
-    const Integers band_bits = Integers(1)
-                               << Integers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
     const Floats norms = LoadFloats(model.bands.typical_norms.data());
     const Floats head_norms = norms < quantizer.GetHeadNorm() ? norms : quantizer.GetHeadNorm();
     const float inverse_probe_cost = 1 / quantizer.GetProbeCost();
@@ -51,8 +60,7 @@ void ListPriorities::RateLists(const IvfQuantizer& quantizer, std::span<const Ce
       Floats priorities;
       Floats hits = rows;
       if (has_threshold) {
-        priorities = ComputeLogProbability(ClampLanes(
-            (scores.mean - thresholds) * scores.inverse_deviation, -kMaxDistance, kMaxDistance));
+        priorities = ComputeLogDensities(scores, thresholds);
         hits *= ApproximateProbability(priorities);
         const float cell_density = SumLanes(hits) * inverse_probe_cost / scores.weight;
         const float limit = scanned_bands[scores.cell] == 0 && cell_density < 1
@@ -63,7 +71,7 @@ void ListPriorities::RateLists(const IvfQuantizer& quantizer, std::span<const Ce
         priorities = ClampLanes(head_norms * (scores.mean + kOptimism / scores.inverse_deviation),
                                 -kMaxPriority, kMaxPriority);
       }
-      const Integers is_open = (band_bits & scanned_bands[scores.cell]) == 0 && rows > 0;
+      const Integers is_open = (kBandBits & scanned_bands[scores.cell]) == 0 && rows > 0;
       scanned_hits = is_open ? scanned_hits : scanned_hits + hits;
       unscanned_hits = is_open ? unscanned_hits + hits : unscanned_hits;
       unscanned_rows = is_open ? unscanned_rows + rows : unscanned_rows;
@@ -78,6 +86,21 @@ void ListPriorities::RateLists(const IvfQuantizer& quantizer, std::span<const Ce
     unscanned_rows_ = SumLanes(unscanned_rows);
     min_priority_ = __builtin_reduce_min(min_priority);
     max_priority_ = __builtin_reduce_max(max_priority);
+  });
+}
+
+float ListPriorities::PredictHits(const IvfQuantizer& quantizer, std::span<const CellLists> cells,
+                                  float threshold) const {
+  return CallVectorized(instruction_set_, [&] {
+    const Floats thresholds =
+        threshold / LoadFloats(quantizer.GetModel().bands.typical_norms.data());
+    Floats sums = 0;
+    for (const auto& [scores, bands] : cells) {
+      const Floats hits = quantizer.GetCellTable().GetCell(scores.cell).GetListFractions() *
+                          ApproximateProbability(ComputeLogDensities(scores, thresholds));
+      sums = (kBandBits & static_cast<int32_t>(bands)) != 0 ? sums + hits : sums;
+    }
+    return SumLanes(sums);
   });
 }
 

@@ -28,6 +28,14 @@ class ListPriorities {
   float GetUnscannedHits() const { return unscanned_hits_; }
   bool HasUnscannedLists() const { return unscanned_rows_ > 0; }
 
+  struct CellLists {
+    CellScores scores;
+    // One bit per list.
+    uint32_t bands;
+  };
+  float PredictHits(const IvfQuantizer& quantizer, std::span<const CellLists> cells,
+                    float threshold) const;
+
   struct CellBands {
     // In the `cells` of RateLists.
     uint32_t index;

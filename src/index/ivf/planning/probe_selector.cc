@@ -39,19 +39,33 @@ constexpr float kSparseFilterExponent = 0.6F;
 // cells describe poorly, such as those of a new cluster. They are in the cells nearest to it.
 constexpr float kMaxCorrection = 3;
 constexpr size_t kNearestCellCount = 8;
+// An unusual query's last round may find more hits than predicted, by more than this many standard
+// deviations. The unscanned lists are then expected to exceed their prediction by this power of the
+// ratio, and by at least the previous factor to the power kTailMemory.
+constexpr float kTailDeviationCount = 1.5F;
+constexpr float kTailExponent = 3;
+constexpr float kTailMemory = 0.7F;
 // A round that ends within this factor of the tolerance is the last.
 constexpr float kToleranceSlack = 1.2F;
 
 }  // namespace
 
+float PredictProbedCellCount(const SearchParameters& parameters, float passing_fraction) {
+  // Fitted to `sift` and `two-tower`.
+  return parameters.cell_count * std::pow(std::max(passing_fraction, 1e-6F), -0.6F);
+}
+
 void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const float> vector,
                                const QueryCodes& query_codes, const SearchPlan& plan,
-                               const HeldCells& held_cells, Workspace& workspace) {
+                               const HeldCells& held_cells, float passing_fraction,
+                               Workspace& workspace) {
   quantizer_ = &quantizer;
   vector_ = vector;
   query_codes_ = &query_codes;
   parameters_ = &plan.parameters;
   residual_cosine_.reset();
+  tail_factor_ = 1;
+  is_unusual_ = plan.is_unusual;
   is_complete_ = has_nearest_cells_ = lacks_neighbourhood_ = false;
   for (const uint32_t cell : probed_cells_) scanned_bands_[cell] = 0;
   scanned_bands_.resize(quantizer.GetModel().GetCellCount());
@@ -66,7 +80,15 @@ void ProbeSelector::StartQuery(const IvfQuantizer& quantizer, std::span<const fl
     ScoreCentroids(workspace.instruction_set, quantizer, vector, cells_);
     residual_cosine_ = EstimateResidualCosine(workspace.instruction_set, quantizer, vector, cells_);
   }
-  RankCells(GetFirstRankingSize(plan.parameters), plan.best_cells, workspace);
+  SearchParameters typical = plan.parameters;
+  typical.cell_count = PredictProbedCellCount(plan.parameters, passing_fraction);
+  // Ranking enough cells at once costs less than growing the ranking.
+  const size_t count = GetFirstRankingSize(typical);
+  if (count > 2 * GetFirstRankingSize(plan.parameters)) {
+    RankCells(count, {}, workspace);
+  } else {
+    RankCells(GetFirstRankingSize(plan.parameters), plan.best_cells, workspace);
+  }
   held_ranking_fraction_ = !held_cells.IsSubset()
                                ? 1
                                : std::min(1.0F, static_cast<float>(ranked_cell_count_) /
@@ -97,7 +119,7 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
   lacks_neighbourhood_ |= progress.accepted_fraction < kMinNeighbourhoodFraction ||
                           (progress.has_filter && round_count_ == 1 &&
                            last_density_ < kMinNeighbourhoodFraction * progress.passing_row_count);
-  while (true) {
+  for (bool has_tail_factor = !is_unusual_;;) {
     workspace.priorities.RateLists(*quantizer_, cells_, scanned_bands_, progress.threshold);
     if (progress.threshold.has_value() && !has_nearest_cells_ &&
         ComputeCorrection(progress, workspace.priorities.GetScannedHits()) > kMaxCorrection) {
@@ -105,11 +127,13 @@ std::span<const Probe> ProbeSelector::SelectProbes(const ScanProgress& progress,
       AddProbes(SelectNearestCells());
       if (!probes_.empty()) break;
     }
+    if (!has_tail_factor) tail_factor_ = ComputeTailFactor(progress, workspace.priorities);
+    has_tail_factor = true;
     const ListPriorities::Selection* const selection = SelectLists(progress, workspace.priorities);
     if (!NeedsMoreCells(selection, progress)) {
       if (selection == nullptr) break;
-      // The threshold can only rise, so only the unknown density of a filter needs another check.
-      is_complete_ = !progress.has_filter && !lacks_neighbourhood_ &&
+      // The threshold can only rise, so only what calibration has not seen needs another check.
+      is_complete_ = !progress.has_filter && !lacks_neighbourhood_ && !is_unusual_ &&
                      progress.threshold.has_value() && round_count_ > 0 &&
                      selection->missed_hits <
                          kToleranceSlack *
@@ -173,6 +197,20 @@ float ProbeSelector::ComputeCorrection(const ScanProgress& progress, float scann
   return (static_cast<float>(progress.found_hit_count) + 1) / (predicted_count + 1);
 }
 
+// Where the model's tails are too thin, it underestimates a list the more, the worse it rates it.
+float ProbeSelector::ComputeTailFactor(const ScanProgress& progress,
+                                       const ListPriorities& priorities) const {
+  if (round_count_ < 2 || !progress.threshold.has_value()) return 1;
+  const float expected_count =
+      priorities.PredictHits(*quantizer_, last_lists_, *progress.threshold) * last_density_ *
+      std::max(ComputeCorrection(progress, priorities.GetScannedHits()), kMinCorrection);
+  const float ratio = (progress.last_hit_count + 1) /
+                      (expected_count + kTailDeviationCount * std::sqrt(expected_count) + 2);
+  // A short round says little, so it cannot undo what a long one showed.
+  return std::max({std::pow(std::min(ratio, 100.0F), kTailExponent),
+                   std::pow(tail_factor_, kTailMemory), 1.0F});
+}
+
 float ProbeSelector::ComputeMaxMissedHits(const ScanProgress& progress, float scanned_hits) const {
   // The passing rows per fraction of the catalog. A filter may pass more of the rows near the query
   // than of the others.
@@ -180,6 +218,7 @@ float ProbeSelector::ComputeMaxMissedHits(const ScanProgress& progress, float sc
   // The prediction for the other lists is taken to be as wrong as that for the scanned ones.
   density *= std::max(ComputeCorrection(progress, scanned_hits),
                       lacks_neighbourhood_ ? 1 : kMinCorrection);
+  density *= tail_factor_;
   if (lacks_neighbourhood_) density /= kDistantToleranceFactor;
   const float sparsity = std::min(progress.passing_fraction / kSparseFilterFraction, 1.0F);
   return parameters_->miss_tolerance * std::pow(sparsity, kSparseFilterExponent) *
@@ -202,7 +241,9 @@ bool ProbeSelector::NeedsMoreCells(const ListPriorities::Selection* selection,
 }
 
 void ProbeSelector::AddProbes(const ListPriorities::Selection& selection) {
+  last_lists_.clear();
   for (auto [index, bands] : selection.cells) {
+    if (is_unusual_) last_lists_.push_back({cells_[index], bands});
     uint16_t& scanned_bands = scanned_bands_[cells_[index].cell];
     if (scanned_bands == 0) probed_cells_.push_back(cells_[index].cell);
     scanned_bands |= bands;

@@ -36,9 +36,13 @@ struct ScanProgress {
   size_t found_hit_count = 0;
   // The fraction of the passing rows that are neither excluded nor deleted.
   float accepted_fraction = 1;
-  // The passing rows of the last probes.
+  // The passing rows of the last probes, and those of them that reach the threshold.
   float last_row_count = 0;
+  float last_hit_count = 0;
 };
+
+// Of a typical search whose filter passes this fraction of the rows.
+float PredictProbedCellCount(const SearchParameters& parameters, float passing_fraction);
 
 // Chooses the lists of one query, round by round. From the distribution of the scores in each list
 // and the threshold so far, it predicts how many hits the unscanned lists hold, and selects the
@@ -59,7 +63,7 @@ class ProbeSelector {
   // The arguments outlive the following calls. `vector` is in the quantizer's space.
   void StartQuery(const IvfQuantizer& quantizer, std::span<const float> vector,
                   const QueryCodes& query_codes, const SearchPlan& plan,
-                  const HeldCells& held_cells, Workspace& workspace);
+                  const HeldCells& held_cells, float passing_fraction, Workspace& workspace);
 
   // Returns lists that it has not returned before; none if the search is
   // complete. The result is valid until the next call.
@@ -79,6 +83,8 @@ class ProbeSelector {
   ListPriorities::Selection SelectNearestCells() const;
   // The hits found in the scanned lists, over those predicted.
   float ComputeCorrection(const ScanProgress& progress, float scanned_hits) const;
+  // How much more the correction of the last round's lists is than that of all scanned ones.
+  float ComputeTailFactor(const ScanProgress& progress, const ListPriorities& priorities) const;
   // The hits that the search may miss, as a fraction of the catalog's rows.
   float ComputeMaxMissedHits(const ScanProgress& progress, float scanned_hits) const;
   // Returns whether cells that are not ranked may be as good as the selected ones.
@@ -103,7 +109,11 @@ class ProbeSelector {
   // The cells that have a bit in `scanned_bands_`.
   std::vector<uint32_t> probed_cells_;
   size_t round_count_ = 0;
+  bool is_unusual_ = false;
   bool is_complete_ = false;
+  // At least 1.
+  float tail_factor_ = 1;
+  std::vector<ListPriorities::CellLists> last_lists_;
   bool has_nearest_cells_ = false;
   bool lacks_neighbourhood_ = false;
   // The lists returned so far, and last: as fractions of the catalog, and their passing rows.

@@ -21,6 +21,10 @@ constexpr size_t kMaxRetainedRowCount = 1 << 17;
 constexpr size_t kMinHitCount = 8;
 // If at most this many rows per hit pass, rescoring all of them is cheaper than a scan.
 constexpr size_t kMaxUnscannedRowsPerHit = 6;
+// Probing a cell costs as much as rescoring this many values.
+constexpr float kProbeCostInValues = 1000;
+// A masked blocklist is a filter of which the planner knows nothing.
+constexpr float kMaskToleranceFactor = 0.7F;
 // In a round with fewer rows per hit, the coarse codes would exclude too few to be worth reading.
 constexpr size_t kMinCoarseRowsPerHit = 6;
 // Refining a row costs a tenth of rescoring it, so it is done for less likely hits.
@@ -29,6 +33,19 @@ constexpr float kExtraCoarseDeviationCount = 1;
 constexpr float kDeviationCountPerDroppedVariance = 3;
 // Verifying a row costs about this fraction of rescoring it.
 constexpr float kVerificationCost = 0.2F;
+
+// Returns false if it is cheaper to rescore all passing rows.
+bool NeedsScan(const IvfModel& model, const SearchParameters& parameters, const RowSet& rows,
+               size_t hit_count) {
+  const auto passing_count = static_cast<float>(rows.GetMaxPassingCount());
+  if (rows.GetMaxPassingCount() <= kMaxUnscannedRowsPerHit * hit_count) return false;
+  if (!rows.HasFilter()) return true;
+  const float cell_count = std::min<float>(
+      PredictProbedCellCount(parameters, passing_count / static_cast<float>(rows.GetRowCount())),
+      model.GetCellCount());
+  return passing_count * static_cast<float>(std::max(model.dimension, 128U)) >
+         kProbeCostInValues * cell_count;
+}
 
 void CountRepeatedSearch() {
   static prometheus::Counter& counter =
@@ -133,8 +150,9 @@ absl::Status IvfSearcher::StartQuery(const SearchQuery& query, const IvfQuantize
   // The threshold of few hits has an error of its own, and few rows are cheap to rescore.
   state.plan.parameters.upper_bound_offset +=
       std::max(2 / std::sqrt(static_cast<float>(state.progress.hit_count)) - 0.2F, 0.0F);
+  if (state.rows.MasksBlockedRows()) state.plan.parameters.miss_tolerance *= kMaskToleranceFactor;
   state.needs_scan =
-      state.rows.GetMaxPassingCount() > kMaxUnscannedRowsPerHit * state.progress.hit_count;
+      NeedsScan(quantizer.GetModel(), state.plan.parameters, state.rows, state.progress.hit_count);
   if (!state.needs_scan) return absl::OkStatus();
   const IvfModel& model = quantizer.GetModel();
   state.vector.resize(model.centroids.dimension);
@@ -156,7 +174,8 @@ void IvfSearcher::StartScan(const IvfQuantizer& quantizer, float min_score, Quer
       state.progress.hit_count, static_cast<float>(std::clamp(threshold, -kLimit, kLimit)),
       state.plan.parameters, state.rows.NeedsVerification() ? &state.rows : nullptr);
   state.refiner.StartQuery(state.coarse_codes, state.fine_codes,
-                           state.plan.parameters.upper_bound_offset + kExtraCoarseDeviationCount +
+                           state.plan.parameters.upper_bound_offset +
+                               state.plan.parameters.coarse_offset + kExtraCoarseDeviationCount +
                                kDeviationCountPerDroppedVariance *
                                    quantizer.GetModel().coarse_projection.dropped_variance,
                            state.candidates);
@@ -168,7 +187,7 @@ void IvfSearcher::StartScan(const IvfQuantizer& quantizer, float min_score, Quer
   state.held_cells.FindCells(state.query->segments, quantizer.GetModel().GetCellCount());
   state.progress.passing_row_count /= state.held_cells.GetFraction();
   state.selector.StartQuery(quantizer, state.vector, state.fine_codes, state.plan, state.held_cells,
-                            workspace_);
+                            state.progress.passing_fraction, workspace_);
 }
 
 void IvfSearcher::ScanLists(std::vector<QueryState*> states) {
@@ -187,12 +206,14 @@ bool IvfSearcher::QueueNextLists(QueryState& state) {
   }
   progress.found_hit_count = state.is_repeated ? progress.hit_count : candidates.GetHitCount();
   progress.accepted_fraction = candidates.GetAcceptedFraction();
+  progress.last_hit_count = static_cast<float>(state.refiner.CountRoundHits());
   const std::span<const Probe> probes = state.selector.SelectProbes(progress, workspace_);
   if (probes.empty()) return false;
   state.exceeds_scan_limit = state.selector.GetSelectedFraction() / state.held_cells.GetFraction() *
                                  static_cast<double>(state.rows.GetMaxPassingCount()) >
                              static_cast<double>(state.query->max_scanned_row_count);
   if (state.exceeds_scan_limit) return false;
+  if (state.plan.is_unusual) state.refiner.StartRound();
   const size_t min_coarse_row_count = options_.skips_coarse_codes
                                           ? std::numeric_limits<size_t>::max()
                                           : kMinCoarseRowsPerHit * progress.hit_count;

@@ -7,6 +7,7 @@
 
 #include "common/testing/assertions.h"
 #include "index/filter/id_set.h"
+#include "index/ivf/format/ivf_model.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/score.h"
 #include "index/searcher.h"
@@ -122,6 +123,26 @@ TEST_P(IvfSearchTest, MeetsTheTargetRecallOnUnseenQueriesForEveryK) {
   }
   EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 3000}, 5), 0.94);
   EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = kMaxK}, 2), 0.99);
+}
+
+TEST_P(IvfSearchTest, HoldsRecallForQueriesUnlikeTheSamples) {
+  const TestCatalog& catalog = GetCatalog();
+  constexpr size_t kQueryCount = 40;
+  double sum = 0;
+  size_t unusual_count = 0;
+  // The catalog and its sample queries span half of the dimensions, and these all of them.
+  for (TestItem& item : MakeGaussianItems(kQueryCount, kDimension, 5)) {
+    for (float& value : item.vector) value *= 4;
+    const PlanRequest request = {item.vector, 100};
+    SearchPlan plan;
+    ASSERT_TRUE(ParseSearchPlan(catalog.version.planner->PlanQueries({&request, 1}).front().bytes,
+                                kMaxCellCount, plan)
+                    .ok());
+    unusual_count += plan.is_unusual ? 1 : 0;
+    sum += MeasureRecall(catalog, {.vector = item.vector, .limit = 100});
+  }
+  EXPECT_GE(unusual_count, kQueryCount * 3 / 4);
+  EXPECT_GE(sum / kQueryCount, 0.95);
 }
 
 TEST_P(IvfSearchTest, ScansFewRowsAndMoreForALowerTolerance) {
@@ -387,6 +408,7 @@ TEST_P(IvfSearchTest, GivesTheSameHitsWhetherThePlannerOrTheSearcherRanksTheCell
     ASSERT_TRUE(
         ParseSearchPlan(version.planner->PlanQueries({&request, 1}).front().bytes, kCellCount, plan)
             .ok());
+    if (plan.is_unusual) continue;
     ASSERT_FALSE(plan.best_cells.empty());
     EXPECT_EQ(search_plan(plan)->hits, search_plan({plan.parameters})->hits);
     for (const std::vector<uint16_t>& cells : {std::vector<uint16_t>{5, 5}, {5, kCellCount}}) {

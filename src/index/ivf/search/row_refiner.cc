@@ -33,8 +33,19 @@ void RowRefiner::StartQuery(const QueryCodes& coarse_query, const QueryCodes& fi
   candidates_ = &candidates;
   error_factor_.reset();
   lists_.clear();
+  StartRound();
   size_ = added_count_ = refined_count_ = 0;
   max_size_ = kMaxPendingRowsPerBestRow * GetBestRowCount(candidates);
+}
+
+void RowRefiner::StartRound() {
+  first_round_list_ = lists_.size();
+  round_estimates_.clear();
+}
+
+size_t RowRefiner::CountRoundHits() const {
+  return std::ranges::count_if(round_estimates_, [threshold = candidates_->GetThreshold()](
+                                                     float value) { return value >= threshold; });
 }
 
 void RowRefiner::ScanBlocks(const FineList& list, const uint8_t* blocks,
@@ -133,6 +144,12 @@ void RowRefiner::RefineRows(std::span<const uint32_t> rows, const uint32_t* list
                      fine_estimates_.data(), fine_errors_.data());
   candidates_->AddRows(rows, fine_estimates_.data(), fine_errors_.data());
   refined_count_ += rows.size();
+  if (first_round_list_ == 0) return;
+  const float threshold = candidates_->GetThreshold();
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (fine_estimates_[i] >= threshold && list_indexes[i] >= first_round_list_)
+      round_estimates_.push_back(fine_estimates_[i]);
+  }
 }
 
 // The error of a least-squares estimate is independent of the estimate, so the best rows are a fair

@@ -39,6 +39,12 @@ class RowRefiner {
   // Follows RefineBestRows.
   void RefineAllRows();
 
+  // The lists that are added from now on belong to a new round, whose hits are counted.
+  void StartRound();
+  // Returns the refined rows of the current round whose estimate reaches the threshold; none if
+  // StartRound has not been called after the first lists.
+  size_t CountRoundHits() const;
+
   size_t GetRefinedCount() const { return refined_count_; }
   size_t GetCapacity() const { return rows_.size() + selected_rows_.size(); }
 
@@ -64,6 +70,9 @@ class RowRefiner {
   std::optional<float> error_factor_;
   std::vector<FineList> lists_;
   size_t refined_count_ = 0;
+  size_t first_round_list_ = 0;
+  // Those of the current round that reached the threshold when they were refined.
+  std::vector<float> round_estimates_;
 
   // The pending rows, in the order of the scan.
   size_t size_ = 0;

@@ -115,8 +115,8 @@ double EstimateReadBytes(const ScoreComponents& components, uint32_t count, uint
                          double rows_per_hit) {
   constexpr double kRoundingVariance = 0.119;
   constexpr double kScatteredByteCost = 3.5;
-  const double error =
-      std::sqrt(std::lerp(kRoundingVariance, 1.0, components.GetDroppedVariance(count)));
+  // Dropped components cluster, so their variance costs more than that of rounding.
+  const double error = std::sqrt(kRoundingVariance + 1.75 * components.GetDroppedVariance(count));
   const double refined_rows = std::min(std::exp(0.3 + 6.3 * error), rows_per_hit);
   return rows_per_hit * static_cast<double>(GetBlockSizeBytes({count, 2})) / kBlockRowCount +
          refined_rows * kScatteredByteCost * static_cast<double>(GetFineRowSizeBytes(dimension));
