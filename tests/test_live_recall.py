@@ -77,11 +77,10 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
     assert result["recall_query_count"] == 16
     assert result["recall"] == pytest.approx(np.mean(recalls), abs=0.01)
 
-    # Queries of another distribution than the one that calibrated the index.
-    drifted = make_queries(50, DIMENSION)
-    drifted_recalls = [measure_recall(cluster.search(row, K), version, row, K) for row in drifted]
-    worst = drifted[np.argsort(drifted_recalls)[:3]]
-    assert np.sort(drifted_recalls)[2] < 0.93
+    # Traffic of only the hardest queries has a lower recall than the calibrated mean.
+    recalls = [measure_recall(cluster.search(row, K), version, row, K) for row in queries]
+    worst = queries[np.argsort(recalls)[:3]]
+    assert np.sort(recalls)[2] < 0.93
     with (
         watch_cluster(cluster, browser, tmp_path) as view,
         BackgroundLoad(cluster, {"model-a": worst}, K),
