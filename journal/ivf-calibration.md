@@ -64,6 +64,25 @@ show that, and the search is then repeated from the true threshold.
 - **Stored evidence**, from which format 1 calibrated without searching, cannot describe a search that depends on what it finds.
   Calibration now reads up to 3 GiB of segments.
 
+## Queries unlike the samples
+
+Calibration had only been checked on queries like its own. Others showed that its gains come from the model's errors on the samples: a
+tolerance of up to 0.12, and a spread factor of 0.85. Mean recall at k = 300, of 100 or 200 queries on 1.5M rows:
+
+| Queries | Data | Before | With the spread factor at 1 | And a check of each round | Now |
+|---|---|---|---|---|---|
+| Negated | `item2vec` | 0.49 | 0.50 | 0.93 | 0.97 |
+| Components shuffled | `item2vec` | 0.87 | 0.91 | 0.91 | 0.98 |
+| Components shuffled | `sift` | 0.89, first percentile 0.12 | 0.96 | 0.96 | 0.99 |
+| Components shuffled | `two-tower` | 0.91 | 0.92 | 0.91 | 0.98 |
+
+- The hits of a negated query are the rows farthest from their centroids, whose tail is far heavier than a normal one. The last round then
+  finds many times the hits predicted for it, and the search now extrapolates that excess.
+- Applied to every query, that check raised the rows of `sift` from 48,000 to 72,000 and those of `item2vec` from 114,000 to 136,000 at the same gates. So only an unusual query has it.
+- A query is unusual if its best centroid scores below that of 99.6% of the samples. It also gets a tolerance of half the allowed miss, a
+  wider coarse margin and 8 times the ranked cells: ranking all cells of `two-tower` alone gave 0.94 instead of 0.91.
+- The mean of two `item2vec` queries is not unusual by that test, and has a recall of 0.937.
+
 ## Margins
 
 The sample must miss at most 0.88 of what the gates allow, plus two standard errors, and have half the allowed share of bad queries.

@@ -50,11 +50,7 @@ alone moved the default from 287 to 403 us. So the counts are exact, and a diffe
 - Writing the matches of a block in a second pass, so that no store address depends on a score, gave no measurable gain.
   Prefetching into the first-level cache gave 5 to 10%, and no prefetching cost 4 to 35%.
 
-## Next
-
-1. Plan the first two rounds in the router, and let a node re-plan only if its hits contradict the prediction.
-2. Make a projection a candidate of training, with the dropped components as part of each row's error bound.
-3. Scan list by list across the rounds of a batch, and refine 2-bit estimates with further bits before reading a vector.
+[Two codes per row](ivf-codes.md) followed from these results, and replaced the single code and the flag `--bits`.
 
 ## Restoring format 1's trainer
 
