@@ -36,10 +36,10 @@ constexpr float kVerificationCost = 0.2F;
 
 // Returns false if it is cheaper to rescore all passing rows.
 bool NeedsScan(const IvfModel& model, const SearchParameters& parameters, const RowSet& rows,
-               size_t hit_count) {
+               size_t hit_count, uint64_t max_scanned_row_count) {
   const auto passing_count = static_cast<float>(rows.GetMaxPassingCount());
   if (rows.GetMaxPassingCount() <= kMaxUnscannedRowsPerHit * hit_count) return false;
-  if (!rows.HasFilter()) return true;
+  if (!rows.HasFilter() || rows.GetMaxPassingCount() > max_scanned_row_count) return true;
   const float cell_count = std::min<float>(
       PredictProbedCellCount(parameters, passing_count / static_cast<float>(rows.GetRowCount())),
       model.GetCellCount());
@@ -151,8 +151,8 @@ absl::Status IvfSearcher::StartQuery(const SearchQuery& query, const IvfQuantize
   state.plan.parameters.upper_bound_offset +=
       std::max(2 / std::sqrt(static_cast<float>(state.progress.hit_count)) - 0.2F, 0.0F);
   if (state.rows.MasksBlockedRows()) state.plan.parameters.miss_tolerance *= kMaskToleranceFactor;
-  state.needs_scan =
-      NeedsScan(quantizer.GetModel(), state.plan.parameters, state.rows, state.progress.hit_count);
+  state.needs_scan = NeedsScan(quantizer.GetModel(), state.plan.parameters, state.rows,
+                               state.progress.hit_count, query.max_scanned_row_count);
   if (!state.needs_scan) return absl::OkStatus();
   const IvfModel& model = quantizer.GetModel();
   state.vector.resize(model.centroids.dimension);

@@ -234,7 +234,7 @@ TEST_P(IvfSearchTest, FillsTheLimitAndHoldsRecallAsTheBlocklistChanges) {
         query.blocked_id_set = &id_set;
         const SearchResult result = SearchCatalog(GetCatalog(), query);
         // With an IdSet, a blocklist of much of the catalog is searched like a filter.
-        if (period > 7) EXPECT_EQ(result.hits, expected) << "period " << period;
+        if (period >= 7) EXPECT_EQ(result.hits, expected) << "period " << period;
         EXPECT_EQ(result.hits.size(), query.limit) << "period " << period;
         EXPECT_TRUE(result.truncated) << "period " << period;
         for (const Hit& hit : result.hits) EXPECT_NE(hit.id % period, 0) << "period " << period;

@@ -15,6 +15,10 @@ constexpr size_t kMinBestRowCount = 128;
 // More pending rows than this many per best one are refined before the round ends.
 constexpr size_t kMaxPendingRowsPerBestRow = 12;
 constexpr size_t kMaxAddedRowCount = 4096;
+// Rounding alone makes the coarse error about 3 times the fine one. A sample with less than the
+// first consists of nearly equal rows, whose one error says nothing about the others.
+constexpr double kMinDeviation = 1.5;
+constexpr double kDefaultDeviation = 5;
 constexpr double kMaxErrorFactor = 1e6;
 
 size_t GetBestRowCount(const CandidateBuffer& candidates) {
@@ -129,7 +133,8 @@ void RowRefiner::RefinePendingRows(SortKey min_key) {
   }
   RefineRows({selected_rows_.data(), indexes.size()}, selected_list_indexes_.data());
   candidates_->UpdateThreshold();
-  if (!error_factor_.has_value()) MeasureError(indexes);
+  // A smaller selection has taken all pending rows.
+  if (!error_factor_.has_value() && indexes.size() >= kMinBestRowCount) MeasureError(indexes);
   for (const uint32_t i : indexes) upper_bounds[i] = kLowestKey;
   size_ = CompactByKey(instruction_set_, upper_bounds, EncodeSortKey(candidates_->GetThreshold()),
                        reinterpret_cast<int32_t*>(rows_.data()),
@@ -166,7 +171,8 @@ void RowRefiner::MeasureError(std::span<const uint32_t> indexes) {
     square_sum += difference * difference;
   }
   const double mean = product_sum / weight_sum;
-  const double deviation = std::sqrt(std::max(square_sum / weight_sum - mean * mean, 0.0));
+  double deviation = std::sqrt(std::max(square_sum / weight_sum - mean * mean, 0.0));
+  if (deviation < kMinDeviation) deviation = kDefaultDeviation;
   // This order of the arguments turns NaN into the maximum.
   const auto factor = static_cast<float>(
       std::min(kMaxErrorFactor, std::max(mean, 0.0) + deviation_count_ * deviation));
