@@ -263,6 +263,7 @@ class AsioCallDispatcher final : public CallDispatcher {
       call->used_routers.clear();
       call->disconnected_routers.clear();
       ++call->info.retry_count;
+      ++call->info.round_count;
       StartAttempt(call, policy_.ChooseFirstRouter(start_time, /*call_count=*/0),
                    AttemptKind::kNormal, start_time);
       UpdateTimer();

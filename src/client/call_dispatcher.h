@@ -20,6 +20,8 @@ struct CallInfo {
   size_t router = 0;
   uint32_t hedge_count = 0;
   uint32_t retry_count = 0;
+  // Above 1 if every router failed the call at first.
+  uint32_t round_count = 1;
 };
 
 struct UnaryCall {

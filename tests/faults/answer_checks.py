@@ -9,7 +9,6 @@ from harness.reference import compute_scores
 from faults.record import Violation, get_action, list_targets
 
 BLOCKLIST_DELAY_S = 2.0
-BLOCKLIST_WARNING = "not every router has confirmed"
 # The default target of 0.95, less the sampling error of the builder's queries and of these.
 MIN_MEAN_RECALL = 0.94
 MIN_SHARD_RECALL = 0.85
@@ -68,6 +67,11 @@ class BlocklistHistory:
             apply_change = frozenset.union if action == "add" else frozenset.difference
             self._states.append(apply_change(self._states[-1], map(int, ids)))
         self._settled_times = [self._compute_settled_time(change) for change in self._changes]
+        # A change that failed has been applied when its repetition has.
+        for index in reversed(range(len(self._changes) - 1)):
+            change, successor = self._changes[index : index + 2]
+            if change["exit_status"] != 0 and change["arguments"] == successor["arguments"]:
+                self._settled_times[index] = self._settled_times[index + 1]
 
     def get_blocked_ids(self, request):
         """Returns the ids that the answer must omit, and those that it may omit."""
@@ -92,19 +96,17 @@ class BlocklistHistory:
         """Returns from when its added ids must be absent, and from when its removed ids present.
 
         Routers and nodes both apply the blocklist. A router that is cut off together with nodes
-        cannot learn of an addition. Any server that is cut off goes on omitting a removed id. If
-        the control plane or the store is cut off from all of them, the command has to warn.
+        cannot learn of an addition, which check_takedowns judges more strictly. Any server that is
+        cut off, from etcd too, goes on omitting a removed id.
         """
         if change["exit_status"] != 0:
             return math.inf, math.inf
         addition_time = removal_time = change["end_time"]
         for fault in self._record.list_faults(change["start_time"], change["end_time"]):
             has_routers, has_nodes = list_targets(fault, "router"), list_targets(fault, "node")
-            has_warned = BLOCKLIST_WARNING in change["stderr"] and not has_routers + has_nodes
-            if has_routers or has_nodes or has_warned:
+            if has_routers or has_nodes or list_targets(fault, "etcd"):
                 removal_time = max(removal_time, fault["end_time"])
-            loses_peers = get_action(fault) not in ("kill", "cut_from_etcd")
-            if has_warned or (has_routers and has_nodes and loses_peers):
+            if has_routers and has_nodes and get_action(fault) not in ("kill", "cut_from_etcd"):
                 addition_time = max(addition_time, fault["end_time"])
         return addition_time + BLOCKLIST_DELAY_S, removal_time + BLOCKLIST_DELAY_S
 

@@ -60,10 +60,12 @@ class CatalogClient:
         routers = self._routers[first_router_index:] + self._routers[:first_router_index]
         deadline = time.monotonic() + self._timeout_s
         router, reply = self._call_routers(routers, json.dumps(body), deadline)
+        line["round_count"] = 1
         for delay_s in ROUND_DELAYS_S:
             if reply.get("code") != "UNAVAILABLE" or time.monotonic() + delay_s >= deadline:
                 break
             time.sleep(delay_s)
+            line["round_count"] += 1
             router, reply = self._call_routers(routers, json.dumps(body), deadline)
         line |= reply | {"end_time": time.time(), "router": router}
         line["vectors"] = {

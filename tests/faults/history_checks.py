@@ -241,6 +241,12 @@ def is_outage(fault):
     return fault["fault"] == "kill everything" or get_action(fault) == "compound"
 
 
+def requires_reconnection(fault):
+    """Returns whether a router is lost while another may still be reconnecting to its nodes."""
+    is_succession = get_action(fault) == "succession" and fault["fault"].startswith("isolate ")
+    return is_succession and len(list_targets(fault, "router")) > 1
+
+
 def list_resident_intervals(record, space):
     """Returns when the commands guarantee that a version in space is active or retained."""
     intervals, active_space = [], None
@@ -258,15 +264,19 @@ def list_resident_intervals(record, space):
 def check_availability(record):
     """P8: a query fails only in an outage, for an absent space, or with its one router.
 
-    During an overload it may also be shed or late.
+    During an overload it may also be shed or late. A query that needed a second round counts as
+    failed, unless a router was lost just after another one's partition.
     """
     spaces = {space for request in record.requests for space in request.vectors}
     intervals = {space: list_resident_intervals(record, space) for space in spaces}
     for request in record.requests:
-        if request.code == "OK":
+        if request.code == "OK" and request.round_count == 1:
             continue
         faults = record.list_faults(request.send_time, request.end_time)
-        if request.code in OVERLOAD_CODES and any(map(is_overload, faults)):
+        if request.code == "OK" and any(map(requires_reconnection, faults)):
+            continue
+        is_shed = request.code in OVERLOAD_CODES and request.round_count == 1
+        if is_shed and any(map(is_overload, faults)):
             continue
         # A request by item id has no vector.
         is_resident = len(request.vectors) != 1 or any(
@@ -280,7 +290,8 @@ def check_availability(record):
             for fault in faults
         )
         if is_resident and not has_lost_router and not any(map(is_outage, faults)):
-            yield request.make_violation("P8", f"{request.code}: {request.message}")
+            message = f"{request.code} in round {request.round_count}: {request.message}"
+            yield request.make_violation("P8", message)
 
 
 def check_durability(record):
@@ -322,7 +333,11 @@ def check_containment(record):
 
 
 def check_takedowns(record):
-    """P12: from the moment that `blocklist add` exits 0, no router with a lease returns the ids."""
+    """P12: from the moment that `blocklist add` exits 0, no router returns the ids.
+
+    A router without a lease relies on the nodes' lists. It is exempt during overlapping faults,
+    and from the next removal of any id, which makes the nodes load their lists again.
+    """
     changes = [command for command in record.commands if command["arguments"][0] == "blocklist"]
     answers = defaultdict(list)
     for answer in sorted(record.list_answers(), key=lambda answer: answer.send_time):
@@ -330,20 +345,27 @@ def check_takedowns(record):
     for index, change in enumerate(changes):
         if change["arguments"][1] != "add" or change["exit_status"] != 0:
             continue
+        removals = [item for item in changes[index:] if item["arguments"][1] == "remove"]
+        exemption_time = removals[0]["start_time"] if removals else math.inf
+        if any(map(is_outage, record.list_faults(change["start_time"], change["end_time"]))):
+            exemption_time = change["end_time"]
         for router, router_answers in answers.items():
-            start_time = find_barrier_time(record, change, router)
-            first = bisect.bisect(router_answers, start_time, key=lambda answer: answer.send_time)
+            lease_time = find_barrier_time(record, change, router)
+            first = bisect.bisect(
+                router_answers, change["end_time"], key=lambda answer: answer.send_time
+            )
             for item_id in change["arguments"][2:]:
-                removal_time = find_removal_time(changes[index:], item_id)
+                removal_time = find_removal_time(removals, item_id)
                 for answer in itertools.islice(router_answers, first, None):
                     if answer.send_time > removal_time:
                         break
-                    if answer.end_time < removal_time and np.uint64(item_id) in answer.ids:
+                    is_exempt = exemption_time <= answer.end_time and answer.send_time <= lease_time
+                    is_blocked = answer.end_time < removal_time and not is_exempt
+                    if is_blocked and np.uint64(item_id) in answer.ids:
                         yield answer.make_violation("P12", f"id {item_id} had been taken down")
 
 
-def find_removal_time(changes, item_id):
-    removals = (change for change in changes if change["arguments"][1] == "remove")
+def find_removal_time(removals, item_id):
     return next((item["start_time"] for item in removals if item_id in item["arguments"]), math.inf)
 
 

@@ -27,6 +27,8 @@ class Request:
     vectors: dict
     k: int
     min_epoch: int = 0
+    # Above 1 if every router that the client knows failed the request at first.
+    round_count: int = 1
     code: str = "OK"
     message: str = ""
     epoch: int = 0

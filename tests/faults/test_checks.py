@@ -113,6 +113,7 @@ PAUSED_ROUTER = make_fault("pause router", ["router-0"], 9, 19)
 DISRUPTION = make_fault("disrupt routers", ["router-0"])
 OVERLOAD = make_fault("overload routers + kill node", ["node-1"])
 SHED = make_request(5, code="RESOURCE_EXHAUSTED")
+RETRIED = make_answer(5, round_count=2)
 
 CORRECT_RECORDS = {
     "peak before a lowered limit": dict(
@@ -144,10 +145,14 @@ CORRECT_RECORDS = {
         statuses=[make_status(5, serving_count=1)], faults=[make_fault("kill node", ["node-1"])]
     ),
     "second rollback": dict(commands=[make_command(12, "rollback", stdout="active, epoch 2")]),
-    "takedown without a lease": dict(
+    "takedown without a lease, after another id's removal": dict(
         requests=[make_answer(3.5)],
-        commands=[BLOCK],
+        commands=[BLOCK, make_command(3.2, "blocklist", "remove", "7")],
         faults=[make_fault("pause router", ["router-0"], 1)],
+    ),
+    "second round while a router reconnects": dict(
+        requests=[RETRIED],
+        faults=[make_fault("isolate router > kill router", ["router-0", "router-1"])],
     ),
     "blocklist": dict(
         requests=[make_answer(2.5), omit_ids(4.5, [BEST_ID]), omit_ids(6, [BEST_ID])],
@@ -208,6 +213,8 @@ DEFECTIVE_RECORDS = {
     "P7 min_replicas with a killed node": dict(
         statuses=[make_status(5, serving_count=0)], faults=[make_fault("kill node", ["node-1"])]
     ),
+    "P8 second round": dict(requests=[RETRIED], faults=[make_fault("kill node", ["node-1"])]),
+    "P8 shed in a second round": dict(requests=[replace(SHED, round_count=2)], faults=[OVERLOAD]),
     "P8 no fault": dict(requests=[UNAVAILABLE]),
     "P8 unavailable in an overload": dict(requests=[UNAVAILABLE], faults=[OVERLOAD]),
     "P8 shed after an overload": dict(requests=[SHED], faults=[OVERLOAD | {"end_time": 4}]),
@@ -227,17 +234,22 @@ DEFECTIVE_RECORDS = {
     "P9 lost blocklist": dict(commands=[BLOCK, make_command(7, "blocklist", "list")]),
     "P9 stuck rollout": dict(errors=["timeout"]),
     "P10 accepted": dict(commands=[make_command(5, "rollout", "corrupt", must_fail=True)]),
-    "P12 leak without a warning": dict(
+    "P12 leak while the control plane is cut off": dict(
         requests=[make_answer(6)],
         commands=[BLOCK],
         faults=[make_fault("split control_plane", ["etcd-0"], 1)],
     ),
     "P10 second rollback": dict(commands=[make_command(12, "rollback", stdout="active, epoch 3")]),
     "P12 leak just after the command": dict(requests=[make_answer(3.01)], commands=[BLOCK]),
+    "P12 leak without a lease": dict(
+        requests=[make_answer(3.5)],
+        commands=[BLOCK],
+        faults=[make_fault("pause router", ["router-0"], 1)],
+    ),
     "P12 leak with a new lease": dict(
         requests=[make_answer(3.5)],
         statuses=[make_status(3.2)],
-        commands=[BLOCK],
+        commands=[BLOCK, make_command(3.1, "blocklist", "remove", "7")],
         faults=[make_fault("pause router", ["router-0"], 1)],
     ),
     "P12 leak": dict(requests=[make_answer(6)], commands=[BLOCK]),
@@ -254,13 +266,20 @@ def test_defect_breaks_its_promise(name):
     assert list_broken_promises(**DEFECTIVE_RECORDS[name]) == {name.split()[0]}
 
 
+def test_removal_does_not_bind_routers_that_are_cut_off_from_etcd():
+    faults = [make_fault("split control_plane", ["etcd-0"], 3.5)]
+    assert not list_broken_promises([omit_ids(8, [BEST_ID])], [], [BLOCK, UNBLOCK], faults=faults)
+
+
 def test_answer_of_a_bad_version_breaks_p10():
     assert "P10" in list_broken_promises([replace(ANSWER, version="corrupt")])
 
 
-def test_id_must_return_after_its_removal_from_the_blocklist():
-    assert list_broken_promises([omit_ids(6, [BEST_ID])], commands=[BLOCK, UNBLOCK]) == set()
-    assert list_broken_promises([omit_ids(8, [BEST_ID])], commands=[BLOCK, UNBLOCK]) != set()
+@pytest.mark.parametrize("busy_attempts", [[], [BLOCK | {"start_time": 1.5, "exit_status": 75}]])
+def test_id_must_return_after_its_removal_from_the_blocklist(busy_attempts):
+    commands = [*busy_attempts, BLOCK, UNBLOCK]
+    assert list_broken_promises([omit_ids(6, [BEST_ID])], commands=commands) == set()
+    assert list_broken_promises([omit_ids(8, [BEST_ID])], commands=commands) != set()
 
 
 @pytest.mark.parametrize(

@@ -94,8 +94,9 @@ class Operator:
         self._run_steps(self._retire())
         last_upsert = self._rollback_target
         self._run_steps(self._roll_out_upserts(held_version[0]))
-        flags = ["--past-upserts", "--discard-upserts", "--from", self._active_version]
-        self._activate(last_upsert, "rollback", *flags)
+        flags = ["--past-upserts", "--from", self._active_version]
+        self._run_command("rollback", *flags, must_fail=True)
+        self._activate(last_upsert, "rollback", *flags, "--discard-upserts")
         yield from self._retire()
 
     def _activate_base(self):

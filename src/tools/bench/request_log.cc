@@ -42,6 +42,7 @@ void RequestLog::WriteOutcome(const QueryOutcome& outcome) {
       {"router", router_addresses_[outcome.call.router]},
       {"hedge_count", outcome.call.hedge_count},
       {"retry_count", outcome.call.retry_count},
+      {"round_count", outcome.call.round_count},
       {"k", k_},
       {"filtered", outcome.query.is_filtered},
       {"min_epoch", outcome.min_epoch},
