@@ -37,8 +37,14 @@ def check_routers_after_removal(cluster, version, blocked_ids):
     """A removal returns before all nodes apply it, so an answer may still omit an unblocked id."""
 
     def are_answers_complete():
+        answers = [
+            cluster.search(QUERY, K, router, space=version.catalog.space)
+            for router in cluster.routers
+        ]
+        assert not any(set(answer.ids) & set(blocked_ids) for answer in answers)
         with contextlib.suppress(AssertionError):
-            check_routers(cluster, version, blocked_ids)
+            for answer in answers:
+                check_answer(answer, version, QUERY, K, exclude_ids=blocked_ids)
             return True
         return False
 
