@@ -396,6 +396,7 @@ TEST_P(IvfSearchTest, GivesTheSameHitsWhetherThePlannerOrTheSearcherRanksTheCell
   const TestIvfVersion version = BuildTestIvfVersion(
       GetParam(), MakeClusteredItems(2 * kItemCount, kDimension, 1), queries, 2, 0.95, kCellCount);
   Searcher searcher;
+  size_t compared_count = 0;
   for (const TestItem& item : queries) {
     const auto search_plan = [&](const SearchPlan& plan) {
       const std::string bytes = SerializeSearchPlan(plan);
@@ -409,6 +410,7 @@ TEST_P(IvfSearchTest, GivesTheSameHitsWhetherThePlannerOrTheSearcherRanksTheCell
         ParseSearchPlan(version.planner->PlanQueries({&request, 1}).front().bytes, kCellCount, plan)
             .ok());
     if (plan.is_unusual) continue;
+    ++compared_count;
     ASSERT_FALSE(plan.best_cells.empty());
     EXPECT_EQ(search_plan(plan)->hits, search_plan({plan.parameters})->hits);
     for (const std::vector<uint16_t>& cells : {std::vector<uint16_t>{5, 5}, {5, kCellCount}}) {
@@ -416,6 +418,7 @@ TEST_P(IvfSearchTest, GivesTheSameHitsWhetherThePlannerOrTheSearcherRanksTheCell
                   HasError(absl::StatusCode::kInvalidArgument, "is not valid for a quantizer"));
     }
   }
+  EXPECT_GE(compared_count, queries.size() * 9 / 10);
 }
 
 TEST_P(IvfSearchTest, BuildsCatalogsOfAnySize) {
