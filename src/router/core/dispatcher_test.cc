@@ -113,6 +113,17 @@ TEST_F(DispatcherTest, HedgesAStragglerSoonAfterItsSiblingsHaveAnswered) {
   EXPECT_LT(cluster.WaitForCall(result).latency, 6ms);
 }
 
+TEST_F(DispatcherTest, HedgeDelayForgetsASlowPeriodAfterAPause) {
+  FakeCluster& cluster = StartCluster();
+  Duration link_delay = 30ms;
+  cluster.transmit_frame = [&](NodeIndex, bool, TimePoint now) { return now + link_delay; };
+  RunLoad(1000, 3s);
+  link_delay = 1ms;
+  cluster.AdvanceTime(60s);
+  RunLoad(10, 6s);
+  EXPECT_LT(cluster.engine.GetHedgeDelay(), 10ms);
+}
+
 TEST_F(DispatcherTest, DoesNotHedgeAmongTheSlowReplicasOfOneShard) {
   FakeCluster& cluster = StartCluster({}, {48, 3, 48, 1});
   // These three are 70% busy.

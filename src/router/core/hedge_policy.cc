@@ -9,9 +9,9 @@ namespace {
 
 constexpr float kBucketsPerDoubling = 8;
 constexpr uint64_t kUpdateSampleCount = 32;
-// Each update scales the older samples by a factor in this range, which follows a half-life of one
-// second. The histogram therefore holds from 64 to 2,000 samples.
-constexpr double kMinDecay = 0.5;
+// Each update scales the older samples by a factor that follows a half-life of one second, within
+// these bounds. The histogram therefore holds from 64 to 2,000 samples.
+constexpr double kMinKeptWeight = kUpdateSampleCount;
 constexpr double kMaxDecay = 1 - 1.0 / 64;
 // Scheduling noise alone produces delays of this size, on any replica.
 constexpr Duration kMinDelay = std::chrono::milliseconds(2);
@@ -58,8 +58,8 @@ void HedgeDelay::RecordLatency(Duration latency, Duration network_time, TimePoin
   tail_delay_ =
       std::max(kMinDelay, std::min(ComputeTailDelay(), FindQuantile(0.5) * kMaxMedianRatio));
   const double elapsed_seconds = ToSeconds(now - std::exchange(update_time_, now));
-  const auto decay =
-      static_cast<float>(std::clamp(std::exp2(-elapsed_seconds), kMinDecay, kMaxDecay));
+  const auto decay = static_cast<float>(
+      std::min(std::max(std::exp2(-elapsed_seconds), kMinKeptWeight / total_weight_), kMaxDecay));
   // The threshold keeps the weights from becoming denormal.
   for (float& weight : bucket_weights_) weight = weight > 1e-3F ? weight * decay : 0;
   total_weight_ *= decay;
