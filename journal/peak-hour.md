@@ -120,3 +120,32 @@ They cost about 330 core-hours with the rehearsals, so no layout was repeated.
   slowest, and it stages twice the bytes, so it missed the limit of the rollout.
 
 Next steps: restore the cost per query of format 1 on well-clustered data, then repeat layout A; reduce the 100 us outside the index.
+
+The nine runs, on commit `da11116`. The probe is the median window's p99 of a bare round trip. No answer was wrong, and all were at
+recall. `scripts/benchmarks/plot_runs.py` draws [their windows](../docs/images/peak-hour-windows.png).
+
+| Run | Layout | Cores | Answered QPS | Shed | First, median, worst window's p99 | Windows above 30 ms, of 72 | p99.9 | Probe | Refresh, s | New space, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| | Target | 48 | 80,000 | 0 | 30 | 0 | 100 | | 60 | 300 |
+| A | [6 servers](../deploy/scenarios/peak-hour.toml) | 48 | 61,141 | 24% | 242, 167, 314 | 72 | 423 | 13 | 51 | 221 |
+| B | [6 nodes, routers beside the callers](../deploy/scenarios/routers-beside-callers.toml) | 46 | 38,467 | 52% | 108, 105, 116 | 72 | 131 | 12 | 61 | 245 |
+| C | As B, float32 | 46 | 42,511 | 47% | 107, 108, 117 | 72 | 133 | 13 | 92 | 302 |
+| D | [4 servers with the whole catalog](../deploy/scenarios/whole-catalog-servers.toml) | 32 | 74,320 | 7% | 161, 209, 311 | 72 | 411 | 18 | 73 | 384 |
+| E | As A, offered 40,000 QPS | 48 | 39,297 | 1.8% | 42, 54, 337 | 62 | 357 | 11 | 65 | 205 |
+| F | As B, offered 25,000 QPS, half of them filtered to 10% of the items | 46 | 7,901 | 68% | 120, 156, 866 | 72 | 636 | 11 | 50 | 256 |
+| G | As A, index format 1 | 48 | 79,989 | 732 queries | 25, 37, 166 | 55 | 118 | 11 | 35 | 230 |
+| H | As B, index format 1 | 46 | 79,980 | 4,061 queries | 32, 43, 222 | 62 | 211 | 13 | 40 | 244 |
+| I | As D, index format 1 | 32 | 80,011 | 210 queries | 88, 62, 201 | 66 | 201 | 15 | 55 | 304 |
+
+## After the change to coarse and fine codes
+
+Layout A on commit `997c389` answered 71,840 QPS instead of 61,141, still short of format 1's 79,989. The builder estimated 87 us
+for a search of the whole catalog; `capacity` measured 250 us as four sub-queries with 8 threads at once. Memory latency under load
+and the planning that each of 2.6 nodes repeats are the likely difference, but they were not separated. Nothing outside the index
+was made cheaper: no function there has more than 2% of the profile, except the scheduler's.
+
+A first attempt was stopped within seconds of its start, because the steady runs before it showed a host with a probe p99 of 28 ms and
+3 stolen cores. That host was replaced; the other five began the next attempt with the initial version on their disks.
+
+Next steps: plan once per query, in the router, where a node has no filter; and serve a host's whole catalog, which answered the most
+queries per core before.

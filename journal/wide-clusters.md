@@ -2,8 +2,22 @@
 
 ## Problem
 
-On 144 machines, 13.9% of the queries took over 100 ms with hedging on, at 80,000 QPS. Every query went to 48 nodes. The
-measurements are in [the benchmark](../docs/benchmarks/wide-clusters.md); this page has the reasons.
+On 144 machines, 13.9% of the queries took over 100 ms with hedging on, at 80,000 QPS. Every query went to 48 nodes. The current
+measurements are in [the benchmark](../docs/benchmarks/wide-clusters.md). The first series, at the clients and without their hedging:
+
+| At 10,000 QPS | Routers | Above 30 ms | p50 ms | p99 ms | Probe's p99 | Sub-queries per query | QPS per busy core |
+|---|---|---|---|---|---|---|---|
+| Hashed, `--hedging off` | 8 | 43% | 25 | 131 | 15 | 48 | 86 |
+| Hashed | 8 | 32 to 36% | 26 to 27 | 58 to 60 | 18 | 48.9 | 87 |
+| Hashed, `--batch-interval 8ms` | 8 | 20% | 23 | 49 | 14 | 48.9 | 88 |
+| Hashed | 24 | **10%** | 19 | 47 | 14 | 49.3 | 69 |
+| Hashed, `--batch-interval 8ms` | 24 | 18% | 20 | 75 | 14 | 49.3 | 69 |
+| Hashed, `--fan-out two-levels` | 8 | 89 to 90% | 71 to 83 | 260 to 305 | 15 | About 12 from the router | 58 |
+| `--sharding cells` | 24 | **0.3 to 0.4%** | 8 | 24 to 25 | 10 | 6.4 | 117 |
+
+At 40,000 QPS, cells answered 31,000 with hedging and all without; at 80,000, 34,000 to 41,000. A sub-query cost 310 us, or 130 us
+hashed, and the busiest node had 2.2 to 2.5 times the mean load. On 45M `trained` items, 192 cores with hashed shards answered 8,900 QPS at
+12.7 ms per query, and had a p99 of 39 ms at 3,000.
 
 ## Why hashed shards stay late
 
@@ -15,7 +29,8 @@ measurements are in [the benchmark](../docs/benchmarks/wide-clusters.md); this p
 | The delay | 11 to 15 ms. The slowest 1% spent 11 to 26 ms before their last hedge and 8 to 12 ms in its round trip | Yes |
 
 The delay follows the network's 93rd percentile, and 38% of the queries pay it. A longer batch interval helped 8 routers and
-hurt 24, in one run each, so the default stays. Hedging at the 80th percentile is the next thing to try.
+hurt 24, in one run each, so the default stays. [Early hedges](hedging.md#wide-queries) helped in a simulation. On the machines they
+lowered the routers' mean latency from 14.8 to 13.7 ms, in one run each on different hosts, and the p99 not visibly.
 
 ## Two levels against shards of cells
 
@@ -30,8 +45,7 @@ Two levels do halve a router's frames. But a relay forwards the few queries of o
 cluster handles far more packets, and every query waits in two queues. The routers then hedged 3.8 sub-queries per query. Dedicated
 relays were not tried. The design stays behind `--fan-out two-levels`.
 
-Shards of cells won, and the docs recommend them for wide clusters. They are not the default of `build`, which does not know the
-cluster, and whose hash is what pipelines use to select the rows of a refresh.
+Shards of cells won.
 
 Their gain depends on the data. With 1.5M items and 48 shards on one machine, a query searched 8.6 shards of `trained` at
 recall 0.99, but 28 of `als`, where 41% of the queries also needed a second round.
@@ -50,11 +64,41 @@ recall 0.99, but 28 of `als`, where 41% of the queries also needed a second roun
   a fix in the node's search, recall was unchanged and nodes saved 1 to 12%. It is set at 8k.
 - **The guess that a `two-tower` query needs one to three shards.** It searches 6.3.
 
+## Cells by default
+
+`build` does not know the cluster, and pipelines select the rows of a refresh by the hash.
+
+- **Cells for every `ivf` build** was rejected: six servers gain nothing, and a lost shard then loses whole categories.
+- **The saved routing table** in the store tells `build` the node count (chosen). So equal input no longer gives equal bytes on
+  every store, unless `--sharding` is given.
+- **A refresh by hash** touches all shards. Rewriting them all would make it eight times as large, so it writes deltas.
+- **Split builds** stay hashed, because their machines may have only the rows of their hashed shards.
+
+## Placement by load
+
+Shares measured by the builder were rejected unbuilt: under Zipf traffic the top query alone is 8% of the load, and it is not among the
+sample queries. Routers report the searches instead. Moving replicas cannot help a node that holds one, so hot shards get extra ones, which
+no invariant counts and any claim evicts. Adding one replica at a time never started: a quarter of a shard with 2.4 times the mean
+load makes a cold node hotter than the hot one. The planner now adds the fewest that help.
+
+On 144 machines at 80,000 QPS, the goodput rose from about 40,000 to 73,000. Extra replicas, [the hedges' new
+margin](hedging.md#wide-queries), a cheaper index and the next change were not measured apart.
+
+## Planning for the held cells
+
+A node assumed a share of every cell, so its first round was 48 times too large, and it ranked all cells again. With only its own cells,
+the nodes' CPU time per query on a busy machine fell from 8.4 to 5.1 ms on 4.8M `two-tower` items. On 1.5M `trained` items it did not
+change beyond the noise (5.1 to 4.3, and 4.6 to 5.4). Mean recall fell from 0.985 and 0.988 to 0.982 and 0.983.
+
+## The second series
+
+It ran commit `997c389`. The load generators' hosts were deleted after a copy of their files had failed, and there was no budget to repeat
+it, which is why the benchmark has only the routers' figures. The 144 nodes began as 24, and took their replicas from those in under a minute.
+
 ## Next
 
-- A node ranks all cells, and assumes that it has a part of each. Ranking only its own should cut the 310 µs of a sub-query, and the
-  recall of 0.99 shows that it searches too much.
-- The controller places replicas by size. The hottest shards need more of them: the busiest node had 2.5 times the mean load.
-- The builder chooses the number of cells for one search of the whole catalog, but each node repeats the choice of lists. At 45M
-  `trained` items it estimated 1.2 ms, and ten sub-queries cost 12.7. Its cost model should count the fan-out, or the router should
-  rank the cells once. Shards of cells were not run at that size.
+- Repeat the series, for the clients' p99.
+- A hashed sub-query plans on its node. On one machine it costs 170 us more than in release 0.1.0; the router should choose the lists.
+- Find why three of 24 nodes with hashed shards were five times as expensive. A guess: one popular query that is slow on their shards.
+- Weigh a shard's load by its search time, not by the count, and lower the threshold of 1.2 times the mean.
+- Profile `trained` at 45M, where a scanned row costs 7 ns and the builder estimates 2. Then run it with cells.
