@@ -93,6 +93,12 @@ A starved router answered nothing for 7 s at 3,000 QPS. It read its whole backlo
 timed out and the limit had expired. One turn now starts at most 128 queries; the others are deferred, and so can be shed.
 The same load then left it without answers for 2 s (one run each, on a busy machine).
 
+## Calls with short timeouts
+
+A call with a timeout of 0.1 ms that met any deferral was shed at once, and that began an overload: every other call was then shed after 30 ms.
+One client could so turn a stall into failures for all, against P11. A test of cancelled calls found it under AddressSanitizer on a loaded machine. A shed
+call now shortens the deferral only of calls with up to twice its timeout, and one below 20 ms begins no overload.
+
 ## Single slow seconds on one machine
 
 Three servers of one thread at 2,000 QPS on `trained`, on an idle virtual machine, had a second with a p99 of 25 to 50 ms in 6 of 9

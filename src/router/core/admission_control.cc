@@ -38,7 +38,7 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint n
   // Nodes that refuse keep the queries in flight below the limit, although few of them succeed.
   if (query.code == absl::StatusCode::kResourceExhausted) {
     limit_end_ = now + kLimitHoldTime;
-    overload_end_ = now + kOverloadHoldTime;
+    ExtendOverload(Duration::max(), now);
   }
   if (query.code == absl::StatusCode::kOk) {
     ++interval_.success_count;
@@ -76,12 +76,18 @@ bool AdmissionControl::HasCapacity(size_t in_flight_count, TimePoint now) {
 
 Duration AdmissionControl::GetMaxDeferral(Duration timeout, TimePoint now) const {
   const Duration deferral = std::min(overload_latency_, timeout / 2);
-  return IsOverloaded(now) ? std::min(deferral, kOverloadDeferralFactor * GetTargetDelay())
-                           : deferral;
+  if (!IsOverloaded(now) || timeout / 2 > max_shed_timeout_) return deferral;
+  return std::min(deferral, kOverloadDeferralFactor * GetTargetDelay());
 }
 
-absl::Status AdmissionControl::ShedCall(TimePoint now) {
+void AdmissionControl::ExtendOverload(Duration shed_timeout, TimePoint now) {
+  max_shed_timeout_ = IsOverloaded(now) ? std::max(max_shed_timeout_, shed_timeout) : shed_timeout;
   overload_end_ = now + kOverloadHoldTime;
+}
+
+absl::Status AdmissionControl::ShedCall(Duration timeout, TimePoint now) {
+  // A deferral below the target delay is ordinary, and shows no overload.
+  if (timeout / 2 >= kTargetDelay) ExtendOverload(timeout, now);
   return absl::ResourceExhaustedError(
       fmt::format("the cluster is overloaded: it answers {:.0f} queries per second of this router "
                   "thread, which receives more",

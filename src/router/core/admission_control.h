@@ -24,8 +24,9 @@ struct CompletedQuery {
 // sum of the service time and a target delay (Little's law). The engine defers the other calls and
 // starts the newest first, so a burst or a stall delays its own backlog and fails nothing.
 //
-// Once a deferred call has waited for half its timeout, the excess load is lasting. Calls are then
-// shed after a few target delays, until none has been shed for a while.
+// Once a deferred call has waited for half its timeout, the excess load is lasting. Calls with up
+// to twice that timeout are then shed after a few target delays, until none has been shed for a
+// while.
 //
 // Not thread-safe.
 class AdmissionControl {
@@ -39,8 +40,9 @@ class AdmissionControl {
   bool HasCapacity(size_t in_flight_count, TimePoint now);
   // How long a call with this timeout may be deferred.
   Duration GetMaxDeferral(Duration timeout, TimePoint now) const;
-  // Returns the RESOURCE_EXHAUSTED error for a call that was deferred for too long.
-  absl::Status ShedCall(TimePoint now);
+  // Returns the RESOURCE_EXHAUSTED error for a call with this timeout that was deferred for too
+  // long. Duration::max() stands for a call that no deferral could have saved.
+  absl::Status ShedCall(Duration timeout, TimePoint now);
 
   // Returns whether calls have been shed recently.
   bool IsOverloaded(TimePoint now) const { return now < overload_end_; }
@@ -57,6 +59,7 @@ class AdmissionControl {
   };
 
   Duration GetTargetDelay() const;
+  void ExtendOverload(Duration shed_timeout, TimePoint now);
 
   const Duration overload_latency_;
   Interval interval_;
@@ -68,6 +71,8 @@ class AdmissionControl {
   double measured_seconds_ = 0;
   TimePoint limit_end_;
   TimePoint overload_end_;
+  // The longest timeout of a call that was shed in this overload.
+  Duration max_shed_timeout_{};
 };
 
 }  // namespace lockstep::router

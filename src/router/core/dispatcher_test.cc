@@ -260,6 +260,24 @@ TEST_F(DispatcherTest, DoesNotShedABacklogAfterAnIdlePeriod) {
   EXPECT_EQ(CountFailures(RunLoad(0.5 * kCapacityQps, 2s)), 0);
 }
 
+TEST_F(DispatcherTest, CallsWithShortTimeoutsDoNotGetOthersShed) {
+  for (const uint32_t timeout_ms : {1, 40}) {
+    FakeCluster& cluster = StartCluster();
+    RunLoad(0.5 * kCapacityQps, 1s);
+    for (FakeNode& node : cluster.nodes) node.busy_until += 170ms;
+    v1::SearchRequest request = MakeRequest(1);
+    request.set_timeout_ms(timeout_ms);
+    Results short_calls;
+    for (Duration delay = 5ms; delay < 400ms; delay += 5ms)
+      cluster.ScheduleEvent(delay, [&] { short_calls.push_back(&cluster.StartCall({request})); });
+    EXPECT_EQ(CountFailures(RunLoad(0.5 * kCapacityQps, 2s)), 0) << timeout_ms << " ms";
+    EXPECT_TRUE(std::ranges::any_of(
+        short_calls,
+        [](const CallResult* result) { return absl::IsResourceExhausted(result->status); }))
+        << timeout_ms << " ms";
+  }
+}
+
 TEST_F(DispatcherTest, DoesNotShedExpensiveQueriesOrABurst) {
   FakeCluster& cluster = StartCluster();
   Results burst(600);

@@ -22,7 +22,8 @@ absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
   pinned.is_bulk = IsBulkCall(call.batch);
   if (pinned.is_bulk) return AdmitBulkCall(now);
   ordinary_call_time_ = now;
-  return GetCallCount() > kMaxCallCount ? admission_.ShedCall(now) : absl::OkStatus();
+  return GetCallCount() > kMaxCallCount ? admission_.ShedCall(Duration::max(), now)
+                                        : absl::OkStatus();
 }
 
 bool Engine::HasCapacity(TimePoint now) {
@@ -51,7 +52,7 @@ void Engine::StartDeferredCalls(TimePoint now) {
       const TimePoint arrival_time = pinned.call.arrival_time;
       const Duration timeout = GetQueryDeadline(pinned.call, 0, arrival_time) - arrival_time;
       if (now - arrival_time >= admission_.GetMaxDeferral(timeout, now)) {
-        FinishCall(ResumeCall(pinned, now), admission_.ShedCall(now), now);
+        FinishCall(ResumeCall(pinned, now), admission_.ShedCall(timeout, now), now);
       }
     }
     deferral_check_time_ =
