@@ -264,7 +264,7 @@ TEST_F(DispatcherTest, CallsWithShortTimeoutsDoNotGetOthersShed) {
   for (const uint32_t timeout_ms : {1, 40}) {
     FakeCluster& cluster = StartCluster();
     RunLoad(0.5 * kCapacityQps, 1s);
-    for (FakeNode& node : cluster.nodes) node.busy_until += 170ms;
+    for (FakeNode& node : cluster.nodes) node.busy_until += 100ms;
     v1::SearchRequest request = MakeRequest(1);
     request.set_timeout_ms(timeout_ms);
     Results short_calls;

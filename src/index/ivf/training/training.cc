@@ -29,7 +29,7 @@ constexpr double kMinGain = 0.98;
 // while a query scans more of the catalog than the third.
 constexpr double kMinRowGain = 0.8;
 constexpr double kMaxLoss = 1.1;
-constexpr double kMaxScannedFraction = 0.2;
+constexpr double kMaxScannedFraction = 0.35;
 // All candidates get the coarse codes of this many rows per hit, so that only their cells differ.
 constexpr double kCandidateRowsPerHit = 300;
 // More cells cannot gain if the scan takes less of the time.
