@@ -99,6 +99,10 @@ A call with a timeout of 0.1 ms that met any deferral was shed at once, and that
 One client could so turn a stall into failures for all, against P11. A test of cancelled calls found it under AddressSanitizer on a loaded machine. A shed
 call now shortens the deferral only of calls with up to twice its timeout, and one below 20 ms begins no overload.
 
+In virtual time, at half the capacity, with 200 such calls a second during a stall of 100 ms, the ordinary calls that failed fell from 160-178 of 3,000 to none.
+**After a stall of 170 ms, 26 to 55 still fail**, and none if the added calls have an ordinary timeout. The likely cause is that expired calls end
+measuring intervals during the stall, which lowers the measured throughput. Ignoring them would blind the limit where all clients have short timeouts, and was not tried.
+
 ## Single slow seconds on one machine
 
 Three servers of one thread at 2,000 QPS on `trained`, on an idle virtual machine, had a second with a p99 of 25 to 50 ms in 6 of 9

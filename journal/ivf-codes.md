@@ -37,7 +37,33 @@ threshold rises as it goes.
 | A long blocklist | A lazily filled mask from 30% of the catalog. With 90% of 400,000 items blocked, node time per query fell from 3,435 to 1,310 µs, and the p99 from 88 to 23 ms. |
 | Planning | One record per cell, in 3 adjacent cache lines instead of about 10, and a projection for the cells' codes. |
 
-@@ABLATION@@
+## What each change gains
+
+`ivf_benchmark` on 1.5M rows, in CPU µs per query: the median and range of four runs. The programs ran in alternating slices of 0.2 s on an idle machine,
+because runs one after the other varied by more than the differences. "One code" is commit `0eafc83`.
+
+| Data | One code | Two codes | Fine codes only (`--no-coarse-codes`) |
+|---|---|---|---|
+| `trained` | 389 (319 to 412) | 284 (251 to 304) | 554 (514 to 617) |
+| `item2vec` | 377 (329 to 451) | 366 (335 to 427) | |
+| `sift` | 349 (329 to 355) | 296 (286 to 300) | |
+| `two-tower` | 306 (280 to 324) | 270 (264 to 285) | |
+
+A plain query gains 1.0 to 1.4x, less than the halved bytes suggest: refining and its bookkeeping take back much of it. `item2vec` already had 2-bit codes.
+One after the other, `two-tower` even measured 255 against 217 for one code. The larger gain is for filters: those that pass 10% of `trained` fell from 3.8 and 4.7
+times a plain query to 1.3 and 1.6, on different machines.
+
+On `trained`, one after the other, with the median of three runs:
+
+| Case | Rows scanned | Refined | Time |
+|---|---|---|---|
+| Default: 128 coarse components | 65,909 | 2,993 | 279 |
+| `--coarse-dimension 96` | 73,678 | 6,246 | 257 |
+| `--coarse-dimension 64` | 70,668 | 17,598 | 307 |
+| `--no-merge` | 65,875 | 3,308 | 458 |
+| `--share-reads`, batches of 16 and 64 | 65,909 | 2,993 | 338, 297 |
+
+With one code, the whole service took 1.62, 1.06, 1.78, 1.40 and 1.24 times Faiss's time on `trained` at 1.5M and 4.8M, `item2vec`, `sift` and `two-tower`, on other machines.
 
 ## What failed
 
@@ -50,6 +76,9 @@ threshold rises as it goes.
   its first percentile. Dropped variance now counts twice in the choice, and calibration fits the margin.
 - **Spending less on hard queries** (a tolerance that grows with the rows scanned) saved 3 to 5% of the rows on `trained` and nothing on
   `two-tower`, where the first percentile binds.
+- **Adding cells at any cost while a query scans over 20% of the rows.** A 512-dimensional catalog of 300,000 rows got 8,704 cells, and cost 4,101 µs on the
+  service. With the limit at 35% it gets 68, and costs 952.
+- **Measuring the coarse error on whatever came first.** Sixteen rows, or 512 equal ones, left the others no margin, and lost 2.5 and 4.5% of the hits.
 - **Fewer samples for the spread** (48 instead of 128) raised the rows of `two-tower` by 14%.
 
 ## The price
