@@ -216,3 +216,55 @@ Each run ended with a power loss of a zone and of everything, and run 5 also had
 Run 5 did not reach memory pressure, and run 7 did not include finding 18's case. The suite's clustered data is easy for `ivf`, so these
 recalls show that faults cost none, not that the calibration holds on other data. Shards of cells and two levels of merging ran only on one machine.
 There, ten scenarios with servers, `ivf`, upserts and the new faults passed in the short form on 8197b6d, with seed 32.
+
+## Fourth audit
+
+A model that had written none of the product audited the changes from 0eafc83 to f1d767d. It wrote the changes to the checks below,
+and nobody else has checked those.
+
+| New behaviour | Checked by |
+|---|---|
+| Coarse and fine codes, held cells, earlier hedges | The existing checks of scores, recall and availability |
+| Masks for a long blocklist, plans for unusual queries, extra replicas of hot shards | No scenario reaches them. The run on separate machines did. |
+| The clients' rounds; takedowns with a router that has no lease | `check_availability` and `check_takedowns`, both changed |
+| Lost upserts | `check_containment`: an `activate` and a `rollback --past-upserts` without `--discard-upserts` must fail |
+| Separation by host, cells as the default, the new content checks | Only their own tests, without faults |
+
+### Findings
+
+| | Promise | Found by | What happened | Fix |
+|---|---|---|---|---|
+| 19 | P12, for a router without a lease | Reading, then a cluster whose reads of the list's blob were stalled | `blocklist add` exits 0 once all nodes have the list. A later removal of other ids made the nodes drop their lists until they had the new one, and the router, which had loaded neither, returned the item. | **None**; it is a [documented limit](../docs/guarantees.md#leases-how-fresh-an-answer-is-p5-p12). Waiting for the router would let one silent router fail every takedown. A node could keep its old list for routers that are behind, which needs the router's sequence number in each sub-query. |
+| 20 | P7, for a lowered limit | Memory pressure on separate machines | In two status samples, 0.3 s apart, a node held 1.2% more than the limit that it had just lowered itself, and 59% of `--index-memory-limit`. From reading: the lowered limit counts the loaded replicas and the free memory, but no running fetch and no merged lists. | **None**, and the check is unchanged. The excess ended with the next eviction, and [the manual](../docs/nodes.md#running-out-of-memory) states it. |
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The HTTP client, and `bench` through the client library, repeat a round after `UNAVAILABLE` | Looser: every router could fail for 2.5 s unnoticed, in any scenario. The request logs now have `round_count`, and a second round counts as a failure unless a router is lost just after another's partition. |
+| `blocklist add` is busy instead of warning | Looser by accident: after one busy attempt, `BlocklistHistory` required nothing of the changes that followed. A repetition now settles it. The exemption of removals while etcd is cut off depended on the warning, and now depends on the fault. |
+| `check_takedowns` was unchanged | Weaker than the new promise. It now binds routers without a lease, except in finding 19's case and under overlapping faults. |
+| `test_blocklist.py` waits for a removal | Looser: it also waited out a leak of an id that was still blocked. That fails at once again. |
+| A test of the planner's ranking skips unusual queries | It could have compared none, and now counts them. |
+| A masked blocklist need not give the hits of an unmasked one | Left: the search differs by design, and the limit, the absence of blocked ids and the recall are still asserted. |
+| The block kernel's test, the takedown warning's test, the retry cases, the files across an upgrade, `--discard-upserts` in older tests | As strict, with `code_kernels_test.cc`, `test_takedown_partitions.py` and `test_lost_upserts.py` |
+
+### Runs
+
+Run 8 used commit f1d767d, and the 28 virtual machines and cluster A of the third audit. Cluster B had twelve nodes at 1.75x memory,
+two routers, `ivf` in 24 shards of cells, upserts, and 40% of its items blocked. Both also got negated and Gaussian queries. The 33 faults were
+killed, paused and isolated nodes and zones, partitions of routers and the control plane, empty and corrupt disks, packet loss, a paused store,
+overloads of 20,000 queries a second alone and with three other faults, six successions, memory pressure, and power losses of a
+zone, the control plane and everything.
+
+| Cluster | Epochs | Requests | Lowest recall | Result |
+|---|---|---|---|---|
+| A | 90 | 202,647 | 0.979 | No violation |
+| B | 69 | 135,702 | 0.997 | Finding 20. Hot shards had up to 6 extra replicas. |
+
+Queries in both spaces from clients that know every router failed only in the overloads and in the power loss of everything. After
+that power loss, A's servers shed queries for about 1.3 s. `isolate router > kill router` ran three times and failed no query; in B, 29 queries needed
+another round. The run had no `exact` version, no disruptive client (P11) and no cold replica (P6), so those ran only on one machine.
+
+There, 18 scenarios passed the changed checks in the short form with seed 1. `catalog` failed once before it passed on a
+later commit: two queries were shed at a load average of 200 to 400 on 32 cores.
