@@ -268,3 +268,5 @@ another round. The run had no `exact` version, no disruptive client (P11) and no
 
 There, 18 scenarios passed the changed checks in the short form with seed 1. `catalog` failed once before it passed on a
 later commit: two queries were shed at a load average of 200 to 400 on 32 cores.
+Admission control, the hedge delay and the training of cells changed after run 8. With those changes, on 7fda9f2, `overload`,
+`disruptive_clients` and `node_failures` passed on one machine.
