@@ -101,4 +101,5 @@ it, which is why the benchmark has only the routers' figures. The 144 nodes bega
 - A hashed sub-query plans on its node. On one machine it costs 170 us more than in release 0.1.0; the router should choose the lists.
 - Find why three of 24 nodes with hashed shards were five times as expensive. A guess: one popular query that is slow on their shards.
 - Weigh a shard's load by its search time, not by the count, and lower the threshold of 1.2 times the mean.
-- Profile `trained` at 45M, where a scanned row costs 7 ns and the builder estimates 2. Then run it with cells.
+- Run `trained` at 45M with cells. A scanned row costs 7 ns on the servers and 4.5 in the library (`ivf_benchmark --shards 8 --float16 --total-items 45000000 --k 80`
+  on 7.5M generated rows), where the builder estimates 2. Its estimate omits the refined rows, 8,200 for 80 hits, so 64 coarse components may be too few there.
