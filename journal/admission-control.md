@@ -111,3 +111,62 @@ slow queries waited in a server's queue: its thread is about 60% busy, and a sea
 Live recall's scans now pause after each shard, and in the two runs that recorded the scans, most slow seconds did not coincide with one. The gain of that change
 is not established (2 of 2 runs before, 4 of 7 after). The speed of the host is the remaining suspect: the median latency of equal
 runs varied from 0.8 to 1.5 ms.
+
+## The router's own backlog
+
+Overload no longer begins with one call's deferral. It begins when calls have been deferred without a break for 500 ms. That alone did not
+save the 55 to 188 ordinary calls that failed after a stall of 170 ms in virtual time. The guess above was wrong too: keeping the throughput
+from before the stall changed almost nothing. A trace showed exactly two of three zones at work. One node had kept its latency from the
+stall, and without new samples it was avoided for half a second. An estimate now falls with the mean of all nodes, and no call fails. A
+shorter memory also worked, but sent too much to a node that was really slow.
+
+## Bursts and the limit
+
+With routers beside the callers, the stage `wait` had a mean of 1.5 ms, and of 11 to 60 ms in the slowest 1%, while the nodes had idle threads.
+That is the signature of deferral: the limit applied from a queue delay of 10 ms, which a burst reaches, and the newest call starts first, so the
+oldest wait for the burst's end. The limit now applies from 25 ms, and still drains the queue to 10. In virtual time, a burst that queues for
+20 ms had calls of 92 ms, and now has none above 25.
+
+## Each rule removed in turn
+
+`experiments/replica_choice` has the scenarios; each figure is over four layouts, in virtual time.
+
+| Rule removed | Effect | Outcome |
+|---|---|---|
+| Hedge delay of at least twice the mean | Killed node: p99 7.8 to 19.4 ms | Kept |
+| Hedge delay of at most three medians | 7% stragglers: 21 to 56 ms | Kept |
+| Waiting for the target's queue | Hot shard: 40% answered | Kept |
+| A cancelled sub-query as a sample | Hot shard: 81% answered | Kept |
+| At most four copies; rarer checks with age | Hot shard: 99% answered | Kept |
+| Early hedges; less margin for the round trip | 144 nodes: 17.0 to 18.3 and 17.7 ms | Kept |
+| The better of two covers | 4.11 to 4.38 sub-queries | Kept |
+| Renewing the limit while it binds | Long searches: 517 to 580 ms | Kept |
+| Decay with time; a reserve for very late sub-queries | A unit test fails | Kept |
+| The margin over p95; capped samples; 16 queries per measurement | None | Deleted, then restored |
+| The 2 ms minimum; a local delay; a target of one batch; the reset after idleness; probation; completing a cover | None, but the model has no scheduling noise, batches or cold start, and its nodes seldom refuse | Kept |
+| Fewer hedges while shedding | None | Deleted |
+| Flatter load scores while shedding | 4.03 to 4.13 sub-queries; goodput 1% lower | Deleted |
+| A node's refusal starts the shedding | None, and one client's short timeout can cause a refusal | Deleted |
+
+Without the three restored rules, real servers at 75% of their CPU time had a worse p99 than 0.2.0 in six of six pairs of runs. With them it was
+better in three of three, on another layout. Both series were noisy, and the three rules were not separated.
+
+## Faults and overload on real processes
+
+Twelve servers, each pinned to one core, with six replicas of 600,000 `easy` items and searches slowed threefold. The highest rate with a p99
+within 30 ms was 4,600 QPS. Worst windows of 1 s:
+
+| Case | Runs | Result |
+|---|---|---|
+| 60% load, one server paused | 3 | No failure; 15, 6 and 6 ms |
+| The same, five times slower | 3 | No failure; 10, 11 and **53 ms** |
+| The same, killed | 1 | No failure; **40 ms** |
+| Twice the rate | 3 | 150 to 172% answered, the rest shed; **293 to 340 ms** in the first second, then 68 to 96; within 17 ms in the 2 s after |
+| The same with a server down | 1 | 116% answered; **320 ms**, then 90 to **101** |
+
+The first second is slow by design: a backlog is not shed until it has lasted 500 ms.
+
+With the limit from 25 ms and the smaller hedge budget, `tail_latency.py --slowdown 1 --router-threads 3` on twelve one-thread nodes, three
+replicas and 500,000 `easy` items gave the figures in docs/benchmarks.md. Its windows are 5 s, and its p99 under overload covers the whole 6 s,
+so they are not comparable with this table. With searches slowed sixfold, the median alone was 10 ms and the capacity 145 QPS; one run
+there had 26 ms without a fault, and 37, 30 and 41 ms with one.

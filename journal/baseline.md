@@ -1,5 +1,13 @@
 # The baseline against the current version
 
+## The first passing peak hour
+
+Commit `9baade8` is the first that passed the peak hour three times of three: 80,000 QPS on 45M `easy` items, with a p99 within 30 ms
+in every window, on twelve whole-catalog servers of 8 cores. That is **833 queries per second per provisioned core**
+([the runs](peak-hour.md#three-of-three)). No layout with three replicas has passed.
+
+## The first serving version
+
 The tag `baseline`, commit `98c83771504598f34b33f31bf2f7e0932eee345a`, is an early version that serves
 the main job end to end. It already had a first `ivf` index, so this comparison does not show what `ivf`
 gains over `exact`. It was timed against commit `4e22c833216351f104279efe79ad2b50dfda42aa`.

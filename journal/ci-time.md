@@ -16,6 +16,16 @@ CPU times are user time, on a 32-core AMD EPYC virtual machine that other jobs s
 | Lint and the sanitizer builds run at the lowest priority beside the cluster tests | The cluster tests use about 30 CPU-minutes in 5 minutes, so the builds fit in their idle time. |
 | CTest runs slow modules as several GoogleTest shards | Under AddressSanitizer, `controller_test` had not finished after 6 minutes in one process. |
 | The previous release is built beside the current one | 19 CPU-minutes at `-O1`, against 43 for the current one. |
+| The previous release, now 0.2.0, is built with precompiled headers at the lowest priority, in the job of its tests | No other test waits for it. The gain was not measured alone. |
+| The members of a simulation share each decoded table, and it links jemalloc | Decoding and freeing tables took 77% of the 1,000-node run, which had not finished after 20 CPU-minutes at a load average above 130. It now takes 7 there, on one core beside the other jobs. |
+| Lint starts after the sanitizer builds, and overlaps their tests | Before, those tests waited for lint and the builds, which took 680 s together in a cold run. Not measured alone. |
+
+## The suppressions of ThreadSanitizer
+
+`race:libgpr.so` and `race:grpc::internal::` hid every race in a gRPC handler, because a pattern is also matched against
+the callers of an access and the stack that created its thread. Without them and `race:libgrpc.so`, two test programs had 117
+reports. All but two concerned the request object that gRPC allocates on one thread and runs on another, so that
+allocation is now the pattern. A death test requires a report for a race in a handler.
 
 ## Rejected
 
@@ -41,3 +51,14 @@ scenario test used the fixed port 7000.
 A test that asserts the effect of a command which only waits for etcd (`abort`) or for the routers (`blocklist`) passes
 unless a process is late. One such test failed in five runs of the suite on an overloaded machine. A temporary sleep in
 `Member::AdoptTable` finds the others in one run: 150 ms on nodes alone failed two more, and 120 ms on routers none.
+
+## Tests that depend on the machine's speed
+
+| Test | Cause | Replacement |
+|---|---|---|
+| The cost ratio of a staged version | It expected over 2 for 100 times the rows. Selecting the hits dominates a search of 300 rows, so the ratio was 1.8 to 2.8 with AVX-512, and 6 of 212 runs on ten loaded cores failed. | 1,000 times the rows give 8.6 to 14.4 in 40 runs, and the bound is 3. |
+| A low live recall | The test first ranked 500 queries on the same cluster, and the window sampled those too. Exact searches run at idle priority, so 3 of 8 loaded runs had not replaced them in 60 s. | A new cluster gets only the hard queries: 8 of 8. |
+| The cached files across an upgrade | A node deletes the files of retired versions. The first fix skipped their manifests' content, but an upsert's manifest names the digest of its base. | The digests of retired manifests are removed from the list. |
+
+Builds beside the tests ran at nice 19, which has five times the weight of the idle priority that nodes use for staging
+and exact searches. They now run at idle priority too.

@@ -62,3 +62,11 @@ refused attempt, so an overload gets no extra load, and a timeout below 50 ms ne
 that a real outage is reported after up to 2.5 s, with up to 9 attempts per router, each refused without a search.
 
 No query failed in 16 episodes (6 seeds) afterwards. The slowest answer took 1.7 s.
+
+## Retries in the status
+
+In an outage at 150 QPS, the status showed 2,467 failed queries a second, because every attempt of every round counted. A router
+cannot recognize a retry: it may go to another router, and equal requests are common. So a client sets the header `lockstep-retry` once
+an attempt has failed, and routers leave those, and gRPC's own retries, out of the reported rates. The same outage now shows 119 to 163.
+The C++ client marks only after a router's error. Python cannot tell that from a failed connection, so it undercounts beside a dead
+router. HTTP clients' retries still count.

@@ -72,3 +72,35 @@ Each batch had its own window of 128 queries, counted by admission control like 
   only Beast's parser, which also removed most of its compile time.
 - Asio runs all lookups of an event loop on one thread, so one unanswered DNS name delayed every reconnection. c-ares would
   avoid threads, but not follow `nsswitch.conf`. Each lookup now has a thread, shared by the callers of one name.
+
+## Admission by cost
+
+A request's shape does not show its cost. One vector, or a group limit, can cost a hundred times the median, and 150 such queries a second
+made 53% of the others late. A search now gets four times the 75th percentile of the rows of recent searches, and then continues in the
+bulk pool. The node tells the router at once, which otherwise hedges the query, counts it in its latencies and defers others for it.
+
+Three servers on six cores, with 1,000 ordinary queries a second (one run each): beside 150 group limits of 40 ms each, none was late and
+their p99 was 4 ms. Beside 300 vectors of 10 ms each it was 6 ms.
+
+- **A mean of the cost** follows the costly client once that sends a sixth of the queries. Searches beyond the budget raise the percentile
+  by a small step, so they become the norm only above 80%, as after a change to a costlier version.
+- **One estimate per loop** failed, with 32% late: a loop whose only client was the costly one took it for the norm. In that run a vector
+  cost 60 ms; the difference between the two runs was not isolated.
+- **A smallest budget of 200,000 rows** demoted 2% of the ordinary queries of the peak hour once a search's cost counted its refined and
+  rescored rows, against 0.07% before. With 1,000,000, costly vectors made 30% of the other queries late.
+- **A cost without cells.** Such a vector ranks all cells several times, and looks up each in every round, so it ran for half of its
+  13 ms at the ordinary priority. Counting the lookups, and checking the budget before a refining step, left 30% late. Counting the ranked
+  cells too, with a smallest budget of 400,000, left 0.1% and 2.2% (two runs). That demotes 0.17% of the queries of 45M easy items.
+- **New arrays after each demotion.** A paused search takes its loop's memory along, and the next one faulted in megabytes. Displaced
+  searches are now reused: 0% and 0.7% late, with 18% less CPU time in the search threads.
+- **Too many cells.** Those runs had an index of 5,056 cells. Once a prior needed a larger gain, training chose 10,112, and 31% and 37%
+  were late again. The budget is a multiple of the ordinary cost, which had risen, and the six cores saturated. Nice 12 for bulk work
+  left 29%. Training charges 100 ns per probed cell, where about 450 were measured. With 500, none was late and the p99 was 3 ms (one
+  run), although the recall of the mean of two queries fell to 0.949 in one test of that attempt. Training now charges 500.
+- **A whole budget for a query that is known to be out of distribution.** Pausing it at a quarter of the budget took the late queries from
+  42% to 6.5, 15.6 and 10.5% by itself. With the higher charge per cell too, none of 8,009 was late in each of three runs on another machine,
+  and the p99 was 3, 2 and 2 ms, against 2 ms without the costly client. A costly query took 10.2, 14.1 and 9.5 ms.
+- **Demoted sub-queries as outstanding work** hid the ordinary load from replica choice, and made 0.3% late in virtual time.
+
+A body of 30 MB took up to 6 s to refuse, most of all when the JSON parser quoted its line breaks in an error. The scan before the parser
+now refuses long lists and gaps in 0.1 s. One string or number of that size still takes 0.4 to 0.7 s, on a bulk thread.

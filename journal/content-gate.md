@@ -97,3 +97,43 @@ column such as popularity may change on every item in a night.
 would break every script, so the unnamed forms refuse only when the history shows that the caller may
 mean another version. A refusal for memory or a missing version recorded no rollout, so the table now
 remembers that name too. The named forms are new RPCs and not new fields, which a controller of 0.1.0 would ignore.
+
+## What the sample queries return
+
+900 rows of norm 30 filled every answer of 1M unit vectors, and stayed below the 0.1% of `large_norms`. The first table
+rejected sample queries because they need a staged version. They do not: every build already computes each segment's
+top 10 for 8 queries. The fingerprint now holds the vectors of those hits, and `implausible_hits` scores them with the
+active version's queries. It replaced `large_norms` and the histogram, and also covers `l2` and `cosine`.
+
+```sh
+PYTHONPATH=scripts/benchmarks python3 experiments/content_gate/train_models.py models
+PYTHONPATH=tests:python /usr/bin/python3 experiments/content_gate/measure_checks.py models/*
+```
+
+Two-tower, ALS and item2vec, each trained twice on 200,000 items with other traffic. "True" is the damaged rows' share of
+the top 40 of 50 queries, for another draw of the rows. The limit is 50%.
+
+| Successor | ALS: true, check | Two-tower: true, check | Refused by |
+|---|---|---|---|
+| 54 ordinary ones: noise, scale, churn, each other model | up to 1.2% | up to 0.6% | none |
+| 0.09% scaled by 30 | 100%, 96% | 6%, up to 1.6% | `implausible_hits`, for ALS |
+| The same in a new space | 100%, **43 to 50%** | 6%, 3 to 4% | **none** |
+| 0.09% scaled by 3 | 8 to 12%, 2 to 3% | 2%, 0% | none |
+| 5% scaled by 1.5 | 40%, 0% | 21%, 0% | none |
+| 2% scaled by 10 | 100%, 67% | 72 to 80%, **13 to 16%** | `scaled_vectors` |
+| 30% shuffled | up to 1.9% | | `changed_vectors` |
+| 15% zero | 0% | 0% | `degenerate_vectors` |
+
+I had hoped that it would replace more. Shuffled and zero rows leave the best scores as they were, and most scores of the
+two-tower model are negative, so scaling a row mostly hides it. Without `scaled_vectors` an existing test failed, so that
+stays. In a new space, ALS norms are so spread that a typical row times 30 is plausible. Weighting hits by their score
+would replace `extreme_norms`, but would refuse one promoted item.
+
+Half-shuffled ids can be told from a retrained model; the mean rank of the nearest neighbour was the wrong statistic.
+Another model weakens every item's similarities, and a shuffle destroys those of some. So `lost_neighbours` now correlates
+each item's similarities to 1,023 others in both versions, and doubles the share of negative correlations. All 30 pairs of
+models give 0.4 to 8.8%, and the same with half of the ids shuffled 50 to 62%. The limit is a third. A model in which a
+third of the items keep random initial vectors would look shuffled. Whitening the vectors first gave up to 10% for the
+ordinary pairs, and no better separation.
+
+An emptied shard was left out of all checks up to 40% of the items. It now counts in `lost_items`.

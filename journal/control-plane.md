@@ -73,6 +73,16 @@ alone left 10 of the 12 MB, and `tcache:false` alone 3. The setting is per execu
 share this one, so the caches stay. The controller no longer compacts, because that also discarded the history of
 other applications in a shared etcd; `lockstep etcd` has etcd compact itself every 5 s. The test compares cutovers 200 and 400.
 
+That comparison failed once, by 5.2 MB against 4.2. A heap profile (`MALLOC_CONF=prof:true,lg_prof_sample:10`) showed the same
+live heap between validations at about cutovers 20 and 100, 189 and 186 kB of sampled allocations, and about 6 MB more during one,
+mostly the matrices of the content gate. Each admin call has its own thread and so its own choice of arena, and jemalloc purges
+freed pages over a second, so the resident set depended on when it was read. The controller now purges after each validation:
+
+| Anonymous resident memory just after each command (MB) | Before | With the purge |
+|---|---|---|
+| 50 cutovers | 13.2 to 20.8 | 14.3 to 15.5 |
+| Dry runs in a loop | 15.5 to 27.7 | 12.5 to 14.9, and once 19.3 in 85 |
+
 ## What the store adds
 
 Nodes and routers cover every loss of etcd. The store covers the loss of all disks: it has each
@@ -88,6 +98,13 @@ cluster now refuses its first rollout until the operator chooses.
 had been taken down. A refusal would be safe but would stop every second `up` of a development store. It now
 copies the union of the other clusters' lists, without their epochs, as its own record 1. The union can block
 an id that a later cluster had unblocked; that error is visible in `blocklist list` and harms nobody.
+
+## A leader that hangs
+
+A loop in the planner once stopped all decisions while the election's own thread renewed the lease, so no standby took
+over. The election now renews only if a step has begun in the last 30 s; planning for 1,000 nodes takes under 1 s.
+Exiting instead would restart the process, but would also end a controller that was only suspended. A standby that meets
+the same input can hang too, so this covers a blocked call or a deadlock, and not a deterministic loop.
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@
 4.8M x 128: about 200 GMAC/s including all overhead. That needs int8 VNNI, whose products are only
 estimates. A loop of `vpdpbusd` alone runs at 260 to 375 GMAC/s on our shared Zen 5 cores; the spread
 comes from other tenants, and makes single runs useless. Current figures are in
-docs/benchmarks/exact-scan.md.
+measurements-0.2.0.md.
 
 ## Design
 

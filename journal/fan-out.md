@@ -3,7 +3,7 @@
 ## Problem
 
 Each node of a query costs packets, setup and a margin of rescored hits. A smaller margin costs second
-rounds. `scripts/benchmarks/tail_latency.py fan-out margin`: 12 nodes, 4.8M items, `ivf`, k=300, 12,000
+rounds. `experiments/query_path_designs/run.sh`: 12 nodes, 4.8M items, `ivf`, k=300, 12,000
 QPS; medians of three runs on an idle 32-core machine. CPU time is per query.
 
 ## Fewest nodes against widest spread

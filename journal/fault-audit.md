@@ -94,7 +94,7 @@ So no member is stuck, but the overload sustains itself on 8 cores, which suffic
 not its cause. The leader wrote a table about every 0.8 s throughout, which is its limit of 500 MB/s, as nodes
 came and went. Members also list the 400 kB table again 100 ms after a failed watch, without backoff. Real members run
 the same code, so an etcd that is short of CPU could do the same; here the stubs' own starvation adds to it.
-Release 0.1.0 did not fix it; [the benchmark](../docs/benchmarks/control-plane.md#1000-nodes-on-a-real-etcd) has the result with jittered retries and a compressed table.
+Release 0.1.0 did not fix it; [the benchmark](measurements-0.2.0.md#1000-nodes-on-a-real-etcd) has the result with jittered retries and a compressed table.
 
 ## Runs
 
@@ -234,8 +234,8 @@ and nobody else has checked those.
 
 | | Promise | Found by | What happened | Fix |
 |---|---|---|---|---|
-| 19 | P12, for a router without a lease | Reading, then a cluster whose reads of the list's blob were stalled | `blocklist add` exits 0 once all nodes have the list. A later removal of other ids made the nodes drop their lists until they had the new one, and the router, which had loaded neither, returned the item. | **None**; it is a [documented limit](../docs/guarantees.md#leases-how-fresh-an-answer-is-p5-p12). Waiting for the router would let one silent router fail every takedown. A node could keep its old list for routers that are behind, which needs the router's sequence number in each sub-query. |
-| 20 | P7, for a lowered limit | Memory pressure on separate machines | In two status samples, 0.3 s apart, a node held 1.2% more than the limit that it had just lowered itself, and 59% of `--index-memory-limit`. From reading: the lowered limit counts the loaded replicas and the free memory, but no running fetch and no merged lists. | **None**, and the check is unchanged. The excess ended with the next eviction, and [the manual](../docs/nodes.md#running-out-of-memory) states it. |
+| 19 | P12, for a router without a lease | Reading, then a cluster whose reads of the list's blob were stalled | `blocklist add` exits 0 once all nodes have the list. A later removal of other ids made the nodes drop their lists until they had the new one, and the router, which had loaded neither, returned the item. | **None**; it is a [documented limit](../docs/guarantees.md#leases). Waiting for the router would let one silent router fail every takedown. A node could keep its old list for routers that are behind, which needs the router's sequence number in each sub-query. |
+| 20 | P7, for a lowered limit | Memory pressure on separate machines | In two status samples, 0.3 s apart, a node held 1.2% more than the limit that it had just lowered itself, and 59% of `--index-memory-limit`. From reading: the lowered limit counts the loaded replicas and the free memory, but no running fetch and no merged lists. | **None**, and the check is unchanged. The excess ended with the next eviction, and [the manual](../docs/architecture.md#a-replica) states it. |
 
 ### Changed tests
 
@@ -270,3 +270,215 @@ There, 18 scenarios passed the changed checks in the short form with seed 1. `ca
 later commit: two queries were shed at a load average of 200 to 400 on 32 cores.
 Admission control, the hedge delay and the training of cells changed after run 8. With those changes, on 7fda9f2, `overload`,
 `disruptive_clients` and `node_failures` passed on one machine.
+
+## Fifth audit
+
+A model that had written none of the product audited the changes since 461bbe2: the planner that replaces whole copies, forwarded
+queries, the single `ivf` engine, the upsert log and the takedown fixes. It wrote the additions below, and nobody else has checked those.
+
+| Addition to the suite | Reason |
+|---|---|
+| `replicas` in a scenario, and the scenarios `replaced_*` | Every scenario had three replicas, so none reached the order that replaces copies. The short one also requires a forwarded query. |
+| The change `field_upserts`: prices, then tags, then vectors of the same items | Each must keep the others' values. A full version that lacks only the prices must be refused, and for that reason. |
+| The bad versions are built only for a scenario that rolls them out | It saves 15 builds in each of the others, which pays for the new scenario. |
+
+### Findings
+
+| | Promise | Found by | What happened | Fix |
+|---|---|---|---|---|
+| 21 | P9, P12 | Three of four clusters in run 9: a lost server beside a held version, a lost zone during staging, and no fault at all | Two segments evicted each other from a node without end. The leader kept its lease, served a frozen status and wrote no table, so rollouts stopped and `blocklist add` exited with 75. In one case each new leader hung in turn. Queries were unaffected. | The loop adds each replica once. **A leader whose loop hangs for another reason still keeps its lease.** |
+| 22 | P13 | The lost zone of finding 21 | The planner took one to three active shards from five of the eight live servers, which left three whole copies. | A group no longer evicts another group. |
+| 23 | P13 | The trial under load, below | The capacity gate compared a third of a version with a whole one, read an equal version as 1.6 to 1.8 times as costly on all 12 servers, and rejected it. At 120,000 items a third costs 65 to 85% of the whole. | The comparison scales parts differently. In run 11, four servers read 0.78 to 1.14, against 1.09 to 1.87 in run 10. The trial was not repeated. |
+
+The first guess for finding 21 was a server that failed to register, because the status listed it as down while it was ready. The status
+was stale: its rates had not changed for a minute.
+
+None of these is a violation:
+
+- Upserts that `--discard-upserts` has given up stay in the log. They refused a later refresh, in which two items had by chance the tags that
+  an upsert had once replaced. The operator now passes the flag for refreshes too.
+- After a one-way partition of a zone, its processes took up to 10 s to hold a lease again. No query failed meanwhile.
+- `bench` prints `failed 0` for the seconds of a total outage, presumably because those errors arrive after the line. Its summary counts them.
+
+### Checks that fired without a broken promise
+
+The checks are unchanged. Each assumes something that holds in the suite's own scenarios, and not in these runs.
+
+| Check | Observation | Cause |
+|---|---|---|
+| `check_memory_limit` | Under disruptive clients, a server's resident set was up to 250 MiB above its index limit. The check allows 160 MiB. Index bytes never exceeded the limit. | A server also has a router's request buffers, for which the manual reserves 400 MiB. |
+| `check_isolation` | A p99 of 0.9 to 1.2 s, in runs 9, 11 and 12 | The slow queries were those of a space that was staged, which wait for the activation. In run 9 the disrupted server's own client had a p99 of 94 ms, and in run 11 no server of that cluster was disrupted. In run 12 that client's slowest answers took 0.4 and 0.6 s, with two disrupted servers on one two-core host; the client of both spaces stayed below 35 ms. |
+| `check_refusals` | At 2.2x memory with a zone lost, an upsert beside a held version was refused once, in run 11. | The check assumes two versions. The upsert's merged shard would have put a node 0.3% over its limit; only moving most replicas would have fitted it. It was accepted after the zone's return. |
+
+On one machine, `overload` failed once at a load average of 300: its fault lasted 0.3 s, and `bench` printed no summary, presumably
+because it had not started. It passed with the same seed at a load average of 110.
+
+### Changed tests
+
+Every assertion that was removed or changed since 461bbe2 was compared with its replacement. These became weaker, and were left:
+
+| Change | What is no longer checked |
+|---|---|
+| `search_json_test.cc` compares with protobuf only where both parsers accept, and has no matrix of values and fields | That a valid request is accepted, and an invalid one refused, outside the listed cases |
+| The warm gate ignores the search cost | That a falling cost keeps the gate closed. The test that disabled the gate, to show that the others can fail, went with its flag. |
+| The pacer has no backoff | That raised latency slows a load |
+| Data directories serve beside an empty store, instead of none | After every node has restarted, routers now wait for the store. |
+| `code_kernels_test.cc` and the other tests of the removed engines | The error of the estimates. Only recall and equal hits on each instruction set remain. |
+| The planner's and the searcher's ranking give 98% common hits | That they give equal hits |
+| An hourly upsert merges up to 6 shards, instead of 3 | That the median upsert writes at most a tenth of a version |
+| The operator passes `--discard-upserts` once any upsert has been active | That a full version or a refresh needs no flag when it loses nothing. `test_lost_upserts.py` has such cases. |
+| A test of recall on unusual added rows passes `--accept-content-change` | That the content gate accepts them |
+
+The other removals tested deleted designs, or processes of 0.1.0. `check_takedowns` and the tests of unblocking became stricter.
+
+### Runs
+
+17 virtual machines ran four clusters at once: twelve two-core hosts in three zones, three hosts with etcd and the controllers, MinIO and
+the clients' host. All had attributes, and all but F had `ivf` with 120,000 items and k = 300.
+
+| Cluster | Processes | Replicas | Memory | Order | Also |
+|---|---|---|---|---|---|
+| R | 12 servers | 12 | 1.4x | Replace | String ids; 2,000 further queries a second |
+| B | 12 nodes, 2 routers | 3 | 1.4x | Beside | 600 further queries a second |
+| U | 6 servers | 3 | 2.2x | Beside | String ids, every kind of upsert |
+| F | 4 servers | 4 | 1.75x | Replace | `exact`, upserts of rows and of single fields |
+
+A full run had 33 faults, one every 21 s: killed, paused, slow and cold nodes; a crash loop; empty, old and corrupt disks; full, partial and
+one-way partitions of a node, a zone, a router and the control plane; packet loss; an isolated store; disruptive clients; and power losses
+of a zone, of the control plane with the store, and of everything. A fault on a host hit all four clusters, each in a phase of its own.
+Partitions were nftables rules on the receiving hosts, and a power loss discarded unsynced writes. Only `bench` checked the further queries.
+
+| Run | Code | Cluster | Epochs | Requests | Lowest recall | Result |
+|---|---|---|---|---|---|---|
+| 9 | 762c8b9, with the old `ivf` | R | | | | Findings 21 and 22. The record was not checked. |
+| | | B | 41 | 213,526 | 0.986 | No violation |
+| | | U | 99 | 217,155 | | Finding 21; `check_memory_limit`, `check_isolation` |
+| | | F | 7 | 179,004 | | Finding 21 |
+| 10 | 387dd75 | R | 36 | 261,325 | 0.964 | `check_memory_limit` |
+| | | B | 45 | 202,687 | 0.980 | No violation |
+| | | U | 76 | 209,106 | 0.976 | `check_memory_limit` |
+| | | F | 92 | 173,236 | | No violation |
+| 11 | b695fd6, on versions built by ca850fc | R | 30 | 265,864 | 0.967 | No violation |
+| | | B | 52 | 205,084 | 0.983 | No violation |
+| | | U | 95 | 213,076 | 0.978 | `check_refusals` |
+| | | F | 102 | 176,904 | | `check_isolation` |
+| 12 | 7c458f2, with the gradual withdrawal; only 10 faults | R | 13 | 89,080 | 0.968 | `check_isolation` |
+| | | B | 16 | 67,944 | 0.983 | No violation |
+| | | U | 25 | 75,644 | 0.977 | No violation |
+| | | F | 40 | 60,564 | | No violation |
+
+No checked answer was mixed, incomplete, wrongly scored or blocked, no acknowledged command was lost, and no process exited by itself. The
+client of both spaces failed only in the power loss of everything. Its slowest answer took 2.8 s. The further queries had as many
+errors as 5 to 7 s of that outage explain, but their times were not recorded. Cluster R's servers forwarded at least 14,000 queries in each
+run. The check for P9 missed the hang in run 9's cluster U, because a later fault killed the leader within the recovery timeout; the
+recovery time of 114 s showed it.
+
+One run between 9 and 10 had a build without the fix of finding 21, and hung again. Another ended after seven faults, for the new
+index. Neither was checked. No run had clock steps, memory pressure, an overload or cell sharding.
+
+### P13 under load
+
+The runs above stay far below the capacity, so they show only that no rollout was refused. In one trial on ca850fc, cluster R's
+searches were slowed 12 times, and `bench` offered 6,500 queries a second, with a recorded peak of 7,300.
+
+| Step | Result |
+|---|---|
+| The rollout | Rejected by the capacity gate: finding 23 |
+| With `--force` | No failed query while staging |
+| A server with a whole copy of the new version lost power, and the version was activated | 3,323 of 400,000 queries were shed, nearly all in the 5 s after the activation. |
+| The prediction, from a cost measured before the slowdown | 8,100 queries a second. This was an error of the trial. |
+| The prediction for the next rollout, from the slowed cost, with that server down | 4,200, and the rollout was refused with the missing cores. |
+
+So the refusal was right at that load. An accepted rollout close to its predicted capacity was not tried.
+
+## Sixth audit
+
+A model that had written none of the product audited the changes since 71c80d9: the faster `ivf` search and planning, the clients'
+choice of routers, the leader's step timeout, and shards of cells with their refreshes. It wrote the fix of finding 24 and the
+changes to the checks; the latter were checked apart from their author.
+
+### The three checks of the fifth audit
+
+All three asked for more than their promise, and the second also pointed to a fault.
+
+| Check | Why it was wrong | Replacement | Verdict |
+|---|---|---|---|
+| `check_isolation` | It counted requests for a space that is only staged, which wait for the activation as documented. They also raised its baseline, in run 11 to a limit of 1.1 s. | It times only the requests whose space `check_availability` requires. | As strict |
+| `check_memory_limit` | P7 limits index bytes. The allowance for the rest was that of a node, which has no request buffers. | A server that is being disrupted may also fill its 512 MiB of buffers. | Weaker by that much, for that server and that fault |
+| `check_refusals` | P7 permits a refusal with the shortfall. Twice the memory guarantees two versions, not an upsert beside them with a zone lost. | At 2x, a refusal needs lost nodes and another staged version. | Weaker in that case only |
+
+| | Promise | Found by | What happened | Fix |
+|---|---|---|---|---|
+| 24 | P11 | Arithmetic, not reproduced | The default index limit is 80% of the memory, and request buffers could take 25%. Below about 3 GiB, bulk or stalled clients could exhaust the memory of a server with a full index. The manual's 400 MiB omitted the buffers. | Buffers take at most 10%. A smaller index limit would have evicted replicas in an upgrade. No test has so small a process. |
+| 25 | P9 | Run 13, in every cluster | Wall clocks stepped back by 300 s, and etcd restarted 10 s later. The processes of those hosts reconnected only 300 s after the step, so rollouts stopped. gRPC's timer threads wait through Abseil, whose futex deadlines are on the wall clock. | The executable replaces `syscall`, and moves such waits to the monotonic clock. |
+
+The suite's clock library hid finding 25: it converted a deadline once, so a step never prolonged a wait, and it did not shift
+`gettimeofday`. With both corrected, `reconnection_after_clock_steps` fails without the fix. Its first form only killed etcd and passed,
+because a restarted etcd renews all leases, so the status briefly showed the disconnected nodes as live.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The test of a low live recall uses a second cluster | As strict: it has the same queries and bounds. |
+| A staged version's cost ratio must exceed 3 at 1,000 times the rows, not 2 at 100 times | Weaker for small differences, which `CapacityGateTest` covers with given ratios |
+| The upgrade test omits the manifests of retired versions | As strict for every file that a resident version needs |
+| A refresh of shards of cells need not keep its rows in their shards | The design changed. Rows are still counted exactly, and the recall is unchanged. |
+| Steering away from servers that forward; writing format 1 | Removed with their designs |
+| The ThreadSanitizer test races on 32 variables, not one | As strict: a suppressed handler still gives no report. |
+| An `exact` plan is no longer checked to be `exhaustive` | Removed with that field, which nothing read |
+| A load waits for a node's new merged lists, instead of dropping the old ones | The design changed; the order of the steps is still checked. |
+| `WithoutSpareMemoryOnlyOneGroupAtATimeLacksItsLists` became a test with one group | Weaker: its replacement does not check that a full node drops the lists of only one group at a time. |
+
+### Runs
+
+The record of this audit's first run was lost unchecked. A model that had written none of the product made the runs below, and wrote
+the fix of finding 25 and its scenario, which nobody else has checked. It changed no check.
+
+20 virtual machines ran five clusters at once: twelve two-core hosts in three zones, two one-core hosts for routers, three with etcd and
+the controllers, MinIO, and two for clients. R, B and F were configured as in the fifth audit, and U had 9 servers. The new cluster C had
+12 nodes at 2.2x, 2 routers, `ivf` in 24 shards of cells, k = 100, and upserts of rows and of single fields. R got 1,500 further queries a
+second, and B and C 300 each. Unlike the suite, the driver accepted C's extra replicas as a steady state, and did not let failing queries
+for a staged space prolong a fault's interval.
+
+Run 14 had 35 faults in 14 minutes: six power losses, of a node, two zones, the control plane with the store, and twice of everything; six
+one-way partitions; full and partial partitions and packet loss; killed, terminated, paused, slow, straggling and cold processes; crash
+loops; empty, old and corrupt disks; clock steps; reclaimed memory; disruptive clients in R and C; and an overload of U and C. In each
+cluster, each of the five rollout phases met at least four faults.
+
+| Run | Code | Cluster | Epochs | Requests | Lowest recall | Result |
+|---|---|---|---|---|---|---|
+| 13 | Shortly before badee91; 15 faults | All | 236 | 744,269 | | Finding 25; in C also `check_isolation` and `check_availability` |
+| 14 | aa14b7d | R | 53 | 299,870 | 0.969 | No violation |
+| | | B | 48 | 180,851 | 0.980 | No violation |
+| | | U | 139 | 247,016 | 0.977 | No violation |
+| | | C | 112 | 180,145 | 0.988 | No violation |
+| | | F | 131 | 230,671 | | No violation |
+| 15 | aa14b7d; k = 100, 10 faults | R | 24 | 101,929 | 0.978 | No violation |
+| | | B | 25 | 61,735 | 0.984 | No violation |
+| | | U | 65 | 84,228 | 0.984 | No violation |
+
+In runs 14 and 15, the client of both spaces failed only in the power losses of everything and in the overload, and no process exited by
+itself. In run 14, R forwarded about 125,000 queries and F 8,700. `bench` counted no mixed or incomplete answer among the further queries; the
+times of their errors were not checked. etcd restarted 80 s after the clocks stepped back, and every cluster recovered within 4 s.
+
+At k = 300, calibration left the choice of lists to the nodes, so run 14 missed the routers' new planning. Run 15 was added for
+that reason: at k = 100, every version had parameters for it.
+
+**P11 failed once, and nothing was fixed.** In run 13, the disrupted router of C shed 18 ordinary queries and exceeded the latency limit.
+Its one core, which it shared with B's router and the network's tunnel, was already 64% busy. That is the likely cause; no experiment
+isolated it. The client of both spaces lost no query. The same fault passed in run 14, and on a two-core server in both runs.
+
+The suite's data is easy, so the recall of split queries was also measured on one machine, without faults: 400,000 generated items on 8
+nodes, and 200 queries for each case. The catalogs were `trained` with both shardings, and `easy` with `dot` and `l2`. The requests had
+k = 1 to 1,000, filters that pass 50% and 2%, or 500 exclusions. Routers chose the lists only at k = 300 or 1,000, in the hashed catalogs.
+
+| Catalog | Lowest mean recall at ca5399f | At aa14b7d |
+|---|---|---|
+| Unchanged | 0.963 | 0.961 |
+| Each query's best 20 items blocked | 0.962 | 0.963 |
+| 25% of the items blocked | 0.962 | 0.962 |
+| After an upsert of 16,000 rows that deletes those best items | 0.961 | 0.962 |
+
+Not covered on separate machines: a rollout close to its predicted capacity (P13), memory pressure that lowers a node's limit (P7), full or
+slow disks, destroyed hosts, rolling restarts and upgrades, TLS, bad versions beside `ivf` (P10), and catalogs above 120,000 items.

@@ -29,3 +29,11 @@ completion queue per thread, is in `experiments/grpc_library`.
   nghttp2 treats that as a protocol error: 57 of 1,000 other calls on such a channel failed. The first
   tests missed it, because they reset only open streams. `FrameFilter` removes those frames.
 - Protobuf's gzip stream accepts truncated input, so zlib is called directly.
+
+## A router that is not ready
+
+With `pick_first`, a stock client retries on the same connection, and after a GOAWAY it reconnects to its first address.
+`round_robin` gives up the local router, and client-side health checks do not apply to `pick_first`. Listening only when
+ready would replace `NOT_SERVING` and the error's cause by a refused connection. So the first search that finds the router
+not ready drains its connections, and it closes new ones for a second. The C, Go and Node.js libraries then move on
+within the retries of the same call.

@@ -20,7 +20,7 @@ cancel each other's copy when they start, which would not help with a reply that
 | 12 | adaptive | 0 | 2.81 | 6.95 | 1.05% | 216 |
 | 12 | tied | 0.002% | 3.07 | 11.2 | 100% | 494 |
 
-Adaptive hedging wins on every figure. `--hedging=tied` and `off` remain for comparison.
+Adaptive hedging wins on every figure. `--hedging=off` remains for comparison, and `experiments/query_path_designs/run.sh` runs the others.
 
 ## What failed
 

@@ -23,6 +23,11 @@ Afterwards the batch took 250 ms against 171 ms, and the excluded ids 20 ms agai
 gained nothing on the excluded ids, because protobuf's own clients write `excludeIds` and it knew only
 `exclude_ids`.
 
+The fallback to protobuf was a mistake. The handler had come to move ids and bounds to other fields, and protobuf did not,
+so `"k": "10"` turned the id `"007"` into 7. Teaching the handler the remaining spellings and its own errors removed the
+second parser. What only protobuf accepted is not JSON or is ambiguous: trailing commas, single quotes, repeated keys and
+`null` in an array.
+
 The CLI's floor of about 45 ms of CPU time is 56% dynamic loader and 36% kernel. It was left alone.
 
 ## The blocklist

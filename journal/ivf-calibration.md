@@ -1,5 +1,7 @@
 # Recall for every kind of request
 
+This describes release 0.2.0, whose commit 461bbe2 runs the commands. [One search](ivf-search.md) says what has changed.
+
 ## Problem
 
 Release 0.1.0 reported a recall of 0.96 and delivered 0.19 for a filter of unusual rows, and 0.24 to 0.60 by item id. It dropped

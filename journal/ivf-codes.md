@@ -1,5 +1,7 @@
 # Two codes per `ivf` row
 
+This describes release 0.2.0, whose commit 461bbe2 runs the commands. [One search](ivf-search.md) says what has changed.
+
 ## Problem
 
 With one 4-bit code per row, a query of 1.5M `trained` rows read 5 MB, and the scan took 57% of a loaded server's time at 15 GB/s.

@@ -1,5 +1,7 @@
 # The layout and the scan of `ivf` lists
 
+This describes release 0.2.0, whose commit 461bbe2 runs the commands. [One search](ivf-search.md) says what has changed.
+
 ## Problem
 
 On trained embeddings a query scans about 5% of the rows. Format 1 spent 625 us on 72,000 rows, because each of 48

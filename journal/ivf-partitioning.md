@@ -1,5 +1,7 @@
 # How ivf divides trained embeddings
 
+This describes release 0.2.0, whose commit 461bbe2 runs the commands. [One search](ivf-search.md) says what has changed.
+
 ## Problem
 
 The cells of release 0.1.0 were tuned on `two-tower` data. On trained models it scanned 5% of the rows, and 93% on `als`.

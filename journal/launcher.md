@@ -59,3 +59,11 @@ members, not a majority.
   once.
 - `blocklist add` waited until all listed routers had confirmed. With the control plane cut off, the list was
   empty and the command reported success while no router had the change. The fault suite found this.
+
+## A member with a new name
+
+A new name was added beside the dead member. etcd's own check permits that while the dead host's connections are open,
+so the quorum rose to 3 of 4, and the new member then exited because its `--initial-cluster` had three entries. Refusing
+and asking for `etcdctl member remove` is safe, but is one more step with TLS flags during an incident. A learner never
+counts towards the quorum, but something must promote it after `exec`. So the launcher removes the members that
+`--initial-cluster` omits, provided that they do not answer and that all listed ones do, and adds itself last.

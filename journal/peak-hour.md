@@ -3,8 +3,8 @@
 ## Problem
 
 Serve 45M items at 80,000 QPS on at most 96 cores, with p99 within 30 ms in every window, through a
-refresh, a rollout and a node failure. The outcome is a miss on latency; see
-[the results](../docs/benchmarks/peak-hour.md). Each row below is one run of 7 to 400 s on noisy hosts,
+refresh, a rollout and a node failure. Whole-catalog servers [pass](#three-of-three);
+three replicas do not. Each row below is one run of 7 to 400 s on noisy hosts,
 and most of the whole-timeline figures are from one load generator.
 
 ## Steps
@@ -107,7 +107,7 @@ cost is not isolated, because the commits were not run on the same hosts. Next s
 
 ## 48 cores with default flags
 
-The sections above describe release 0.1.0. `docs/benchmarks/peak-hour.md` has the nine whole runs on 48 cores or fewer; none passed.
+The sections above describe release 0.1.0. `measurements-0.2.0.md` has the nine whole runs on 48 cores or fewer; none passed.
 They cost about 330 core-hours with the rehearsals, so no layout was repeated.
 
 - Grouping the client's calls into fewer packets lowered the steady p99 of a rehearsal from 47 to 32 ms.
@@ -122,7 +122,7 @@ They cost about 330 core-hours with the rehearsals, so no layout was repeated.
 Next steps: restore the cost per query of format 1 on well-clustered data, then repeat layout A; reduce the 100 us outside the index.
 
 The nine runs, on commit `da11116`. The probe is the median window's p99 of a bare round trip. No answer was wrong, and all were at
-recall. `scripts/benchmarks/plot_runs.py` draws [their windows](../docs/images/peak-hour-windows.png).
+recall. `scripts/benchmarks/plot_runs.py` draws [their windows](images/peak-hour-windows.png).
 
 | Run | Layout | Cores | Answered QPS | Shed | First, median, worst window's p99 | Windows above 30 ms, of 72 | p99.9 | Probe | Refresh, s | New space, s |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -149,3 +149,95 @@ A first attempt was stopped within seconds of its start, because the steady runs
 
 Next steps: plan once per query, in the router, where a node has no filter; and serve a host's whole catalog, which answered the most
 queries per core before.
+
+## Rolling out by copies
+
+Twelve servers of 8 cores that each hold the whole catalog, 80,000 QPS, default flags. Run 1 had 6 threads, and the others 7. Groups A,
+B and C are three sets of hosts that shared one store; in runs 5 to 16 they ran at the same time. Before run 6, one host of B and two
+of C were replaced, for a probe p99 of 30, 13 and 13 ms. No run had a failed or wrong answer. Runs 2 to 4 recomputed no answers.
+[The chart](images/cutover-windows.png) has every window beside the probe, which also times the killed host while it is down.
+
+| Run | Hosts | Code | First, median, worst window's p99, ms | Windows above 30 | Probe's p99: median, and in the worst window | Refresh, new space, s | CPU µs |
+|---|---|---|---|---|---|---|---|
+| 1 | A | 762c8b9: replaced copies, forwarding, new gates and pacer | 16, 18, 46 | 5 | 13, 16 | 46, 212 | 350 |
+| 2 | A | 1af6171: three waits removed, admission by cost | 12, 14, 75 | 1 | 11, 10 | 66, 188 | 351 |
+| 3 | A | Earlier spilling; [paced recycling](replica-memory.md#marking-the-pages) | 11, 18, **24** | 0 | 12, 16 | 39, 233 | 346 |
+| 4 | B, 9 servers | 387dd75: one `ivf` engine | 30, 30, 83 | 36 | 19, 26 | 50, 181 | 371 |
+| 5 | A | c44e34e | 12, 14, 40 | 4 | 10, 11 | 39, 212 | 380 |
+| 6 | B | The same | 13, 13, 34 | 1 | 8, 8 | 38, 150 | 389 |
+| 7 | C | The same | 15, 14, **25** | 0 | 10, 11 | 36, 177 | 365 |
+| 8 | A | A [larger smallest budget](client-isolation.md#admission-by-cost) | 18, 18, 31 | 1 | 11, 18 | 37, 174 | 378 |
+| 9 | B | The same | 11, 11, **27** | 0 | 8, 8 | 59, 190 | 373 |
+| 10 | C | The same | 12, 12, **26** | 0 | 9, 11 | 43, 207 | 363 |
+| 11 | A | 60711b8: Reno | 12, 14, 96 | 1 | 9, 44 | 35, 187 | 372 |
+| 12 | B | 7c458f2: gradual withdrawal | 11, 13, 240 | 1 | 9, 116 | 39, 184 | 384 |
+| 13 | C | The same | 14, 15, 39 | 1 | 10, 21 | 41, 182 | 377 |
+| 14 | A | 108db0f | 15, 14, **21** | 0 | 9, 12 | 36, 169 | 365 |
+| 15 | B | The same | 17, 18, 45 | 3 | 12, 28 | 40, 177 | 386 |
+| 16 | C | The same | 15, 18, 35 | 1 | 12, 26 | 43, 189 | 376 |
+
+None of these commits passed three runs of three. [A second chart](images/peak-hour-run-15.png) has the timeline of run 15. In run 14, a
+query spent these milliseconds in the servers:
+
+| | `wait` | `plan` | `retry` | `network` | `node_queue` | `search` |
+|---|---|---|---|---|---|---|
+| Mean | 0.13 | 0.40 | 0.04 | 0.15 | 0.06 | 0.80 |
+| Slowest 1% | 0.64 | 0.61 | 2.20 | 2.29 | 0.35 | 3.72 |
+
+- **Misses with a quiet probe** (runs 1, 2, 5 and 6) were the system's. They came while six hosts served, or at the step into that
+  state. From run 11 on, every miss has a probe p99 of 20 ms or more. In run 12, one load generator had a median of 187 ms for a second
+  while the seven others had a p99 of 22 to 25.
+- **The step.** One table took six copies out of service, and the other hosts' load doubled at once. One generator's worst second at that
+  moment had a p99 of 36 to 45 ms in runs 8 to 10. With the hosts leaving over 6 s, it had 23 and 24 ms in runs 12 and 13.
+- **Wrong guess: that BBR's pacing delays bursts.** With Reno, the median window's p99 was 1.5 to 1.6 times the probe's, against 1.4 to
+  1.7 before. It was reverted after run 16, so the published runs have it and the code does not.
+- **The single engine costs more here,** 365 to 380 µs against 346 to 351 on the same hosts. The stage `plan` is longer, and a node now
+  derives its codes. The two were not separated.
+- **The margin is too small.** While six hosts serve, they have about 4 of 7 threads busy, and 6 in a burst. The thirds on the other hosts
+  add little, because a third of easy data costs half to all as much as the whole.
+
+With three replicas and a steady load, for 20 s each:
+
+| Code and items | Layout | Shed | p99, ms | CPU µs | Sub-queries per query |
+|---|---|---|---|---|---|
+| 0.2.0, 4.8M | 12 servers | 47% | 164 | 1,420 | 4.9 |
+| 0.2.0, 4.8M | 9 servers | 41% | 140 | 980 | 3.5 |
+| 0.2.0, 4.8M | 9 nodes, routers beside the callers | 29% | 96 | 930 | 3.4 |
+| An early state of the single engine, 45M | 9 servers | 3% | 203 | 560 | 3.9 |
+| The same | 9 nodes, routers beside the callers | 0 | 124 | 575 | 3.9 |
+
+A node's sub-query costs 115 µs there. At two replicas with a host down, its partner is in every query, which allows 88 µs on 7 threads
+even without bursts. The zones also cut the catalog differently, so a query that mixes them needs four nodes in place of three.
+
+Next steps: a second level above the 27,000 cells, for the router's ranking; equal cuts in all zones; a fixed cost per sub-query that is
+measured on whole merged groups; and clients that weigh servers by latency, so that one slow host of six matters less.
+
+## Three of three
+
+Commit `9baade8` adds the [faster ranking and scan](ivf-planning.md#the-cost-of-ranking-27000-cells), which took a server from 288 to
+221 µs on one machine, and clients that choose servers by latency. The load generators had 4 cores in place of 3. The three changes were
+not run apart on separate machines. All runs used the same hosts, none replaced, and versions built by `cf41392`. Each had 30.4M answers,
+none failed or wrong, and 23 to 24 busy server cores.
+
+| Run | First, median, worst window's p99, ms | Probe's p99 in the median window | p99.9 | Refresh, new space, complete, s | Lowest recall: mean, first percentile, shard |
+|---|---|---|---|---|---|
+| 1 | 22.9, 11.2, 23.2 | 11.2 | 22.7 | 40, 173, 312 | 0.966, 0.860, 0.932 |
+| 2 | 7.0, 8.1, 14.9 | 7.5 | 14.6 | 32, 172, 278 | 0.961, 0.863, 0.933 |
+| 3 | 7.3, 10.8, 17.3 | 9.0 | 18.4 | 35, 174, 285 | 0.964, 0.883, 0.944 |
+
+A rehearsal on `cf41392`, which recomputed no answers, had a worst window of 12.1 ms. The result files of these runs were lost before they
+were plotted, so only these summaries remain. Fewer than 96 cores were not tried on this commit.
+
+Three replicas in shards of cells, one whole run each:
+
+| Layout and code | Failed | Median, worst window's p99, ms | Note |
+|---|---|---|---|
+| Before the router completed the ranking | 45% | | 1,500 µs per query |
+| 12 servers | 0 | 40, 63 | `--force`, and an upsert in place of the refresh; 390 µs and 2.4 sub-queries per query |
+| 9 nodes, routers beside the callers, 104 cores | 0 | 27, 71 | `--force`, no answers recomputed, and a build beside it |
+| The same on 96 cores, `9baade8`, default flags | 205 | 31, 47 | Probe 12.6 ms, p99.9 61 ms; refresh 28 s, new space 126 s |
+
+In the last run, one router's host shed all 205 queries in one second. The nodes had 2 of 8 cores busy, while the routers shared their
+hosts' packet processing with the generators, and a query waited 1.1 ms and was planned for 1.6 ms. The check of the first version read a
+worst shard of 0 at a mean of 0.98. A shard of cells can have very few sampled hits, but that was not verified as the cause. Next steps:
+move cores from the nodes to the routers, and make the prediction of hits cheaper.

@@ -21,7 +21,7 @@ its shards. The second cover alone lowers the steady fan-out from 4.4 to 4.1 nod
 
 ## The price
 
-Percent of queries over 30 ms in virtual time (`experiments/replica_choice`):
+Percent of queries over 30 ms in virtual time (`experiments/query_path_designs/run.sh`):
 
 | Policy | No fault, 85% load | Killed, 60% | Killed, 68% | Paused, 60% | 5x slower, 60% |
 |---|---|---|---|---|---|

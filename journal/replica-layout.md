@@ -27,6 +27,8 @@ Capacity is the highest load with a mean latency under 3 ms, relative to an idea
 Spread is the default. Its cost is fan-out after a failure (9.8 nodes against 8.0). With other than one
 zone per replica, no zone holds a whole copy, and the planner mirrors.
 
+The mirrored layout has since lost its flag and its code; it remains where zones and replicas differ in number.
+
 ## What was tried on the way
 
 | Change | Two replicas, one node failed, spread |

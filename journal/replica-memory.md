@@ -37,6 +37,13 @@ Reuse moves single huge pages with `mremap`, so segments of any sizes share the 
 copied. Spare pages are marked with `MADV_FREE`, so a machine that needs the memory need not wait for
 the rate. Cached files are dropped from the page cache as they are written and read.
 
+## Marking the pages
+
+In a peak hour, the one window above 20 ms had a p99 of 75 ms. It began 0.1 s after the table that retired the previous version,
+when each serving host unloaded 8 GB. A small program on such a host took 73 to 77 ms for `MADV_FREE` on 4 GB, while six other threads
+lost 14 to 32% of their speed. Pages are now marked one at a time, 0.4 ms apart. The next run on the same hosts had a worst window of
+24 ms; it also had the clients' earlier spilling.
+
 ## What remains
 
 The first touch of a new huge page takes over 6 ms of CPU time on these guests. Reuse avoids it only for the

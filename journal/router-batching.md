@@ -8,7 +8,7 @@ their CPU time idle.
 
 ## Options
 
-`scripts/benchmarks/tail_latency.py batching`: 12,000 QPS over four router threads; medians of three runs
+`experiments/query_path_designs/run.sh`: 12,000 QPS over four router threads; medians of three runs
 on an idle 32-core machine. CPU time is per query.
 
 | Interval | One replica choice per group | p50 ms | p99 ms | Router us | Nodes us |
@@ -47,3 +47,19 @@ The larger gain was in the client, which sent each call to the next router in it
 
 The second row also has the cover change of [server.md](server.md), which lowered the sub-queries per query from
 2.53 to 2.27; the two were not separated.
+
+## A router beside its caller
+
+A router started a client's group at once, since its calls had already waited. A client on the same host has a short latency, though, and so
+groups of about three, each of which costs a packet to every node. The hosts' packet rate limited that layout. Nine nodes, 80,000 QPS, 12 s and
+one run each; the range is over the eight routers' hosts:
+
+| Further wait, of a sub-query's latency | Connections per router | Frames per query | Router's CPU s | Median second's p99, ms |
+|---|---|---|---|---|
+| None | 2 | 0.9 to 1.3 | 13 to 18 | 8 to 22 |
+| Half (chosen) | 2 | 0.5 to 0.8 | 12 to 19 | 9 to 27 |
+| Half | 4 | 0.8 to 1.2 | 15 to 22 | 8 to 26 |
+| All, up to 4 ms | 2 | 0.35 to 0.45 | 11 to 18 | 12 to 26 |
+
+The p99 follows the host more than the setting. The wait is for the margin of a node that takes its failed partner's packets. A server still
+starts a group at once.

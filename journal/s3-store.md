@@ -51,6 +51,20 @@ unasked. The four sources are a few HTTP requests on libcurl. Role chaining and 
 `credential_process`; a profile that needs them is refused, because falling through would sign as another
 identity.
 
+The libraries were compared again after the chain had misread profiles and a hung `credential_process` had blocked
+takedowns:
+
+| Library | Source | Why the release cannot carry it |
+|---|---|---|
+| `aws-c-auth` 1.0.0, with five more `aws-c-*` libraries | conda-forge | The README's build must work on Debian 12 alone. An optional dependency would leave two chains to keep equal. |
+| `awscrt` 0.16.8 | Debian's `python3-awscrt` | A Python extension; `apt-cache search aws` shows no C or C++ development package. |
+| `botocore` 1.29.27 | Debian's `python3-botocore` | Every server would need Python. It remains available through `credential_process`. |
+
+So the chain stays. A renewal runs on its own thread, and a caller waits for it only without valid credentials, for 5 s at a
+time. `timeout(1)` ends the process and its children, even if the server has exited by then; a timer in the server would
+not. A profile's endpoint, `services` section and session name take one lookup for S3 and STS, and keys and their token
+come from one file. The chain has run against mocks only.
+
 Object Lock needs an upload checksum. `x-amz-checksum-sha256` would be free, since the digest exists, but it
 changes the multipart protocol and older servers do not know it. `Content-MD5` works everywhere.
 

@@ -26,7 +26,7 @@ the real ones:
 
 The cost is about 1.2 s per seed instead of 0.2 s, on a loaded machine: tables and reports are now serialized,
 and the leader decides every 100 ms. Context switches are 2% of it. With 1,000 nodes each member decodes every
-table for itself, and the run takes over 9 minutes instead of 3. The same interface runs the real threads on an
+table for itself, and the run takes over 9 minutes instead of 3 ([since reduced](ci-time.md)). The same interface runs the real threads on an
 etcd in memory under ThreadSanitizer, which reported a lock removed from `EtcdMirror` at once.
 
 Half of the seeds inject one fault at a time, and then no query may fail. The others overlap faults, and

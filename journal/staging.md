@@ -117,6 +117,48 @@ this machine resolve 1.25x, since 310 s without a rollout reached 1.70. The skew
 and the two-core case 1.71 (1.46-2.55) on another machine without staggering, against 2.28 and 2.79 here; those two
 were not run alternately. Cold replicas had measured 4.5 with four clusters on one machine, and 2.15 alone.
 
+## Fewer rules
+
+A rollout of 5,000 items took 56 s at 50 QPS on a busy machine, and logged "cannot load". Any query put loads under
+`SCHED_IDLE`, where they starved and failed in order to restart. Warm-up was charged as bytes, at 1 GB per CPU second, against
+a rate that raised latency could quarter.
+
+| Rule | Now |
+|---|---|
+| Halve the rate while latency is above its baseline (7 constants) | Removed. Slower staging had not helped (above), and a quarter of the rate would miss the 5 minutes at 45M items. |
+| Warm-up charged as bytes | Charged as CPU time, and only after 16 rounds. A warm replica passes in 4, about 2 ms. |
+| Idle below 5% of the threads | Below 10%, so that a host that is being replaced loads at full speed despite a few sub-queries. |
+| `SCHED_IDLE` with any query; a starved load fails | Only on a busy node. A starved fetch continues at nice 10, without an error. |
+
+On a machine at a load average of about 115, that rollout took 1.9 to 2.1 s and logged no failed load, against 3.4 to 4.3 s and
+4 to 11 failed loads with release 0.2.0 (three runs each, side by side). The 56 s did not recur with either.
+
+We tried to drop `SCHED_IDLE` too. Two clusters ran side by side, each on 16 cores: three nodes of two threads on three cores,
+2.4M easy items, 40 to 49% busy. The figure is the median p99 of the 1 s windows while staging, over that of the steady ones.
+
+| Fetches run | Three runs | Mean |
+|---|---|---|
+| Under `SCHED_IDLE` | 1.16, 0.95, 1.19 | 1.10 |
+| At nice 10 | 1.36, 1.30, 0.96 | 1.21 |
+
+The ranges overlap, and steady windows alone ranged from 2 to 21 ms. Together with the scheduler traces above, it stayed. A
+busy node loaded about 20 MB/s per thread. A third of the CPU time of loading goes to the hypervisor's first touch of each page.
+
+## The first queries
+
+One server of six threads with 2.4M easy items, at 15,000 QPS on a quiet machine, one run:
+
+| First 1.5 s of load | p99 of the first 100 ms | Of the others | Page faults in the loops, in the pool | CPU per query |
+|---|---|---|---|---|
+| After the start | 7.2 ms | 4.1 to 9.3 | 9,100, 4,100 | 319 us |
+| Repeated | 6.9 ms | 3.6 to 8.3 | 400, 250 | 307 us |
+| After an activation | 11.5 ms | 5.0 to 12.0 | 2,300, 800 | 343 us |
+| Repeated | 8.3 ms | 4.8 to 10.2 | 870, 150 | 315 us |
+
+We had expected the searchers' buffers to explain a first window of 153 ms on separate machines. Here they do not show, so
+the search threads are not warmed. Replicas are in huge pages that the checksum has touched, and a version is merged and
+searched before it is reported warm.
+
 ## Memory beyond the accounting
 
 Anonymous memory above `index_bytes`, in MiB, on a node with 48 replicas after three rollouts (1M
@@ -183,6 +225,10 @@ Retrying alone would leave a rollout waiting on memory that the planner believes
 limit. Reporting the headroom all the time was rejected without a run: on a shared host it changes constantly, and each
 change is a table write.
 
+The lowered limit at first left out the running fetches and any merged lists beyond their shares, so a node could hold more
+than it reported. Cancelling those fetches was rejected, since they fail by themselves if the memory is really missing. New
+reservations obey the lower figure at once, and the reported limit follows as the old ones end.
+
 ## Merged lists
 
 The node's copy of the codes is 10 to 25% of a segment. Treating it as a cache that a rollout may evict would make searches
@@ -192,3 +238,32 @@ copy drops whole groups.
 
 For a refresh, one copy over both versions would match the reservation exactly, but a refresh of every shard would then scan
 half dead rows. The changed segments get a group of their own, and the groups are rebuilt after the activation.
+
+### Merging on a full node
+
+Rationed rollouts failed queries within one second, 10 s or more after the activation. We had suspected the retirement of the old
+version. A timeline of 1 s windows beside each node's replicas put it in the restoration, where all nodes grow their one group from
+16 to 24 segments at once. The planner fills a node to its limit, so the new lists did not fit beside the old ones. The node dropped
+the old ones first, and searched 16 routable segments without codes. The guess that new segments get queries before their merge was wrong.
+
+A trimmed node also dropped its lists at once, because the replicas that were still unloading counted against its limit (from reading
+the code).
+
+| Option | Outcome |
+|---|---|
+| Report the group as warming while it is merged again | Not built. All nodes would withdraw at the same time. |
+| The planner leaves room for a second copy of one group's lists | Not built. Below 16M rows that is up to a quarter of a version, so rollouts that fit now would be refused. |
+| Always merge added segments apart | Not built. A staged version would have two lists per cell at its activation, when capacity is lowest. |
+| Wait for unloading replicas, then drop staged lists, then merge the added segments apart, and drop lists in use last | Chosen. The group is merged whole once there is room, which is after the retirement. |
+
+Twelve one-thread servers, two per copy, 500,000 `easy` items, 6,000 QPS, one server killed at the activation. One run each, back to
+back; the steps were not measured separately:
+
+| Planner | Worst second's p99, ms | Queries above 30 ms |
+|---|---|---|
+| Drops the old lists first | 415 | 1.2% |
+| Chosen | 11 | 0 |
+| Chosen, at 9,500 QPS | 8 | 0 |
+
+The price: a node whose limit never has room for a second copy keeps two lists for that group, and pays a second lookup per probed cell.
+Lists in use are still dropped if a trim frees fewer bytes than the remaining segments' lists take, and a new segment needs those bytes.

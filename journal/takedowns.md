@@ -16,15 +16,38 @@ list: 100 of them on 900,000 ids left 694 MiB.
 | The command waits for the routers, and a router takes no lease with an old list (chosen) | The command fails, not the queries. It also returns later when a router has just died: up to the 4 s of its lease. |
 
 A router removes blocked ids that a node returns, and asks again. So only the router's list has to be
-complete, and only a node's can hide too much. A node therefore drops its list when a table has unblocked
-an id, until it has the new one. It keeps an old list after additions, which spares the routers the extra round.
+complete, and only a node's can hide too much. A node keeps an old list after additions, which spares the routers the
+extra round. After a removal:
+
+| Option | Outcome |
+|---|---|
+| The node drops its list until it has the new one (0.2.0) | A router without a lease relies on the nodes' lists, so it returned blocked items during each reload. |
+| The node keeps its old list | One node that cannot load the new list hides the unblocked item without end. |
+| The node refuses queries until it has the new list | All nodes reload at once, so each removal is an outage. |
+| The sub-query carries the removal count of the router's list, and the node omits its own list only for a higher count (chosen) | That router has a newer list than the node, so it filters by itself. A removal also takes effect when the command exits. |
+
+## A restore without the store
 
 After a restore of etcd and of the disks, only the store knows the list, so a starting router reads the
-store's record. It waits 5 s at most, because it must also start during an outage of the store. A list from the
-store was not saved, so the next restart could undo it, as could a later table with an older list. A router
-now saves its newest record and never goes below that sequence number. If every disk is restored too and the
-store is unreachable, the state equals that after a power loss. Waiting for the store there would make each
-restart depend on it, so that stays a limit.
+store's record, saves its newest record, and never goes below that sequence number. If the store is unreachable, that
+state equals the one after a power loss, and nothing on a disk can tell them apart.
+
+| Option | Outcome |
+|---|---|
+| Wait 5 s for the store, then serve (0.2.0) | Blocked items were served, with `/readyz` at 200, until the store returned. |
+| Always wait for the store | A store outage would stop every rolling restart, and a router that is cut off could not start. |
+| Trust etcd or the leader | They are part of the restore. |
+| Accept the list of a node that has itself been verified since its start (chosen) | Memory is the one state that a restore does not set back. Only a store outage after every node has restarted costs availability. |
+
+Nodes answer without that check, because the router filters. One follower now serves both roles of a process.
+
+## Integers and strings
+
+Below 2^63, the 64-bit id of a decimal string is its value, so one entry blocked both. Other strings are hashed, so a
+larger or a negative integer did not block its string. Storing both forms would halve the capacity of the list and miss
+the entries of stored lists. Hashing both decimal forms of each large entry would double the set that each process builds
+for each change. So a router parses the string ids of its hits instead, and a process parses the string entries when it
+loads the list. The exact search behind live recall does not apply the first rule, which can only lower that estimate.
 
 ## Routers without a lease
 
@@ -56,9 +79,7 @@ A change writes a record of 200 bytes to 16 KiB, and every 2,048 ids the 7 MB bl
 write no blob. A single change of over 2,048 ids still rewrites the whole list. The processes still rebuild
 their whole id set for each change.
 
-A list below 16 KiB stays a plain blob, with a copy in the table, so that a typical cluster's state remains
-readable by 0.1.0. That release ignores the delta, so the leader merges it while one of its nodes or routers
-reports. Its controllers do not report; a marker in the record makes them refuse instead of losing the delta.
+A list below 16 KiB stays a plain blob, with a copy in the table.
 
 ## A record ahead of the table
 

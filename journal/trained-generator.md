@@ -2,7 +2,7 @@
 
 ## Problem
 
-Release 0.1.0 scans 0.8% of 1.5M `two-tower` rows, and 4.8% of rows from `scripts/benchmarks/train_marketplace.py`.
+Release 0.1.0 scans 0.8% of 1.5M `easy` rows, and 4.8% of rows from `scripts/benchmarks/train_marketplace.py`.
 Training 45M items takes hours, and load tests need any row range from a seed, on any machine.
 
 ## Options
@@ -18,7 +18,7 @@ curves, evaluated at its three positions, plus noise; a user as a mixture of one
 space follows all three orders, which is what makes the data hard. The model is about 30 constants, and its knots come
 from the seed.
 
-## Fitting
+## The first fit
 
 Rows that 0.1.0 scans at a mean recall of 0.96, on 1.5M items. The trained model needs 4.79%.
 
@@ -34,7 +34,7 @@ Rows that 0.1.0 scans at a mean recall of 0.96, on 1.5M items. The trained model
 The spectrum and the norms were close in the first attempt already, and say almost nothing about the cost. The scores
 by rank do: the first attempt had too few rows with a fairly high score, and the second had its best rows too far ahead.
 
-## Result
+### Result
 
 | | Trained | Generated |
 |---|---|---|
@@ -49,8 +49,43 @@ by rank do: the first attempt had too few rows with a fairly high score, and the
 
 The last six rows are at 1.5M. A row costs 4 us.
 
+## The second fit
+
+The first fit assumed that the two distributions grow alike up to 45M items. A model really trained at that size showed that they
+do not. A prototype index that sorts each list by its rows' prior scans 760,000 trained rows, and only 220,000 generated ones. The
+generator counts as valid if that prototype scans at least 80% of the trained model's rows at 1.5M, 6M and 45M items.
+
+A row may not depend on the catalog's size, so the fraction that is scanned has to fall as slowly with the size as the model's does.
+One check at 45M takes 7 minutes, so candidates were compared on 3M rows with k = 600, 150 and 20, which select the same
+fractions of the catalog as the top 300 of the three sizes. Thousands of rows at a mean recall of 0.955, scaled to each size:
+
+| Change, each added to the row above | 1.5M | 6M | 45M |
+|---|---|---|---|
+| The first fit | 23 | 54 | 256 |
+| Uniform bias and norm, and a norm deviation of 3% in place of 5.5% | 27 | 70 | 408 |
+| 70% of the variance of the bias follows the item's position | 35 | 91 | 484 |
+| Curves of 4,000 knots with 22% of the curves' variance in place of 8%, and an item noise of 0.42 | 40 | 103 | 567 |
+| 28% in those curves, and a noise of 0.5 | 48 | 122 | 701 |
+| For comparison: rows of the model trained at 6M | 32 | 113 | 868 |
+
+The normal tails were the largest error at 45M: there the hits were the few rows of extreme bias or norm, which the prior finds without a
+search. In the trained model a hit has the median norm. More noise alone (0.6, with the first curves) gave 41, 104 and 591, and a
+larger coarsest curve 39, 102 and 572. The chosen constants are those of the last change with a noise of 0.56, as a margin.
+
+### Result
+
+Rows that the prototype scans at full size, on 2,000 queries, interpolated to a mean recall of 0.955. One seed. The trained model's counts
+are from an earlier training run; a new one at 1.5M gave 43,700.
+
+| Items | Cells | Trained | Generated | Ratio | First fit |
+|---|---|---|---|---|---|
+| 1.5M | 1,024 | 45,000 | 58,000 | 1.28 | 28,000 |
+| 6M | 4,096 | 130,000 | 143,000 | 1.10 | 65,000 |
+| 45M | 4,096 | 760,000 | 876,000 | 1.15 | 220,000 |
+
+At a mean recall of 0.95, 45M items need 757,000 rows. With 4,096 cells, 1.5M need 51,000.
+
 ## Limits
 
-The distribution does not depend on the catalog's size, whereas a model trained on more items learns more topics. The
-two grew alike from 1.5M to 6M, but 45M is an extrapolation. The generator lacks the 0.1% or more of items that training never
-sees and leaves near zero. Its queries differ less from each other: the score at rank 300 has a deviation of 0.30, against 0.38.
+The fit is to the row counts of one index, and overstates them by 10 to 28%. Its hardest queries are easier than the model's: at 1.5M the
+first percentile of recall is 0.86, against 0.80. The generator lacks the 0.1% or more of items that training never sees and leaves near zero.

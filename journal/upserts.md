@@ -35,6 +35,19 @@ state, and so refused exactly the upserts that free memory.
 The threshold applies to the sum over all shards, not to each one. With a threshold per shard, hashed
 shards reach it together, and an upsert has to merge all 48 or let some run far over.
 
+## From 15% to 8%
+
+Two replicas with deltas and two of a new version need (2 x (1 + d) + 2) / 3 of the steady memory, so at 1.4 a nightly
+rollout is impossible above d = 10%. The mean is now 8%, and merging starts at half of that, because the first merged
+shards have few changes. On 1.5M `trained` items, deltas peaked at 7.7% of the index bytes over 24 upserts of 2%. The
+price is 6 merged shards per upsert in place of 3, which a slow network to the store pays for. The number of merges was
+at least 1, so deleting one item could rewrite a shard; it is now in proportion to the change, and 0 below 10 rows.
+
+At 45M items of dimension 16 (`exact`, one server, store in memory, one run): upserts of 2% took 1.7 and 2.2 s from input
+to active, and 4.3 and 4.4 s with merges; deleting one item took 0.4 s and wrote a delta of 929 bytes; a dry run against
+3.5M logged vectors took 3.7 to 5.0 s. After 24 upserts a query on 1.5M `trained` items cost 1.08, 1.19, 1.69 and 1.43
+times as much in runs of 3 s, and 1.31, 1.24, 1.24, 1.17 and 0.99 times in runs of 6 s, on the index of format 2.
+
 ## No tombstone lists
 
 A row is dead if a later delta has or deletes its id, and a node derives the dead rows when it joins a
@@ -76,7 +89,7 @@ would add a lookup to every filter.
 ## The run at 45M items
 
 The run stopped after 15 of 24 upserts, and the merging ones missed the time target
-(docs/benchmarks/upserts.md). I first blamed the builder's CPU, then the rate of a single connection. Reusing
+(measurements-0.2.0.md). I first blamed the builder's CPU, then the rate of a single connection. Reusing
 the rows' known cells, parallel ranged reads and uploads, and overlapping merges with deltas gave no
 measurable gain there: the builder's link was saturated. Measure the link first. Loading merged shards in one
 wave at repair priority did help: rollouts went from 45-54 s to 22-29 s.

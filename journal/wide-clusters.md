@@ -3,7 +3,7 @@
 ## Problem
 
 On 144 machines, 13.9% of the queries took over 100 ms with hedging on, at 80,000 QPS. Every query went to 48 nodes. The current
-measurements are in [the benchmark](../docs/benchmarks/wide-clusters.md). The first series, at the clients and without their hedging:
+measurements are in [the benchmark](measurements-0.2.0.md). The first series, at the clients and without their hedging:
 
 | At 10,000 QPS | Routers | Above 30 ms | p50 ms | p99 ms | Probe's p99 | Sub-queries per query | QPS per busy core |
 |---|---|---|---|---|---|---|---|
@@ -43,7 +43,7 @@ lowered the routers' mean latency from 14.8 to 13.7 ms, in one run each on diffe
 
 Two levels do halve a router's frames. But a relay forwards the few queries of one frame, and its thread also searches, so the
 cluster handles far more packets, and every query waits in two queues. The routers then hedged 3.8 sub-queries per query. Dedicated
-relays were not tried. The design stays behind `--fan-out two-levels`.
+relays were not tried. The design has left the serving path; `experiments/query_path_designs/run.sh` builds it.
 
 Shards of cells won.
 
@@ -95,11 +95,41 @@ change beyond the noise (5.1 to 4.3, and 4.6 to 5.4). Mean recall fell from 0.98
 It ran commit `997c389`. The load generators' hosts were deleted after a copy of their files had failed, and there was no budget to repeat
 it, which is why the benchmark has only the routers' figures. The 144 nodes began as 24, and took their replicas from those in under a minute.
 
+## Cells for three replicas
+
+With hashed shards at two replicas, the partner of a failed node is in every query: 120,000 sub-queries a second in a burst. With cells it
+is in about half of them, so they were tried for the peak hour on the single engine. On 12 servers the first run shed 45% of the load, at
+1,500 us per query.
+
+| Change | Evidence, on 45M easy items | Its own gain |
+|---|---|---|
+| The router completes the ranking, and nodes keep to it | A node without the best cells searched for its own best rows, far below the query's. Ranking further cells was over half of all CPU time | 1,500 to 390 us on 12 servers, with two smaller changes of the index between the runs |
+| Neighbouring groups of cells on one node | Consecutive shards are on different nodes, so that all share a refresh, and `build` numbered the groups consecutively | 3.5 to 3.1 of 6 nodes per query, by calculation from 1,920 predictions |
+| Rows are assigned by their stored values | float16 moved a few rows to another cell, whose queries then searched both shards | Not measured by itself |
+| A table per shard | Shards of cells share no list, and a sub-query scanned the rows of shards that it had not named | Not measured by itself |
+| A refresh moves rows, as deltas | Six refreshed shards would each hold a row of most cells | Not measured; by calculation, most queries searched them all |
+
+The ranking is complete when the other cells have few hits at a threshold of `depth` times k rows, which is also the nodes' minimum score. Six nodes on a busy
+machine, 600 queries, one run each:
+
+| Depth | Unranked hits, in tolerances | Cells | Rankings left incomplete | Nodes' us | Recall: mean, first percentile |
+|---|---|---|---|---|---|
+| 4 | 1 | 156 | 4.4% | 648 | 0.985, 0.93 |
+| 2 | 0.3 | 158 | 7.6% | 819 | 0.984, 0.93 |
+| 2 | 1 | 99 | 1.2% | 445 | 0.983, 0.93 |
+| 3 (chosen) | 3 | 81 | 0.7% | 377 | 0.983, 0.92 |
+| 2 | 10 | 74 | 0.6% | 397 | 0.981, 0.89 |
+
+**Two faults of recall** showed on the way. Neither was visible in a build's calibration, which samples hashed shards.
+
+- The first percentile was 0.78, and 0.55 with a higher minimum score. A node estimated the unranked cells from its mean rows per cell, a sixth of the catalog's,
+  although it holds all cells of a large cluster. It now takes its share of the ranked cells: 0.93.
+- With long exclusions the mean was 0.90 to 0.945. A node that lacks the best rows cannot see that they are rejected, and kept a ranking that was made for them. Merged
+  tables had hidden this, because it did see the rows of the shards that were not named. It now extends the ranking: 0.97.
+
 ## Next
 
-- Repeat the series, for the clients' p99.
-- A hashed sub-query plans on its node. On one machine it costs 170 us more than in release 0.1.0; the router should choose the lists.
+- Repeat the series on 144 nodes, for the clients' p99.
 - Find why three of 24 nodes with hashed shards were five times as expensive. A guess: one popular query that is slow on their shards.
 - Weigh a shard's load by its search time, not by the count, and lower the threshold of 1.2 times the mean.
-- Run `trained` at 45M with cells. A scanned row costs 7 ns on the servers and 4.5 in the library (`ivf_benchmark --shards 8 --float16 --total-items 45000000 --k 80`
-  on 7.5M generated rows), where the builder estimates 2. Its estimate omits the refined rows, 8,200 for 80 hits, so 64 coarse components may be too few there.
+- Run `trained` at 45M with cells. The depth and the tolerance of a complete ranking were chosen on easy data.

@@ -70,7 +70,7 @@ install_packages scripts/packages.txt
 [[ -d $tools_directory/etcd-licenses ]] || run_in_temporary_directory download_etcd "$tools_directory"
 if [[ ${1:-} == --tests ]]; then
   install_packages scripts/test-packages.txt
-  # The etcd of release 0.1.0, for the upgrade test.
+  # The oldest supported etcd, for tests/test_etcd_operation.py.
   unpack_program etcd-server etcd etcd-3.4
   unpack_program prometheus prometheus
   unpack_program prometheus promtool

@@ -57,7 +57,11 @@ write_tree() {
   # Unlike RUNPATH, RPATH also applies to the libraries' own dependencies.
   # shellcheck disable=SC2016
   patchelf --force-rpath --set-rpath '$ORIGIN/lib' "$tree/lockstep"
-  cp -r LICENSE README.md docs deploy proto "$tree/share/"
+  cp -r LICENSE README.md CHANGELOG.md docs journal deploy proto "$tree/share/"
+  # The package has no source code, so a link to it becomes a path.
+  # shellcheck disable=SC2016
+  find "$tree/share" -name '*.md' -exec sed -i -E \
+    's#\[([^]]*)\]\((\.\./)*((experiments|python|scripts|src|tests)/[^)]*)\)#\1 (`\3`)#g' {} +
 }
 
 write_debian_package() {

@@ -7,6 +7,7 @@
 #   lint     format, lint and type checks
 #   asan     the C++ tests, the fuzzers and a cluster under AddressSanitizer and UBSan
 #   tsan     the C++ tests of the concurrent core under ThreadSanitizer
+#   large    the simulation of 1,000 nodes, which takes minutes on one core
 # The default is: unit cluster. With 16 cores or more, independent jobs run concurrently, and each
 # prints its output, which is also in build/logs, when it ends.
 set -euo pipefail
@@ -17,23 +18,33 @@ tsan_modules=(client cluster net node router server)
 # Their slow tests send queries at a fixed rate, and need a machine that compiles nothing.
 load_test_files=(tests/faults/test_scenarios.py tests/test_bench.py)
 declare -A job_names
+failed_jobs=()
 
 # Runs the function $1, on a large machine in the background until wait_for_jobs.
 start_job() {
   echo "== $1 starts at $SECONDS s"
   if ((core_count < 16)); then
-    "$1"
+    # A failure exits the script.
+    failed_jobs=("$1")
+    "$1" 2>&1 | tee "build/logs/$1.log"
+    failed_jobs=()
   else
     { time "$1"; } >"build/logs/$1.log" 2>&1 &
     job_names[$!]=$1
   fi
 }
 
-# Waits for all jobs, or until only the job $1 is left. Exits, after all jobs, if one has failed.
+# Waits for the named jobs, by default for all. Exits, after all jobs, if one has failed.
 wait_for_jobs() {
-  local pid status failed_jobs=()
-  while ((${#job_names[@]} > 0)); do
-    if [[ ${job_names[*]} == "${1:-}" ]] && ((${#failed_jobs[@]} == 0)); then break; fi
+  local pid status name awaited_count
+  while true; do
+    awaited_count=0
+    for name in "${job_names[@]}"; do
+      if [[ " $* " == *" $name "* ]] || (($# == 0 || ${#failed_jobs[@]} > 0)); then
+        ((++awaited_count))
+      fi
+    done
+    ((awaited_count > 0)) || break
     status=0
     wait -n -p pid "${!job_names[@]}" || status=$?
     echo "== ${job_names[$pid]} ends at $SECONDS s with exit status $status"
@@ -42,7 +53,25 @@ wait_for_jobs() {
     ((status == 0)) || failed_jobs+=("${job_names[$pid]}")
     unset "job_names[$pid]"
   done
-  ((${#failed_jobs[@]} == 0)) || { echo "== failed: ${failed_jobs[*]}" && exit 1; }
+  ((${#failed_jobs[@]} == 0)) || exit 1
+}
+
+# Repeats the failed assertions, compiler errors and sanitizer reports at the end of the output.
+print_failures() {
+  local name
+  for name in "${failed_jobs[@]}"; do
+    echo "== failed: $name, whose whole output is in build/logs/$name.log"
+    awk '/: Failure$/ { last_line = NR + 5 }
+         NR <= last_line || /^(E  |>  |FAILED|ERROR |SUMMARY: |\[  FAILED  \])|error: |\*\*\*|^tests\/.*py:[0-9]+: / {
+           if (++line_count <= 60) print substr($0, 1, 300)
+         }' "build/logs/$name.log"
+  done
+}
+
+# Leaves the calling job only the CPU time that the tests do not use. At a nice value of 19, it would
+# still take five times the share of the threads that Lockstep runs at idle priority.
+set_idle_priority() {
+  chrt --idle --pid 0 "$BASHPID"
 }
 
 has_stage() {
@@ -66,31 +95,41 @@ run_pytest() {
 build_release() {
   if has_stage lint; then build_preset release lockstep_proto_sources; fi
   if has_stage unit; then build_preset release all; fi
+  if has_stage large; then build_preset release simulation_test; fi
   if has_stage cluster; then build_preset release lockstep round_trip_probe; fi
 }
 
-build_previous_release() {
-  scripts/build-previous-release.sh
+run_upgrade_tests() {
+  (set_idle_priority && scripts/build-previous-release.sh)
+  run_pytest 8 tests/test_upgrade.py
+}
+
+run_large_simulation() {
+  build/release/simulation_test --large --gtest_filter='*Thousand*'
 }
 
 run_unit_tests() {
   run_ctest release
 }
 
-# Takes only the CPU time that the tests beside it leave.
-lint_and_build_sanitizers() (
-  renice -n 19 "$BASHPID" >/dev/null
-  if has_stage lint; then scripts/lint.sh; fi
+build_sanitizers() {
+  set_idle_priority
   if has_stage asan; then build_preset asan all; fi
   if has_stage tsan; then build_preset tsan controller_test "${tsan_modules[@]/%/_test}"; fi
-)
+}
+
+run_lint() {
+  set_idle_priority
+  scripts/lint.sh
+}
 
 run_short_cluster_tests() {
   run_pytest 4 -m 'not slow'
 }
 
 run_slow_cluster_tests() {
-  run_pytest 4 -m 'slow and not many_nodes' "${load_test_files[@]/#/--ignore=}"
+  run_pytest 4 -m 'slow and not many_nodes' --ignore=tests/test_upgrade.py \
+    "${load_test_files[@]/#/--ignore=}"
 }
 
 run_many_node_tests() {
@@ -124,23 +163,28 @@ run_load_tests() {
 (($# > 0)) || set -- unit cluster
 stages=("$@")
 for stage in "${stages[@]}"; do
-  [[ $stage =~ ^(unit|cluster|lint|asan|tsan)$ ]] || { echo "unknown stage: $stage" >&2 && exit 2; }
+  [[ $stage =~ ^(unit|cluster|lint|asan|tsan|large)$ ]] || { echo "unknown stage: $stage" >&2 && exit 2; }
 done
 scripts/install-dependencies.sh --tests
 mkdir -p build/logs
+trap print_failures EXIT
 
 start_job build_release
-if has_stage cluster; then start_job build_previous_release; fi
 wait_for_jobs
 
+if has_stage large; then start_job run_large_simulation; fi
 if has_stage unit; then start_job run_unit_tests; fi
-start_job lint_and_build_sanitizers
+if has_stage asan || has_stage tsan; then start_job build_sanitizers; fi
 if has_stage cluster; then
   start_job run_slow_cluster_tests
   start_job run_short_cluster_tests
+  start_job run_upgrade_tests
   start_job run_conda_python_tests
 fi
-wait_for_jobs run_slow_cluster_tests
+wait_for_jobs build_sanitizers
+# No test waits for lint, so it overlaps the sanitizers' tests.
+if has_stage lint; then start_job run_lint; fi
+wait_for_jobs run_unit_tests run_short_cluster_tests run_conda_python_tests
 
 if has_stage asan; then
   start_job run_asan_tests
@@ -148,7 +192,7 @@ if has_stage asan; then
 fi
 if has_stage tsan; then start_job run_tsan_tests; fi
 if has_stage cluster; then start_job run_many_node_tests; fi
-wait_for_jobs
+wait_for_jobs run_lint run_{asan,asan_cluster,tsan,many_node,slow_cluster,upgrade}_tests
 
 # With the other cluster tests, these can exceed the kernel's default limit of 32,768 threads.
 if has_stage cluster; then start_job run_load_tests; fi

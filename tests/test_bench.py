@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import signal
 import subprocess
 import sys
@@ -89,6 +90,17 @@ def test_bench_checks_answers_and_logs_requests(cluster, query_flags, tmp_path):
     assert json.loads(result.stdout)["mixed_count"] > 0
 
 
+def test_progress_lines_count_the_queries_that_time_out(cluster, query_flags):
+    for router in cluster.routers:
+        router.pause()
+    flags = [*query_flags, "--qps=100", "--duration=3s", "--timeout=1500ms"]
+    progress = cluster.run_command("bench", *flags, expected_status=1).stderr
+    for router in cluster.routers:
+        router.resume()
+    failed_counts = list(map(int, re.findall(r"failed (\d+)", progress)))
+    assert len(failed_counts) == 3 and sum(failed_counts) > 50, progress
+
+
 def test_two_load_generators_survive_router_failures_and_merge(cluster, query_flags, tmp_path):
     start_time = time.time() + 4
     flags = [*query_flags, "--qps=100", "--duration=5s", f"--start-time={start_time}"]
@@ -171,3 +183,29 @@ def test_bench_checks_filtered_answers(cluster, query_flags, tmp_path):
 
     report = run_with_tags("\neven\n")
     assert report["mixed_count"] == report["filtered_recall"]["sample_count"]
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_bench_checks_ranges_and_group_limits(store, start_cluster, tmp_path, index):
+    run_lockstep("generate", f"--output={tmp_path}", "--items=60000")
+    np.save(tmp_path / "price.npy", np.arange(60000, dtype=np.float32) % 100 / 10)
+    np.save(tmp_path / "seller.npy", np.arange(60000) % 37)
+    attributes = [f"{name}={tmp_path}/{name}.npy" for name in ("price", "seller")]
+    run_lockstep(
+        *("build", f"--store={store.uri}", "--version=v1", "--space=a", "--shards=4"),
+        *(f"--vectors={tmp_path}/vectors.npy", f"--queries={tmp_path}/calibration_queries.npy"),
+        *(f"--index={index}", "--require-index", *(f"--attribute={text}" for text in attributes)),
+    )
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    entry = {"version": "v1", "space": "a", "shards": 4, "index": index, "vectors": "vectors.npy"}
+    flags = ["--space=a", f"--queries={tmp_path}/queries.npy", "--qps=50", "--duration=1s"]
+    flags += ["--k=50", "--range=price=2.1:5.3", "--group-limit=seller=2", "--timeout=10s"]
+
+    def run_bench(expected_status, **fields):
+        (tmp_path / "catalogs.json").write_text(json.dumps({"versions": [entry | fields]}))
+        catalog_flags = ("--json", f"--catalogs={tmp_path}/catalogs.json")
+        return cluster.run_command("bench", *flags, *catalog_flags, expected_status=expected_status)
+
+    assert json.loads(run_bench(0, attributes=attributes).stdout)["filtered_recall"]["mean"] > 0.9
+    assert '"price"' in run_bench(1).stderr

@@ -1,11 +1,11 @@
 """The blocklist removes items from every answer, and survives everything that the store does."""
 
-import contextlib
 import shutil
+from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import check_answer, make_catalog, make_queries, wait_until
+from harness import Catalog, check_answer, make_catalog, make_queries, run_lockstep
 
 K = 100
 QUERY = make_queries(1)[0]
@@ -33,24 +33,6 @@ def check_routers(cluster, version, blocked_ids):
         check_answer(answer, version, QUERY, K, exclude_ids=blocked_ids)
 
 
-def check_routers_after_removal(cluster, version, blocked_ids):
-    """A removal returns before all nodes apply it, so an answer may still omit an unblocked id."""
-
-    def are_answers_complete():
-        answers = [
-            cluster.search(QUERY, K, router, space=version.catalog.space)
-            for router in cluster.routers
-        ]
-        assert not any(set(answer.ids) & set(blocked_ids) for answer in answers)
-        with contextlib.suppress(AssertionError):
-            for answer in answers:
-                check_answer(answer, version, QUERY, K, exclude_ids=blocked_ids)
-            return True
-        return False
-
-    wait_until(are_answers_complete, "the unblocked items")
-
-
 def test_add_and_remove_take_effect_on_every_router(cluster, version):
     assert list_blocked_ids(cluster) == []
     best_ids = cluster.search(QUERY, 2 * K).ids
@@ -59,10 +41,10 @@ def test_add_and_remove_take_effect_on_every_router(cluster, version):
     check_routers(cluster, version, best_ids)
 
     cluster.run_command("blocklist", "remove", *best_ids[::2], 999_999)
-    check_routers_after_removal(cluster, version, best_ids[1::2])
+    check_routers(cluster, version, best_ids[1::2])
     cluster.run_command("blocklist", "remove", *list_blocked_ids(cluster))
     assert list_blocked_ids(cluster) == []
-    check_routers_after_removal(cluster, version, [])
+    check_routers(cluster, version, [])
 
 
 def test_is_kept_across_rollout_and_rollback(cluster, store, version):
@@ -141,3 +123,46 @@ def test_malformed_file_changes_nothing(cluster):
     result = cluster.run_command("blocklist", "add", "--file=-", input="1\n-2\n", expected_status=1)
     assert '(line 2): "-2" is not an id' in result.stderr
     assert list_blocked_ids(cluster) == []
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_entry_blocks_exactly_its_id_in_every_type_of_version(
+    store, start_cluster, tmp_path, index
+):
+    integers = [2**63, 2**64 - 3, 2**63 + 7, 1042]
+    bracketed_ids = ["[1042]", "[a,b]", "[]", "[[1]]", "{}"]
+    strings = [*map(str, integers), "-5", str(2**64 - 5), "a", "b", "1", *bracketed_ids]
+    item_count = 60_000
+    run_lockstep("generate", f"--output={tmp_path}", f"--items={item_count}", "--query-count=1")
+    vectors = np.load(tmp_path / "vectors.npy")
+    queries = np.load(tmp_path / "calibration_queries.npy")[:200]
+    # The first rows are the best hits of the first query.
+    catalog = Catalog(vectors[np.argsort(-(vectors @ queries[0]))], None, shard_count=1)
+    other_ids = list(range(10**6, 10**6 + item_count))
+    ids = np.array((integers + other_ids)[:item_count], dtype=np.uint64)
+    store.build_version("integers", replace(catalog, ids=ids), queries, index=index)
+    (ids_path := tmp_path / "ids.txt").write_text(
+        "\n".join(map(str, (strings + other_ids)[:item_count]))
+    )
+    store.build_version(
+        "strings", replace(catalog, space="model-b"), queries, index=index, string_ids=ids_path
+    )
+    cluster = start_cluster(routers=1)
+
+    def find_omitted_ids(space, expected_ids):
+        request = {"vectors": [{"space": space, "values": queries[0].tolist()}], "k": 100}
+        body = cluster.routers[0].request_http("POST", "/v1/search", json=request).json()
+        return set(map(str, expected_ids)) - set(body.get("string_ids") or body["ids"])
+
+    cluster.run_command("rollout", "integers")
+    cluster.run_command("blocklist", "add", *integers[:2])
+    cluster.run_command("rollout", "strings", "--accept-content-change")
+    assert cluster.get_status()["active"]["index_type"] == index
+    assert find_omitted_ids("model-b", strings) == set(strings[:2])
+    cluster.run_command("retire")
+    cluster.run_command("blocklist", "remove", integers[0])
+    flags = cluster.list_client_flags()
+    run_lockstep("blocklist", "add", *flags, "--", integers[2], "-5", *bracketed_ids)
+    assert find_omitted_ids("model-b", strings) == {*strings[1:3], "-5", *bracketed_ids}
+    cluster.run_command("rollout", "integers", "--accept-content-change")
+    assert find_omitted_ids("model-a", integers) == set(strings[1:3])

@@ -45,7 +45,7 @@ def save_array(path, array, version=None):
 
 
 def compute_default_shards(ids, shard_count):
-    """The hash of docs/building-versions.md."""
+    """The default shard hash of docs/building-versions.md."""
     value = ids.astype(np.uint64) + np.uint64(0x9E3779B97F4A7C15)
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
@@ -74,7 +74,7 @@ def test_generate_writes_any_row_range_and_any_shards(tmp_path):
     assert np.array_equal(part["vectors"], whole["vectors"][rows])
 
 
-@pytest.mark.parametrize("distribution", ["two-tower", "gaussian"])
+@pytest.mark.parametrize("distribution", ["easy", "two-tower", "gaussian"])
 def test_space_seed_keeps_the_scores_and_changes_the_vectors(tmp_path, distribution):
     first = run_generate(tmp_path / "first", distribution=distribution)
     second = run_generate(tmp_path / "second", distribution=distribution, space_seed=9)
@@ -316,14 +316,14 @@ def test_split_build_equals_a_single_build(store, tmp_path):
     store.build_version("v1", catalog, make_queries(50))
 
 
-def generate_two_tower_catalog(directory, item_count=200_000, dimension=64):
+def generate_easy_catalog(directory, item_count=200_000, dimension=64):
     arrays = run_generate(directory, items=item_count, dimension=dimension)
     catalog = make_catalog(item_count, 1)
     return replace(catalog, vectors=arrays["vectors"]), arrays["calibration_queries"][:1000]
 
 
 def test_ivf_records_its_recall_and_a_refresh_measures_it_again(store, tmp_path):
-    catalog, queries = generate_two_tower_catalog(tmp_path / "data")
+    catalog, queries = generate_easy_catalog(tmp_path / "data")
     base = store.build_version("v1", catalog, queries, index="ivf")
     store.build_refresh("v2", base, catalog.perturb_shards([0], scale=0.01), [0])
     first, second = read_manifest(store, "v1"), read_manifest(store, "v2")
@@ -355,7 +355,7 @@ def test_ivf_with_too_few_queries_builds_exact(store):
 
 
 def test_refresh_that_outgrows_the_quantizer_is_refused(store, tmp_path):
-    catalog, queries = generate_two_tower_catalog(tmp_path / "data", 100_000, 128)
+    catalog, queries = generate_easy_catalog(tmp_path / "data", 100_000, 128)
     store.build_version("v1", catalog, queries[:300], index="ivf")
     # As many items again, in directions that no cell of the base's quantizer describes.
     directions = np.linalg.svd(catalog.vectors[:2000], full_matrices=False)[2][-32:]

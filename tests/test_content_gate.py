@@ -7,6 +7,7 @@ import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog
+from harness.upserts import build_upsert
 
 ITEM_COUNT = 6000
 ROWS = np.arange(ITEM_COUNT)
@@ -50,7 +51,7 @@ BAD_CATALOGS = {
         scale_rows(RETRAINED, ROWS, 0),
         replace(RETRAINED, vectors=np.ones_like(GOOD.vectors)),
     ],
-    "large_norms": [scale_rows(GOOD, ROWS[:60], 10), scale_rows(RETRAINED, ROWS[:120], 30)],
+    "implausible_hits": [scale_rows(GOOD, ROWS[:60], 10), scale_rows(RETRAINED, ROWS[:120], 30)],
     "extreme_norms": [scale_rows(GOOD, ROWS[:2], 1e6)],
     "lost_tags": [replace(GOOD, tags=None), replace(RETRAINED, tags=[[]] * ITEM_COUNT)],
     "lost_tag": [replace(GOOD, tags=[tags[-2:] for tags in TAGS])],
@@ -85,6 +86,38 @@ def test_refuses_a_refresh_without_its_unchanged_rows(store, cluster):
     for name in ["changed-rows", "empty-file"]:
         error = cluster.run_command("rollout", name, expected_status=1).stderr
         assert "lost_items_of_changed_shards is " in error
+
+
+def test_emptied_shard_counts_as_lost_items(store, start_cluster):
+    catalog = replace(GOOD, shards=np.where(ROWS < 0.3 * ITEM_COUNT, 0, 1 + ROWS % 5))
+    base = store.build_version("v1", catalog)
+    store.build_refresh("emptied", base, catalog.select_rows(ROWS[:0]), [0])
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    assert (
+        "lost_items is 30%" in cluster.run_command("rollout", "emptied", expected_status=1).stderr
+    )
+
+
+@pytest.mark.parametrize(("metric", "factor"), [("dot", 8), ("l2", 0)])
+def test_refuses_a_few_rows_that_fill_every_answer(store, start_cluster, metric, factor):
+    """The other rows are unit vectors, to which the zero vector is closer than any of them."""
+    catalog = make_catalog(200_150, 128, shards=None, metric=metric)
+    catalog = scale_rows(catalog, ..., 1 / np.linalg.norm(catalog.vectors, axis=1, keepdims=True))
+    new_rows = np.arange(200_000, 200_150)
+    base = store.build_version("v1", catalog.select_rows(np.arange(200_000)))
+    damaged = scale_rows(catalog, new_rows, factor)
+    build_upsert(store, "upsert", base, damaged.select_rows(new_rows))
+    store.build_version("other-queries", damaged, catalog.vectors[:100])
+    build_upsert(store, "ordinary", base, catalog.select_rows(new_rows))
+    build_upsert(store, "promoted", base, scale_rows(catalog.select_rows(new_rows[:10]), ..., 20))
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    for name in ["upsert", "other-queries"]:
+        error = cluster.run_command("rollout", name, expected_status=1).stderr
+        assert "implausible_hits is " in error
+    for name in ["ordinary", "promoted"]:
+        cluster.run_command("rollout", name, "--dry-run")
 
 
 def test_accepts_ordinary_nights(store, cluster):
@@ -124,9 +157,15 @@ def test_catalog_with_clusters_and_spread_norms(store, start_cluster):
     store.build_version("retrained", retrained)
     store.build_version("scaled", scale_rows(active, ROWS[:120], 10))
     store.build_version("shuffled", replace(retrained, ids=random.permutation(GOOD.ids)))
+    half_shuffled_ids = np.array(shuffle_tail(GOOD.ids, ITEM_COUNT // 2))
+    store.build_version("half-shuffled", replace(retrained, ids=half_shuffled_ids))
     cluster = start_cluster()
     cluster.run_command("rollout", "active")
-    for name, check in [("scaled", "scaled_vectors"), ("shuffled", "lost_neighbours")]:
+    for name, check in [
+        ("scaled", "scaled_vectors"),
+        ("shuffled", "lost_neighbours"),
+        ("half-shuffled", "lost_neighbours"),
+    ]:
         error = cluster.run_command("rollout", name, expected_status=1).stderr
         assert f"{check} is " in error
         assert error.count("over the limit") == 1

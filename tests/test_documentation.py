@@ -13,13 +13,29 @@ import pytest
 from google.protobuf import json_format
 from harness import REPOSITORY, check_answer, find_tool, make_catalog, make_queries, run_lockstep
 from harness.binary import BINARY
-from harness.examples import list_examples, run_examples
+from harness.examples import join_examples, list_examples, prepare_binary, run_examples, run_script
 from harness.search import convert_response
 from lockstep.v1 import search_pb2
 
 # The path and the anchor of a Markdown link without a scheme.
 LINK_PATTERN = re.compile(r"\]\(([^):#\s]*)#?([^):\s]*)\)")
 PIP_FLAGS = ["--no-build-isolation", "--no-index", "--no-cache-dir"]
+IVF_LAYOUTS = ["hash", "cells"]
+REFERENCE_SETUP = """
+export LOCKSTEP_STORE=store LOCKSTEP_CLUSTER=cluster/cluster.json LOCKSTEP_SHARDS=12
+lockstep generate --output . --items 20000 --query-count 300
+lockstep generate --output changed --items 20000 --change-seed 1 --only-shards {changed_shards}
+lockstep generate --output new --items 100 --first-row 20000
+lockstep generate --output sold --items 10
+cp vectors.npy sample.npy
+mv new/vectors.npy changed.npy
+mv new/ids.npy changed_ids.npy
+mv sold/ids.npy sold_ids.npy
+lockstep build --version v1 --space model-a --vectors vectors.npy
+lockstep up --directory cluster --servers 3 &
+until [ -f cluster/cluster.json ]; do sleep 0.2; done
+lockstep rollout v1
+"""
 
 
 def run_program(*argv, **options):
@@ -58,6 +74,7 @@ def test_pipeline_runs_on_the_release_archive_and_the_wheel(tmp_path):
     shutil.unpack_archive(next(distribution.glob("*.tar.gz")), tmp_path / "opt")
     release = tmp_path / "opt/lockstep"
     assert_licenses_are_complete(release, next(distribution.glob("*.whl")))
+    assert_links_resolve((release / "share").rglob("*.md"))
     for program in ["etcdctl", "etcdutl"]:
         run_program(release / "libexec" / program, "version")
     client_directory = install_client(tmp_path / "venv", next(distribution.glob("*.whl")))
@@ -66,7 +83,35 @@ def test_pipeline_runs_on_the_release_archive_and_the_wheel(tmp_path):
     shutil.rmtree(tmp_path / "opt")
 
 
-def test_python_page_runs_on_an_install_from_a_git_url(tmp_path, client_source, start_cluster):
+@pytest.mark.parametrize("layout", IVF_LAYOUTS)
+def test_pipeline_runs_on_ivf(tmp_path, client_source, layout):
+    search_path = [
+        prepare_binary(tmp_path, layout),
+        install_client(tmp_path / "venv", client_source),
+    ]
+    run_examples("docs/pipeline.md", tmp_path, search_path)
+    manifest = json.loads((tmp_path / "store/versions/tuesday-01.json").read_text())
+    assert (manifest["index_type"], bool(manifest.get("cell_shards"))) == ("ivf", layout == "cells")
+
+
+@pytest.mark.parametrize("layout", ["default", *IVF_LAYOUTS])
+def test_reference_pages_run(tmp_path, layout):
+    """Runs their examples on the files and the version v1 that they presume, at a smaller size."""
+    script = "".join(
+        [
+            REFERENCE_SETUP.format(changed_shards="0-11" if layout == "cells" else "0-5"),
+            join_examples("docs/upserts.md").replace("v2", "v1-1"),
+            join_examples("docs/cli.md").replace("2000 --duration 30s", "20 --duration 1s"),
+            join_examples("docs/building-versions.md").replace("45000000", "20000"),
+        ]
+    )
+    run_script(script, tmp_path, [prepare_binary(tmp_path, layout)])
+
+
+@pytest.mark.parametrize("layout", ["default", *IVF_LAYOUTS])
+def test_python_page_runs_on_an_install_from_a_git_url(
+    tmp_path, client_source, start_cluster, layout
+):
     repository = client_source.parent
     identity = ["-c", "user.name=test", "-c", "user.email=test@example.com"]
     for arguments in [["init"], ["add", "."], [*identity, "commit", "--message=Add the client"]]:
@@ -77,15 +122,21 @@ def test_python_page_runs_on_an_install_from_a_git_url(tmp_path, client_source, 
 
     (tmp_path / "cluster").symlink_to(start_cluster().directory)
     script = "\n".join(code for _, code in list_examples("docs/python.md"))
-    run_program(python, "-c", script, cwd=tmp_path, env={"PATH": str(BINARY.parent)})
+    run_program(
+        python, "-c", script, cwd=tmp_path, env={"PATH": str(prepare_binary(tmp_path, layout))}
+    )
 
 
 def test_security_page_runs(tmp_path):
     run_examples("docs/security.md", tmp_path, [BINARY.parent, Path(find_tool("grpcurl")).parent])
 
 
-def test_readme_serves_vectors(tmp_path, client_source):
-    search_path = [BINARY.parent, install_client(tmp_path / "venv", client_source)]
+@pytest.mark.parametrize("layout", IVF_LAYOUTS)
+def test_readme_serves_vectors(tmp_path, client_source, layout):
+    search_path = [
+        prepare_binary(tmp_path, layout),
+        install_client(tmp_path / "venv", client_source),
+    ]
     run_examples("README.md", tmp_path, search_path, heading="Serving your own vectors")
 
 
@@ -94,17 +145,21 @@ def list_anchors(page):
     return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
 
 
-def test_relative_links_resolve():
-    pages = list(REPOSITORY.glob("*.md"))
-    for directory in ["deploy", "docs", "experiments", "journal", "scripts", "tests"]:
-        pages += (REPOSITORY / directory).rglob("*.md")
+def assert_links_resolve(pages):
     broken_links = []
     for page in pages:
         for path, anchor in LINK_PATTERN.findall(page.read_text()):
             target = page.parent / path if path else page
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
-                broken_links.append(f"{page.relative_to(REPOSITORY)}: {path}#{anchor}")
+                broken_links.append(f"{page}: {path}#{anchor}")
     assert not broken_links, "\n".join(broken_links)
+
+
+def test_relative_links_resolve():
+    pages = list(REPOSITORY.glob("*.md"))
+    for directory in ["deploy", "docs", "experiments", "journal", "scripts", "tests"]:
+        pages += (REPOSITORY / directory).rglob("*.md")
+    assert_links_resolve(pages)
 
 
 def test_cli_page_names_every_command_and_only_existing_flags():

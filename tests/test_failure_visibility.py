@@ -99,6 +99,12 @@ def test_failures_of_rollouts_and_the_store(mock_s3, start_cluster, browser, tmp
             )
             view.expect_problem("critical", f"takedowns fail: .*{code}", "StoreUnwritable")
 
+        for path in ["/bucket/blobs/", f"/bucket/control/{cluster.get_status()['cluster_id']}/"]:
+            mock_s3.intercept_request = lambda request, path=path: (
+                request.method == "PUT" and request.path.startswith(path) and make_error(403, path)
+            )
+            view.expect_problem("critical", f"takedowns fail: .*{path}", "StoreUnwritable")
+
         manifest = json.loads(mock_s3.objects["versions/v2.json"][0])
         segment_path = "/bucket/blobs/" + manifest["segments"][-1]["blob"]["digest"]
         mock_s3.intercept_request = lambda request: (

@@ -48,8 +48,8 @@ def test_gc_keeps_everything_that_the_cluster_can_need(store, start_cluster):
 
     run_gc(cluster)
     assert list_versions(store) == ["recent", "v2", "v3", "v4"]
-    # The named manifest and its copy, the samples, and shard 0's segment and fingerprint.
-    assert len(files) - len(list_files(store)) == 5
+    # The named manifest and its copy, the samples, and shard 0's segment, digests and fingerprint.
+    assert len(files) - len(list_files(store)) == 6
     assert cluster.run_command("blocklist", "list").stdout.split() == ["999999"]
     cluster.run_command("abort")
     cluster.run_command("rollback")

@@ -3,18 +3,21 @@
 import os
 import subprocess
 
+import grpc
 import pytest
-from harness import REPOSITORY, Process, find_tool, make_catalog
+from harness import REPOSITORY, find_tool, make_catalog, wait_until
+from harness.search import make_request
 from harness.servers import reserve_address
 
 ITEM_ID = 7
 CALL_COUNT = 500
+SERVICE_CONFIG_PATH = REPOSITORY / "deploy/grpc_service_config.json"
 DEBIAN_GO_PATH = "/usr/share/gocode"
 
 
 @pytest.fixture
 def go_client(tmp_path):
-    """Generates the stubs as docs/clients.md says, and returns the path of the executable."""
+    """Generates the stubs as docs/api.md says, and returns the path of the executable."""
     (source_directory := tmp_path / "go/src").mkdir(parents=True)
     protos = sorted((REPOSITORY / "proto/lockstep/v1").glob("*.proto"))
     outputs = [f"--go_out={source_directory}", f"--go-grpc_out={source_directory}"]
@@ -28,22 +31,29 @@ def go_client(tmp_path):
     return path
 
 
-def start_router(cluster, directory):
+def start_router(cluster, directory, etcd_address=None):
     """Adds a router to a cluster of servers, which stops it with the others."""
     server_argv = cluster.servers[0].argv
-    shared_flags = [
-        flag for flag in server_argv if flag.startswith(("--store=", "--etcd-endpoints="))
-    ]
+    etcd_address = etcd_address or cluster.etcd_members[0].grpc_address
+    shared_flags = [f"--store={cluster.store.uri}", f"--etcd-endpoints={etcd_address}"]
     with reserve_address() as grpc_address, reserve_address() as http_address:
         argv = [server_argv[0], "router", "--name=local", f"--data-directory={directory}/local"]
         argv += [f"--grpc-port={grpc_address.split(':')[1]}", "--threads=1"]
         argv += [f"--http-port={http_address.split(':')[1]}", *shared_flags]
-        entry = {"name": "local", "role": "router", "zone": None, "pid": None, "argv": argv}
-        entry |= {"data_directory": directory / "local", "log_path": directory / "local.log"}
-        entry |= {"grpc_address": grpc_address, "http_address": http_address}
-        router = cluster.processes["local"] = Process(entry)
-        router.restart()
+        router = cluster.add_process("local", "router", argv, directory, grpc_address, http_address)
+        wait_until(lambda: "serves HTTP" in router.read_log(), "the router's ports")
     return router
+
+
+def start_client(go_client, addresses):
+    return subprocess.Popen(
+        [go_client, SERVICE_CONFIG_PATH, str(ITEM_ID), *addresses],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+        # Retries are the default from grpc-go 1.42.
+        env={"GRPC_GO_RETRY": "on"},
+    )
 
 
 def test_no_call_fails_when_a_router_hangs_or_the_local_one_dies(
@@ -54,14 +64,8 @@ def test_no_call_fails_when_a_router_hangs_or_the_local_one_dies(
     cluster.run_command("rollout", "v1")
     local_router = start_router(cluster, tmp_path)
     addresses = [process.grpc_address for process in [local_router, *cluster.servers]]
-    with subprocess.Popen(
-        [go_client, REPOSITORY / "deploy/grpc_service_config.json", str(ITEM_ID), *addresses],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        text=True,
-        # Retries are the default from grpc-go 1.42.
-        env={"GRPC_GO_RETRY": "on"},
-    ) as client:
+    wait_until(local_router.is_ready, "the local router")
+    with start_client(go_client, addresses) as client:
 
         def read_results():
             return {client.stdout.readline() for _ in range(CALL_COUNT)}
@@ -73,3 +77,26 @@ def test_no_call_fails_when_a_router_hangs_or_the_local_one_dies(
         cluster.servers[0].resume()
         local_router.kill()
         assert read_results() == {expected_result}
+
+
+def test_stock_clients_leave_a_router_that_is_not_ready(go_client, store, start_cluster, tmp_path):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(servers=3)
+    cluster.run_command("rollout", "v1")
+    with reserve_address() as etcd_address:
+        local_router = start_router(cluster, tmp_path, etcd_address)
+        addresses = [local_router.grpc_address, cluster.servers[0].grpc_address]
+        check_health = local_router.get_channel().unary_unary("/grpc.health.v1.Health/Check")
+        assert check_health(b"", timeout=30) == b"\x08\x02"  # NOT_SERVING
+        with start_client(go_client, addresses) as client:
+            assert {client.stdout.readline().split()[0] for _ in range(20)} == {"OK"}
+
+        # The router accepts connections again, so the next client starts on it too.
+        check_health(b"", timeout=30, wait_for_ready=True)
+        options = {
+            "grpc.service_config": SERVICE_CONFIG_PATH.read_text(),
+            "grpc.enable_http_proxy": 0,
+        }
+        with grpc.insecure_channel("ipv4:" + ",".join(addresses), [*options.items()]) as channel:
+            search = channel.unary_unary("/lockstep.v1.SearchService/Search")
+            assert search(make_request(item_id=ITEM_ID).SerializeToString(), timeout=30)

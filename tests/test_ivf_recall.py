@@ -55,9 +55,11 @@ def measure_item_recall(cluster, version, item_ids):
     return np.mean(recalls)
 
 
-def measure_scanned_percentage(store, name, vectors, queries):
+def measure_scanned_percentage(store, name, vectors, queries, **flags):
     catalog = make_version_catalog(vectors)
-    result = store.run_build(name, catalog, queries, index="ivf", require_index=True, shards=6)
+    result = store.run_build(
+        name, catalog, queries, index="ivf", require_index=True, shards=6, **flags
+    )
     return float(re.search(r"a query scans (\S+)%", result.stderr)[1])
 
 
@@ -122,6 +124,18 @@ def test_unusual_rows_do_not_multiply_the_scanned_rows(store):
     vectors[30:3000] = 0
     vectors[3000:6000] = vectors[3000]
     assert measure_scanned_percentage(store, "unusual", vectors, queries) <= 2 * expected_percentage
+
+
+def test_tight_clusters_smaller_than_k_need_few_scanned_rows(store):
+    random = np.random.default_rng(1)
+    centers = 3e5 * random.standard_normal((500, 3))
+    vectors, queries = (
+        (random.choice(centers, count) + 400 * random.standard_normal((count, 3))).astype(
+            np.float32
+        )
+        for count in (ITEM_COUNT, 1000)
+    )
+    assert measure_scanned_percentage(store, "tight", vectors, queries, metric="l2") < 10
 
 
 @pytest.mark.parametrize("index", ["exact", "ivf"])

@@ -28,7 +28,7 @@ DIMENSION = 128
 
 def build_ivf_version(store, name, directory):
     """Returns the Version, and queries like those that calibrated it."""
-    flags = [f"--items={ITEM_COUNT}", f"--dimension={DIMENSION}", "--query-count=100"]
+    flags = [f"--items={ITEM_COUNT}", f"--dimension={DIMENSION}", "--query-count=500"]
     run_lockstep("generate", f"--output={directory}", *flags)
     tags = [["even" if row % 2 == 0 else "odd"] for row in range(ITEM_COUNT)]
     catalog = replace(
@@ -77,20 +77,27 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
     assert result["recall_query_count"] == 16
     assert result["recall"] == pytest.approx(np.mean(recalls), abs=0.01)
 
+    def count_true_hits(row):
+        """Uses float32, which is many times faster than the reference."""
+        true_rows = np.argpartition(np.einsum("ij,j->i", version.catalog.vectors, row), -K)[-K:]
+        return len(set(version.catalog.ids[true_rows].tolist()) & set(cluster.search(row, K).ids))
+
     # Traffic of only the hardest queries has a lower recall than the calibrated mean.
-    recalls = [measure_recall(cluster.search(row, K), version, row, K) for row in queries]
-    worst = queries[np.argsort(recalls)[:3]]
-    assert np.sort(recalls)[2] < 0.93
+    worst = np.array(sorted(queries, key=count_true_hits)[:3])
+    assert max(measure_recall(cluster.search(row, K), version, row, K) for row in worst) < 0.9
+    # The first cluster's window holds samples of all queries, and replaces them only as fast as
+    # exact searches at idle priority run.
+    cluster.stop()
+    cluster = start_cluster(servers=3, controller_flag=["--live-recall-cpu-share=1"])
+    cluster.run_command("rollout", "v1")
     with (
         watch_cluster(cluster, browser, tmp_path) as view,
         BackgroundLoad(cluster, {"model-a": worst}, K),
     ):
-        view.expect_problem("warning", r"plain queries have recall 0\.", "RecallLow")
+        view.expect_problem("warning", r"plain queries have recall 0\.[0-8]", "RecallLow")
         wait_for_text(browser, "#recall .warning", "0.")
         assert "live recall  0." in view.read_status()
-        assert view.prometheus.evaluate_query(
-            'lockstep_controller_live_recall{kind="plain"} < 0.95'
-        )
+        assert view.prometheus.evaluate_query('lockstep_controller_live_recall{kind="plain"} < 0.9')
 
 
 def test_exact_search_applies_every_condition_of_a_request(store, start_cluster):

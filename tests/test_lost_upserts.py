@@ -44,6 +44,12 @@ def run_refused_command(cluster, *arguments):
     return error
 
 
+def collect_garbage(cluster):
+    for path in cluster.store.path.glob("[bd]*/*"):
+        os.utime(path, (0, 0))
+    cluster.run_command("gc", f"--store={cluster.store.uri}", "--min-age=0s")
+
+
 def get_active_version(cluster):
     return cluster.get_status()["active"]["version"]
 
@@ -69,6 +75,51 @@ def test_change_is_protected_after_merges_and_gc(store, cluster):
     store.build_version("stale", apply_upsert(current, CATALOG.select_rows(np.array([7]))))
     assert "1 of 61 deleted" in run_refused_command(cluster, "rollout", "stale")
     cluster.run_command("rollout", "stale", "--discard-upserts")
+
+
+@pytest.mark.parametrize("figure", CHANGES)
+def test_change_is_protected_after_newer_full_versions_and_gc(store, cluster, figure):
+    roll_out_upsert(cluster, "u1", "v1", CHANGES[figure])
+    for name in ["v2", "v3", "v4"]:
+        store.build_version(name, store.versions["u1"].catalog)
+        cluster.run_command("rollout", name)
+        cluster.run_command("retire")
+    collect_garbage(cluster)
+    assert not (store.path / "versions/u1.json").exists()
+    store.build_version("stale", CATALOG)
+    assert figure in run_refused_command(cluster, "rollout", "stale")
+    cluster.run_command("rollout", "stale", "--hold")
+    assert figure in run_refused_command(cluster, "activate")
+    cluster.run_command("activate", "stale", "--discard-upserts")
+
+
+@pytest.mark.parametrize("damages_digests", [False, True])
+def test_one_lost_row_among_many_changes_is_found(store, start_cluster, damages_digests):
+    catalog = make_catalog(60_000, 8, shards=None, tags=[["listed"]] * 60_000)
+    base = store.build_version("v1", catalog)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    rows = replace(catalog.select_rows(np.arange(9000)), tags=[["listed", "recalled"]] * 9000)
+    rows = replace(rows, vectors=np.roll(rows.vectors, 1, axis=0))
+    # Most of the deleted ids are not in the base.
+    roll_out_upsert(cluster, "u1", base.name, (rows, range(59_980, 200_000)))
+    roll_out_upsert(cluster, "u2", "u1", (rows.select_rows([0]), range(60_000, 200_001)))
+    collect_garbage(cluster)
+    current = store.versions["u2"].catalog
+    row = rows.select_rows([5678])
+    for name, stale_row, figure in [
+        ("tags", replace(row, tags=[["listed"]]), "1 of 9000 replaced"),
+        ("vector", replace(row, vectors=catalog.vectors[[5678]]), "1 of 9000 replaced"),
+        ("deleted", catalog.select_rows([59_990]), "1 of 140021 deleted"),
+        ("absent", replace(row, ids=row.ids + 10**5), "1 of 140021 deleted"),
+    ]:
+        store.build_version(name, apply_upsert(current, stale_row))
+        for index, path in enumerate(store.path.glob("digests/*") if damages_digests else []):
+            path.write_bytes(path.read_bytes()[::-1]) if index % 2 else path.unlink()
+        assert figure in run_refused_command(cluster, "rollout", name)
+    noise = np.random.default_rng(1).standard_normal(current.vectors.shape, dtype=np.float32)
+    store.build_version("drifted", replace(current, vectors=current.vectors + 0.1 * noise))
+    cluster.run_command("rollout", "drifted")
 
 
 def test_item_that_was_deleted_and_added_again_may_be_in_the_export(store, cluster):

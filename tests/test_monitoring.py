@@ -6,8 +6,10 @@ tests/test_failure_visibility.py raises the other alerts.
 import json
 import re
 import subprocess
+import tomllib
 from functools import partial
 
+import yaml
 from harness import REPOSITORY, BackgroundLoad, find_tool, make_catalog, make_queries, wait_until
 from harness.prometheus import ALERTS, ALERTS_PATH, run_prometheus
 
@@ -24,6 +26,18 @@ def run_promtool(*arguments, **options):
 def test_files_pass_promtool():
     run_promtool("check", "rules", ALERTS_PATH)
     run_promtool("check", "config", "--syntax-only", ALERTS_PATH.with_name("prometheus.yml"))
+
+
+def test_prometheus_scrapes_every_process_of_the_example_configuration():
+    config = tomllib.loads((REPOSITORY / "deploy/lockstep.toml").read_text())
+    expected_targets = {
+        f"{address.split(':')[0]}:{config[role]['http-port']}"
+        for role, key in [("server", "router-addresses"), ("controller", "controller-addresses")]
+        for address in config[key]
+    }
+    (job,) = yaml.safe_load(ALERTS_PATH.with_name("prometheus.yml").read_text())["scrape_configs"]
+    targets = {target for group in job["static_configs"] for target in group["targets"]}
+    assert targets == expected_targets
 
 
 def test_documentation_lists_every_alert():

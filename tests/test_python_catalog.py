@@ -2,9 +2,7 @@
 
 import json
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 
-import grpc
 import lockstep
 import numpy as np
 import pytest
@@ -239,7 +237,7 @@ def test_upserts_tell_colliding_ids_apart(store, start_cluster):
         for number, (changes, expected_prices) in enumerate(changes_and_prices):
             name = f"v{number + 1}"
             lockstep.build_version(
-                store.uri, name, base=f"v{number}", upsert=True, binary=BINARY, **changes
+                store.uri, name, SPACE, base=f"v{number}", upsert=True, binary=BINARY, **changes
             )
             cluster.run_command("rollout", name)
             answer = client.search([1.0], 300, space=SPACE, return_attributes=["price"])
@@ -293,21 +291,6 @@ def test_split_build_equals_a_whole_one(store, tmp_path):
     assert "7 items" in summary and "string ids and the attributes price (float64)" in summary
     # A name can be published again only with the same content.
     assert run_build(*inputs).stdout == summary
-
-
-def test_client_refuses_the_answer_of_a_router_that_ignored_a_field():
-    with ThreadPoolExecutor(1) as executor:
-        methods = {"Search": grpc.unary_unary_rpc_method_handler(lambda request, context: b"")}
-        server = grpc.server(
-            executor, [grpc.method_handlers_generic_handler("lockstep.v1.SearchService", methods)]
-        )
-        port = server.add_insecure_port("127.0.0.1:0")
-        server.start()
-        with lockstep.Client(f"127.0.0.1:{port}", timeout_s=30) as client:
-            assert len(client.search_similar(7, 1).ids) == 0
-            with pytest.raises(lockstep.LockstepError, match="UNIMPLEMENTED"):
-                client.search_similar(7, 1, filter=TagFilter(any_of_groups=[["a"]]))
-        server.stop(None).wait()
 
 
 def test_negative_ids(store, start_cluster):

@@ -24,6 +24,7 @@ class Simulation:
         self.behaviors = dict.fromkeys(router_names, 0.005)
         self.next_behaviors = []
         self.called_routers = []
+        self.forwarding_routers = set()
         self.pool = RouterPool(list(self.behaviors), hedging, lambda: self.now)
 
     def run_call(self, request=b""):
@@ -43,7 +44,8 @@ class Simulation:
                     self.now, reply = self.now + step.timeout_s, None
                 else:
                     self.now, reply = pending_replies.pop(0)
-        except StopIteration:
+        except StopIteration as stop:
+            self.pool.record_answer(stop.value, stop.value.address in self.forwarding_routers)
             return self.now - start_time
 
     def start_attempt(self, call):
@@ -66,6 +68,25 @@ def test_spreads_calls_over_the_routers():
     simulation = Simulation()
     simulation.run_calls(10)
     assert sorted(simulation.called_routers) == ["a"] * 5 + ["b"] * 5
+
+
+def test_avoids_a_forwarding_server_only_while_it_is_slower():
+    simulation = Simulation(hedging=False, router_names="abc")
+
+    def count_calls():
+        simulation.run_calls(300)
+        simulation.run_calls(300)
+        return [simulation.called_routers.count(name) for name in "abc"]
+
+    simulation.forwarding_routers = {"a"}
+    simulation.behaviors["a"] = 0.006
+    # One probe per 0.25 s, in 1.5 s.
+    assert count_calls() == pytest.approx([6, 147, 147], abs=1)
+    simulation.behaviors |= {"b": 0.007, "c": 0.007}
+    assert count_calls() == [100, 100, 100]
+    simulation.forwarding_routers.clear()
+    simulation.behaviors["a"] = 0.008
+    assert count_calls() == [100, 100, 100]
 
 
 @pytest.mark.parametrize("code", ["UNAVAILABLE", "RESOURCE_EXHAUSTED", "CANCELLED"])

@@ -48,6 +48,7 @@ def check_equal_versions(store, source, parquet_options, **array_inputs):
     [
         pa.FixedShapeTensorArray.from_numpy_ndarray,
         lambda rows: pa.array(rows.astype(int).tolist(), pa.large_list(pa.int8())),
+        lambda rows: pa.array(rows.astype(int).tolist(), pa.list_(pa.decimal128(23, 2))),
         lambda rows: [
             {"type": 1, "size": 3, "indices": [0], "values": row} for row in rows.tolist()
         ],
@@ -64,6 +65,9 @@ def test_vector_types(store, tmp_path, convert):
         (pa.array([-1, 2], pa.int32()), [3, -(2**63)], [-1, 2, 3, -(2**63)]),
         ([1, 2], pa.array([3, 2**64 - 1], pa.uint64()), [1, 2, 3, 2**64 - 1]),
         (pa.array([1, 2], pa.decimal128(38, 0)), [3, 4], [1, 2, 3, 4]),
+        (pa.array([1, 2**64 - 1], pa.decimal128(20, 0)), [3, 4], [1, 2**64 - 1, 3, 4]),
+        (pa.array([1, -2], pa.decimal128(20, 0)), [3, 4], [1, -2, 3, 4]),
+        (['"a"', "b\ufe0f"], ["b", '""'], ['"a"', "b\ufe0f", "b", '""']),
         (pa.array(["a", "é"], pa.large_string()), pa.array(["c", "d"]).dictionary_encode(), "aécd"),
         ([1, 2], ["c", "d"], "12cd"),
     ],
@@ -82,7 +86,13 @@ def test_tag_columns_and_partition_directories(store, tmp_path):
     options = {"tag_column": ["tags", "brand"], "prefixed_tag_columns": ["sale", "region"]}
     tags = [["sale=true"], [], ["a,b", "x", "sale=false"], ['"c"', "y", "sale=true"]]
     tags = [[*row, "region=a/b"] for row in tags]
-    check_equal_versions(store, tmp_path / "parts", options, tags=tags)
+    check_equal_versions(
+        store,
+        tmp_path / "parts",
+        options,
+        tags=tags,
+        tag_fields=["*tags", "*brand", "sale", "region"],
+    )
 
 
 @pytest.mark.parametrize(
@@ -92,6 +102,17 @@ def test_tag_columns_and_partition_directories(store, tmp_path):
         (pa.array([19.99, 1], "float32"), [19.99, np.nan], [19.99, 1, 19.99, None]),
         ([None, None], [2**62 + 1, None], [None, None, 2**62 + 1, None]),
         ([decimal.Decimal("19.99"), None], [1, 2], [19.99, None, 1, 2]),
+        (pa.nulls(2, "float64"), [2**62 + 1, None], pa.array([None, None, 2**62 + 1, None])),
+        ([7, None], [8, 7], pa.chunked_array([pa.array([7, None, 8, 7]).dictionary_encode()])),
+        ([2**62 + 1, 1], [2, 3], pa.array([2**62 + 1, 1, 2, 3], pa.decimal128(38, 0))),
+        ([1, 2], pa.nulls(2, "string"), [1, 2, None, None]),
+        ([1, None], pa.array([2**64 - 1, 2], "uint64"), ["1", None, str(2**64 - 1), "2"]),
+        ([" a", '""'], ["e\u0301", "é"], [" a", '""', "e\u0301", "é"]),
+        (
+            [datetime.datetime(1970, 1, 1, 0, 0, 1), None],
+            [datetime.datetime(1969, 12, 31, 23, 59, 59, 999_999), None],
+            np.array([10**9, "NaT", -1, "NaT"], "datetime64[ns]"),
+        ),
         ([True, False], [None, True], [1, 0, None, 1]),
         (["7", "8"], pa.array(["9", None]).dictionary_encode(), ["7", "8", "9", None]),
         (
@@ -109,6 +130,27 @@ def test_attribute_types(store, tmp_path, first_values, second_values, expected_
 
 
 @pytest.mark.parametrize(
+    ("texts", "expected_values"),
+    [
+        (["1970-01-02", "__HIVE_DEFAULT_PARTITION__"], [86_400_000_000, None]),
+        (["1970-01-01 00%3A00%3A01.5", "1970-01-01T01%3A00%3A00+01%3A00"], [1_500_000, 0]),
+        (["true", "False"], [1, 0]),
+        (["1970-01-02", "unknown"], ["1970-01-02", "unknown"]),
+    ],
+)
+def test_partition_directory_gives_the_attribute_of_its_column(
+    store, tmp_path, texts, expected_values
+):
+    paths = []
+    for index, text in enumerate(texts):
+        rows = slice(2 * index, 2 * index + 2)
+        columns = {"id": range(4)[rows], "vector": VECTORS[rows].tolist()}
+        paths.append(write_parts(tmp_path / f"value={text}", columns) / "part-0.parquet")
+    attributes = {"value": [value for value in expected_values for _ in range(2)]}
+    check_equal_versions(store, paths, {"attribute_columns": ["value"]}, attributes=attributes)
+
+
+@pytest.mark.parametrize(
     ("columns", "expected_message"),
     [
         ({"id": [5, 1]}, r"column 'id': row 1: duplicate id 1, also in row 1 of \S+part-0"),
@@ -118,6 +160,16 @@ def test_attribute_types(store, tmp_path, first_values, second_values, expected_
         ({"vector": [[1.0] * 3, [1.0]]}, "column 'vector' .* has 1 values in row 1"),
         ({"tags": [["a"], ["x" * 300]]}, "column 'tags': row 1: the tag name has 300 bytes"),
         ({"tags": [{"a": "b"}] * 2}, "column 'tags' has type struct"),
+        ({"id": ["a", "b "]}, "column 'id': row 1: the string id .* ends with whitespace"),
+        ({"price": [1, 2**53 + 1]}, "column 'price': row 1: type float64 would round"),
+        (
+            {"price": pa.array([1, 2**63 - 1], pa.timestamp("ms"))},
+            "column 'price' has a timestamp .* row 1",
+        ),
+        (
+            {"price": pa.array([1, -(2**63)], pa.timestamp("ms"))},
+            "column 'price' has a timestamp .* row 1",
+        ),
         ({"price": [1.0, np.inf]}, "column 'price': row 1: inf is not a finite value"),
     ],
 )
@@ -149,6 +201,48 @@ def test_command_passes_other_flags_to_the_builder(store, tmp_path):
     }
 
 
+def test_upsert_keeps_the_tags_of_other_columns(store, start_cluster, tmp_path):
+    columns = {
+        "color": ["red"] * 2,
+        "stock": ["yes"] * 2,
+        "labels": [["sale=1"]] * 2,
+        "flags": ["new"] * 2,
+    }
+    source = write_parts(tmp_path / "all", {"id": ["a", "b"], **columns})
+    options = {"prefixed_tag_columns": ["color", "stock"], "tag_column": ["labels", "flags"]}
+    parquet.build_version_from_parquet(store.uri, "v0", "a", source, **options, binary=BINARY)
+
+    def build_upsert(number, item_id, **values):
+        path = tmp_path / "changes.parquet"
+        pq.write_table(pa.table({"id": [item_id]} | {key: [values[key]] for key in values}), path)
+        supplied = {key: [name for name in options[key] if name in values] for key in options}
+        supplied |= {"base": f"v{number - 1}", "upsert": True, "vector_column": None}
+        parquet.build_version_from_parquet(
+            store.uri, f"v{number}", None, path, **supplied, binary=BINARY
+        )
+
+    with pytest.raises(lockstep.BuildError, match=r"also needs --tag-field \*flags"):
+        build_upsert(1, "a", labels="old")
+    with pytest.raises(lockstep.BuildError, match="--tag-field color"):
+        build_upsert(1, "c", stock="no")
+    refresh = options | {"prefixed_tag_columns": ["stock"], "refresh_shards": range(48)}
+    with pytest.raises(lockstep.BuildError, match="--tag-field color, which the refreshed"):
+        parquet.build_version_from_parquet(
+            store.uri, "v1", "a", source, base="v0", **refresh, binary=BINARY
+        )
+    build_upsert(1, "a", stock="no")
+    build_upsert(2, "a", labels="old", flags="used")
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v2", "--force")
+    with lockstep.Client(
+        lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30
+    ) as client:
+        for tags in [["color=red", "stock=no", "old", "used"], ["stock=yes"], ["sale=1"], ["new"]]:
+            query = np.ones(cluster.get_status()["active"]["dimension"], np.float32)
+            answer = client.search(query, 10, space="a", filter=lockstep.TagFilter(all_of=tags))
+            assert answer.string_ids == ["a" if len(tags) > 1 else "b"]
+
+
 def test_upsert_of_one_attribute_needs_no_vectors(store, tmp_path):
     source = write_parts(tmp_path / "all", {"id": ["a", "b"], "price": [1.5, 2.5]})
     options = {"attribute_columns": ["price"], "binary": BINARY}
@@ -159,3 +253,20 @@ def test_upsert_of_one_attribute_needs_no_vectors(store, tmp_path):
         store.uri, "v2", "a", tmp_path / "changes.parquet", **options
     )
     assert "0 added, 1 replaced" in summary and "price (float64)" in summary
+
+
+@pytest.mark.parametrize("ids", [[1, 2], ["a", "b"]])
+def test_upsert_without_rows_equals_its_base(store, tmp_path, ids):
+    source = write_parts(tmp_path / "all", {"id": ids, "price": [1.5, 2.5], "tags": ["a", "b"]})
+    options = {"attribute_columns": ["price"], "tag_column": "tags", "binary": BINARY}
+    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options)
+    options |= {"base": "v1", "upsert": True}
+    empty_source = write_parts(tmp_path / "empty")
+    for name in ("v2", "v3"):
+        summary = parquet.build_version_from_parquet(store.uri, name, "a", empty_source, **options)
+        assert "0 added, 0 replaced, 0 deleted" in summary
+        (empty_source / "part-empty.parquet").unlink(missing_ok=True)
+    summary = parquet.build_version_from_parquet(
+        store.uri, "v4", "a", empty_source, delete_ids=ids[:1], **options
+    )
+    assert "0 added, 0 replaced, 1 deleted" in summary

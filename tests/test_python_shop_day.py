@@ -91,8 +91,9 @@ class Pipeline:
         else:
             columns = ["tags"]
             changed = replace(changed, tags=others.tags)
+        space = read_manifest(self._store, base)["space"]
         self._build_from_parquet(
-            name, None, changed, columns, base=base, upsert=True, delete_ids=deleted_ids
+            name, space, changed, columns, base=base, upsert=True, delete_ids=deleted_ids
         )
         self.shops[name] = apply_changes(shop, changed, deleted_ids)
         self._written_ids[name] = changed.ids
@@ -105,7 +106,7 @@ class Pipeline:
         deleted_ids = sorted(set(self.shops[base].ids) - set(shop.ids))
         columns = ["vector", "tags", *ATTRIBUTES]
         self._build_from_parquet(
-            name, None, changed, columns, base=base, upsert=True, delete_ids=deleted_ids
+            name, "model-b", changed, columns, base=base, upsert=True, delete_ids=deleted_ids
         )
         self.shops[name] = shop
 

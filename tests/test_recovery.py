@@ -3,10 +3,18 @@
 import re
 
 import pytest
-from harness import REPOSITORY, BackgroundLoad, make_catalog, make_queries, run_lockstep, wait_until
+from harness import (
+    REPOSITORY,
+    BackgroundLoad,
+    make_catalog,
+    make_queries,
+    run_lockstep,
+    wait_until,
+)
 from harness.etcd import get_flag, restore_etcd_member, run_etcdctl
 from harness.files import remove_live_directory
 from harness.replicas import has_replica_count
+from harness.servers import reserve_address
 
 QUERIES = {"model-a": make_queries(20), "model-b": make_queries(20, seed=1001)}
 BLOCKED_ID = "123456789"
@@ -63,6 +71,34 @@ def test_member_that_lost_its_disk_is_replaced(start_active_cluster):
         third.kill()
         check_continuation(cluster, cluster_id)
     assert load.check_answers() <= {"v1", "v2"}
+
+
+def test_member_with_a_new_name_replaces_a_stopped_one(start_cluster, tmp_path):
+    cluster = start_cluster(etcd_members=3)
+    *survivors, replaced = cluster.etcd_members
+    with reserve_address() as client_address, reserve_address() as peer_address:
+        peers = get_flag(replaced, "initial-cluster").partition("=")[2].split(",")[:2]
+        argv = [*replaced.argv[: replaced.argv.index("--") + 1], "--name=new"]
+        argv += [
+            f"--data-dir={tmp_path}/new",
+            f"--initial-cluster={','.join(peers)},new=http://{peer_address}",
+        ]
+        argv += [
+            f"--{kind}-client-urls=http://{client_address}" for kind in ["listen", "advertise"]
+        ]
+        argv += [
+            f"--{kind}-peer-urls=http://{peer_address}" for kind in ["listen", "initial-advertise"]
+        ]
+        member = cluster.add_process("new", "etcd", argv, tmp_path, client_address, client_address)
+        wait_until(lambda: "omits the running member" in member.read_log(), "the refusal")
+        assert set(get_member_ids(replaced)) == {"etcd-0", "etcd-1", "etcd-2"}
+        # Its connections stay open, as those of a host that lost power do.
+        replaced.pause()
+        wait_until(member.is_ready, "the new member")
+    replaced.kill()
+    assert set(get_member_ids(member)) == {"etcd-0", "etcd-1", "new"}
+    survivors[0].kill()
+    wait_until(lambda: run_etcdctl(member, "put", "key", "value", check=False).returncode == 0)
 
 
 @pytest.mark.parametrize("initial_state", ["new", "existing"])

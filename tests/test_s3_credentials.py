@@ -21,6 +21,7 @@ class Issuer:
         # By access key id.
         self.expiration_times = {}
         self.refused_count = 0
+        self.session_names = []
 
     def issue_credentials(self):
         key = f"issued-{len(self.expiration_times)}"
@@ -36,6 +37,7 @@ class Issuer:
         has_session = request.headers["X-aws-ec2-metadata-token"] == "session"
         form = parse_qs(request.body.decode())
         if form.get("WebIdentityToken") == ["identity+/="] and form["RoleArn"] == [ROLE_ARN]:
+            self.session_names += form["RoleSessionName"]
             fields = self.issue_credentials()
             fields["SessionToken"] = fields.pop("Token")
             text = "".join(f"<{name}>{value}</{name}>" for name, value in fields.items())
@@ -72,18 +74,20 @@ def issuer(mock_s3, tmp_path):
     with serve_http(issuer.handle_request) as url:
         config_path.write_text(
             f"[profile identity]\nrole_arn = {ROLE_ARN}\nweb_identity_token_file = {token_path}\n"
+            f"role_session_name = indexer\nservices = local\nendpoint_url = {mock_s3.url}\n"
+            f"[services local]\nsts =\n  endpoint_url = {url}\n"
             "[profile process]\ncredential_process = curl -s --noproxy '*' "
             f"-H 'Authorization: identity+/=' {url}/container\n"
             f"[profile assumed]\nrole_arn = {ROLE_ARN}\nsource_profile = process\n"
         )
-        profile = {"AWS_CONFIG_FILE": str(config_path), "AWS_ENDPOINT_URL_STS": url}
+        profile = {"AWS_CONFIG_FILE": str(config_path)}
         issuer.variables = {
             "web identity": {
                 "AWS_ENDPOINT_URL_STS": url,
                 "AWS_ROLE_ARN": ROLE_ARN,
                 "AWS_WEB_IDENTITY_TOKEN_FILE": str(token_path),
             },
-            "identity profile": profile | {"AWS_PROFILE": "identity"},
+            "identity profile": profile | {"AWS_PROFILE": "identity", "AWS_ENDPOINT_URL": ""},
             "process profile": profile | {"AWS_PROFILE": "process"},
             "container": {
                 "AWS_CONTAINER_CREDENTIALS_FULL_URI": f"{url}/container",
@@ -99,6 +103,21 @@ def test_each_source_signs_a_build_with_one_fetch(mock_s3, issuer):
         mock_s3.make_store(**variables).build_version(name, make_catalog(100))
         assert len(issuer.expiration_times) == fetch_count
     assert issuer.refused_count == 0
+    assert issuer.session_names == ["lockstep", "indexer"]
+
+
+def test_keys_and_token_come_from_one_file(mock_s3, tmp_path):
+    signers = set()
+    mock_s3.intercept_request = lambda request: signers.add(
+        (request.access_key_id, request.headers["x-amz-security-token"])
+    )
+    profile = "[default]\naws_access_key_id: {}\naws_secret_access_key: secret\n"
+    (tmp_path / ".aws").mkdir()
+    (tmp_path / ".aws/credentials").write_text(profile.format("permanent"))
+    (tmp_path / "config").write_text(profile.format("temporary") + "aws_session_token: token\n")
+    variables = {"AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials", "AWS_CONFIG_FILE": "~/config"}
+    mock_s3.make_store(HOME=str(tmp_path), **variables).build_version("v1", make_catalog(100))
+    assert signers == {("permanent", None)}
 
 
 def test_errors_name_their_cause(mock_s3, issuer):

@@ -1,10 +1,8 @@
 """Requests that name a version, and `lockstep compare`."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
-import grpc
 import lockstep
 import numpy as np
 import pytest
@@ -14,11 +12,9 @@ from harness import (
     check_answer,
     make_catalog,
     make_queries,
-    run_lockstep,
     search_by_brute_force,
     wait_until,
 )
-from lockstep.v1 import search_pb2
 
 QUERIES = make_queries(20)
 
@@ -73,38 +69,6 @@ def test_only_a_request_that_names_it_reaches_a_staged_version(store, start_clus
     wait_until(lambda: cluster.get_epoch()["next"] is None, "the router to drop the version")
     with pytest.raises(SearchError, match="not resident"):
         cluster.search(query, version="held")
-
-
-def test_clients_refuse_the_answer_of_a_router_that_ignores_the_version(tmp_path):
-    answer = search_pb2.SearchResponse(ids=[1], scores=[1], epoch=1, version="active", space="a")
-    responses = {
-        "GetEpoch": search_pb2.EpochInfo(epoch=1, active={"version": "active", "space": "a"}),
-        "Search": answer,
-        "BatchSearch": search_pb2.BatchSearchResponse(responses=[answer]),
-    }
-    handlers = {
-        name: grpc.unary_unary_rpc_method_handler(
-            lambda request, context, response=response: response.SerializeToString()
-        )
-        for name, response in responses.items()
-    }
-    service = grpc.method_handlers_generic_handler("lockstep.v1.SearchService", handlers)
-    server = grpc.server(ThreadPoolExecutor(2), [service])
-    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
-    server.start()
-    try:
-        with lockstep.Client(address, timeout_s=10) as client:
-            assert client.search([1], 1, space="a", version="active").version == "active"
-            for search, vectors in [(client.search, [1]), (client.search_batch, [[1]])]:
-                with pytest.raises(lockstep.LockstepError, match="upgrade"):
-                    search(vectors, 1, space="a", version="held")
-        np.save(tmp_path / "query.npy", QUERIES[:1])
-        for source in (["--item-id=1"], ["--space=a", f"--queries={tmp_path}/query.npy"]):
-            arguments = ["search", f"--router-addresses={address}", "--pin-version=held", *source]
-            result = run_lockstep(*arguments, expected_status=1)
-            assert "upgrade" in result.stderr and not result.stdout
-    finally:
-        server.stop(0)
 
 
 def test_compare_reports_the_true_overlap_and_scores(store, start_cluster, tmp_path):

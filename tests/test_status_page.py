@@ -1,7 +1,11 @@
 """The controller's status page in headless Chromium."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
+import lockstep
+import pytest
 from harness import BackgroundLoad, make_catalog, make_queries, wait_until
 from harness.browser import list_texts, wait_for_text
 from selenium.webdriver.common.by import By
@@ -48,7 +52,7 @@ def test_follows_a_rollout_and_a_node_failure(store, start_cluster, browser, tmp
     with BackgroundLoad(cluster, {"model-b": make_queries(10)}):
         cluster.nodes[0].kill()
         wait_for_text(browser, "#summary", "5 of 6")
-        wait_until(lambda: "\n0.0 ms" not in browser.find_element(By.ID, "summary").text, "a p99")
+        wait_for_text(browser, "#summary", " ms")
     assert count_elements(browser, "#grid .down") == 48
     browser.save_screenshot(str(tmp_path / "status-page.png"))
     assert browser.get_log("browser") == []
@@ -106,3 +110,102 @@ def test_asks_for_the_admin_token(start_cluster, credentials, browser):
     token_field.send_keys(credentials.admin_token + "\n")
     wait_for_text(browser, "#summary", "3 of 3")
     assert not token_field.is_displayed()
+
+
+def test_names_a_dead_router_and_links_to_the_other_controllers(store, start_cluster, browser):
+    store.build_version("monday", make_catalog())
+    cluster = start_cluster(controllers=2)
+    cluster.run_command("rollout", "monday", "--wait-for=complete")
+    leader = cluster.get_leader()
+    (standby,) = set(cluster.controllers) - {leader}
+    cluster.wait_for_status(lambda status: len(status["controllers"]) == 2)
+    browser.get(f"http://{leader.http_address}/")
+    wait_for_text(browser, "#routers", "router-1")
+    cluster.routers[1].kill()
+    wait_for_text(
+        browser, "#warnings .warning", "1 of 2 routers are down or cut off from etcd: router-1"
+    )
+    assert list_texts(browser, "#health") == ["warning"]
+    assert list_texts(browser, "#routers .warning") == ["down"]
+    assert re.search(r"^router-1 +\S+ +down", cluster.run_command("status").stdout, re.MULTILINE)
+
+    leader.kill()
+    wait_for_text(browser, "#error", f"does not answer. Open the page of {standby.name}")
+    browser.find_element(By.CSS_SELECTOR, "#error a").click()
+    wait_for_text(browser, "#leader", standby.name)
+    wait_for_text(browser, "#warnings", "router-1")
+    cluster.run_command("remove-node", "router-1")
+    cluster.routers[0].terminate()
+    status = cluster.wait_for_status(lambda status: not status["routers"])
+    assert status["missing_routers"] == []
+
+
+def test_shows_the_last_outcome_of_each_kind_of_rollout(store, start_cluster, browser):
+    catalog = make_catalog()
+    store.build_version("monday", catalog)
+    store.build_version("tuesday", make_catalog(seed=1, space="model-b"))
+    store.build_version("truncated", catalog.select_rows(range(300)))
+    store.run_build(
+        "good", replace(catalog.select_rows([0]), shards=None), base="monday", upsert=True
+    )
+    garbled = replace(make_catalog(seed=2), shards=None)
+    store.run_build("bad", garbled, base="monday", upsert=True)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "monday", "--wait-for=complete")
+    browser.get(f"http://{cluster.controllers[0].http_address}/")
+
+    def expect_outcome(element_id, label, text):
+        wait_for_text(browser, f"#{element_id}", text)
+        assert re.search(f"^{label} +{text}", cluster.run_command("status").stdout, re.MULTILINE)
+
+    cluster.run_command("rollout", "tuesday", "--hold")
+    cluster.run_command("rollout", "bad", expected_status=1)
+    expect_outcome("rollout", "rollout", "tuesday: staged")
+    expect_outcome("last-rollouts", "last upsert", "bad: rejected")
+    cluster.run_command("abort")
+    cluster.run_command("rollout", "truncated", expected_status=1)
+    cluster.run_command("rollout", "unpublished", expected_status=1)
+    # More than the table's history of rollouts.
+    for _ in range(33):
+        cluster.run_command("rollout", "bad", expected_status=1)
+    cluster.run_command("rollout", "good")
+    expect_outcome("rollout", "rollout", "good: ")
+    expect_outcome("last-rollouts", "last full", "truncated: rejected")
+    expect_outcome("refusals", "refused", "unpublished")
+
+
+def test_outage_counts_each_query_once_and_stays_readable(store, start_cluster, browser):
+    store.build_version("monday", make_catalog())
+    cluster = start_cluster()
+    cluster.run_command("rollout", "monday", "--wait-for=complete")
+    browser.get(f"http://{cluster.controllers[0].http_address}/")
+    for node in cluster.nodes:
+        node.kill()
+    client = lockstep.Client(lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30)
+
+    def search_with_python():
+        with client, pytest.raises(lockstep.UnavailableError):
+            client.search(make_queries(1)[0], 10, space="model-a")
+
+    def search_with_cli():
+        cluster.run_command("search", "--item-id=1", "--timeout=30s", expected_status=1)
+
+    def count_failures():
+        name = "lockstep_router_queries_total"
+        return sum(router.get_metric(name, code="UNAVAILABLE") for router in cluster.routers)
+
+    failed_rates = []
+    with ThreadPoolExecutor() as pool:
+        searches = [pool.submit(search_with_python), pool.submit(search_with_cli)]
+        while not all(search.done() for search in searches):
+            failed_rates.append(cluster.get_status()["failed_qps"])
+    for search in searches:
+        search.result()
+    # A window lasts at least a second.
+    assert max(failed_rates) <= 2
+    wait_until(lambda: count_failures() >= 8, "the retries")
+
+    with BackgroundLoad(cluster, {"model-a": make_queries(1)}):
+        wait_for_text(browser, "#warnings", "a second fail")
+        assert "Worst p99\n-" in list_texts(browser, "#summary")[0]
+    wait_until(lambda: re.search(r"a second fail.*last seen", list_texts(browser, "#warnings")[0]))

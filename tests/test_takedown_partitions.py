@@ -1,10 +1,13 @@
 """A takedown accounts for routers without a lease, and a router never returns to an older list."""
 
+import hashlib
+import os
 import shutil
 
 import pytest
-from harness import make_catalog, make_queries
+from harness import SearchError, make_catalog, make_queries, wait_until
 from harness.etcd import restore_etcd_member, run_etcdctl
+from harness.servers import reserve_address
 
 QUERY = make_queries(1)[0]
 BUSY_EXIT_STATUS = 75
@@ -77,3 +80,67 @@ def test_router_keeps_the_list_of_the_store_across_a_restart(
     shutil.rmtree(store.path / "control")
     cluster.routers[0].restart()
     assert cluster.search(QUERY, 1).ids[0] == second_id
+
+
+def test_removal_exposes_no_other_item_on_a_router_without_the_list(start_serving_cluster):
+    cluster = start_serving_cluster()
+    best_id, second_id = cluster.search(QUERY, 2).ids
+    router = cluster.routers[1]
+
+    def stall_load(processes, ids):
+        """A named pipe in the cache blocks the read of the list's blob."""
+        digest = hashlib.sha256(b"".join(item.to_bytes(8, "little") for item in ids)).hexdigest()
+        for process in processes:
+            os.mkfifo(process.data_directory / "blobs" / digest)
+
+    def update_list(action, ids):
+        cluster.run_command("blocklist", action, "--file=-", input="\n".join(map(str, ids)))
+
+    other_ids = range(10**7, 10**7 + 10_000)
+    stall_load([router], [best_id, *other_ids])
+    stall_load(cluster.nodes, [best_id, *other_ids[5000:]])
+    with reserve_address() as etcd_address:
+        router.terminate()
+        router.argv = [flag for flag in router.argv if not flag.startswith("--etcd-endpoints=")]
+        router.restart(f"--etcd-endpoints={etcd_address}")
+        update_list("add", [best_id, *other_ids])
+        assert cluster.search(QUERY, 1, router).ids == [second_id]
+        update_list("remove", other_ids[:5000])
+        for _ in range(20):
+            assert cluster.search(QUERY, 1, router).ids == [second_id]
+    for node in cluster.nodes:
+        node.kill()
+
+
+def test_routers_wait_for_the_store_after_every_process_has_stopped(
+    start_serving_cluster, store, tmp_path
+):
+    cluster = start_serving_cluster(routers=1)
+    best_id, second_id = cluster.search(QUERY, 2).ids
+    (router,), processes = cluster.routers, cluster.processes.values()
+    for process in processes:
+        process.kill()
+    shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    for process in processes:
+        process.restart()
+    cluster.run_command("blocklist", "add", best_id)
+
+    # The nodes have read the store, so one router can restart without it.
+    unmounted_path = store.path.rename(tmp_path / "unmounted")
+    router.restart()
+    assert cluster.search(QUERY, 1).ids == [second_id]
+
+    for process in processes:
+        process.erase_data()
+    shutil.copytree(tmp_path / "backup", cluster.directory / "data", dirs_exist_ok=True)
+    failure = "cannot compare the blocklist"
+    failure_count = router.read_log().count(failure)
+    for process in processes:
+        process.restart(wait_until_ready=process is not router)
+    wait_until(lambda: router.read_log().count(failure) >= failure_count + 3, "reads of the store")
+    assert "has not verified its blocklist" in router.request_http("GET", "/readyz").text
+    for transport in ["grpc", "http"]:
+        with pytest.raises(SearchError, match="UNAVAILABLE"):
+            cluster.search(QUERY, 1, transport=transport)
+    unmounted_path.rename(store.path)
+    assert wait_until(lambda: cluster.try_search(QUERY, 1, transport="http")).ids == [second_id]

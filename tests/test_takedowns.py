@@ -102,7 +102,7 @@ def test_node_that_cannot_load_the_list_hides_no_unblocked_item(cluster):
     error = update_list(cluster, "replace", remaining_ids, expected_status=1).stderr
     assert "would unblock 3001 of the 50001 blocked ids" in error
     update_list(cluster, "replace", remaining_ids, "--allow-unblock")
-    wait_until(lambda: find_best_ids(cluster) == {best_id}, "the unblocked item")
+    assert find_best_ids(cluster) == {best_id}
     for node in cluster.nodes:
         node.kill()
 

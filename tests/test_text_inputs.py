@@ -15,7 +15,9 @@ TAG_LINES = [
     "cafe\u0301",
     '"Smith, Jones",15" screen',
     '"""new""",[sale]',
-    *[""] * 13,
+    "\u2764",
+    "\u2764\ufe0f",
+    *[""] * 11,
 ]
 
 
@@ -44,6 +46,8 @@ def search_ids(cluster, *flags):
         ('15" screen', [5]),
         ('"""new"""', [6]),
         ("[sale]", [6]),
+        ("\u2764", [7]),
+        ("\u2764\ufe0f", [8]),
     ],
 )
 def test_tag_flags_match_the_tag_file(cluster, text, expected_ids):
@@ -56,13 +60,21 @@ def test_router_normalizes_the_tags_of_a_filter(cluster):
 
 
 def test_leading_zeros_are_decimal(cluster):
-    assert set(range(19)) - set(search_ids(cluster, "--exclude-ids", "0010,09")) == {9, 10}
+    assert set(range(19)) - set(search_ids(cluster, "--exclude-ids", "0010,\u200e09")) == {9, 10}
     assert len(search_ids(cluster, "--k", "010")) == 10
 
 
 @pytest.mark.parametrize(
     "flag",
-    ["--min-epoch=-1", f"--min-epoch={2**64}", "--k=0x10", "--limit=1e3", "--none-of= , "],
+    [
+        "--min-epoch=-1",
+        f"--min-epoch={2**64}",
+        "--k=0x10",
+        "--limit=1e3",
+        "--none-of= , ",
+        "--allow-partial=",
+        "--allow-partial=1h",
+    ],
 )
 def test_malformed_value_is_a_usage_error(cluster, flag):
     result = cluster.run_command("search", "--item-id=1", flag, expected_status=2)
@@ -100,6 +112,13 @@ def test_config_values(tmp_path, text, expected_version, expected_shard_count):
     flags = ["--config=config", "--store=store", "--space=a", "--vectors=vectors.npy"]
     output = run_lockstep("build", *flags, cwd=tmp_path).stdout
     assert f'version "{expected_version}"' in output and f" {expected_shard_count} shards" in output
+
+
+@pytest.mark.parametrize("value", ["", '""', "' '", "# unset"])
+def test_empty_boolean_in_a_config_file_is_refused(tmp_path, value):
+    (tmp_path / "config").write_text(f"accept-content-change = {value}\n")
+    result = run_lockstep("rollout", "v1", "--config=config", cwd=tmp_path, expected_status=2)
+    assert "accept-content-change" in result.stderr and "true or false" in result.stderr
 
 
 @pytest.mark.parametrize(

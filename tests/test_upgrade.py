@@ -21,8 +21,8 @@ from harness import (
     measure_recall,
     search_by_brute_force,
 )
-from harness.binary import BINARY
-from harness.upserts import build_upsert, draw_changes, read_manifest
+from harness.binary import BINARY, skip_outside_ci
+from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
 
 PREVIOUS_BINARY = Path(
     os.environ.get(
@@ -36,13 +36,16 @@ K = 50
 QUERIES = make_queries(100, DIMENSION)
 LOAD_QUERIES = QUERIES[:8]
 FILTERS = [None, {"all_of": ["category:3"]}, {"any_of": ["size:0", "size:1"], "none_of": ["sale"]}]
-# More than 2,048, so that this release stores a change as a delta.
+# More than 2,048, so that a change is stored as a delta.
 INITIAL_BLOCKED_IDS = list(range(0, ITEM_COUNT, 5))
 
-pytestmark = [
-    pytest.mark.slow,
-    pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built"),
-]
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(autouse=True)
+def require_previous_binary():
+    if not PREVIOUS_BINARY.exists():
+        skip_outside_ci(f"{PREVIOUS_BINARY} is missing; run scripts/build-previous-release.sh")
 
 
 @dataclass
@@ -120,23 +123,30 @@ def run_checked_load(cluster, takedowns, failover=False):
         assert np.mean(recalls) >= 0.9
 
 
-def list_cached_version_files(node, store):
+def list_cached_version_files(node, store, retired_names):
     """Returns the files of the node's cache that a manifest names, and the manifests themselves.
 
     The cache also holds the blocklist, which the node deletes as soon as a takedown replaces it.
+    It may likewise be deleting the files that only the versions retired_names have.
     """
-    digests = set()
+    digests, retired_digests = set(), set()
     for path in store.path.glob("versions/*.json"):
-        digests.add(hashlib.sha256(path.read_bytes()).hexdigest())
-        digests.update(re.findall(r"\b[0-9a-f]{64}\b", path.read_text()))
+        manifest_digest = hashlib.sha256(path.read_bytes()).hexdigest()
+        if path.stem in retired_names:
+            retired_digests.add(manifest_digest)
+        else:
+            digests.update([manifest_digest], re.findall(r"\b[0-9a-f]{64}\b", path.read_text()))
+    # An upsert's manifest names that of its base, which it does not need.
+    digests -= retired_digests
     return [path for path in node.data_directory.glob("blobs/*") if path.name in digests]
 
 
-def upgrade_process(process, store):
+def upgrade_process(process, store, retired_names=()):
     """Restarts process with this release. A node must keep each cached file of a version."""
-    paths = list_cached_version_files(process, store) if process.role == "node" else []
+    has_replicas = process.role in ("node", "server")
+    paths = list_cached_version_files(process, store, retired_names) if has_replicas else []
     # A manifest and a segment of each shard.
-    assert len(paths) > SHARD_COUNT or process.role != "node"
+    assert len(paths) > SHARD_COUNT or not has_replicas
     with contextlib.ExitStack() as stack:
         # While these are open, a file that is fetched again cannot reuse its inode.
         files = {path: stack.enter_context(path.open("rb")) for path in paths}
@@ -149,6 +159,19 @@ def upgrade_process(process, store):
             assert path.stat().st_ino == os.fstat(file.fileno()).st_ino, path
 
 
+def start_previous_cluster(store, start_cluster, index, **flags):
+    """Returns a cluster of the previous release with v1 active, and v2 in the store."""
+    with use_previous_binary():
+        for seed, (name, space) in enumerate([("v1", "model-a"), ("v2", "model-b")]):
+            queries = QUERIES if index == "ivf" else None
+            store.build_version(name, make_tagged_catalog(space, seed), queries, index=index)
+            assert ("quantizer" in read_manifest(store, name)) == (index == "ivf")
+        cluster = start_cluster(**flags)
+        cluster.run_command("rollout", "v1")
+        cluster.run_command("blocklist", "add", *INITIAL_BLOCKED_IDS)
+    return cluster
+
+
 @pytest.mark.parametrize("index", ["exact", "ivf"])
 @pytest.mark.parametrize(
     "role_order",
@@ -159,14 +182,7 @@ def test_rolling_upgrade_fails_no_query_and_keeps_all_state(
     store, start_cluster, index, role_order
 ):
     takedowns = []
-    with use_previous_binary():
-        for seed, (name, space) in enumerate([("v1", "model-a"), ("v2", "model-b")]):
-            queries = QUERIES if index == "ivf" else None
-            store.build_version(name, make_tagged_catalog(space, seed), queries, index=index)
-            assert ("quantizer" in read_manifest(store, name)) == (index == "ivf")
-        cluster = start_cluster(controllers=2, etcd_members=3)
-        cluster.run_command("rollout", "v1")
-        cluster.run_command("blocklist", "add", *INITIAL_BLOCKED_IDS)
+    cluster = start_previous_cluster(store, start_cluster, index, controllers=2, etcd_members=3)
 
     for role in role_order:
         # A query fails over only while routers restart.
@@ -194,7 +210,60 @@ def test_rolling_upgrade_fails_no_query_and_keeps_all_state(
     assert cluster.get_status()["active"]["version"] == "v3"
 
 
-def test_item_search_finds_neighbours_in_components_that_the_previous_index_dropped(
+def test_upsert_of_the_previous_release_stays_protected(store, start_cluster):
+    catalog = make_catalog(tags=[["in stock"]] * 3000)
+    row = catalog.select_rows([5])
+    changed_row = replace(row, vectors=-row.vectors, tags=[["sold out"]])
+    with use_previous_binary():
+        upsert = build_upsert(store, "u1", store.build_version("v1", catalog), changed_row, [7])
+    current = build_upsert(store, "u2", upsert, catalog.select_rows([]), [8]).catalog
+    cluster = start_cluster()
+    cluster.run_command("rollout", "u2", "--force")
+    for name, stale_row in {
+        "tags": replace(changed_row, tags=row.tags),
+        "vector": replace(changed_row, vectors=row.vectors),
+        "deleted": catalog.select_rows([7]),
+    }.items():
+        store.build_version(name, apply_upsert(current, stale_row))
+        assert "--discard-upserts" in cluster.run_command("rollout", name, expected_status=1).stderr
+    store.build_version("current", current)
+    cluster.run_command("rollout", "current")
+
+
+@pytest.mark.parametrize("upgrades_controller_first", [True, False])
+def test_servers_of_both_releases_take_upserts_and_rollouts(
+    store, start_cluster, upgrades_controller_first
+):
+    takedowns = []
+    cluster = start_previous_cluster(store, start_cluster, "ivf", servers=3)
+
+    def roll_out_upsert(name, base_name):
+        base = store.versions[base_name]
+        changes = draw_changes(base.catalog, len(store.versions), 20, 20, 20)
+        build_upsert(store, name, base, *changes)
+        cluster.run_command("rollout", name)
+
+    with run_checked_load(cluster, takedowns, failover=True):
+        with use_previous_binary():
+            roll_out_upsert("v1-1", "v1")
+        if upgrades_controller_first:
+            upgrade_process(cluster.controllers[0], store)
+        upgrade_process(cluster.servers[0], store)
+        block_best_hit(cluster, takedowns)
+        with use_previous_binary():
+            roll_out_upsert("v1-2", "v1-1")
+        upgrade_process(cluster.servers[1], store, retired_names=["v1"])
+        cluster.run_command("rollout", "v2", "--retain=1h", "--discard-upserts")
+        upgrade_process(cluster.servers[2], store, retired_names=["v1", "v1-1"])
+        if not upgrades_controller_first:
+            upgrade_process(cluster.controllers[0], store)
+        cluster.run_command("rollback")
+        roll_out_upsert("v1-3", "v1-2")
+        block_best_hit(cluster, takedowns)
+    assert cluster.get_status()["active"]["version"] == "v1-3"
+
+
+def test_item_search_in_a_previous_index_finds_neighbours_in_components_that_queries_lack(
     store, start_cluster
 ):
     random = np.random.default_rng(0)
@@ -221,3 +290,27 @@ def test_item_search_finds_neighbours_in_components_that_the_previous_index_drop
     ]
 
     assert np.mean(recalls) >= 0.95
+
+
+def test_filter_matches_tags_that_were_stored_without_their_selectors(store, start_cluster):
+    heart, plain_heart = "\u2764\ufe0f", "\u2764"
+    tags = [[heart] if row % 3 == 0 else ["other"] for row in range(300)]
+    catalog = make_catalog(len(tags), DIMENSION, shard_count=SHARD_COUNT, tags=tags)
+    with use_previous_binary():
+        base = store.build_version("stored", catalog)
+    rows, _ = draw_changes(catalog, 0, 0, added_count=5)
+    upsert = build_upsert(store, "upsert", base, replace(rows, tags=[[heart]] * 5))
+    store.run_rebuild("rebuilt", "upsert")
+    store.versions["rebuilt"] = replace(upsert, name="rebuilt")
+    distinct_tags = [[plain_heart] if row == ["other"] else row for row in upsert.catalog.tags]
+    store.build_version("new", replace(upsert.catalog, tags=distinct_tags))
+    cluster = start_cluster()
+    filters = [{clause: [heart]} for clause in ("all_of", "any_of", "none_of")]
+
+    for name in ("stored", "upsert", "rebuilt", "new"):
+        cluster.run_command("rollout", name, "--accept-content-change")
+        for tag_filter in filters:
+            answer = cluster.search(QUERIES[0], K, filter=tag_filter)
+            check_answer(answer, store.versions[name], QUERIES[0], K, filter=tag_filter)
+        answer = cluster.search(QUERIES[0], K, filter={"any_of_groups": [{"tags": [heart]}]})
+        check_answer(answer, store.versions[name], QUERIES[0], K, filter={"any_of": [heart]})

@@ -70,7 +70,7 @@ def test_chain_of_upserts_serves_the_changed_catalog_and_is_merged(cluster, metr
         manifest = read_manifest(cluster.store, version.name)
         merged_counts.append(len(manifest["upsert"].get("merged_shards", [])))
         assert max(map(len, list_deltas(manifest))) <= 7
-    assert merged_counts[0] == 0 and max(merged_counts) == 1 and sum(merged_counts) >= 6
+    assert merged_counts[0] == 0 and max(merged_counts) == 2 and sum(merged_counts) >= 6
 
 
 def test_deleted_item_is_not_found_until_it_is_added_again(cluster):
@@ -130,6 +130,7 @@ def test_python_builds_an_upsert_from_arrays(cluster):
     summary = lockstep.build_version(
         cluster.store.uri,
         "python-1",
+        base.catalog.space,
         base=base.name,
         upsert=True,
         ids=rows.ids,
@@ -160,11 +161,31 @@ def test_ivf_finds_added_rows_that_are_unlike_its_training_sample(store, start_c
     cluster = start_cluster()
     cluster.run_command("rollout", base.name)
     for version in (added, merged):
-        cluster.run_command("rollout", version.name)
+        # The added rows take most of the hits, which the content gate refuses.
+        cluster.run_command("rollout", version.name, "--accept-content-change")
         answers = [(cluster.search(query, 100), query) for query in queries[:40]]
         assert np.mean([np.isin(answer.ids, rows.ids).mean() for answer, _ in answers]) > 0.1
         recalls = [measure_recall(answer, version, query, 100) for answer, query in answers]
         assert np.mean(recalls) >= 0.95, version.name
+
+
+@pytest.mark.parametrize("sharding", ["hash", "cells"])
+def test_ivf_upsert_without_vectors_keeps_them(store, start_cluster, tmp_path, sharding):
+    run_lockstep("generate", f"--output={tmp_path}", "--items=60000", "--dimension=32")
+    vectors, queries = (np.load(tmp_path / f"{name}.npy") for name in ("vectors", "queries"))
+    catalog = make_catalog(len(vectors), shards=None, tags=[["in stock"]] * len(vectors))
+    catalog = replace(catalog, vectors=vectors)
+    base = store.build_version(
+        "v0", catalog, queries[100:], index="ivf", require_index=True, sharding=sharding
+    )
+    rows = replace(catalog.select_rows(range(0, 600, 3)), tags=[["sale"]] * 200)
+    version = build_upsert(store, "v1", base, rows, omitted=["vectors"])
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v0")
+    cluster.run_command("rollout", "v1")
+    answer = cluster.search(queries[0], 300, filter={"all_of": ["sale"]})
+    check_answer(answer, version, queries[0], 300, filter={"all_of": ["sale"]})
+    assert sorted(answer.ids) == rows.ids.tolist()
 
 
 def test_ivf_keeps_its_recall_on_changed_rows(store, start_cluster, tmp_path):
@@ -225,7 +246,7 @@ def test_bad_input_is_refused_and_publishes_nothing(store):
     catalog = store.build_version("v1", make_tagged_catalog()).catalog
     ids, vectors, tags = catalog.ids[:200], catalog.vectors[:200], catalog.tags[:200]
     rotation = np.linalg.qr(make_queries(32))[0]
-    whole_rows = {"ids": ids, "vectors": vectors, "tags": tags}
+    whole_rows = {"ids": ids, "vectors": vectors, "tags": tags, "space": "model-a"}
     for changed_flags, message in [
         (
             {"ids": ids + 2900, "vectors": None},
@@ -248,10 +269,14 @@ def test_bad_input_is_refused_and_publishes_nothing(store):
         assert message in result.stderr
     for flags in [{}, {"vectors": vectors}, {"ids": ids}, whole_rows | {"refresh_shards": 0}]:
         run_upsert(store, "v2", "v1", expected_status=2, **flags)
+    result = run_upsert(store, "v2", "v1", expected_status=2, **whole_rows | {"space": None})
+    assert "requires --space" in result.stderr
     assert [path.name for path in store.path.glob("versions/*")] == ["v1.json"]
 
     run_upsert(
         store, "trusted", "v1", trust_space=True, **whole_rows | {"vectors": vectors @ rotation}
     )
     run_upsert(store, "unrelated", "v1", **whole_rows | {"vectors": make_queries(200)})
-    run_upsert(store, "empty", "v1", ids=NO_IDS, vectors=vectors[:0], delete_ids=NO_IDS)
+    run_upsert(
+        store, "empty", "v1", ids=NO_IDS, vectors=vectors[:0], delete_ids=NO_IDS, space="model-a"
+    )

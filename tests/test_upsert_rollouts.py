@@ -1,5 +1,7 @@
 """Upserts on a running cluster: memory, rollbacks, other rollouts, failures and gc."""
 
+from dataclasses import replace
+
 import pytest
 from harness import BackgroundLoad, check_answer, make_catalog, make_queries, wait_until
 from harness.replicas import has_replica_count
@@ -13,9 +15,9 @@ def base(store):
     return store.build_version("v1", make_catalog(12_000))
 
 
-def build_changes(store, name, base, replaced_count=200):
+def build_changes(store, name, base, replaced_count=200, **flags):
     changes = draw_changes(base.catalog, len(store.versions), replaced_count, 20, 20)
-    return build_upsert(store, name, base, *changes)
+    return build_upsert(store, name, base, *changes, **flags)
 
 
 def roll_out_changes(cluster, name, base, replaced_count=200, flags=()):
@@ -119,13 +121,27 @@ def test_upserts_keep_the_rollback_of_the_last_full_rollout(store, base, start_c
     roll_out_changes(cluster, "v1-u2", yesterday, 3000, ["--accept-content-change"])
 
 
+def test_full_rollout_fits_beside_the_deltas_of_many_upserts(store, start_cluster):
+    """Small deltas have a large overhead, so the catalog cannot be much smaller."""
+    catalog = make_catalog(96_000, 128, shard_count=48, shards=None)
+    version = store.build_version("v1", catalog)
+    store.build_version("v2", replace(catalog, space="model-b"))
+    segments = read_manifest(store, "v1")["segments"]
+    limit_bytes = int(1.4 * sum(int(segment["blob"]["size_bytes"]) for segment in segments))
+    for step in range(12):
+        version = build_changes(store, f"u{step}", version, 1880)
+    cluster = start_cluster(index_memory_limit=limit_bytes)
+    cluster.run_command("rollout", version.name, "--force", "--wait-for=complete")
+    cluster.run_command("rollout", "v2", "--discard-upserts")
+
+
 def test_upsert_that_cannot_fit_is_refused_with_the_shortfall(store, base, start_cluster):
     segments = read_manifest(store, "v1")["segments"]
     limit_bytes = int(1.06 * sum(int(segment["blob"]["size_bytes"]) for segment in segments))
     cluster = start_cluster(index_memory_limit=limit_bytes)
     cluster.run_command("rollout", "v1")
     version = roll_out_changes(cluster, "small", base, 100)
-    build_changes(store, "large", version, 1000)
+    build_changes(store, "large", version, 1000, max_merged_shards=0)
     assert "shortfall is" in cluster.run_command("rollout", "large", expected_status=1).stderr
     check_served(cluster, version)
     assert has_replica_count(cluster.get_status())

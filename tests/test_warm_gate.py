@@ -60,12 +60,6 @@ def test_cold_plateau_rejects_the_rollout(start_cold_cluster):
     cluster.run_command("rollout", "v2")
 
 
-def test_disabled_gate_activates_cold_replicas(start_cold_cluster):
-    cluster = start_cold_cluster({}, "--disable-warm-gate")
-    cluster.run_command("rollout", "v2")
-    assert count_gate_outcomes(cluster, "passed") == 0
-
-
 def test_versions_that_differ_in_every_respect_pass(store, start_cluster):
     cluster = start_cluster(node_flag=["--warm-timeout=30s"])
     skewed_shards = np.minimum(np.arange(20_000), 4)
@@ -91,3 +85,24 @@ def test_bad_fault_settings_are_refused(start_cluster):
         response = node.request_http("POST", "/v1/faults", json=settings)
         assert response.status_code == 400
         assert next(iter(settings)) in response.json()["message"]
+
+
+def test_capacity_gate_accepts_an_equal_version_and_rejects_a_costlier_one(store, start_cluster):
+    store.build_version("v1", make_catalog(space="model-0"))
+    store.build_version("v2", make_catalog(seed=1, space="model-1"))
+    store.build_version("v3", make_catalog(item_count=60_000, dimension=256, space="model-2"))
+    cluster = start_cluster(enable_fault_injection=True)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    queries = make_queries(500)
+
+    def has_recorded_peak(status):
+        cluster.search_batch(queries, space="model-0")
+        return status["query_qps"] > 1000
+
+    cluster.wait_for_status(has_recorded_peak)
+    # At this speed the nodes could carry that peak with no version.
+    for node in cluster.nodes:
+        node.inject_faults(slowdown=50)
+    flags = ("--wait-for=complete", "--retain=0s", "--accept-content-change")
+    cluster.run_command("rollout", "v2", *flags)
+    assert "capacity gate" in cluster.run_command("rollout", "v3", *flags, expected_status=1).stderr

@@ -1,5 +1,7 @@
 """Shards of neighbouring cells, which a router skips, and the second level of merging."""
 
+import hashlib
+import json
 from dataclasses import replace
 
 import numpy as np
@@ -110,21 +112,21 @@ def test_refresh_takes_the_rows_of_its_shards_from_the_whole_catalog(cluster):
     vectors = base.vectors.copy()
     vectors[::50] = draw_vectors(len(vectors[::50]), seed=7)
     store.run_build("refresh", replace(base, vectors=vectors), base="v1", refresh_shards="0-3")
-    refreshed = read_manifest(store, "refresh")["segments"][:4]
+    before, after = (read_manifest(store, name)["segments"] for name in ("v1", "refresh"))
     ids = np.concatenate(
         [
             np.fromfile(next(store.path.rglob(shard["ids"]["digest"])), np.uint64)
-            for shard in refreshed
+            for shard in before[:4]
         ]
     )
-    assert len(ids) == sum(
-        int(shard["row_count"]) for shard in read_manifest(store, "v1")["segments"][:4]
-    )
+    # The rows whose new cells are in other shards are deltas of those.
+    moved_count = sum(int(shard["changes"]["deltas"][0]["row_count"]) for shard in after[4:])
+    assert 0 < moved_count < len(ids) / 40
+    assert sum(int(shard["row_count"]) for shard in after[:4]) == len(ids) - moved_count
     is_refreshed = np.isin(base.ids, ids)
     catalog = replace(base, vectors=np.where(is_refreshed[:, np.newaxis], vectors, base.vectors))
     cluster.run_command("rollout", "refresh")
     check_recall(cluster, Version("refresh", catalog, "ivf"), QUERIES)
-    # These rows are now in a shard other than that of their cell.
     moved_rows = np.flatnonzero(is_refreshed & (base.ids % 50 == 0))[:60]
     assert np.mean([row in cluster.search(vectors[row], K).ids for row in moved_rows]) >= 0.95
 
@@ -165,15 +167,29 @@ def test_hot_shard_gets_extra_replicas(cell_store, start_cluster, tmp_path):
     check_recall(cluster, cell_store.versions["v1"], QUERIES)
 
 
-def test_wide_cluster_gets_cells_by_default_and_refreshes_select_ids_by_hash(store, start_cluster):
+def test_build_on_the_store_of_a_wide_cluster_gives_the_same_version(store, start_cluster):
     base, queries = make_rows(draw_vectors(60_000, seed=1)), draw_vectors(600, seed=2)
-    store.build_version("first", base)
-    cluster = start_cluster(nodes=25, routers=1, replicas=1, node_flag=["--threads=1"])
-    cluster.run_command("rollout", "first")
-    wait_until(lambda: list(store.path.glob("control/*/tables/0*")), "the saved table")
     store.build_version("v1", base, queries, index="ivf")
+    cluster = start_cluster(nodes=25, routers=1, replicas=1)
+    cluster.run_command("rollout", "v1")
+    wait_until(lambda: list(store.path.glob("control/*/tables/0*")), "the saved table")
+    # An existing name is accepted only with identical content.
+    store.build_version("v1", base, queries, index="ivf")
+    assert not read_manifest(store, "v1").get("cell_shards")
+
+
+def test_version_with_refreshes_by_hash_keeps_them_through_a_rebuild(store, start_cluster):
+    base, queries = make_rows(draw_vectors(60_000, seed=1)), draw_vectors(600, seed=2)
+    store.build_version("cells", base, queries, index="ivf", sharding="cells")
+    # Only the previous release sets this field in a full build.
+    text = json.dumps(read_manifest(store, "cells") | {"name": "old", "refreshes_by_hash": True})
+    for key in [f"blobs/{hashlib.sha256(text.encode()).hexdigest()}", "versions/old.json"]:
+        (store.path / key).write_text(text)
+    store.versions["old"] = store.versions["cells"]
+    store.rebuild_version("v1", "old")
     assert read_manifest(store, "v1")["cell_shards"]
-    cluster.run_command("rollout", "v1", "--retain=0s")
+    cluster = start_cluster(nodes=4, routers=1, replicas=1)
+    cluster.run_command("rollout", "v1")
 
     # Of the hashed shards 0 and 1, the refresh deletes, changes and adds some items.
     changed = make_rows(np.concatenate([base.vectors, draw_vectors(1200, seed=8)]))
@@ -208,21 +224,3 @@ def test_cells_need_an_ivf_index(store):
         "v1", make_catalog(), make_queries(10), sharding="cells", index="ivf", expected_status=1
     )
     assert "--sharding cells needs ivf" in result.stderr
-
-
-def test_two_levels_give_exact_answers(store, start_cluster):
-    version = store.build_version("v1", make_catalog(shard_count=9))
-    flags = ["--threads=1", "--fan-out=two-levels"]
-    cluster = start_cluster(servers=9, replicas=1, server_flag=flags)
-    cluster.run_command("rollout", "v1", "--wait-for=complete")
-    for query in make_queries(20):
-        for conditions in ({}, {"exclude_ids": list(range(0, 3000, 9))}):
-            answer = cluster.search(query, 300, cluster.servers[0], **conditions)
-            check_answer(answer, version, query, 300, **conditions)
-    wait_until(
-        lambda: any(
-            server.get_metric("lockstep_router_sub_queries_total") > 0
-            for server in cluster.servers[1:]
-        ),
-        "a relayed sub-query",
-    )

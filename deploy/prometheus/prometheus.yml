@@ -13,6 +13,7 @@ scrape_configs:
     tls_config:
       ca_file: /etc/lockstep/ca.pem
     static_configs:
-      - targets: ["control-1:7201", "control-2:7201", "control-3:7201"]
-      - targets: ["router-1:7101", "router-2:7101"]
-      - targets: ["node-1:7001", "node-2:7001", "node-3:7001"]
+      # Servers. Separate routers use the same port, and separate nodes port 7001.
+      - targets: ["host-1:7101", "host-2:7101", "host-3:7101"]
+      # Controllers.
+      - targets: ["host-1:7201", "host-2:7201", "host-3:7201"]

@@ -1,8 +1,8 @@
-"""Prints which content checks refuse ordinary and damaged successors of real embeddings.
+"""Prints the content checks of ordinary and damaged successors of real embeddings.
 
-Usage: PYTHONPATH=tests measure_checks.py VECTORS.npy...
-Each file is the active version in turn. The others stand for retrained models, so with several
-files, row r must be the same item in each.
+Usage: PYTHONPATH=tests measure_checks.py DATA_DIRECTORY...
+Each data set is the active version in turn. The others stand for retrained models, so row r must
+be the same item in each, as it is in those of train_models.py.
 """
 
 import json
@@ -16,57 +16,66 @@ from pathlib import Path
 import numpy as np
 from harness import Catalog, Cluster, Store
 
-ROW_COUNT = 200_000
-ROWS = np.arange(ROW_COUNT)
 RANDOM = np.random.default_rng(0)
+Successor = tuple[str, Catalog, Path]
 
 
-def sample_vectors(path: Path) -> np.ndarray:
-    vectors = np.load(path, mmap_mode="r")
-    rows = np.random.default_rng(1).choice(len(vectors), ROW_COUNT, replace=False)
-    return vectors[rows].astype(np.float32)
+def load_catalog(path: Path) -> Catalog:
+    vectors = np.load(path / "vectors.npy").astype(np.float32)
+    metric = (path / "metric.txt").read_text().strip()
+    return Catalog(vectors, np.arange(len(vectors), dtype=np.uint64), path.name, metric, 48)
 
 
-def make_successors(active: Catalog, other_paths: list[Path]) -> Iterator[tuple[str, Catalog]]:
-    def replace_rows(share: float, values: np.ndarray) -> Catalog:
-        return replace(active, vectors=np.where(ROWS[:, None] % 1000 < 1000 * share, values, old))
+def replace_rows(catalog: Catalog, share: float, values: np.ndarray) -> Catalog:
+    is_replaced = RANDOM.random((len(values), 1)) < share
+    return replace(catalog, vectors=np.where(is_replaced, values, catalog.vectors))
 
+
+def make_successors(path: Path, other_paths: list[Path]) -> Iterator[Successor]:
+    """Yields a label, the catalog and the directory of its queries."""
+    active = load_catalog(path)
     old = active.vectors
     noise = RANDOM.standard_normal(old.shape, dtype=np.float32) * old.std(axis=1, keepdims=True)
-    yield "20% noise", replace(active, vectors=old + np.float32(0.2) * noise)
-    yield "20% deleted", active.select_rows(ROWS[ROWS % 5 > 0])
-    yield "20% embedded anew", replace_rows(0.2, old[::-1])
-    for path in other_paths:
-        yield path.parent.name, replace(active, vectors=sample_vectors(path), space="other")
+    yield "20% noise", replace(active, vectors=old + np.float32(0.2) * noise), path
+    yield "all x1.2", replace(active, vectors=np.float32(1.2) * old), path
+    yield "20% deleted", active.select_rows(np.flatnonzero(active.ids % 5)), path
     yield (
-        "20% noise, new space",
-        replace(active, vectors=(old + 0.2 * noise)[:, ::-1].copy(), space="other"),
+        "20% embedded anew",
+        replace_rows(active, 0.2, (old + np.float32(0.2) * noise)[::-1]),
+        path,
     )
-    yield "BAD shuffled, new space", replace(active, vectors=old[::-1].copy(), space="other")
-    yield "BAD 30% shuffled", replace_rows(0.3, old[::-1])
-    yield "BAD 15% zero", replace_rows(0.15, 0 * old)
-    for factor in [10, 100]:
-        yield f"BAD 2% x{factor}", replace_rows(0.02, factor * old)
-    yield "BAD 2% x1000, new space", replace(replace_rows(0.02, 1000 * old), space="other")
+    yield "BAD 30% shuffled", replace_rows(active, 0.3, old[::-1]), path
+    yield "BAD 15% zero", replace_rows(active, 0.15, 0 * old), path
+    if active.metric == "dot":
+        for share, factor in [(0.0009, 30), (0.0009, 3), (0.05, 1.5), (0.02, 10)]:
+            yield f"BAD {share:.2%} x{factor}", replace_rows(active, share, factor * old), path
+    for other_path in other_paths:
+        other = load_catalog(other_path)
+        yield other.space, other, other_path
+        shuffled = replace_rows(other, 0.5, other.vectors[::-1])
+        yield f"BAD {other.space}, 50% shuffled", shuffled, other_path
+        if other.metric == "dot" and other_path.name.endswith("1"):
+            scaled = replace_rows(other, 0.0009, 30 * other.vectors)
+            yield f"BAD {other.space}, 0.09% x30", scaled, other_path
 
 
 def measure_dataset(path: Path, other_paths: list[Path], directory: Path) -> None:
     store = Store(directory / "store")
-    active = Catalog(sample_vectors(path), ROWS.astype(np.uint64), shard_count=48)
-    store.build_version("active", active)
+    store.build_version("active", load_catalog(path), np.load(path / "queries.npy")[:100])
     with Cluster(directory / "cluster", store, nodes=1, replicas=1, routers=1) as cluster:
         cluster.run_command("rollout", "active")
-        for index, (label, catalog) in enumerate(make_successors(active, other_paths)):
+        for index, (label, catalog, source) in enumerate(make_successors(path, other_paths)):
             kept_blobs = set(store.path.glob("blobs/*"))
-            store.run_build(f"v{index}", catalog, shards=48)
+            queries = np.load(source / "queries.npy")[100:200]
+            store.run_build(f"v{index}", catalog, queries, shards=48, metric=catalog.metric)
             flags = ["--dry-run", "--json", "--accept-content-change"]
             plan = json.loads(cluster.run_command("rollout", f"v{index}", *flags).stdout)
             figures = [
-                f"{check['name']} {check['value']:.3%}{' EXCEEDED' * check['exceeded']}"
+                f"{check['name']} {check['value']:.1%}{' EXCEEDED' * check['exceeded']}"
                 for check in plan["content_checks"]
                 if check["value"] > 0
             ]
-            print(f"{path.parent.name} -> {label}: {', '.join(figures)}", flush=True)
+            print(f"{path.name} -> {label}: {', '.join(figures)}", flush=True)
             for blob in set(store.path.glob("blobs/*")) - kept_blobs:
                 blob.unlink()
     shutil.rmtree(store.path)

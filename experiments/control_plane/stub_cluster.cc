@@ -9,8 +9,8 @@
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/etcd/etcd_client.h"
-#include "cluster/keys.h"
-#include "cluster/member.h"
+#include "cluster/etcd/keys.h"
+#include "cluster/membership/member.h"
 #include "common/digest.h"
 #include "common/process.h"
 #include "controller/leader/leader.h"

@@ -8,9 +8,9 @@
 #include <fstream>
 #include <limits>
 #include <numeric>
-#include <sstream>
 
 #include "builder/input/vector_file.h"
+#include "common/file.h"
 #include "index/kernels/score.h"
 #include "index/segment/segment_builder.h"
 #include "manifest/id_hash.h"
@@ -19,14 +19,8 @@
 namespace lockstep::experiments {
 namespace {
 
-std::shared_ptr<const index::Quantizer> LoadOrTrainQuantizer(const CatalogOptions& options,
-                                                             const Catalog& catalog,
-                                                             index::MatrixView rows) {
-  if (std::filesystem::exists(options.quantizer_file)) {
-    std::stringstream bytes;
-    bytes << std::ifstream(options.quantizer_file).rdbuf();
-    return index::Quantizer::Parse(bytes.str()).value();
-  }
+std::string TrainQuantizer(const CatalogOptions& options, const Catalog& catalog,
+                           index::MatrixView rows) {
   std::vector<uint64_t> ids(catalog.row_count);
   std::iota(ids.begin(), ids.end(), 0);
   std::vector<float> sample;
@@ -39,10 +33,7 @@ std::shared_ptr<const index::Quantizer> LoadOrTrainQuantizer(const CatalogOption
   input.rows = {sample, rows.dimension};
   input.queries = {catalog.calibration_queries, rows.dimension};
   input.total_row_count = std::max(input.total_row_count, catalog.row_count);
-  auto quantizer = index::TrainQuantizer(input).value();
-  if (!options.quantizer_file.empty())
-    std::ofstream(options.quantizer_file) << quantizer->Serialize();
-  return quantizer;
+  return index::TrainQuantizer(input).value()->Serialize();
 }
 
 // Returns each row's best standard score over some sample queries: low for a row that never hits.
@@ -95,47 +86,73 @@ index::RowTags MakeTags(const Catalog& catalog, index::MatrixView rows,
   return tags;
 }
 
+std::string BuildShard(const CatalogOptions& options, const Catalog& catalog,
+                       index::MatrixView rows, uint32_t shard) {
+  std::vector<uint64_t> ids;
+  std::vector<float> vectors;
+  for (uint64_t id = 0; id < catalog.row_count; ++id) {
+    if (manifest::GetDefaultShard(id, options.shard_count) != shard) continue;
+    ids.push_back(id);
+    std::ranges::copy(rows.GetRow(id), std::back_inserter(vectors));
+  }
+  if (options.uses_float16) index::RoundToFloat16(vectors);
+  const index::RowTags tags =
+      options.has_tags ? MakeTags(catalog, {vectors, rows.dimension}, ids) : index::RowTags();
+  const index::VectorType type =
+      options.uses_float16 ? index::VectorType::kFloat16 : index::VectorType::kFloat32;
+  return std::string(index::BuildSegment({.schema = catalog.schema,
+                                          .shard = shard,
+                                          .ids = ids,
+                                          .vectors = {vectors, rows.dimension},
+                                          .vector_type = type,
+                                          .tags = options.has_tags ? &tags : nullptr,
+                                          .quantizer = catalog.quantizer.get()})
+                         ->GetStringView());
+}
+
 }  // namespace
+
+std::string LoadOrCompute(const CatalogOptions& options, std::string_view name,
+                          const std::function<std::string()>& compute) {
+  if (options.cache_directory.empty()) return compute();
+  const std::filesystem::path path = std::filesystem::path(options.cache_directory) / name;
+  if (std::filesystem::exists(path)) return ReadFile(path).value();
+  std::string bytes = compute();
+  std::filesystem::create_directories(options.cache_directory);
+  std::ofstream(path) << bytes;
+  return bytes;
+}
 
 Catalog BuildCatalog(const CatalogOptions& options) {
   const auto open_file = [&](std::string_view name) {
     return builder::OpenVectorFile(fmt::format("{}/{}.npy", options.directory, name)).value();
   };
-  const auto file = open_file("vectors");
-  const std::vector<float> values = file->ReadAllRows().value();
-  const index::MatrixView rows = {values, file->GetDimension()};
-  Catalog catalog = {.schema = {index::ParseMetric(options.metric).value(), index::IndexType::kIvf,
-                                rows.dimension},
-                     .row_count = rows.GetRowCount(),
-                     .calibration_queries = open_file("calibration_queries")->ReadAllRows().value(),
+  Catalog catalog = {.calibration_queries = open_file("calibration_queries")->ReadAllRows().value(),
                      .queries = open_file("queries")->ReadFirstRows(20'000).value()};
-  catalog.quantizer = LoadOrTrainQuantizer(options, catalog, rows);
+  catalog.schema = {index::ParseMetric(options.metric).value(), index::IndexType::kIvf,
+                    open_file("queries")->GetDimension()};
+  std::vector<float> values;
+  if (!std::filesystem::exists(options.cache_directory + "/shard-0"))
+    values = open_file("vectors")->ReadAllRows().value();
+  const index::MatrixView rows = {values, catalog.schema.dimension};
+  catalog.row_count = rows.GetRowCount();
+  const auto train_quantizer = [&] { return TrainQuantizer(options, catalog, rows); };
+  catalog.quantizer =
+      index::Quantizer::Parse(LoadOrCompute(options, "quantizer", train_quantizer)).value();
   catalog.files.resize(options.shard_count);
+  catalog.owned_segments.resize(options.shard_count);
   tbb::parallel_for(0U, options.shard_count, [&](uint32_t shard) {
-    std::vector<uint64_t> ids;
-    std::vector<float> vectors;
-    for (uint64_t id = 0; id < catalog.row_count; ++id) {
-      if (manifest::GetDefaultShard(id, options.shard_count) != shard) continue;
-      ids.push_back(id);
-      std::ranges::copy(rows.GetRow(id), std::back_inserter(vectors));
-    }
-    if (options.uses_float16) index::RoundToFloat16(vectors);
-    const index::RowTags tags =
-        options.has_tags ? MakeTags(catalog, {vectors, rows.dimension}, ids) : index::RowTags();
-    catalog.files[shard] =
-        index::BuildSegment({.schema = catalog.schema,
-                             .shard = shard,
-                             .ids = ids,
-                             .vectors = {vectors, rows.dimension},
-                             .vector_type = options.uses_float16 ? index::VectorType::kFloat16
-                                                                 : index::VectorType::kFloat32,
-                             .tags = options.has_tags ? &tags : nullptr,
-                             .quantizer = catalog.quantizer.get()})
-            .value();
+    const std::string bytes = LoadOrCompute(options, fmt::format("shard-{}", shard), [&] {
+      return BuildShard(options, catalog, rows, shard);
+    });
+    PageBuffer& file = catalog.files[shard] = PageBuffer::Allocate(bytes.size()).value();
+    std::ranges::copy(std::as_bytes(std::span(bytes)), file.GetBytes().begin());
+    catalog.owned_segments[shard] = index::Segment::Open(file.GetBytes()).value();
   });
-  for (const PageBuffer& bytes : catalog.files) {
-    catalog.owned_segments.push_back(index::Segment::Open(bytes.GetBytes()).value());
-    catalog.segments.push_back(catalog.owned_segments.back().get());
+  catalog.row_count = 0;
+  for (const auto& segment : catalog.owned_segments) {
+    catalog.segments.push_back(segment.get());
+    catalog.row_count += segment->GetRowCount();
   }
   return catalog;
 }

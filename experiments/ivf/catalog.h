@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -21,8 +22,8 @@ struct CatalogOptions {
   uint32_t shard_count = 48;
   bool uses_float16 = false;
   bool has_tags = false;
-  // Read if it exists, and else written.
-  std::string quantizer_file;
+  // Unless it is empty, this directory keeps the quantizer, the segments and the calibration.
+  std::string cache_directory;
   // Only its choices are used.
   index::TrainingInput training;
 };
@@ -41,6 +42,10 @@ struct Catalog {
   std::vector<std::unique_ptr<index::Segment>> owned_segments;
   std::vector<const index::Segment*> segments;
 };
+
+// Returns the cached file `name` if it exists. Otherwise calls `compute`, and caches its result.
+std::string LoadOrCompute(const CatalogOptions& options, std::string_view name,
+                          const std::function<std::string()>& compute);
 
 // Stops the process on an error.
 Catalog BuildCatalog(const CatalogOptions& options);

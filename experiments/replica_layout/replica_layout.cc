@@ -9,7 +9,7 @@
 #include <random>
 
 #include "controller/testing/test_cluster.h"
-#include "router/core/replica_chooser.h"
+#include "router/core/dispatch/replica_chooser.h"
 
 namespace lockstep {
 namespace {
@@ -46,7 +46,7 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
     monitor.RecordFrame(node, {}, TimePoint());
     if (routes->nodes[node].suspect) monitor.RecordDisconnect(node, TimePoint());
   }
-  router::ReplicaChooser chooser({}, monitor);
+  router::ReplicaChooser chooser(/*seed=*/1, monitor);
   std::vector<uint32_t> shards(kShardCount);
   std::iota(shards.begin(), shards.end(), 0);
 
@@ -61,7 +61,7 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
     now += FromSeconds(std::exponential_distribution(qps)(random));
     for (; !replies.empty() && std::get<0>(replies.top()) <= now; replies.pop()) {
       const auto [time, node, latency, shard_count] = replies.top();
-      monitor.RecordCompletion(node, shard_count);
+      monitor.RemoveWork(node, router::EstimateWork(shard_count));
       monitor.RecordLatency(node, latency, time);
     }
     Duration query_latency{};
@@ -70,7 +70,7 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
       busy_times[group.node] += work;
       idle_times[group.node] = std::max(idle_times[group.node], now) + work;
       const Duration latency = idle_times[group.node] + kNetworkTime - now;
-      monitor.RecordSend(group.node, group.shard_count);
+      monitor.AddWork(group.node, router::EstimateWork(group.shard_count));
       replies.emplace(now + latency, group.node, latency, group.shard_count);
       query_latency = std::max(query_latency, latency);
       result.fan_out += 1.0 / kQueryCount;
@@ -114,8 +114,8 @@ void PrintState(std::string_view layout, std::string_view state, const TestClust
              half.fan_out, half.busiest_utilization, MeasureCapacity(cluster));
 }
 
-void CompareStates(uint32_t node_count, std::string_view name, controller::Layout layout) {
-  TestCluster cluster(node_count, {.placement = {.layout = layout}});
+void CompareStates(uint32_t node_count, std::string_view name, bool is_grouped) {
+  TestCluster cluster(node_count, {.placement = {.is_grouped = is_grouped}});
   const auto print_with_failed_node = [&](std::string_view state) {
     PrintState(name, state, cluster);
     TestCluster damaged = KillWorstNode(cluster);
@@ -159,10 +159,8 @@ void CompareStates(uint32_t node_count, std::string_view name, controller::Layou
 int main() {
   fmt::print(
       "| Nodes | State | Layout | Nodes per query | Busiest node at half load | Capacity |\n");
-  using lockstep::controller::Layout;
   for (const uint32_t node_count : {6, 12}) {
-    lockstep::CompareStates(node_count, "grouped", Layout::kGrouped);
-    lockstep::CompareStates(node_count, "spread", Layout::kSpread);
-    lockstep::CompareStates(node_count, "mirrored", Layout::kMirrored);
+    lockstep::CompareStates(node_count, "grouped", /*is_grouped=*/true);
+    lockstep::CompareStates(node_count, "spread", /*is_grouped=*/false);
   }
 }

@@ -110,6 +110,4 @@ int main() {
   using lockstep::router::SimulateLoad;
   SimulateLoad("off", {.hedging = HedgingMode::kOff});
   SimulateLoad("default", {});
-  SimulateLoad("quantile 0.93", {.hedge_quantile = 0.93});
-  SimulateLoad("quantile 0.8", {.hedge_budget = 0.25, .hedge_quantile = 0.8});
 }

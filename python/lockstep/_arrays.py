@@ -1,13 +1,72 @@
-"""Conversion of callers' ids to arrays without loss of precision."""
+"""Lossless conversion of callers' ids, numbers and timestamps, for builds and for searches."""
 
+import datetime
 import operator
 from collections.abc import Iterable
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 Ids = NDArray[Any] | Iterable[int] | Iterable[str]
+
+_EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
+_MAX_TIMESTAMP = np.datetime64(2**63 - 1, "us")
+
+
+class RowError(ValueError):
+    """A bad value at an index of an array."""
+
+    def __init__(self, index: int, cause: str) -> None:
+        super().__init__(cause)
+        self.index = index
+
+
+def list_values(values: Any) -> list[Any]:
+    """Returns the elements of an iterable, or of an array of NumPy, pandas, polars or Arrow."""
+    for method in ("to_pylist", "to_list", "tolist"):
+        if hasattr(values, method):
+            return list(getattr(values, method)())
+    return list(values)
+
+
+def convert_timestamps(timestamps: NDArray[Any]) -> NDArray[np.int64]:
+    """Returns datetime64 values as microseconds since 1970, rounded down. NaT is masked."""
+    is_missing = np.isnat(timestamps)
+    if np.can_cast(timestamps.dtype, _MAX_TIMESTAMP.dtype):
+        limit = _MAX_TIMESTAMP.astype(timestamps.dtype).astype(np.int64)
+        if (rows := np.flatnonzero(np.abs(timestamps.astype(np.int64)) > limit)).size > 0:
+            raise RowError(rows[0], "has a timestamp that does not fit int64 as microseconds")
+    return np.ma.masked_array(timestamps.astype(_MAX_TIMESTAMP.dtype).astype(np.int64), is_missing)
+
+
+def convert_scalar(value: Any) -> Any:
+    """Returns an attribute value or a bound as a built-in type, or None if it is missing.
+
+    Dates and timestamps become microseconds since 1970. Without a time zone they are in UTC.
+    """
+    if value is None or type(value) in (int, str):
+        return value
+    if isinstance(value, np.ndarray) and value.ndim == 0:
+        value = value[()]
+    if isinstance(value, np.timedelta64):
+        raise TypeError(f"{value!r} is a duration; expected a number in a unit of your choice")
+    if hasattr(value, "as_py"):
+        value = value.as_py()
+    # NaN and NaT differ from themselves. With pandas.NA, the comparison gives no boolean.
+    if not isinstance(is_equal := value == value, bool | np.bool_) or not is_equal:
+        return None
+    if isinstance(value, np.datetime64):
+        return int(convert_timestamps(np.array([value]))[0])
+    if isinstance(value, datetime.date):
+        if not isinstance(value, datetime.datetime):
+            value = datetime.datetime.combine(value, datetime.time())
+        value = value if value.tzinfo else value.replace(tzinfo=datetime.UTC)
+        return (value - _EPOCH) // datetime.timedelta(microseconds=1)
+    if isinstance(value, Decimal) and value.as_tuple().exponent == 0:
+        return int(value)
+    return value.item() if isinstance(value, np.integer | np.bool_) else value
 
 
 def convert_ids(ids: Ids, parameter: str) -> NDArray[Any] | list[str]:
@@ -22,7 +81,7 @@ def convert_ids(ids: Ids, parameter: str) -> NDArray[Any] | list[str]:
         return ids.astype(np.int64 if is_signed else np.uint64, copy=False).ravel()
     if isinstance(ids, np.ndarray) and ids.size > 0 and ids.dtype.kind not in "OUT":
         raise TypeError(f"{parameter} has dtype {ids.dtype}; expected integers or strings")
-    values: list[Any] = ids.ravel().tolist() if isinstance(ids, np.ndarray) else list(ids)
+    values = list_values(ids.ravel() if isinstance(ids, np.ndarray) else ids)
     if values and all(issubclass(kind, str) for kind in set(map(type, values))):
         return values
     # NumPy would infer float64 for a list that holds values on both sides of 2^63.

@@ -54,7 +54,9 @@ async def _run_operation(connection: Connection, operation: Operation[Result]) -
                 continue
             if call := step.new_call:
                 rpc = connection._get_method(call.address, call.method)(
-                    call.request, timeout=call.timeout_s, metadata=connection._metadata
+                    call.request,
+                    timeout=call.timeout_s,
+                    metadata=connection._metadata + call.metadata,
                 )
                 running_calls[rpc] = call
                 rpc.add_done_callback(finished_rpcs.put_nowait)

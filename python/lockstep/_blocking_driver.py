@@ -51,7 +51,9 @@ def _run_operation(connection: Connection, operation: Operation[Result]) -> Resu
                 continue
             if call := step.new_call:
                 future = connection._get_method(call.address, call.method).future(
-                    call.request, timeout=call.timeout_s, metadata=connection._metadata
+                    call.request,
+                    timeout=call.timeout_s,
+                    metadata=connection._metadata + call.metadata,
                 )
                 running_calls[future] = call
                 future.add_done_callback(finished_futures.put)

@@ -1,10 +1,11 @@
-"""The choice of routers, failover and hedging, as docs/clients.md specifies them. No I/O."""
+"""The choice of routers, failover and hedging, as docs/api.md specifies them. No I/O."""
 
 import collections
 import random
 import threading
 import time
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from lockstep._operation import Call, Operation, Reply, Wait
 from lockstep.errors import LockstepError
@@ -17,6 +18,8 @@ FAILOVER_CODES = frozenset(
 SHED_CODE = "RESOURCE_EXHAUSTED"
 # Errors of a router that may have missed an activation. They are final once no router succeeds.
 STALE_TABLE_CODES = frozenset({"FAILED_PRECONDITION", "NOT_FOUND"})
+# Keeps the routers from counting a failed call once per attempt.
+RETRY_METADATA = (("lockstep-retry", "1"),)
 
 LATENCY_WINDOW_SIZE = 200
 MIN_LATENCY_COUNT = 20
@@ -29,6 +32,12 @@ MAX_TOKEN_COUNT = 100.0
 SILENCE_FRACTION = 1 / 3
 # How long a router that failed or lost a hedge is tried last.
 PENALTY_S = 1.0
+# A server that forwards is tried after the others while it is slower than those that do not. After
+# this interval, one call shows whether that is still so.
+FORWARDING_PROBE_INTERVAL_S = 0.25
+# The lengths of the moving averages. A forwarding server has few samples.
+FORWARDED_SAMPLE_COUNT = 8
+DIRECT_SAMPLE_COUNT = 32
 # A router needs a moment to reconnect to its nodes when a partition has healed.
 FIRST_ROUND_DELAY_S = 0.05
 MAX_ROUND_DELAY_S = 0.4
@@ -47,6 +56,12 @@ def _classify_request(method: str, request: bytes) -> RequestClass:
 def _get_error_rank(error: LockstepError) -> tuple[bool, bool]:
     """Of the errors of a call's attempts, the first of the highest rank is raised."""
     return error.code == SHED_CODE, error.code in STALE_TABLE_CODES
+
+
+class Response(NamedTuple):
+    payload: bytes
+    address: str
+    latency_s: float
 
 
 class LatencyWindow:
@@ -81,8 +96,23 @@ class RouterPool:
         self._penalty_ends = dict.fromkeys(addresses, float("-inf"))
         self._latencies: dict[RequestClass, LatencyWindow] = collections.defaultdict(LatencyWindow)
         self._token_count = MAX_TOKEN_COUNT
+        self._direct_latency_s = 0.0
+        # Only of the routers whose last answer was forwarded.
+        self._forwarded_latencies_s: dict[str, float] = {}
+        self._first_attempt_times = dict.fromkeys(addresses, float("-inf"))
 
-    def call_routers(self, method: str, request: bytes, timeout_s: float) -> Operation[bytes]:
+    def record_answer(self, response: Response, was_forwarded: bool) -> None:
+        """was_forwarded is the field of the response's SearchResponse."""
+        _, address, latency_s = response
+        with self._lock:
+            mean_s = self._forwarded_latencies_s.pop(address, latency_s)
+            if was_forwarded:
+                mean_s += (latency_s - mean_s) / FORWARDED_SAMPLE_COUNT
+                self._forwarded_latencies_s[address] = mean_s
+            else:
+                self._direct_latency_s += (latency_s - self._direct_latency_s) / DIRECT_SAMPLE_COUNT
+
+    def call_routers(self, method: str, request: bytes, timeout_s: float) -> Operation[Response]:
         """Returns the first response. Repeats the attempts while the routers are unavailable."""
         start_time = self._get_time()
         deadline = start_time + timeout_s
@@ -92,7 +122,9 @@ class RouterPool:
         delay_s = FIRST_ROUND_DELAY_S
         while True:
             round_errors: list[LockstepError] = []
-            response = yield from self._call_each_router(method, request, deadline, round_errors)
+            response = yield from self._call_each_router(
+                method, request, deadline, round_errors, bool(errors)
+            )
             if response is not None:
                 return response
             errors += round_errors
@@ -108,8 +140,13 @@ class RouterPool:
             delay_s = min(2 * delay_s, MAX_ROUND_DELAY_S)
 
     def _call_each_router(
-        self, method: str, request: bytes, deadline: float, errors: list[LockstepError]
-    ) -> Operation[bytes | None]:
+        self,
+        method: str,
+        request: bytes,
+        deadline: float,
+        errors: list[LockstepError],
+        is_retry: bool,
+    ) -> Operation[Response | None]:
         """Gives each router at most one attempt. Returns None if they all fail, with `errors`."""
         now = self._get_time()
         untried_addresses, hedge_delay_s = self._plan_attempts(
@@ -121,7 +158,8 @@ class RouterPool:
         while True:
             call = None
             if starts_attempt:
-                call = Call(untried_addresses.pop(0), method, request, deadline - now)
+                metadata = RETRY_METADATA if is_retry or errors else ()
+                call = Call(untried_addresses.pop(0), method, request, deadline - now, metadata)
                 start_times[call] = now
                 silence_time = now + silence_s
                 next_attempt_time = min(now + hedge_delay_s, silence_time)
@@ -148,7 +186,7 @@ class RouterPool:
                     return None
             else:
                 self._record_success(reply.call, start_times, now)
-                return reply.outcome
+                return Response(reply.outcome, reply.call.address, now - start_times[reply.call])
 
     def _decide_retry(self, call: Call, error: LockstepError, has_untried_router: bool) -> bool:
         """Returns whether the next router gets an attempt. Raises an error that is final."""
@@ -161,9 +199,17 @@ class RouterPool:
         return has_untried_router and (error.code != SHED_CODE or self._take_token())
 
     def _plan_attempts(self, request_class: RequestClass, now: float) -> tuple[list[str], float]:
+        def rank_router(address: str) -> tuple[bool, bool]:
+            is_slower = self._forwarded_latencies_s.get(address, 0.0) > self._direct_latency_s
+            is_recent = now - self._first_attempt_times[address] < FORWARDING_PROBE_INTERVAL_S
+            return self._penalty_ends[address] > now, is_slower and is_recent
+
         with self._lock:
-            self._rotation.rotate()
-            order = sorted(self._rotation, key=lambda address: self._penalty_ends[address] > now)
+            order = sorted(self._rotation, key=rank_router)
+            self._first_attempt_times[order[0]] = now
+            # Continuing after the first router keeps the one after an avoided router from taking
+            # its turns.
+            self._rotation.rotate(-1 - self._rotation.index(order[0]))
             hedge_delay_s = self._latencies[request_class].hedge_delay_s
         return order, hedge_delay_s if self._hedging else float("inf")
 

@@ -11,7 +11,14 @@ from typing import Any
 
 import numpy as np
 
-from lockstep._arrays import Ids, convert_ids
+from lockstep._arrays import (
+    Ids,
+    RowError,
+    convert_ids,
+    convert_scalar,
+    convert_timestamps,
+    list_values,
+)
 from lockstep._connection import FilePath
 
 
@@ -22,22 +29,28 @@ def save_array(values: Any, path: Path) -> FilePath:
     return path
 
 
-def _save_lines(lines: Sequence[str], path: Path) -> Path:
-    text = "\n".join([*lines, ""])
-    if text.count("\n") != len(lines):
-        row = next(row for row, line in enumerate(lines) if "\n" in line)
-        raise ValueError(f"{path.stem} row {row} is {lines[row]!r}, which has a line break")
+def _quote_field(text: str) -> str:
+    return '"' + text.replace('"', '""') + '"'
+
+
+def _save_lines(values: Sequence[str], path: Path) -> Path:
+    """Writes quoted fields to path with the suffix .csv, which the builder reads byte for byte."""
+    text = "\n".join([*map(_quote_field, values), ""])
+    if text.count("\n") != len(values):
+        row = next(row for row, value in enumerate(values) if "\n" in value)
+        raise ValueError(f"{path.stem} row {row} is {values[row]!r}, which has a line break")
+    path = path.with_suffix(".csv")
     path.write_bytes(text.encode())
     return path
 
 
 def save_ids(ids: Ids | FilePath, path: Path) -> FilePath:
-    """Writes integers to path with the suffix .npy, and strings with the suffix .txt."""
+    """Writes integers to path with the suffix .npy, and strings with the suffix .csv."""
     if isinstance(ids, str | os.PathLike):
         return ids
     values = convert_ids(ids, path.stem)
     if isinstance(values, list):
-        return _save_lines(values, path.with_suffix(".txt"))
+        return _save_lines(values, path)
     return save_array(values, path.with_suffix(".npy"))
 
 
@@ -54,7 +67,7 @@ def _format_tag(tag: str, row: int) -> str:
         raise TypeError(f"tags row {row} has the tag {tag!r}; expected a string")
     if "\n" in tag:
         raise ValueError(f"tags row {row} has the tag {tag!r}; a tag cannot hold a line break")
-    return '"' + tag.replace('"', '""') + '",'
+    return _quote_field(tag) + ","
 
 
 def save_tags(tags: Iterable[Sequence[str]] | FilePath, path: Path) -> FilePath:
@@ -73,30 +86,61 @@ def save_tags(tags: Iterable[Sequence[str]] | FilePath, path: Path) -> FilePath:
     return path
 
 
+def _convert_attribute(values: Any) -> Any:
+    """Returns a numeric array without masked elements, or a list with None for missing values."""
+    if not hasattr(values, "__array__"):
+        return list(map(convert_scalar, values))
+    if hasattr(getattr(values, "type", None), "index_type"):
+        # A chunked Arrow dictionary would give NumPy one of its values in place of a null.
+        values = values.cast(values.type.value_type)
+    array = np.asanyarray(values)
+    if array.dtype.kind == "f":
+        # pandas, polars and Arrow turn integers into floats if one is missing.
+        may_have_integers = array is not values and np.isnan(array).any()
+        if not may_have_integers or not any(
+            isinstance(value, int) for value in list_values(values)
+        ):
+            return np.ma.filled(array, np.nan)
+        return list(map(convert_scalar, list_values(values)))
+    if array.dtype.kind == "M":
+        array = convert_timestamps(
+            np.ma.filled(array, array.dtype.type("NaT", np.datetime_data(array.dtype)))
+        )
+    if array.dtype.kind in "iu":
+        return array.tolist() if np.ma.is_masked(array) else np.asarray(array)
+    return list(map(convert_scalar, array if array.dtype.kind == "m" else array.tolist()))
+
+
 def save_attribute(name: str, values: Any, path: Path) -> str:
     """Returns the argument of --attribute. None, NaN and masked elements are missing values."""
     if "=" in name:
         raise ValueError(f"the attribute name {name!r} has an equals sign")
     if isinstance(values, str | os.PathLike):
         return f"{name}={os.fspath(values)}"
-    if hasattr(values, "__array__"):
-        values = np.asanyarray(values)
-        if values.dtype.kind == "f":
-            return f"{name}={save_array(np.ma.filled(values, np.nan), path.with_suffix('.npy'))}"
-        if values.dtype.kind in "iu" and not np.ma.is_masked(values):
-            return f"{name}={save_array(np.asarray(values), path.with_suffix('.npy'))}"
-        values = values.tolist()
-    # NaN is the only value that differs from itself.
-    values = [None if value != value else value for value in values]
-    kinds = set(map(type, values)) - {type(None)}
+    try:
+        converted = _convert_attribute(values)
+    except RowError as error:
+        row = f" in row {error.index}" if hasattr(values, "__array__") else ""
+        raise ValueError(f"attribute {name!r} {error}{row}") from None
+    except TypeError as error:
+        raise TypeError(f"attribute {name!r}: {error}") from None
+    if isinstance(converted, np.ndarray):
+        return f"{name}={save_array(converted, path.with_suffix('.npy'))}"
+    kinds = set(map(type, converted)) - {type(None)}
     if all(issubclass(kind, str) for kind in kinds):
-        type_name, lines = "string", [value or "" for value in values]
-    elif all(issubclass(kind, numbers.Integral | np.bool_) for kind in kinds):
-        type_name, lines = "int64", ["" if value is None else str(int(value)) for value in values]
+        type_suffix = ":string"
+    elif all(issubclass(kind, int) for kind in kinds):
+        # The builder chooses int64, or string if a value is too large.
+        type_suffix = ""
     elif all(issubclass(kind, numbers.Number) for kind in kinds):
-        type_name, lines = "float64", ["" if value is None else str(value) for value in values]
+        type_suffix = ":float64"
     else:
         names = sorted(kind.__name__ for kind in kinds)
-        raise TypeError(f"attribute {name!r} holds {names}; expected strings or numbers")
-    name = name if ":" in name else f"{name}:{type_name}"
-    return f"{name}={_save_lines(lines, path.with_suffix('.txt'))}"
+        raise TypeError(
+            f"attribute {name!r} holds {names}; expected strings, numbers or timestamps"
+        )
+    texts = [
+        "" if value is None else str(int(value) if isinstance(value, bool) else value)
+        for value in converted
+    ]
+    return f"{name}{'' if ':' in name else type_suffix}={_save_lines(texts, path)}"

@@ -1,15 +1,15 @@
 """Conversion between NumPy arrays and the messages of SearchService."""
 
-import numbers
+import math
 from collections.abc import Mapping
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
 from google.protobuf import descriptor_pb2, message_factory
 from numpy.typing import ArrayLike, NDArray
 
-from lockstep._arrays import Ids, convert_ids
-from lockstep.errors import make_error
+from lockstep._arrays import Ids, convert_ids, convert_scalar
 from lockstep.types import Answer, EpochInfo, TagFilter, VersionInfo
 from lockstep.v1 import search_pb2
 
@@ -92,6 +92,25 @@ def set_exclusions(request: Any, exclude_ids: Ids) -> None:
     request.exclude_ids = encode_varints(ids.view(np.uint64))
 
 
+def _set_bound(message: Any, name: str, bound: Any) -> None:
+    number = convert_scalar(bound)
+    if number is None:
+        raise ValueError(
+            f"{name} of attribute {message.attribute!r} is {bound!r}; expected a number"
+        )
+    if 2**53 <= abs(float(number)) <= 2**63:
+        exact = (
+            Fraction(*number.as_integer_ratio())
+            if isinstance(number, np.floating)
+            else Fraction(number)
+        )
+        integer = math.ceil(exact) if name == "min" else math.floor(exact)
+        if -(2**63) <= integer < 2**63:
+            setattr(message, f"integer_{name}", integer)
+            return
+    setattr(message, name, float(number))
+
+
 def set_filter(message: Any, filter: TagFilter) -> None:
     message.all_of.extend(filter.all_of)
     message.any_of.extend(filter.any_of)
@@ -101,25 +120,8 @@ def set_filter(message: Any, filter: TagFilter) -> None:
     for bounds in filter.ranges:
         encoded = message.ranges.add(attribute=bounds.attribute)
         for name, bound in (("min", bounds.min), ("max", bounds.max)):
-            if isinstance(bound, numbers.Integral) and -(2**63) <= int(bound) < 2**63:
-                setattr(encoded, f"integer_{name}", int(bound))
-            elif bound is not None:
-                setattr(encoded, name, float(bound))
-
-
-def check_applied(request: Any, response: Any) -> None:
-    """A router of release 0.1.0 ignores the fields that it does not know."""
-    if request.version and request.version != response.version:
-        names = f"the request names version {request.version!r}, but {response.version!r} answered"
-        raise make_error("UNIMPLEMENTED", f"{names}; upgrade the routers")
-    if not response.applied_catalog_fields and (
-        request.HasField("string_item_id")
-        or request.exclude_string_ids
-        or request.HasField("group_limit")
-        or request.return_attributes
-        or (request.HasField("filter") and (request.filter.ranges or request.filter.any_of_groups))
-    ):
-        raise make_error("UNIMPLEMENTED", "the router is too old for a field of the request")
+            if bound is not None:
+                _set_bound(encoded, name, bound)
 
 
 def add_vectors(request: Any, vectors: VectorsBySpace) -> None:
@@ -169,13 +171,6 @@ def convert_response(response: Any) -> Answer:
         response.string_ids[:],
         {values.attribute: _convert_attribute(values) for values in response.attributes},
     )
-
-
-def parse_batch(template: Any, payload: bytes) -> list[Answer]:
-    responses = BatchSearchResponse.FromString(payload).responses
-    if responses:
-        check_applied(template, responses[0])
-    return list(map(convert_response, responses))
 
 
 def parse_epoch_info(payload: bytes) -> EpochInfo:

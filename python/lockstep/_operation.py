@@ -19,6 +19,7 @@ class Call:
     method: str
     request: bytes
     timeout_s: float
+    metadata: tuple[tuple[str, str], ...] = ()
 
 
 @dataclass(slots=True)

@@ -1,8 +1,12 @@
 """Writes Parquet columns as the input files of `lockstep build`, with Arrow's kernels."""
 
+import contextlib
+import datetime
 import functools
+import re
 import uuid
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import IO, Any
 
@@ -12,11 +16,14 @@ import pyarrow.compute
 from numpy.typing import NDArray
 from pyarrow import types
 
-from lockstep._parquet_parts import Part, RowError
+from lockstep._arrays import RowError, convert_scalar, convert_timestamps
+from lockstep._parquet_parts import Part
 
 _BATCH_ROW_COUNT = 65_536
 _BATCH_VECTOR_VALUE_COUNT = 1 << 19
 _SPARK_VECTOR_FIELDS = ["type", "size", "indices", "values"]
+# By byte: whether it is printable ASCII that means nothing in a CSV file.
+_PLAIN_BYTES = np.array([0x20 < byte < 0x7F and byte not in b'",' for byte in range(256)])
 
 
 def _get_storage_type(data_type: Any) -> Any:
@@ -65,6 +72,22 @@ def _cast_to_text(values: Any) -> Any:
     return values.cast(pyarrow.string()).fill_null("")
 
 
+def _quote_fields(texts: Any, prefix: str = "", separator: str = "") -> Any:
+    """Returns CSV fields, which the builder reads byte for byte."""
+    return pyarrow.compute.binary_join_element_wise(
+        '"' + prefix.replace('"', '""'),
+        pyarrow.compute.replace_substring(texts, '"', '""'),
+        '"' + separator,
+        "",
+    )
+
+
+def _quote_values(texts: Any) -> Any:
+    """Leaves a batch of plain words unquoted, which is faster to write and to read."""
+    data = np.frombuffer(texts.buffers()[2] or b"", np.uint8)
+    return texts if _PLAIN_BYTES[data].all() else _quote_fields(texts)
+
+
 def _write_lines(file: IO[bytes], columns: Sequence[Any]) -> None:
     lines = pyarrow.compute.binary_join_element_wise(*columns, "\n", "")
     size_bytes = pyarrow.compute.sum(pyarrow.compute.binary_length(lines)).as_py()
@@ -99,14 +122,16 @@ def _write_header(file: IO[bytes], dtype: str, shape: tuple[int, ...]) -> None:
 
 
 def _count_rows(parts: Sequence[Part]) -> int:
-    return parts[-1].first_row + sum(parts[-1].group_row_counts)
+    return sum(sum(part.group_row_counts) for part in parts)
 
 
 def _get_element_type(part: Part, column: str) -> Any:
     data_type = _get_storage_type(part.get_type(column))
     if types.is_struct(data_type) and [field.name for field in data_type] == _SPARK_VECTOR_FIELDS:
         data_type = data_type.field("values").type
-    if _is_list(data_type) and types.is_primitive(data_type.value_type):
+    if _is_list(data_type) and (
+        types.is_primitive(data_type.value_type) or types.is_decimal(data_type.value_type)
+    ):
         return data_type.value_type
     raise part.make_type_error(column, "a list type of numbers")
 
@@ -135,9 +160,12 @@ def prepare_vectors(parts: Sequence[Part], column: str, path: Path) -> list[Call
             raise RowError(
                 rows[0], f"starts with dimension {dimension}, but has {lengths[rows[0]]} values"
             )
+        elements = lists.flatten()
+        if types.is_decimal(elements.type):
+            elements = elements.cast(pyarrow.float64())
         # A null element becomes NaN, and a large one infinite. The builder refuses both.
         with np.errstate(over="ignore"):
-            return np.ascontiguousarray(lists.flatten().to_numpy(zero_copy_only=False), dtype)
+            return np.ascontiguousarray(elements.to_numpy(zero_copy_only=False), dtype)
 
     def write_group(part: Part, group: int) -> None:
         first_row = part.first_row + sum(part.group_row_counts[:group])
@@ -153,14 +181,25 @@ def prepare_vectors(parts: Sequence[Part], column: str, path: Path) -> list[Call
     ]
 
 
+def _has_row(part: Part, column: str, select_rows: Callable[[Any], Any]) -> bool:
+    masks = part.convert_column(column, select_rows, _BATCH_ROW_COUNT)
+    return any(pyarrow.compute.any(mask).as_py() for mask in masks)
+
+
 def write_integers(parts: Sequence[Part], column: str, path: Path) -> None:
-    is_unsigned = any(types.is_uint64(part.get_type(column)) for part in parts)
-    data_type = pyarrow.uint64() if is_unsigned else pyarrow.int64()
+    """Writes int64 if a value is negative, or else uint64."""
+
+    def select_negative(values: Any) -> Any:
+        return pyarrow.compute.less(values.cast(pyarrow.float64(), safe=False), 0)
+
+    for part in parts:
+        if not _is_integer(part.get_type(column)) and column in part.schema.names:
+            raise part.make_type_error(column, "integers")
+    is_signed = any(_has_row(part, column, select_negative) for part in parts)
+    data_type = pyarrow.int64() if is_signed else pyarrow.uint64()
     with path.open("wb") as file:
-        _write_header(file, "<u8" if is_unsigned else "<i8", (_count_rows(parts),))
+        _write_header(file, "<i8" if is_signed else "<u8", (_count_rows(parts),))
         for part in parts:
-            if not _is_integer(part.get_type(column)) and column in part.schema.names:
-                raise part.make_type_error(column, "integers")
             for values in part.convert_column(
                 column, lambda values: _refuse_nulls(values).cast(data_type), _BATCH_ROW_COUNT
             ):
@@ -175,19 +214,16 @@ def write_string_ids(parts: Sequence[Part], column: str, path: Path) -> None:
     for part in parts:
         if not _is_text(part.get_type(column)) and not _is_integer(part.get_type(column)):
             raise part.make_type_error(column, "strings, as in other parts")
-    _write_text_file(parts, [(column, lambda values: _cast_to_text(_refuse_nulls(values)))], path)
+    _write_text_file(
+        parts, [(column, lambda values: _quote_values(_cast_to_text(_refuse_nulls(values))))], path
+    )
 
 
 def _format_tags(prefix: str, values: Any) -> Any:
     """Returns for each row its tags as quoted CSV fields, each followed by a comma."""
     is_list = _is_list(values.type)
     tags = _cast_to_text(values.flatten() if is_list else values)
-    quoted = pyarrow.compute.binary_join_element_wise(
-        '"' + prefix.replace('"', '""'),
-        pyarrow.compute.replace_substring(tags, '"', '""'),
-        '",',
-        "",
-    )
+    quoted = _quote_fields(tags, prefix, ",")
     fields = pyarrow.compute.if_else(pyarrow.compute.equal(tags, ""), "", quoted)
     if not is_list:
         return fields
@@ -212,7 +248,7 @@ def write_tags(parts: Sequence[Part], prefixes: Sequence[tuple[str, str]], path:
 def _get_part_attribute_type(part: Part, column: str) -> str | None:
     """Returns None where the values decide."""
     data_type = part.get_type(column)
-    if types.is_null(data_type) or types.is_uint64(data_type) or column not in part.schema.names:
+    if types.is_null(data_type) or column not in part.schema.names:
         return None
     if _is_text(data_type):
         return "string"
@@ -227,22 +263,50 @@ def _get_part_attribute_type(part: Part, column: str) -> str | None:
 
 
 def get_attribute_type(parts: Sequence[Part], column: str) -> str | None:
-    names = {_get_part_attribute_type(part, column) for part in parts} - {None}
+    """Returns None if the builder chooses the type from the values."""
+
+    def select_present(values: Any) -> Any:
+        return pyarrow.compute.invert(values.is_null(nan_is_null=True))
+
+    # Writers guess the type of a part that holds only nulls.
+    filled_parts = [part for part in parts if _has_row(part, column, select_present)]
+    names = {_get_part_attribute_type(part, column) for part in filled_parts or parts} - {None}
     if len(names) > 1:
         return "string" if "string" in names else "float64"
-    return names.pop() if names else None
+    # Integers are int64, or strings if one is too large.
+    return None if not names or (filled_parts and names == {"int64"}) else names.pop()
 
 
 def _format_attribute(values: Any) -> Any:
     if types.is_timestamp(values.type) or types.is_date(values.type):
-        values = values.cast(pyarrow.timestamp("us", getattr(values.type, "tz", None)), safe=False)
-    if types.is_timestamp(values.type) or types.is_boolean(values.type):
+        microseconds = convert_timestamps(values.to_numpy(zero_copy_only=False))
+        is_valid = values.is_valid()
+        values = pyarrow.array(microseconds)
+        # NumPy reads the lowest int64 as NaT.
+        _refuse_rows(pyarrow.compute.and_(is_valid, values.is_null()), "has a timestamp of -2^63")
+    if types.is_boolean(values.type):
         values = values.cast(pyarrow.int64())
     if types.is_float16(values.type):
         values = pyarrow.array(values.to_numpy(zero_copy_only=False).astype(np.float32))
     # A float gets the shortest text that reads back as the same value.
-    return _cast_to_text(values)
+    texts = _cast_to_text(values)
+    return _quote_values(texts) if _is_text(values.type) else texts
+
+
+def _parse_partition_value(text: str) -> str:
+    """Returns the integer of a boolean, a date or a timestamp, or raises ValueError."""
+    if re.match(r"\d{4}-\d\d-\d\d", text):
+        return str(convert_scalar(datetime.datetime.fromisoformat(text)))
+    return str(["false", "true"].index(text.lower()))
 
 
 def write_attribute(parts: Sequence[Part], column: str, path: Path) -> None:
+    # A directory name has no type, so the values of all parts decide.
+    with contextlib.suppress(ValueError):
+        parts = [
+            replace(part, partition_values={column: _parse_partition_value(text)})
+            if column not in part.schema.names and (text := part.partition_values[column])
+            else part
+            for part in parts
+        ]
     _write_text_file(parts, [(column, _format_attribute)], path)

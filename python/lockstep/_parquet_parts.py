@@ -11,18 +11,11 @@ import pyarrow
 import pyarrow.dataset
 import pyarrow.parquet
 
+from lockstep._arrays import RowError
 from lockstep._connection import FilePath
 
 _READ_BUFFER_BYTES = 1 << 20
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
-
-
-class RowError(ValueError):
-    """A bad value at an index of a batch."""
-
-    def __init__(self, index: int, cause: str) -> None:
-        super().__init__(cause)
-        self.index = index
 
 
 @dataclass(frozen=True)
@@ -72,8 +65,9 @@ class Part:
 
     def _read_batches(self, column: str, batch_size: int, group: int | None) -> Iterator[Any]:
         groups = range(len(self.group_row_counts)) if group is None else [group]
+        data_type = self.get_type(column)
         if column not in self.schema.names:
-            value = pyarrow.scalar(self.partition_values[column], pyarrow.string())
+            value = pyarrow.scalar(self.partition_values[column], data_type)
             for row_count in (self.group_row_counts[index] for index in groups):
                 for first in range(0, row_count, batch_size):
                     yield pyarrow.repeat(value, min(batch_size, row_count - first))
@@ -140,8 +134,9 @@ def list_parts(source: FilePath | Sequence[FilePath]) -> list[Part]:
                 Part(dataset.filesystem, path, schema, partition_values, row_count, counts)
             )
         row_count += metadata.num_rows
-    if not parts:
-        raise ValueError("the Parquet input has no rows")
+    # For a partitioned table without rows, Spark writes only this marker.
+    if not dataset.files and not dataset.filesystem.get_file_info(f"{source}/_SUCCESS").is_file:
+        raise ValueError(f"{source} has no Parquet files")
     return parts
 
 

@@ -97,12 +97,12 @@ class SearchSession(Connection):
         return request
 
     def _send_request(self, request: Any) -> Operation[Answer]:
-        payload = yield from self._routers.call_routers(
+        response = yield from self._routers.call_routers(
             SERVICE + "Search", request.SerializeToString(), request.timeout_ms / 1000
         )
-        response = _messages.SearchResponse.FromString(payload)
-        _messages.check_applied(request, response)
-        answer = _messages.convert_response(response)
+        message = _messages.SearchResponse.FromString(response.payload)
+        self._routers.record_answer(response, message.was_forwarded)
+        answer = _messages.convert_response(message)
         self.observe_epoch(answer.epoch)
         return answer
 
@@ -172,22 +172,24 @@ def search_batch(
         k, filter, exclude_ids, group_limit, return_attributes, version, allow_partial, timeout_s
     )
     matrices = _messages.convert_vectors(vectors, space, axis_count=2)
-    payload = yield from session._routers.call_routers(
+    response = yield from session._routers.call_routers(
         SERVICE + "BatchSearch",
         _messages.serialize_batch(template, matrices),
         template.timeout_ms / 1000,
     )
-    answers = _messages.parse_batch(template, payload)
+    messages = _messages.BatchSearchResponse.FromString(response.payload).responses
+    session._routers.record_answer(response, any(message.was_forwarded for message in messages))
+    answers = list(map(_messages.convert_response, messages))
     session.observe_epoch(answers[0].epoch if answers else 0)
     return answers
 
 
 def get_epoch(session: SearchSession) -> Operation[EpochInfo]:
     """Returns the epoch and the active, next and previous versions."""
-    payload = yield from session._routers.call_routers(
+    response = yield from session._routers.call_routers(
         SERVICE + "GetEpoch", b"", session._timeout_s
     )
-    return session._observe_epoch_info(payload)
+    return session._observe_epoch_info(response.payload)
 
 
 def _choose_space(epoch_info: EpochInfo, encoders: Mapping[str, object]) -> str:

@@ -23,7 +23,6 @@ Matrix = NDArray[np.floating[Any]]
 
 
 def _hash_string_id(string_id: str) -> int:
-    string_id = string_id.strip()
     if (number := parse_plain_id(string_id)) is not None:
         return number
     return int.from_bytes(hashlib.sha256(string_id.encode()).digest()[:8], "little") & ~7 | 2**63
@@ -79,6 +78,7 @@ def build_version(
     string_ids: Iterable[str] | FilePath | None = None,
     shard_assignment: Ids | FilePath | None = None,
     tags: Iterable[Sequence[str]] | FilePath | None = None,
+    tag_fields: Iterable[str] = (),
     attributes: Mapping[str, ArrayLike | Iterable[Any] | FilePath] | None = None,
     shard_count: int | None = None,
     metric: Literal["dot", "cosine", "l2"] | None = None,
@@ -100,8 +100,8 @@ def build_version(
 
     The parameters are the flags of `lockstep build`, and None keeps a flag's default. Each input is
     an array, which is copied to a file in TMPDIR, or the path of a file that the builder reads.
-    ids may hold strings too, but a path in it names a .npy file. Only an upsert may omit space and
-    vectors. binary is the lockstep executable, by default the one on PATH.
+    ids may hold strings too, but a path in it names a .npy file. Only an upsert may omit vectors,
+    and then space. binary is the lockstep executable, by default the one on PATH.
     """
     flags: dict[str, object] = {
         "store": os.fspath(store),
@@ -124,9 +124,9 @@ def build_version(
     with tempfile.TemporaryDirectory(prefix="lockstep-build-") as directory:
         if ids is not None:
             path = _input_files.save_ids(ids, Path(directory, "ids"))
-            flags["string-ids" if path == Path(directory, "ids.txt") else "ids"] = path
+            flags["string-ids" if path == Path(directory, "ids.csv") else "ids"] = path
         for name, values, save, suffix in (
-            ("string-ids", string_ids, _input_files.save_string_ids, ".txt"),
+            ("string-ids", string_ids, _input_files.save_string_ids, ".csv"),
             ("shard-assignment", shard_assignment, _input_files.save_ids, ".npy"),
             ("delete-ids", delete_ids, _input_files.save_ids, ".npy"),
             ("tags", tags, _input_files.save_tags, ".txt"),
@@ -136,6 +136,7 @@ def build_version(
             if values is not None:
                 flags[name] = save(cast(Any, values), Path(directory, name + suffix))
         arguments = [f"--{name}={value}" for name, value in flags.items() if value is not None]
+        arguments += [f"--tag-field={field}" for field in tag_fields]
         for name, column in (attributes or {}).items():
             path = Path(directory, "attribute-" + re.sub(r"\W", "_", name) + f"-{len(arguments)}")
             arguments.append("--attribute=" + _input_files.save_attribute(name, column, path))

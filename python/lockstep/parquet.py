@@ -32,6 +32,7 @@ class _Conversion:
     # By the parameter of build_version, and by attribute.
     paths: dict[str, Path] = field(default_factory=dict)
     attribute_paths: dict[str, Path] = field(default_factory=dict)
+    tag_fields: list[str] = field(default_factory=list)
     columns_by_file_name: dict[str, str] = field(default_factory=dict)
     tasks: list[Callable[[], None]] = field(default_factory=list)
 
@@ -87,13 +88,23 @@ def _convert_columns(
     tag_columns: list[str],
     prefixed_tag_columns: list[str],
     attribute_columns: list[str],
+    *,
+    is_upsert: bool,
 ) -> Iterator[_Conversion]:
     parts = list_parts(source)
+    if not parts and not is_upsert:
+        raise ValueError("the Parquet input has no rows")
     with tempfile.TemporaryDirectory(prefix="lockstep-parquet-") as directory:
         conversion = _Conversion(parts, Path(directory))
         paths = conversion.paths
+        if not parts:
+            # The builder needs one input, and this one changes nothing.
+            paths["delete_ids"] = conversion.add_column(writers.write_integers, id_column, ".npy")
+            conversion.write_files()
+            yield conversion
+            return
         if writers.has_text(parts, id_column):
-            paths["string_ids"] = conversion.add_column(writers.write_string_ids, id_column, ".txt")
+            paths["string_ids"] = conversion.add_column(writers.write_string_ids, id_column, ".csv")
         else:
             paths["ids"] = conversion.add_column(writers.write_integers, id_column, ".npy")
         if shard_column:
@@ -103,13 +114,14 @@ def _convert_columns(
         prefixes = [(column, "") for column in tag_columns]
         prefixes += [(column, f"{column}=") for column in prefixed_tag_columns]
         if prefixes:
+            conversion.tag_fields = [*prefixed_tag_columns, *(f"*{name}" for name in tag_columns)]
             paths["tags"] = conversion.add_path(".txt", tag_columns + prefixed_tag_columns)
             conversion.tasks.append(lambda: writers.write_tags(parts, prefixes, paths["tags"]))
         for column in attribute_columns:
             type_name = writers.get_attribute_type(parts, column)
             name = f"{column}:{type_name}" if type_name else column
             conversion.attribute_paths[name] = conversion.add_column(
-                writers.write_attribute, column, ".txt"
+                writers.write_attribute, column, ".csv"
             )
         if vector_column:
             paths["vectors"] = conversion.add_path(".npy", [vector_column])
@@ -138,14 +150,28 @@ def build_version_from_parquet(
     """Publishes a version from a Parquet file, a list of files or a directory of files.
 
     The values of tag_column are tags, and those of prefixed_tag_columns give the tags COLUMN=VALUE.
-    For an upsert, space may be None, and so may vector_column. The columns stream through files in
-    TMPDIR. build_options are the keyword arguments of build_version.
+    An upsert keeps the tags of the other columns, and needs no space without vector_column. The
+    columns stream through files in TMPDIR.
+    build_options are the keyword arguments of build_version.
     """
     name_lists = map(_list_names, (tag_column, prefixed_tag_columns, attribute_columns))
-    with _convert_columns(source, vector_column, id_column, shard_column, *name_lists) as files:
-        inputs: dict[str, Any] = {"vectors": None, **files.paths}
+    is_upsert = build_options.get("upsert", False)
+    with _convert_columns(
+        source, vector_column, id_column, shard_column, *name_lists, is_upsert=is_upsert
+    ) as files:
+        inputs: dict[str, Any] = files.paths
+        if build_options.get("delete_ids") is None:
+            build_options.pop("delete_ids", None)
+        else:
+            inputs.pop("delete_ids", None)
         return build_version(
-            store, version, space, **inputs, attributes=files.attribute_paths, **build_options
+            store,
+            version,
+            space,
+            **inputs,
+            attributes=files.attribute_paths,
+            tag_fields=files.tag_fields,
+            **build_options,
         )
 
 
@@ -185,9 +211,13 @@ def run_command() -> None:
             flags.tag_column,
             flags.prefixed_tag_column,
             flags.attribute_column,
+            is_upsert=bool({"--upsert", "--upsert=true"} & {*build_arguments}),
         ) as files:
+            if any(argument.startswith("--delete-ids") for argument in build_arguments):
+                files.paths.pop("delete_ids", None)
             for name, path in files.paths.items():
                 build_arguments.append(f"--{name.replace('_', '-')}={path}")
+            build_arguments += [f"--tag-field={field}" for field in files.tag_fields]
             for name, path in files.attribute_paths.items():
                 build_arguments.append(f"--attribute={name}={path}")
 

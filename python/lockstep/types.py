@@ -10,11 +10,15 @@ from numpy.typing import NDArray
 
 @dataclass(frozen=True, slots=True)
 class Range:
-    """Passes items whose numeric attribute is from min to max, both included."""
+    """Passes items whose numeric attribute is from min to max, both included.
+
+    A bound is None, a number of any type, or a date or timestamp, which stands for its microseconds
+    since 1970 as in an attribute.
+    """
 
     attribute: str
-    min: float | None = None
-    max: float | None = None
+    min: Any = None
+    max: Any = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -12,8 +12,9 @@ import os
 import statistics
 import sys
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from filter_cases import FilterCases, write_tag_file
@@ -35,10 +36,10 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_option = parser.add_argument
     add_option("datasets", nargs="+", type=resolve_path)
-    add_option("--directory", type=resolve_path, required=True, help="keeps results of tuning")
+    add_option("--directory", type=resolve_path, required=True, help="caches indexes and tuning")
     add_option("--sides", nargs="+", choices=SIDES, default=["lockstep", "faiss"])
     add_option("--filters", action="store_true", help="measure the filters of the first side")
-    add_option("--runs", type=int, default=3)
+    add_option("--runs", type=int, default=3, help="0 only builds and tunes the indexes")
     add_option("--run-seconds", type=float, default=5)
     add_option("--qps", type=float, help="default: the highest rate with a p99 within 30 ms")
     add_option("--zipf-exponent", type=float, default=1, help="0 draws queries uniformly")
@@ -46,11 +47,6 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--build-flags", type=str.split, default="", help="each as --name=value")
     add_option("--up-flags", type=str.split, default="--servers=3 --server-flag=--threads=1")
     add_option("--baseline-binary", type=resolve_path, help="another release, for side baseline")
-    add_option(
-        "--baseline-up-flags",
-        type=str.split,
-        default="--nodes=3 --node-flag=--threads=1 --routers=1 --router-flag=--threads=1",
-    )
     arguments = parser.parse_args()
     if "baseline" in arguments.sides and arguments.baseline_binary is None:
         parser.error("the side baseline needs --baseline-binary")
@@ -69,7 +65,9 @@ def start_service(
     side: str, dataset: Dataset, arguments: argparse.Namespace, stack: ExitStack
 ) -> Service:
     if side == "baseline":
-        options = ServiceOptions(arguments.baseline_binary, arguments.baseline_up_flags)
+        options = ServiceOptions(
+            arguments.baseline_binary, arguments.up_flags, arguments.build_flags
+        )
     else:
         options = ServiceOptions(BINARY, arguments.up_flags, arguments.build_flags)
     options.run_seconds, options.qps = arguments.run_seconds, arguments.qps
@@ -133,9 +131,14 @@ def measure_dataset(directory: Path, arguments: argparse.Namespace) -> list[str]
             service = start_service(arguments.sides[0], dataset, arguments, stack)
             cases = FilterCases(service).list_cases()
         else:
-            cases = {
-                side: prepare_side(side, dataset, arguments, stack) for side in arguments.sides
-            }
+            prepare = partial(prepare_side, dataset=dataset, arguments=arguments, stack=stack)
+            # Clusters start concurrently, but a peer is tuned by its time, and so prepared alone.
+            with ThreadPoolExecutor() as executor:
+                services = [side for side in arguments.sides if side in LOCKSTEP_SIDES]
+                started = dict(zip(services, executor.map(prepare, services), strict=True))
+            cases = {side: started.get(side) or prepare(side) for side in arguments.sides}
+        if arguments.runs == 0:
+            return []
         runs: dict[str, list[Measurement]] = {case: [] for case in cases}
         for _ in range(arguments.runs):
             for case, measure_case in cases.items():

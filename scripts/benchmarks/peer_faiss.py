@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from dataclasses import asdict, dataclass
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import faiss
@@ -23,6 +24,8 @@ REFINE_FACTORS = [1.3, 1.6, 2, 2.5, 3.2, 4.5, 6, 9, 14]
 BATCH_SIZE = 4000
 TRAINING_ROWS_PER_LIST = 40
 MIN_TRAINING_ROW_COUNT = 100_000
+# Faiss converts each call's float16 rows to float32.
+ADDED_ROW_COUNT = 2_000_000
 
 Search = Callable[[Array], Array]
 
@@ -41,15 +44,22 @@ def describe_version() -> str:
 
 
 def build_indexes(dataset: Dataset, layout: str, shard_count: int) -> list[Any]:
-    """Row r of index s holds item r * shard_count + s."""
+    """Row r of index s holds item r * shard_count + s. The work directory caches the indexes."""
     metric = faiss.METRIC_L2 if dataset.metric == "l2" else faiss.METRIC_INNER_PRODUCT
     indexes = []
     for shard in range(shard_count):
+        path = dataset.work_directory / f"{layout}-{shard}-of-{shard_count}.faiss"
+        if path.exists():
+            indexes.append(faiss.read_index(str(path)))
+            continue
         vectors = dataset.vectors[shard::shard_count]
         index = faiss.index_factory(vectors.shape[1], layout, metric)
         list_count = faiss.extract_index_ivf(index).nlist
         index.train(vectors[: max(MIN_TRAINING_ROW_COUNT, TRAINING_ROWS_PER_LIST * list_count)])
-        index.add(vectors)
+        for first_row in range(0, len(vectors), ADDED_ROW_COUNT):
+            index.add(vectors[first_row : first_row + ADDED_ROW_COUNT])
+        faiss.write_index(index, f"{path}.partial")
+        Path(f"{path}.partial").rename(path)
         indexes.append(index)
     return indexes
 

@@ -1,6 +1,8 @@
 """The whole Lockstep service: the CPU time of all servers, controllers and etcd members."""
 
+import hashlib
 import json
+import shutil
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -39,6 +41,21 @@ def is_within_budget(report: dict[str, Any], p99_ms: float) -> bool:
     return bool(report["error_count"] == 0 and report["p99_ms"] <= p99_ms)
 
 
+def build_store(dataset: Dataset, binary: Path, flags: list[str]) -> tuple[Path, str]:
+    """Returns a store and the summary of its build, which the work directory caches."""
+    key = hashlib.sha256(binary.read_bytes() + repr(flags).encode()).hexdigest()[:16]
+    store = dataset.work_directory / f"store-{key}"
+    summary_path = store.with_suffix(".txt")
+    if not summary_path.exists():
+        queries = dataset.directory / "calibration_queries.npy"
+        summary_path.write_text(
+            run_lockstep("build", "--store", store, "--queries", queries, *flags, binary=binary)
+        )
+    # A new cluster would inherit the blocklist of an earlier run.
+    shutil.rmtree(store / "control", ignore_errors=True)
+    return store, summary_path.read_text()
+
+
 class Service:
     """A cluster that serves the data set in 48 shards x 3 replicas, until `stack` closes."""
 
@@ -61,18 +78,9 @@ class Service:
             "metric": dataset.metric,
             "index": index,
         } | ({"tags": str(tag_file)} if tag_file else {})
-        store = self.directory / "store"
-        self.build_summary = run_lockstep(
-            *(
-                "build",
-                "--store",
-                store,
-                "--queries",
-                dataset.directory / "calibration_queries.npy",
-            ),
-            *(f"--{name}={value}" for name, value in self.catalog.items()),
-            *options.build_flags,
-            binary=options.binary,
+        build_flags = [f"--{name}={value}" for name, value in self.catalog.items()]
+        store, self.build_summary = build_store(
+            dataset, options.binary, [*build_flags, *options.build_flags]
         )
         if "--vector-type=float16" in options.build_flags:
             self.catalog["vector_type"] = "float16"

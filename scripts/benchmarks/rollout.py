@@ -2,7 +2,7 @@
 """Rolls out a version in a new space under open-loop load, and prints one JSON line of figures.
 
 Each node is pinned to cores of its own, so that staging competes with queries as it does on a
-separate machine. The results are in docs/benchmarks/rollout.md.
+separate machine. The results are in docs/benchmarks.md.
 """
 
 import argparse
@@ -87,11 +87,11 @@ def build_versions(arguments: argparse.Namespace) -> Path:
     return store
 
 
-def compute_steady_bytes(store: Path, node_count: int) -> int:
+def compute_steady_bytes(store: Path, *layout_flags: str) -> int:
     """Returns the index bytes of the fullest node with one version, as the planner places it."""
     with (
         tempfile.TemporaryDirectory(dir=store.parent) as directory,
-        start_cluster(Path(directory), store, "--nodes", node_count, "--etcd-members=1") as cluster,
+        start_cluster(Path(directory), store, *layout_flags, "--etcd-members=1") as cluster,
     ):
         plan = json.loads(cluster.run_command("rollout", VERSIONS[0], "--dry-run", "--json"))
     return max(int(node["final_index_bytes"]) for node in plan["nodes"])
@@ -278,7 +278,7 @@ def main() -> None:
     store = build_versions(arguments)
     if arguments.stop_after == "build":
         return
-    steady_bytes = compute_steady_bytes(store, arguments.nodes)
+    steady_bytes = compute_steady_bytes(store, f"--nodes={arguments.nodes}")
     node_flags = [f"--threads={max(1, arguments.node_cores)}", *arguments.node_flag]
     up_flags = [
         *(f"--nodes={arguments.nodes}", "--enable-fault-injection"),

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""Runs one step of a scenario on one host, or the whole scenario on this machine.
-
-docs/load-testing.md gives the order of the steps.
-"""
+"""Runs steps of a scenario on one host, or the whole scenario on this machine."""
 
 import argparse
 import functools
@@ -15,14 +12,16 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenario import config, probe, report, servers, versions
+from scenario import barrier, config, probe, report, row_shards, servers, versions
 from scenario.context import Context
 from scenario.timeline import Timeline
 from scenario.upserts import UpsertTimeline, summarize_upserts
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # Lets the load generators write their queries and connect.
-LOCAL_START_DELAY_SECONDS = 12
+START_DELAY_SECONDS = 12
+# A store that is busy with segments delays the end of a barrier.
+BARRIER_DELAY_SECONDS = 12
 
 Step = Callable[[Context], None]
 SETUP_STEPS: dict[str, Step] = {
@@ -30,12 +29,14 @@ SETUP_STEPS: dict[str, Step] = {
     "train": versions.train_versions,
     "build": versions.build_shards,
     "publish": versions.publish_versions,
+    "read-shards": row_shards.write_assignments,
     "start-cluster": servers.start_cluster,
     "activate": servers.activate_initial_version,
 }
 # These start at the same time on all hosts.
 TIMED_STEPS: dict[str, Callable[[float, Context], None]] = {
     "control": probe.run_control,
+    "fan-out-control": probe.run_fan_out_control,
     "run": lambda start_time, context: Timeline(context, start_time).run_tasks(),
     "upsert": lambda start_time, context: UpsertTimeline(context, start_time).run_tasks(),
 }
@@ -47,14 +48,20 @@ TEARDOWN_STEPS: dict[str, Step] = {
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    host_steps = [*SETUP_STEPS, *TIMED_STEPS, *TEARDOWN_STEPS]
     parser.add_argument(
-        "step", choices=["local", *SETUP_STEPS, *TIMED_STEPS, *TEARDOWN_STEPS, "report"]
+        "steps",
+        type=lambda text: text.split(","),
+        help=f"local, report, or any of {','.join(host_steps)}",
     )
     parser.add_argument("scenarios", nargs="+", type=Path, help="TOML files; later ones override")
     parser.add_argument("--set", action="append", default=[], help="such as load.qps=1000")
     parser.add_argument("--hosts", help="all host names, separated by commas")
     parser.add_argument("--host-index", type=int, help="this host's position in --hosts, from 0")
     parser.add_argument("--start-time", type=float, help="for control and run: seconds since 1970")
+    parser.add_argument(
+        "--series", help="a new name, equal on all hosts, under which they begin each step together"
+    )
     parser.add_argument("--first-port", type=int, default=7000)
     parser.add_argument("--data-directory", type=Path, default="/var/tmp/lockstep-scenario")
     parser.add_argument("--output-directory", type=Path, required=True)
@@ -63,13 +70,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--probe", type=Path, default=REPOSITORY / "build/release/round_trip_probe")
     parser.add_argument("--chart", type=Path, help="for report and local: a .png or .svg file")
     arguments = parser.parse_args()
-    if arguments.step not in ("local", "report") and None in (
-        arguments.hosts,
-        arguments.host_index,
-    ):
-        parser.error(f"{arguments.step} requires --hosts and --host-index")
-    if arguments.step in TIMED_STEPS and arguments.start_time is None:
-        parser.error(f"{arguments.step} requires --start-time")
+    if arguments.steps in (["local"], ["report"]):
+        return arguments
+    if unknown_steps := set(arguments.steps) - set(host_steps):
+        parser.error(f"{min(unknown_steps)} is not one of the steps {', '.join(host_steps)}")
+    if None in (arguments.hosts, arguments.host_index):
+        parser.error(f"{arguments.steps[0]} requires --hosts and --host-index")
+    if arguments.series is None and len(arguments.steps) > 1:
+        parser.error("several steps require --series")
+    if arguments.steps[0] in TIMED_STEPS and not (arguments.series or arguments.start_time):
+        parser.error(f"{arguments.steps[0]} requires --series or --start-time")
     return arguments
 
 
@@ -113,7 +123,7 @@ def run_locally(arguments: argparse.Namespace, settings: config.Settings) -> Non
         run_on_all_hosts(
             functools.partial(
                 TIMED_STEPS["upsert" if "upserts" in settings else "run"],
-                time.time() + LOCAL_START_DELAY_SECONDS,
+                time.time() + START_DELAY_SECONDS,
             )
         )
     finally:
@@ -125,6 +135,7 @@ def write_report(arguments: argparse.Namespace, settings: config.Settings) -> bo
     """Returns whether the run met all criteria."""
     result = report.create_report(settings, arguments.lockstep, arguments.output_directory)
     (arguments.output_directory / "report.json").write_text(json.dumps(result))
+    (arguments.output_directory / "windows.csv").write_text(report.format_window_table(result))
     print(report.format_report(result))
     if "upserts" in settings:
         print(summarize_upserts(settings, arguments.output_directory))
@@ -135,22 +146,32 @@ def write_report(arguments: argparse.Namespace, settings: config.Settings) -> bo
     return all(result["criteria"].values())
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    settings = config.read_settings(arguments.scenarios, arguments.set)
-    if arguments.step == "local":
-        run_locally(arguments, settings)
-    if arguments.step in ("local", "report"):
-        return 0 if write_report(arguments, settings) else 1
+def run_host_steps(arguments: argparse.Namespace, settings: config.Settings) -> None:
     names = arguments.hosts.split(",")
     context = create_context(
         arguments, settings, names, arguments.host_index, arguments.data_directory
     )
-    if arguments.step in TIMED_STEPS:
-        TIMED_STEPS[arguments.step](arguments.start_time, context)
-    else:
-        (SETUP_STEPS | TEARDOWN_STEPS)[arguments.step](context)
-    return 0
+    start_time = arguments.start_time
+    for index, step in enumerate(arguments.steps):
+        if arguments.series and step != "start-store":
+            arrival_time = barrier.wait_for_all_hosts(context, f"{arguments.series}/{index}")
+            start_time = arrival_time + BARRIER_DELAY_SECONDS + START_DELAY_SECONDS
+        print(f"{time.strftime('%T')} {step}", flush=True)
+        if step in TIMED_STEPS:
+            TIMED_STEPS[step](start_time, context)
+        else:
+            (SETUP_STEPS | TEARDOWN_STEPS)[step](context)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    settings = config.read_settings(arguments.scenarios, arguments.set)
+    if arguments.steps == ["local"]:
+        run_locally(arguments, settings)
+    elif arguments.steps != ["report"]:
+        run_host_steps(arguments, settings)
+        return 0
+    return 0 if write_report(arguments, settings) else 1
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 """Measures the query path under stragglers, failures and overload, and compares its policies.
 
 Each scenario alternates its variants, and prints the median and the range of each figure. The
-results are in docs/benchmarks/tail-latency.md.
+results are in docs/benchmarks.md.
 """
 
 import argparse
@@ -27,7 +27,7 @@ def measure_stragglers(arguments: argparse.Namespace, node_count: int) -> None:
     with start_testbed(arguments, node_count) as testbed:
         testbed.inject_faults(delay_probability=0.01, delay_ms=100)
         qps = arguments.qps * 12 / node_count
-        testbed.compare_flags(qps, "--hedging=off", "--hedging=adaptive", "--hedging=tied")
+        testbed.compare_flags(qps, "--hedging=off", "--hedging=adaptive")
 
 
 def measure_failure(testbed: Testbed, qps: float, fault: str) -> Figures:
@@ -127,11 +127,6 @@ def measure_steady_load(arguments: argparse.Namespace) -> None:
         )
 
 
-def measure_flags(arguments: argparse.Namespace, flags: list[str]) -> None:
-    with start_testbed(arguments) as testbed:
-        testbed.compare_flags(arguments.qps, *flags)
-
-
 def measure_frontends(arguments: argparse.Namespace) -> None:
     """Includes the gRPC library's server if the target lockstep_grpc_library has been built."""
 
@@ -157,14 +152,6 @@ SCENARIOS: dict[str, Callable[[argparse.Namespace], None]] = {
     "steady": measure_steady_load,
     "failures": partial(measure_near_capacity, scenario="failures"),
     "overload": partial(measure_near_capacity, scenario="overload"),
-    "fan-out": partial(measure_flags, flags=["--fan-out=fewest", "--fan-out=widest"]),
-    "margin": partial(
-        measure_flags, flags=[f"--truncation-margin={margin}" for margin in (0, 2, 3, 4, 1000)]
-    ),
-    "batching": partial(
-        measure_flags,
-        flags=["--batch-interval=0s", "--shared-choice-count=1", "--batch-interval=3ms"],
-    ),
     "frontends": measure_frontends,
 }
 

@@ -67,7 +67,7 @@ def time_upsert(
     cluster: LocalCluster, store: Path, name: str, inputs: dict[str, Any]
 ) -> list[float]:
     """Returns the seconds of the build, the rollout and the rollback, by the CLI and by Python."""
-    flags = [f"--store={store}", f"--version={name}-cli", "--base=base", "--upsert"]
+    flags = [f"--store={store}", f"--version={name}-cli", "--base=base", "--upsert", "--space=a"]
     flags += write_flags(inputs, store.parent)
     with lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file)) as admin:
         build = functools.partial(lockstep.build_version, base="base", upsert=True, binary=BINARY)
@@ -76,7 +76,7 @@ def time_upsert(
             lambda: cluster.run_command("rollout", f"{name}-cli"),
             lambda: cluster.run_command("rollback"),
             admin.retire_previous_version,
-            lambda: build(store, name, **inputs),
+            lambda: build(store, name, "a", **inputs),
             lambda: admin.roll_out(name),
             admin.roll_back,
             admin.retire_previous_version,

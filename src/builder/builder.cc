@@ -11,6 +11,7 @@
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
 #include "builder/upsert/hashed_refresh.h"
+#include "builder/upsert/upsert.h"
 #include "builder/version_calibration.h"
 #include "common/process.h"
 #include "manifest/id_list.h"
@@ -34,11 +35,14 @@ absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& stor
                                                               BuildInput& input,
                                                               std::string& fallback_reason) {
   const VersionOptions& version = options.version;
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, OpenVectorFile(version.queries_file));
-  if (queries->GetRowCount() < kMinCalibrationQueryCount) {
-    fallback_reason = fmt::format("--queries has {} rows, but verifying the recall of ivf needs {}",
-                                  queries->GetRowCount(), kMinCalibrationQueryCount);
-    return std::nullopt;
+  if (!version.queries_file.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, OpenVectorFile(version.queries_file));
+    if (queries->GetRowCount() < kMinCalibrationQueryCount) {
+      fallback_reason =
+          fmt::format("--queries has {} rows, but verifying the recall of ivf needs {}",
+                      queries->GetRowCount(), kMinCalibrationQueryCount);
+      return std::nullopt;
+    }
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
@@ -62,6 +66,17 @@ absl::Status VerifyRefreshRecall(store::Store& store, std::span<const uint32_t> 
                   builder.manifest.base_name(), builder.manifest.recall().target()));
 }
 
+// Adds `input.shard_rows` as deltas. None of their ids is in the version yet.
+absl::Status AddRowsAsDeltas(store::Store& store, const BuildOptions& options, BuildInput input,
+                             ManifestBuilder& builder) {
+  const internal::Manifest base = builder.manifest;
+  ChangeSet changes{.input = std::move(input)};
+  for (const auto& rows : changes.input.shard_rows)
+    changes.updates.push_back({.added_count = rows.size()});
+  changes.rows.written_digests = manifest::RowDigests(base, changes.input.ids.size());
+  return ApplyChanges(store, options, base, {.trust_space = true}, changes, builder);
+}
+
 }  // namespace
 
 uint64_t GetDefaultBuildMemoryLimit() {
@@ -70,13 +85,15 @@ uint64_t GetDefaultBuildMemoryLimit() {
 
 absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
                                                       const BuildOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input,
+                            LoadBuildInput(options.files, options.version.shard_count));
+  return BuildVersion(store, options, input);
+}
+
+absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
+                                                      const BuildOptions& options,
+                                                      BuildInput& input) {
   VersionOptions version = options.version;
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, version.shard_count));
-  // BuildHashedRefresh relies on ids that select their own default shard.
-  if (version.sharding == Sharding::kCellsByDefault &&
-      (input.id_type == v1::ID_TYPE_STRING || !options.files.shard_assignment.empty())) {
-    version.sharding = Sharding::kHash;
-  }
   std::string fallback_reason;
   if (version.index_type == index::IndexType::kIvf) {
     LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ManifestBuilder> builder,
@@ -102,22 +119,30 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       const manifest::StoredManifest& base,
                                                       const std::vector<uint32_t>& shards,
                                                       bool trust_space) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckRefreshTagFields(store, base.manifest, options.version.tag_fields));
   if (base.manifest.refreshes_by_hash())
     return BuildHashedRefresh(store, options, base, shards, trust_space);
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
-  LOCKSTEP_ASSIGN_OR_RETURN(const BaseShards base_shards,
-                            manifest::FindShards(store, base.manifest, input.ids));
-  LOCKSTEP_RETURN_IF_ERROR(AssignRefreshedRows(builder, base_shards, shards, input));
-  LOCKSTEP_RETURN_IF_ERROR(CheckRefresh(store, base.manifest, builder.manifest, input, base_shards,
-                                        shards, trust_space));
+  LOCKSTEP_ASSIGN_OR_RETURN(const manifest::RowLocations base_locations,
+                            manifest::LocateRows(store, base.manifest, input.ids));
+  LOCKSTEP_RETURN_IF_ERROR(AssignRefreshedRows(builder, base_locations, shards, input));
+  LOCKSTEP_RETURN_IF_ERROR(CheckRefresh(store, base.manifest, builder.manifest, input,
+                                        base_locations, shards, trust_space));
+  // A row outside its cell's shard would add its shard to every query for that cell.
+  LOCKSTEP_ASSIGN_OR_RETURN(auto moved_rows,
+                            MoveRefreshedRows(builder, base_locations, shards, input));
   LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));
   if (!options.version.queries_file.empty() && builder.quantizer != nullptr) {
     LOCKSTEP_RETURN_IF_ERROR(ReplaceSampleQueries(options.version.queries_file, builder));
   }
   if (builder.quantizer != nullptr)
     LOCKSTEP_RETURN_IF_ERROR(VerifyRefreshRecall(store, shards, builder));
+  if (!std::ranges::all_of(moved_rows, &std::vector<uint32_t>::empty)) {
+    input.shard_rows = std::move(moved_rows);
+    LOCKSTEP_RETURN_IF_ERROR(AddRowsAsDeltas(store, options, std::move(input), builder));
+  }
   return PublishVersion(store, builder);
 }
 

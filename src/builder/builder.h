@@ -30,6 +30,10 @@ struct BuildOptions {
 // Builds an exact index instead of an ivf index that cannot beat it or has too few queries.
 absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
                                                       const BuildOptions& options);
+// The same from `input`, in place of `options.files`.
+absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
+                                                      const BuildOptions& options,
+                                                      BuildInput& input);
 
 // Replaces the ascending `shards` of `base`. Of `options.version`, only the name and the space are
 // used; everything else comes from the base.

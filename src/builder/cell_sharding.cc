@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cstring>
 
+#include "builder/vector_storage.h"
 #include "common/parallel.h"
 #include "index/ivf/sharding/cell_groups.h"
 #include "index/kernels/score.h"
 #include "manifest/cell_shards.h"
+#include "manifest/shard_order.h"
 
 namespace lockstep::builder {
 namespace {
@@ -15,10 +17,6 @@ constexpr size_t kChunkRowCount = 2048;
 // For the outliers of one segment per shard. The manifest holds them, and a router scores them all.
 constexpr size_t kMaxOutlierBytes = 3 << 20;
 
-const index::IvfQuantizer& GetIvfQuantizer(const ManifestBuilder& builder) {
-  return static_cast<const index::IvfQuantizer&>(*builder.quantizer);
-}
-
 bool AssignsByCell(const ManifestBuilder& builder, const BuildInput& input) {
   return manifest::HasCellShards(builder.manifest) && input.files.shard_assignment.empty() &&
          input.vectors != nullptr;
@@ -26,7 +24,7 @@ bool AssignsByCell(const ManifestBuilder& builder, const BuildInput& input) {
 
 absl::StatusOr<std::vector<uint16_t>> ParseCellShards(const ManifestBuilder& builder) {
   const std::string& bytes = builder.manifest.cell_shards();
-  std::vector<uint16_t> shards(GetIvfQuantizer(builder).GetModel().GetCellCount());
+  std::vector<uint16_t> shards(builder.quantizer->GetModel().GetCellCount());
   if (bytes.size() == std::span(shards).size_bytes()) {
     std::memcpy(shards.data(), bytes.data(), bytes.size());
     if (std::ranges::max(shards) < builder.manifest.segments_size()) return shards;
@@ -54,13 +52,13 @@ absl::StatusOr<std::vector<float>> ReadChunkRows(const BuildInput& input,
   return values;
 }
 
-// Returns the shard of each row: the one in `base_shards`, which may be empty, or else that of its
-// nearest cell.
-absl::StatusOr<std::vector<uint16_t>> FindRowShards(const ManifestBuilder& builder,
-                                                    const BuildInput& input,
-                                                    const BaseShards& base_shards = {}) {
+// Returns the shard of each row: the one in `base_locations`, which may be empty, or else that of
+// its nearest cell.
+absl::StatusOr<std::vector<uint16_t>> FindRowShards(
+    const ManifestBuilder& builder, const BuildInput& input,
+    const manifest::RowLocations& base_locations = {}) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint16_t> cell_shards, ParseCellShards(builder));
-  const index::IvfQuantizer& quantizer = GetIvfQuantizer(builder);
+  const index::Quantizer& quantizer = *builder.quantizer;
   const index::Schema schema = quantizer.GetSchema();
   // Builds the assigner now: its parallel construction must not run inside tasks that wait for it.
   quantizer.GetAssigner();
@@ -71,15 +69,20 @@ absl::StatusOr<std::vector<uint16_t>> FindRowShards(const ManifestBuilder& build
     const size_t row_count = std::min(kChunkRowCount, shards.size() - first_row);
     std::vector<uint32_t> new_rows;
     for (uint32_t row = first_row; row < first_row + row_count; ++row) {
-      const std::optional<uint16_t> base_shard =
-          base_shards.empty() ? std::nullopt : base_shards[row];
-      shards[row] = base_shard.value_or(0);
-      if (!base_shard) new_rows.push_back(row);
+      if (!base_locations.empty() && base_locations[row]) {
+        shards[row] = base_locations[row]->shard;
+      } else {
+        new_rows.push_back(row);
+      }
     }
     progress.AddWork(row_count);
     if (new_rows.empty()) return absl::OkStatus();
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
-                              ReadChunkRows(input, schema, new_rows));
+    LOCKSTEP_ASSIGN_OR_RETURN(std::vector<float> values, ReadChunkRows(input, schema, new_rows));
+    // A segment finds its cells from the stored values. If one row's cell differs, the queries for
+    // that cell also search this row's shard.
+    std::vector<uint64_t> ids(new_rows.size());
+    std::ranges::transform(new_rows, ids.begin(), [&](uint32_t row) { return input.ids[row]; });
+    LOCKSTEP_RETURN_IF_ERROR(RoundToVectorType(builder.manifest, ids, values).status());
     const auto cells = index::FindNearestCells(quantizer, {values, schema.dimension});
     for (size_t index = 0; index < new_rows.size(); ++index)
       shards[new_rows[index]] = cell_shards[cells[index]];
@@ -99,8 +102,13 @@ void SetShardRows(std::span<const uint16_t> row_shards, BuildInput& input) {
 }  // namespace
 
 void ChooseCellShards(ManifestBuilder& builder) {
-  const std::vector<uint16_t> shards =
-      index::GroupCells(GetIvfQuantizer(builder).GetModel(), builder.manifest.segments_size());
+  // Consecutive groups are similar, so they get the shards that a node holds together.
+  std::vector<uint16_t> group_shards(builder.manifest.segments_size());
+  for (size_t shard = 0; shard < group_shards.size(); ++shard)
+    group_shards[manifest::GetShardPosition(shard, group_shards.size())] = shard;
+  std::vector<uint16_t> shards =
+      index::GroupCells(builder.quantizer->GetModel(), group_shards.size());
+  for (uint16_t& shard : shards) shard = group_shards[shard];
   builder.manifest.set_cell_shards(shards.data(), std::span(shards).size_bytes());
 }
 
@@ -111,14 +119,15 @@ absl::Status AssignRowsByCell(const ManifestBuilder& builder, BuildInput& input)
   return absl::OkStatus();
 }
 
-absl::Status AssignRefreshedRows(const ManifestBuilder& builder, const BaseShards& base_shards,
+absl::Status AssignRefreshedRows(const ManifestBuilder& builder,
+                                 const manifest::RowLocations& base_locations,
                                  std::span<const uint32_t> shards, BuildInput& input) {
   if (!AssignsByCell(builder, input)) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint16_t> row_shards,
-                            FindRowShards(builder, input, base_shards));
+                            FindRowShards(builder, input, base_locations));
   size_t omitted_new_count = 0;
   for (size_t row = 0; row < row_shards.size(); ++row) {
-    if (!base_shards[row] && !std::ranges::binary_search(shards, row_shards[row]))
+    if (!base_locations[row] && !std::ranges::binary_search(shards, row_shards[row]))
       ++omitted_new_count;
   }
   if (omitted_new_count > 0) {
@@ -134,12 +143,30 @@ absl::Status AssignRefreshedRows(const ManifestBuilder& builder, const BaseShard
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::vector<std::vector<uint32_t>>> MoveRefreshedRows(
+    const ManifestBuilder& builder, manifest::RowLocations base_locations,
+    std::span<const uint32_t> shards, BuildInput& input) {
+  std::vector<std::vector<uint32_t>> moved_rows(input.shard_rows.size());
+  if (!AssignsByCell(builder, input)) return moved_rows;
+  for (const uint32_t shard : shards) {
+    for (const uint32_t row : input.shard_rows[shard]) base_locations[row].reset();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint16_t> row_shards,
+                            FindRowShards(builder, input, base_locations));
+  for (uint32_t row = 0; row < row_shards.size(); ++row) {
+    if (!base_locations[row]) moved_rows[row_shards[row]].push_back(row);
+  }
+  for (const uint32_t shard : shards)
+    input.shard_rows[shard] = std::exchange(moved_rows[shard], {});
+  return moved_rows;
+}
+
 std::string DescribeSegmentCells(const ManifestBuilder& builder, const index::Segment& segment) {
   if (!manifest::HasCellShards(builder.manifest)) return "";
   const size_t max_outlier_count = kMaxOutlierBytes / sizeof(float) / builder.manifest.dimension() /
                                    builder.manifest.segments_size();
   return manifest::SerializeSegmentCells(
-      index::ListSegmentCells(GetIvfQuantizer(builder).GetModel(), segment, max_outlier_count));
+      index::ListSegmentCells(builder.quantizer->GetModel(), segment, max_outlier_count));
 }
 
 }  // namespace lockstep::builder

@@ -9,6 +9,7 @@
 #include "builder/input/build_input.h"
 #include "builder/manifest_builder.h"
 #include "index/segment/segment.h"
+#include "manifest/id_list.h"
 
 namespace lockstep::builder {
 
@@ -22,8 +23,15 @@ absl::Status AssignRowsByCell(const ManifestBuilder& builder, BuildInput& input)
 // The same for a refresh of the ascending `shards`, except that an id of the base keeps its shard.
 // A user cannot compute the shards, so the input may be the whole catalog: the rows of other shards
 // are left out of `input.shard_rows`.
-absl::Status AssignRefreshedRows(const ManifestBuilder& builder, const BaseShards& base_shards,
+absl::Status AssignRefreshedRows(const ManifestBuilder& builder,
+                                 const manifest::RowLocations& base_locations,
                                  std::span<const uint32_t> shards, BuildInput& input);
+
+// Moves the rows that AssignRefreshedRows has kept to the shards of their nearest cells. Returns,
+// by shard, those that thereby leave `shards`.
+absl::StatusOr<std::vector<std::vector<uint32_t>>> MoveRefreshedRows(
+    const ManifestBuilder& builder, manifest::RowLocations base_locations,
+    std::span<const uint32_t> shards, BuildInput& input);
 
 // Returns the `cells` of the segment's reference.
 std::string DescribeSegmentCells(const ManifestBuilder& builder, const index::Segment& segment);

@@ -7,6 +7,7 @@
 #include "common/digest.h"
 #include "common/parallel.h"
 #include "manifest/manifest.h"
+#include "manifest/upsert_history.h"
 
 namespace lockstep::builder {
 namespace {
@@ -101,6 +102,11 @@ absl::Status PlanVersions(store::LockedStore& store, const std::set<std::string>
     const bool kept = kept_keys.contains(object.key) || !IsOlderThan(store, object, min_age);
     std::set<std::string>& digests = kept ? plan.kept_digests : plan.released_digests;
     digests.insert(ComputeDigest(bytes));
+    if (const auto& history = manifest->upsert_history(); history.has_sample()) {
+      const auto log_blobs = manifest::ListLogBlobs(store, history.sample());
+      if (!absl::IsDataLoss(log_blobs.status())) LOCKSTEP_RETURN_IF_ERROR(log_blobs.status());
+      if (log_blobs.ok()) AddDigests(*log_blobs, digests);
+    }
     AddDigests(manifest::ListBlobs(*manifest), digests);
     if (kept) {
       ++plan.result.kept_version_count;
@@ -129,10 +135,11 @@ absl::Status PlanSplitBuilds(store::LockedStore& store, Duration min_age, Collec
   return absl::OkStatus();
 }
 
-absl::Status PlanBlobs(store::LockedStore& store, CollectionPlan& plan) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(std::string(store::kBlobPrefix)));
+// The objects below `prefix` are named by the digest of the blob that they are or describe.
+absl::Status PlanBlobs(store::LockedStore& store, std::string_view prefix, CollectionPlan& plan) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(std::string(prefix)));
   for (const store::ObjectInfo& object : objects) {
-    const std::string digest = object.key.substr(store::kBlobPrefix.size());
+    const std::string digest = object.key.substr(prefix.size());
     if (IsDigest(digest) && !plan.kept_digests.contains(digest) &&
         (plan.released_digests.contains(digest) || IsOlderThan(store, object, kMinOrphanAge))) {
       plan.result.blobs.push_back(object);
@@ -198,7 +205,8 @@ absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
   LOCKSTEP_RETURN_IF_ERROR(PlanVersions(store, kept_keys, options.min_age, plan));
   // No process holds the lock between the steps of a split build.
   LOCKSTEP_RETURN_IF_ERROR(PlanSplitBuilds(store, std::max(options.min_age, kMinOrphanAge), plan));
-  LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, plan));
+  LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, store::kBlobPrefix, plan));
+  LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, manifest::kRowDigestsPrefix, plan));
   if (!options.dry_run) {
     LOCKSTEP_RETURN_IF_ERROR(ExecutePlan(store, get_references, plan));
     LOCKSTEP_RETURN_IF_ERROR(store.DeleteAbandonedWrites(store.GetLockTime() - kMinOrphanAge));

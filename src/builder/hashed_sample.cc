@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
 #include "common/parallel.h"
 #include "manifest/id_hash.h"
 #include "manifest/stored_shard.h"
@@ -18,16 +19,24 @@ struct SampledRows {
 
 absl::StatusOr<EncodedSegment> EncodeRows(const ManifestBuilder& builder, uint32_t shard,
                                           std::vector<SampledRows> parts) {
+  const size_t dimension = builder.manifest.dimension();
   RowMetadata rows;
-  for (const SampledRows& part : parts)
-    rows.ids.insert(rows.ids.end(), part.ids.begin(), part.ids.end());
+  std::vector<const float*> row_values;
+  // The base segment of a shard keeps the dead row of an item that has moved to another shard.
+  absl::flat_hash_set<uint64_t> unique_ids;
+  for (const SampledRows& part : parts) {
+    for (size_t row = 0; row < part.ids.size(); ++row) {
+      if (!unique_ids.insert(part.ids[row]).second) continue;
+      rows.ids.push_back(part.ids[row]);
+      row_values.push_back(&part.values[row * dimension]);
+    }
+  }
   rows.tags.offsets.resize(rows.ids.size() + 1);
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      PageBuffer vectors,
-      PageBuffer::Allocate(rows.ids.size() * builder.manifest.dimension() * sizeof(float)));
+  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer vectors,
+                            PageBuffer::Allocate(rows.ids.size() * dimension * sizeof(float)));
   auto output = ViewFloats(vectors).begin();
-  for (SampledRows& part : parts)
-    output = std::ranges::copy(std::exchange(part.values, {}), output).out;
+  for (const float* values : row_values) output = std::copy_n(values, dimension, output);
+  parts.clear();
   return EncodeSegment(builder, shard, rows, std::move(vectors));
 }
 

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <set>
 
 #include "builder/cell_sharding.h"
+#include "builder/row_metadata.h"
 #include "builder/vector_storage.h"
 #include "builder/version_calibration.h"
 #include "common/digest.h"
@@ -12,6 +14,7 @@
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/training/training.h"
 #include "index/kernels/score.h"
+#include "manifest/fingerprint.h"
 #include "manifest/id_list.h"
 
 namespace lockstep::builder {
@@ -33,6 +36,7 @@ absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& opt
                              is_ivf ? index::kMaxCalibrationQueryCount : kExactSampleQueryCount,
                              {options.metric, options.index_type, input.vectors->GetDimension()});
   }
+  if (!input.default_queries.empty()) return input.default_queries;
   if (is_ivf) return absl::InvalidArgumentError("--index ivf requires --queries");
   return ReadVectors(input, options.metric,
                      manifest::SelectSample(input.ids, kExactSampleQueryCount));
@@ -59,8 +63,18 @@ absl::Status TrainVersionQuantizer(const BuildInput& input, uint64_t total_row_c
                                                    .rows = {values, schema.dimension},
                                                    .queries = builder.GetQueries(),
                                                    .total_row_count = total_row_count}));
-  builder.manifest.set_format_version(manifest::kMaxFormatVersion);
   return absl::OkStatus();
+}
+
+// The name of a single column without a prefix is not recorded, and nor is kOtherTagsField alone.
+void AddTagFields(std::span<const std::string> fields, internal::SampleSet& samples) {
+  const bool keeps_names = std::ranges::count_if(fields, HasNoPrefix) > 1;
+  std::set<std::string> all_fields(samples.tag_fields().begin(), samples.tag_fields().end());
+  for (const std::string& field : fields) {
+    all_fields.insert(keeps_names || !HasNoPrefix(field) ? field : std::string(kOtherTagsField));
+  }
+  if (all_fields.size() == 1) all_fields.erase(std::string(kOtherTagsField));
+  *samples.mutable_tag_fields() = {all_fields.begin(), all_fields.end()};
 }
 
 absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference& blob) {
@@ -81,7 +95,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   if (input.ids.empty()) return absl::InvalidArgumentError(input.files.vectors + " has no rows");
   ManifestBuilder builder;
   internal::Manifest& manifest = builder.manifest;
-  manifest.set_format_version(manifest::kFirstFormatVersion);
+  manifest.set_format_version(manifest::kMinWrittenFormatVersion);
   manifest.set_name(options.name);
   manifest.set_space(options.space);
   manifest.set_metric(std::string(index::GetMetricName(options.metric)));
@@ -95,13 +109,15 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> queries, ChooseSampleQueries(options, input));
   builder.samples.mutable_query_values()->Add(queries.begin(), queries.end());
   builder.samples.set_answer_k(kAnswerK);
+  builder.samples.set_tags_keep_selectors(options.tags_keep_selectors);
+  AddTagFields(options.tag_fields, builder.samples);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> sample_values,
       ReadVectors(input, options.metric, manifest::SelectSample(input.ids, kCheckedRowCount)));
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(index::ValidateCatalogNorms(options.metric, {sample_values, manifest.dimension()}),
                  input.files.vectors));
-  SetVectorType(options.vector_type, sample_values, manifest);
+  LOCKSTEP_RETURN_IF_ERROR(SetVectorType(options.vector_type, sample_values, manifest));
   if (options.index_type == index::IndexType::kIvf) {
     if (builder.GetQueries().GetRowCount() < kMinCalibrationQueryCount) {
       return absl::InvalidArgumentError(fmt::format(
@@ -112,7 +128,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
     manifest.mutable_recall()->set_target(options.target_recall);
     LOCKSTEP_RETURN_IF_ERROR(TrainVersionQuantizer(input, total_row_count, builder));
     if (options.sharding != Sharding::kHash) ChooseCellShards(builder);
-    manifest.set_refreshes_by_hash(options.sharding == Sharding::kCellsByDefault);
+    manifest.set_refreshes_by_hash(options.sharding == Sharding::kCellsRefreshedByHash);
   }
   return builder;
 }
@@ -120,12 +136,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
 absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
                                                     const internal::Manifest& manifest) {
   ManifestBuilder builder{.manifest = manifest};
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string samples, store::ReadBlob(store, manifest.samples()));
-  if (!builder.samples.ParseFromString(samples) ||
-      builder.samples.segment_answers_size() != manifest.segments_size()) {
-    return absl::DataLossError(fmt::format("blob {} is not a sample set of {} shards",
-                                           manifest.samples().digest(), manifest.segments_size()));
-  }
+  LOCKSTEP_ASSIGN_OR_RETURN(builder.samples, manifest::ReadSamples(store, manifest));
   if (manifest.has_quantizer()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
                               store::ReadBlob(store, manifest.quantizer()));
@@ -144,14 +155,26 @@ absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
   builder.manifest.set_name(options.name);
-  if (options.vector_type) SetVectorType(options.vector_type, {}, builder.manifest);
+  if (options.vector_type) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
+                              manifest::ReadFingerprint(store, base.manifest, 0));
+    LOCKSTEP_RETURN_IF_ERROR(SetVectorType(options.vector_type,
+                                           std::span(sample.values().data(), sample.values_size()),
+                                           builder.manifest));
+  }
   builder.manifest.set_base_name(base.manifest.name());
   builder.manifest.set_base_manifest_digest(base.blob.digest());
   builder.manifest.clear_upsert();
+  if (!options.tag_fields.empty() && builder.samples.tag_fields().empty()) {
+    builder.samples.add_tag_fields(std::string(kOtherTagsField));
+  }
+  AddTagFields(options.tag_fields, builder.samples);
   return builder;
 }
 
 absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder) {
+  if (builder.quantizer != nullptr)
+    builder.manifest.set_format_version(manifest::kMaxFormatVersion);
   const std::string samples = builder.samples.SerializeAsString();
   if (ComputeDigest(samples) != builder.manifest.samples().digest()) {
     LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_samples(), store::PutBlob(store, samples));

@@ -23,8 +23,8 @@ enum class Sharding : uint8_t {
   kHash,
   // Shards hold neighbouring cells. Requires ivf.
   kCells,
-  // The same where the input permits it, and otherwise kHash. Refreshes select ids by hash.
-  kCellsByDefault,
+  // The same, for the rebuild of a version with Manifest.refreshes_by_hash.
+  kCellsRefreshedByHash,
 };
 
 // What a user chooses about a full version.
@@ -40,6 +40,10 @@ struct VersionOptions {
   std::string queries_file;
   double target_recall = 0.95;
   Sharding sharding = Sharding::kHash;
+  // Those that the tag file has; see kOtherTagsField.
+  std::vector<std::string> tag_fields;
+  // As in SampleSet. False only for the rebuild of a version that lacks it.
+  bool tags_keep_selectors = true;
 };
 
 // `manifest.segments` and `samples.segment_answers` have one element per shard.
@@ -66,7 +70,7 @@ absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
                                                     const internal::Manifest& manifest);
 
 // Returns a builder with the content of `base`, for a refresh or an upsert. Of `options`, only the
-// name and, if set, the space and the vector type are used.
+// name and, if set, the space, the vector type and the tag fields are used.
 absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
                                                       const VersionOptions& options,
                                                       const manifest::StoredManifest& base);

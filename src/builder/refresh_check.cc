@@ -5,6 +5,7 @@
 #include <optional>
 #include <ranges>
 
+#include "builder/row_metadata.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
 #include "manifest/space_check.h"
@@ -15,14 +16,15 @@ namespace {
 
 // Fails if an id of the input is in a shard of the base that stays.
 absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInput& input,
-                                 const BaseShards& base_shards, std::span<const uint32_t> shards) {
+                                 const manifest::RowLocations& base_locations,
+                                 std::span<const uint32_t> shards) {
   for (const uint32_t row : input.shard_rows | std::views::join) {
-    const std::optional<uint16_t> shard = base_shards[row];
-    if (!shard.has_value() || std::ranges::binary_search(shards, *shard)) continue;
+    const auto& location = base_locations[row];
+    if (!location || std::ranges::binary_search(shards, location->shard)) continue;
     return absl::InvalidArgumentError(
         fmt::format("{}: row {}: duplicate id {} would be in two shards: base \"{}\" has it in "
                     "shard {}, which is not in --refresh-shards",
-                    input.files.ids, row, input.FormatId(row), base.name(), *shard));
+                    input.files.ids, row, input.FormatId(row), base.name(), location->shard));
   }
   return absl::OkStatus();
 }
@@ -30,12 +32,12 @@ absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInpu
 // Returns a hash-chosen sample of those `rows` whose ids are in the base. It is limited to
 // `known_vectors` if that leaves enough rows.
 std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const uint32_t> rows,
-                                       const BaseShards& base_shards,
+                                       const manifest::RowLocations& base_locations,
                                        const manifest::VectorsById& known_vectors) {
   std::vector<uint32_t> common_rows;
   std::vector<uint64_t> common_ids;
   for (const uint32_t row : rows) {
-    if (!base_shards[row].has_value()) continue;
+    if (!base_locations[row].has_value()) continue;
     common_rows.push_back(row);
     common_ids.push_back(input.ids[row]);
   }
@@ -63,7 +65,7 @@ absl::Status AddShardVectors(store::Store& store, const internal::SegmentReferen
 // Returns the sampled pairs by the shard of the refresh.
 absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
     store::Store& store, const internal::Manifest& base, const BuildInput& input,
-    std::span<const uint32_t> shards, const BaseShards& base_shards) {
+    std::span<const uint32_t> shards, const manifest::RowLocations& base_locations) {
   LOCKSTEP_ASSIGN_OR_RETURN(manifest::VectorsById base_vectors,
                             manifest::ReadFingerprints(store, base, shards));
   std::vector<uint32_t> rows;
@@ -71,11 +73,11 @@ absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
   std::map<uint32_t, std::vector<uint64_t>> unknown_ids;
   for (const uint32_t shard : shards) {
     for (const uint32_t row :
-         SampleCommonRows(input, input.shard_rows[shard], base_shards, base_vectors)) {
+         SampleCommonRows(input, input.shard_rows[shard], base_locations, base_vectors)) {
       rows.push_back(row);
       row_shards.push_back(shard);
       const uint64_t id = input.ids[row];
-      if (!base_vectors.contains(id)) unknown_ids[*base_shards[row]].push_back(id);
+      if (!base_vectors.contains(id)) unknown_ids[base_locations[row]->shard].push_back(id);
     }
   }
   // Only a refresh that replaces most items of a shard has to read the base's segment.
@@ -115,6 +117,19 @@ absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput&
   return absl::OkStatus();
 }
 
+absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest& base,
+                                   std::span<const std::string> tag_fields) {
+  if (tag_fields.empty()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, manifest::ReadSamples(store, base));
+  for (const std::string& field : samples.tag_fields()) {
+    if (field == kOtherTagsField || std::ranges::count(tag_fields, field) > 0) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("base \"{}\" has --tag-field {}, which the refreshed items would lose",
+                    base.name(), field));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInput& input) {
   return absl::FailedPreconditionError(
       fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
@@ -124,17 +139,17 @@ absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInpu
 
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
-                          const BaseShards& base_shards, std::span<const uint32_t> shards,
-                          bool trust_space) {
+                          const manifest::RowLocations& base_locations,
+                          std::span<const uint32_t> shards, bool trust_space) {
   LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base, input, shards));
   if (input.ids.empty()) return absl::OkStatus();
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoDuplicateIds(base, input, base_shards, shards));
-  const auto is_in_base = [](const auto& shard) { return shard.has_value(); };
-  if (!trust_space && std::ranges::none_of(base_shards, is_in_base)) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoDuplicateIds(base, input, base_locations, shards));
+  const auto is_in_base = [](const auto& location) { return location.has_value(); };
+  if (!trust_space && std::ranges::none_of(base_locations, is_in_base)) {
     return MakeNoCommonIdError(base, input);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
-                            CollectPairs(store, base, input, shards, base_shards));
+                            CollectPairs(store, base, input, shards, base_locations));
   return manifest::CheckVectorPairs(base, refresh, std::move(shard_pairs), /*min_pooled_count=*/1);
 }
 

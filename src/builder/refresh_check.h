@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 
 #include "builder/input/build_input.h"
 #include "common/status.h"
+#include "manifest/id_list.h"
 #include "store/store.h"
 
 namespace lockstep::builder {
@@ -12,6 +14,10 @@ namespace lockstep::builder {
 // The checks of CheckRefresh that need nothing from the store.
 absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput& input,
                                std::span<const uint32_t> shards);
+
+// Fails if `tag_fields` is not empty, and lacks a named one of `base`.
+absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest& base,
+                                   std::span<const std::string> tag_fields);
 
 // The error for an input whose space cannot be compared with that of `base`.
 absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInput& input);
@@ -23,7 +29,7 @@ absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInpu
 // shard.
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
-                          const BaseShards& base_shards, std::span<const uint32_t> shards,
-                          bool trust_space);
+                          const manifest::RowLocations& base_locations,
+                          std::span<const uint32_t> shards, bool trust_space);
 
 }  // namespace lockstep::builder

@@ -1,5 +1,7 @@
 #include "builder/row_metadata.h"
 
+#include <algorithm>
+
 #include "builder/input/tag_file.h"
 #include "index/columns/segment_columns.h"
 
@@ -11,6 +13,34 @@ std::vector<uint64_t> SelectIds(std::span<const uint64_t> ids, std::span<const u
   selected.reserve(rows.size());
   for (const uint32_t row : rows) selected.push_back(ids[row]);
   return selected;
+}
+
+bool IsKept(std::string_view tag, const TagFields& fields) {
+  const auto has_tag = [&](std::string_view field) {
+    return tag.starts_with(field) && tag.substr(field.size()).starts_with('=');
+  };
+  return std::ranges::none_of(fields.replaced, has_tag) &&
+         (std::ranges::any_of(fields.kept, has_tag) ||
+          std::ranges::any_of(fields.kept, HasNoPrefix));
+}
+
+// Returns `tags` with those of `old_tags`, which has the same rows, that the upsert keeps.
+index::RowTags AddKeptTags(const index::RowTags& tags, const index::RowTags& old_tags,
+                           const TagFields& fields) {
+  index::RowTags result{.names = tags.names, .offsets = {0}};
+  result.names.insert(result.names.end(), old_tags.names.begin(), old_tags.names.end());
+  for (size_t row = 0; row + 1 < tags.offsets.size(); ++row) {
+    for (uint64_t offset = tags.offsets[row]; offset < tags.offsets[row + 1]; ++offset) {
+      result.name_indexes.push_back(tags.name_indexes[offset]);
+    }
+    for (uint64_t offset = old_tags.offsets[row]; offset < old_tags.offsets[row + 1]; ++offset) {
+      const uint32_t index = old_tags.name_indexes[offset];
+      if (IsKept(old_tags.names[index], fields))
+        result.name_indexes.push_back(tags.names.size() + index);
+    }
+    result.offsets.push_back(result.name_indexes.size());
+  }
+  return result;
 }
 
 }  // namespace
@@ -45,8 +75,10 @@ void AppendRows(const RowMetadata& source, RowMetadata& target) {
 }
 
 void ReplaceFields(const BuildInput& input, std::span<const uint32_t> input_rows,
-                   RowMetadata& target) {
-  if (input.tags.has_value()) target.tags = SelectRowTags(*input.tags, input_rows);
+                   const TagFields& tag_fields, RowMetadata& target) {
+  if (input.tags.has_value()) {
+    target.tags = AddKeptTags(SelectRowTags(*input.tags, input_rows), target.tags, tag_fields);
+  }
   for (index::Attribute& attribute : target.columns.attributes) {
     if (const index::Attribute* const source = input.columns.FindAttribute(attribute.name)) {
       attribute.values = source->values.SelectRows(input_rows);

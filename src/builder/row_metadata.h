@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "builder/input/build_input.h"
@@ -18,6 +20,17 @@ struct RowMetadata {
   index::Columns columns;
 };
 
+// A tag that starts with NAME= belongs to the field NAME, if there is one, and any other to this.
+// A column name may follow it, so that an upsert of only some such columns is refused.
+inline constexpr std::string_view kOtherTagsField = "*";
+inline bool HasNoPrefix(std::string_view field) { return field.starts_with(kOtherTagsField); }
+
+// The fields of the tags that an upsert does and does not have. Without `kept`, it has all.
+struct TagFields {
+  std::vector<std::string> replaced;
+  std::vector<std::string> kept;
+};
+
 // Both return `rows` in the given order.
 RowMetadata SelectRows(const BuildInput& input, std::span<const uint32_t> rows);
 RowMetadata SelectRows(const index::Segment& segment, std::span<const uint32_t> rows);
@@ -28,6 +41,6 @@ void AppendRows(const RowMetadata& source, RowMetadata& target);
 // `input_rows` are the rows of `input` with the ids of `target`. Replaces those of the tags and
 // attributes of `target` that `input` has.
 void ReplaceFields(const BuildInput& input, std::span<const uint32_t> input_rows,
-                   RowMetadata& target);
+                   const TagFields& tag_fields, RowMetadata& target);
 
 }  // namespace lockstep::builder

@@ -11,6 +11,7 @@
 #include "manifest/byte_view.h"
 #include "manifest/delta.h"
 #include "manifest/fingerprint.h"
+#include "manifest/row_digests.h"
 
 namespace lockstep::builder {
 namespace {
@@ -92,17 +93,20 @@ absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
   reference.set_row_count(segment.GetRowCount());
   reference.set_cells(DescribeSegmentCells(builder, segment));
   LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, reference));
-  reference.set_merged_size_bytes(index::MergedLists::EstimateSizeBytes(segment));
+  reference.set_merged_size_bytes(
+      index::MergedLists::EstimateSizeBytes(segment, builder.quantizer.get()));
   LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_blob(),
                             store::PutBlob(store, encoded.bytes.GetStringView()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      manifest::PutLayerDigests(store, reference.blob(), manifest::ComputeLayerDigests(segment)));
   LOCKSTEP_ASSIGN_OR_RETURN(
       *reference.mutable_ids(),
       store::PutBlob(store, manifest::ViewBytes(manifest::ListSortedIds(segment))));
+  const internal::SegmentAnswers answers = ComputeExpectedAnswers(segment, builder);
   LOCKSTEP_ASSIGN_OR_RETURN(
       *reference.mutable_fingerprint(),
-      store::PutBlob(store, manifest::ComputeFingerprint(segment).SerializeAsString()));
-  *builder.samples.mutable_segment_answers(segment.GetShard()) =
-      ComputeExpectedAnswers(segment, builder);
+      store::PutBlob(store, manifest::ComputeFingerprint(segment, answers).SerializeAsString()));
+  *builder.samples.mutable_segment_answers(segment.GetShard()) = answers;
   *builder.manifest.mutable_segments(segment.GetShard()) = std::move(reference);
   return absl::OkStatus();
 }
@@ -115,7 +119,8 @@ absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
   internal::DeltaReference delta;
   delta.set_row_count(segment.GetRowCount());
   delta.set_cells(DescribeSegmentCells(builder, segment));
-  delta.set_merged_size_bytes(index::MergedLists::EstimateSizeBytes(segment));
+  delta.set_merged_size_bytes(
+      index::MergedLists::EstimateSizeBytes(segment, builder.quantizer.get()));
   delta.set_deleted_id_count(deleted_ids.size());
   LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, delta));
   internal::DeltaTrailer trailer;
@@ -124,12 +129,14 @@ absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(
       *delta.mutable_blob(),
       store::PutBlob(store, manifest::SerializeDelta(encoded.bytes.GetStringView(), trailer)));
+  LOCKSTEP_RETURN_IF_ERROR(
+      manifest::PutLayerDigests(store, delta.blob(), manifest::ComputeLayerDigests(segment)));
   std::vector<uint64_t> ids = manifest::ListSortedIds(segment);
   ids.insert(ids.end(), deleted_ids.begin(), deleted_ids.end());
   LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_ids(), store::PutBlob(store, manifest::ViewBytes(ids)));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const internal::Fingerprint fingerprint,
-      manifest::ComputeDeltaFingerprint(store, builder.manifest, segment, deleted_ids));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint fingerprint,
+                            manifest::ComputeDeltaFingerprint(store, builder.manifest, segment,
+                                                              trailer.answers(), deleted_ids));
   LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_fingerprint(),
                             store::PutBlob(store, fingerprint.SerializeAsString()));
   return delta;

@@ -2,7 +2,7 @@
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
-#include "cli/tag_filter_flags.h"
+#include "cli/filter_flags.h"
 #include "common/process.h"
 #include "tools/bench/load_generator.h"
 #include "tools/bench/report.h"
@@ -109,7 +109,7 @@ void AddWorkloadFlags(CLI::App& command, BenchFlags& flags) {
 }
 
 void AddQueryFilterFlags(CLI::App& command, bench::FilterOptions& filter) {
-  AddTagFilterFlags(command, filter);
+  AddFilterFlags(command, filter.request);
   command
       .add_option("--filtered-fraction", filter.fraction,
                   "The fraction of queries that carry the filter (default: 1)")

@@ -44,6 +44,7 @@ absl::Status CheckKeepsBlockedIds(AdminClient& admin, const v1::UpdateBlocklistR
   *difference.mutable_added_string_ids() = current->string_ids();
   *difference.mutable_removed_ids() = request.added_ids();
   *difference.mutable_removed_string_ids() = request.added_string_ids();
+  cluster::ExpandRemovals(difference);
   const size_t unblocked_count = cluster::ApplyBlocklistChanges({}, difference).CountEntries();
   if (unblocked_count == 0) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
@@ -94,7 +95,13 @@ CommandRunner ConfigureBlocklist(CLI::App& command) {
       .add_option("ACTION", flags->action, "add or remove ids, replace the whole list, or list it")
       ->required()
       ->check(CLI::IsMember({"add", "remove", "replace", "list"}));
-  command.add_option("ID", flags->id_arguments, "Item ids");
+  // With extra arguments allowed, CLI11 parses the id "[a,b]" as a list. Without, it takes
+  // arguments only up to the expected count, which TakeAll does not enforce.
+  command.add_option("ID", flags->id_arguments, "Item ids")
+      ->expected(cluster::kMaxBlockedIdCount)
+      ->allow_extra_args(false)
+      ->take_all()
+      ->option_text("TEXT ...");
   command.add_option("--file", flags->file, "A text file with one id a line; - is standard input");
   command.add_flag("--allow-unblock", flags->allows_unblocking,
                    "Let `replace` unblock the ids that its input lacks");

@@ -3,12 +3,12 @@
 #include <optional>
 
 #include "builder/builder.h"
+#include "builder/rebuild.h"
 #include "builder/shard_list.h"
 #include "builder/split_build.h"
 #include "builder/upsert/upsert.h"
 #include "cli/command.h"
 #include "cli/input_flags.h"
-#include "cluster/wide_cluster.h"
 #include "common/units.h"
 #include "manifest/cell_shards.h"
 #include "manifest/column_schema.h"
@@ -53,9 +53,6 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
       "{} index, {} metric, {}\n",
       manifest.name(), manifest.space(), manifest::GetRowCount(manifest), manifest.dimension(),
       manifest.segments_size(), manifest.index_type(), manifest.metric(), FormatSize(size_bytes));
-  if (manifest.refreshes_by_hash() && manifest.base_name().empty()) {
-    fmt::print("the shards hold neighbouring cells, because the store's cluster is wide\n");
-  }
   if (manifest.has_columns()) {
     fmt::print("the items have {}\n", manifest::DescribeColumns(manifest.columns()));
   }
@@ -117,7 +114,8 @@ absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
 absl::Status CompleteVersionOptions(BuildFlags& flags) {
   builder::VersionOptions& version = flags.options.version;
   LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", version.name));
-  if ((flags.step.empty() && !flags.is_upsert) || flags.step == "prepare") {
+  const bool has_vectors = !flags.options.files.vectors.empty();
+  if ((flags.step.empty() && has_vectors) || flags.step == "prepare") {
     LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("space", version.space));
   }
   version.shard_count = flags.shard_count.value_or(version.shard_count);
@@ -155,12 +153,18 @@ absl::Status RunBuild(BuildFlags& flags) {
   if (flags.step == "publish") {
     return PrintPublished(builder::PublishSplitBuild(*store, flags.options.version.name));
   }
-  builder::VersionOptions& version = flags.options.version;
-  if (!flags.sharding && version.index_type == index::IndexType::kIvf &&
-      cluster::ServesWideCluster(*store, version.shard_count)) {
-    version.sharding = builder::Sharding::kCellsByDefault;
-  }
   return PrintPublished(builder::BuildVersion(*store, flags.options));
+}
+
+absl::Status RunRebuild(const BuildFlags& flags) {
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", flags.options.version.name));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store,
+                            store::OpenStore(flags.store_uri, flags.retry_period));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
+                            store::LockStore(*unlocked_store, store::LockRole::kBuild));
+  LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest source,
+                            manifest::ReadManifest(*store, *flags.base_name));
+  return PrintPublished(builder::RebuildVersion(*store, flags.options, source.manifest));
 }
 
 void CheckUpsertFlags(const CLI::App& command) {
@@ -172,6 +176,10 @@ void CheckUpsertFlags(const CLI::App& command) {
   if (has_ids && !has_fields) throw CLI::RequiresError("--ids", "--vectors, --tags or --attribute");
   if (!has_ids && (has_fields || has_any({"--shard-assignment"})))
     throw CLI::RequiredError("--ids");
+  // The base's space may have changed since the vectors were computed.
+  if (has_any({"--vectors"}) && !has_any({"--space"})) {
+    throw CLI::RequiresError("--upsert with --vectors", "--space, the space of those vectors");
+  }
   if (!has_ids && !has_any({"--delete-ids"}))
     throw CLI::RequiresError("--upsert", "--ids or --delete-ids");
 }
@@ -214,9 +222,9 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
   command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
       ->check(CLI::Range(1U, manifest::kMaxShardCount));
   command
-      .add_option("--sharding", flags.sharding,
-                  "By the hash of the id, or by ivf cells, so that a query skips shards (default: "
-                  "cells for a cluster of over 24 nodes, else hash)")
+      .add_option(
+          "--sharding", flags.sharding,
+          "By the hash of the id, or by ivf cells, so that a query skips shards (default: hash)")
       ->check(CLI::IsMember({"hash", "cells"}));
   command.add_option("--metric", flags.metric, "Score function (default: dot)")
       ->check(CLI::IsMember({"dot", "cosine", "l2"}));
@@ -252,9 +260,16 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
           ->excludes(refresh_shards);
   command.get_option("--delete-ids")->needs(upsert);
   command
-      .add_option("--max-merged-shards", flags.upsert.merge_policy.max_merged_shard_count,
+      .add_option("--max-merged-shards", flags.upsert.max_merged_shard_count,
                   "The most shards that an upsert merges (default: in proportion to the change)")
       ->needs(upsert);
+  command
+      .add_option(
+          "--tag-field", flags.options.version.tag_fields,
+          "--tags has the tags NAME=VALUE of this name, or with * those of no such name; an "
+          "upsert keeps the tags of the other names")
+      ->allow_extra_args(false)
+      ->needs("--tags");
   command.add_flag("--require-index", flags.options.requires_index,
                    "Fail instead of building an exact index in place of --index ivf");
   command.add_flag("--trust-space", flags.trust_space,
@@ -275,23 +290,39 @@ void AddSplitBuildFlags(CLI::App& command, BuildFlags& flags) {
       ->delimiter(',');
 }
 
+void AddOutputFlags(CLI::App& command, BuildFlags& flags) {
+  command.add_option("--store", flags.store_uri, "A directory or s3://bucket/prefix")->required();
+  command.add_option("--version", flags.options.version.name, "Name of the new version")
+      ->required();
+  AddSizeFlag(command, "--memory-limit", flags.options.memory_limit_bytes,
+              "Memory for vectors and segments; with less, the input is read more often");
+  AddDurationFlag(command, "--retry-period", flags.retry_period,
+                  "How long an S3 request is repeated after a transient error");
+}
+
 CommandRunner ConfigureBuild(CLI::App& command) {
   const auto flags = std::make_shared<BuildFlags>();
-  command.add_option("--store", flags->store_uri, "A directory or s3://bucket/prefix")->required();
-  command.add_option("--version", flags->options.version.name, "Name of the new version")
-      ->required();
+  AddOutputFlags(command, *flags);
   AddInputFlags(command, flags->options.files, flags->upsert.delete_ids_file);
   AddSchemaFlags(command, *flags);
   AddSplitBuildFlags(command, *flags);
   AddRefreshFlags(command, *flags);
-  AddSizeFlag(command, "--memory-limit", flags->options.memory_limit_bytes,
-              "Memory for vectors and segments; with less, the input is read more often");
-  AddDurationFlag(command, "--retry-period", flags->retry_period,
-                  "How long an S3 request is repeated after a transient error");
   command.callback([&command, flags] { CheckFlagCombination(command, *flags); });
   return [flags] { return RunBuild(*flags); };
 }
 
+CommandRunner ConfigureRebuild(CLI::App& command) {
+  const auto flags = std::make_shared<BuildFlags>();
+  AddOutputFlags(command, *flags);
+  command.add_option("--from", flags->base_name, "The stored version")->required();
+  command.add_option("--queries", flags->options.version.queries_file,
+                     "Sample queries for calibration and warming (default: those of --from)");
+  return [flags] { return RunRebuild(*flags); };
+}
+
+const Command kRebuildCommand("rebuild",
+                              "Publish the items of a stored version again, in the current format",
+                              ConfigureRebuild);
 const Command kBuildCommand("build", "Build a version from vector files and publish it to a store",
                             ConfigureBuild);
 

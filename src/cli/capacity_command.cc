@@ -1,11 +1,11 @@
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "builder/input/vector_file.h"
 #include "cli/command.h"
-#include "cli/tag_filter_flags.h"
+#include "cli/filter_flags.h"
 #include "common/process.h"
 #include "common/units.h"
+#include "manifest/manifest.h"
 #include "tools/capacity/cluster_size.h"
 #include "tools/capacity/search_cost.h"
 
@@ -25,26 +25,30 @@ struct CapacityFlags {
 
 double ToMicroseconds(Duration duration) { return 1e6 * ToSeconds(duration); }
 
-void PrintCost(const capacity::VersionSize& version, std::span<const capacity::BatchCost> batches) {
-  fmt::print("version     {} items in {} shards, {}\n", version.item_count, version.shard_count,
-             FormatSize(version.size_bytes));
-  for (const capacity::BatchCost& batch : batches) {
+void PrintCost(const internal::Manifest& manifest, const capacity::VersionCost& cost) {
+  fmt::print("version     {} items in {} shards, {}\n", manifest::GetRowCount(manifest),
+             manifest.segments_size(), FormatSize(capacity::CountIndexBytes(manifest)));
+  for (const capacity::BatchCost& batch : cost.batches) {
     fmt::print("batch of {:<2} {:.0f} us per query: {:.0f} to plan, {:.0f} to search\n",
                batch.batch_size, ToMicroseconds(batch.GetQueryTime()),
                ToMicroseconds(batch.plan_time), ToMicroseconds(batch.search_time));
   }
+  fmt::print("split       {:.0f} us more for each further host\n",
+             ToMicroseconds(cost.sub_query_time));
 }
 
-void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size, bool json) {
+void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size, bool needs_cells,
+               bool json) {
   const uint32_t core_count = size.host_count * demand.cores_per_host;
   if (json) {
     const nlohmann::ordered_json report = {
-        {"search_microseconds", ToMicroseconds(demand.search_time)},
+        {"search_microseconds", ToMicroseconds(size.search_time)},
         {"version_size_bytes", demand.version_size_bytes},
         {"host_count", size.host_count},
         {"core_count", core_count},
         {"replica_count", size.replica_count},
         {"hosts_per_query", size.hosts_per_query},
+        {"sharding", needs_cells ? "cells" : "hash"},
         {"busy_core_count", size.busy_core_count},
         {"utilization", size.utilization},
         {"index_memory_limit_bytes", size.index_memory_limit_bytes},
@@ -59,6 +63,10 @@ void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size
       ToMicroseconds(demand.overhead_per_host), size.host_count, demand.cores_per_host, core_count,
       size.replica_count, 100 * size.utilization, FormatSize(size.memory_bytes),
       FormatSize(size.index_memory_limit_bytes));
+  if (needs_cells) {
+    fmt::print("sharding    build with --sharding cells, or each query waits for {} hosts\n",
+               size.hosts_per_query);
+  }
 }
 
 absl::Status RunCapacity(const CapacityFlags& flags) {
@@ -66,26 +74,23 @@ absl::Status RunCapacity(const CapacityFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, source->ReadFirstRows(kMaxQueryCount));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
                             store::OpenStore(flags.store_uri, store::kBatchRetryPeriod));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const auto meter,
-      capacity::CostMeter::Open(*store, flags.version, {values, source->GetDimension()}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto stored, manifest::ReadManifest(*store, flags.version));
+  const internal::Manifest& manifest = stored.manifest;
   capacity::CostOptions options = flags.cost;
   options.thread_count = std::min(flags.demand.cores_per_host, GetAvailableCoreCount());
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const capacity::VersionCost cost,
+      capacity::MeasureCost(*store, manifest, {values, source->GetDimension()}, options));
+  if (!flags.json) PrintCost(manifest, cost);
   capacity::Demand demand = flags.demand;
-  demand.version_size_bytes = meter.GetSize().size_bytes;
-  demand.shard_count = meter.GetSize().shard_count;
-  // Each host of a query adds to its search time, which may call for more hosts.
-  LOCKSTEP_ASSIGN_OR_RETURN(capacity::ClusterSize size, capacity::ChooseClusterSize(demand));
-  std::vector<capacity::BatchCost> batches;
-  for (std::set<uint32_t> measured_counts; measured_counts.insert(size.hosts_per_query).second;) {
-    LOCKSTEP_ASSIGN_OR_RETURN(batches, meter.MeasureCost(options, size.hosts_per_query));
-    demand.search_time = batches.back().GetQueryTime();
-    const absl::StatusOr<capacity::ClusterSize> chosen = capacity::ChooseClusterSize(demand);
-    if (!chosen.ok() && !flags.json) PrintCost(meter.GetSize(), batches);
-    LOCKSTEP_ASSIGN_OR_RETURN(size, chosen);
-  }
-  if (!flags.json) PrintCost(meter.GetSize(), batches);
-  PrintSize(demand, size, flags.json);
+  demand.version_size_bytes = capacity::CountIndexBytes(manifest);
+  demand.shard_count = manifest.segments_size();
+  demand.search_time = cost.batches.back().GetQueryTime();
+  demand.sub_query_time = cost.sub_query_time;
+  LOCKSTEP_ASSIGN_OR_RETURN(const capacity::ClusterSize size, capacity::ChooseClusterSize(demand));
+  PrintSize(demand, size,
+            manifest.has_quantizer() && size.hosts_per_query > capacity::kMaxHashedHostsPerQuery,
+            flags.json);
   return absl::OkStatus();
 }
 
@@ -115,7 +120,7 @@ CommandRunner ConfigureCapacity(CLI::App& command) {
   command.option_defaults()->always_capture_default();
   AddDemandFlags(command, flags->demand);
   command.add_option("--k", flags->cost.k, "Items per answer")->check(CLI::Range(1U, index::kMaxK));
-  AddTagFilterFlags(command, flags->cost.filter);
+  AddFilterFlags(command, flags->cost.request);
   AddDurationFlag(command, "--duration", flags->cost.duration_per_batch_size,
                   "How long to measure each batch size");
   command.add_flag("--json", flags->json, "Print the result as JSON");

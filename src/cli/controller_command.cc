@@ -24,14 +24,6 @@ CommandRunner ConfigureController(CLI::App& command) {
                       "Warm replicas that each shard keeps during a rollout (default: the lesser "
                       "of 2 and --replicas)")
           ->check(CLI::Range(1U, kMaxReplicas));
-  command.add_flag_callback(
-      "--mirrored-layout",
-      [options] { options->core.placement.layout = controller::Layout::kMirrored; },
-      "Give the nodes of every zone the same sets of shards");
-  command.add_flag_callback(
-      "--spread-layout",
-      [options] { options->core.placement.layout = controller::Layout::kSpread; },
-      "Spread the shards of a node over all nodes of the other zones, even if searches are cheap");
   AddDurationFlag(command, "--repair-grace-period", options->core.repair_grace_period,
                   "How long a node may be missing before its replicas are rebuilt elsewhere");
   AddDurationFlag(command, "--idle-period", options->core.idle_period,

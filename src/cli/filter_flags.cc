@@ -1,8 +1,9 @@
 #include "cli/filter_flags.h"
 
 #include "absl/strings/numbers.h"
-#include "builder/input/tag_file.h"
+#include "builder/input/text_lines.h"
 #include "common/text.h"
+#include "net/search_json.h"
 
 namespace lockstep::cli {
 namespace {
@@ -22,14 +23,9 @@ std::vector<std::string> ParseTagList(const std::string& flag_name, const std::s
 
 // Returns false unless `text` is empty or a number.
 bool SetBound(const std::string& text, bool is_min, v1::AttributeRange& range) {
-  if (int64_t integer = 0; absl::SimpleAtoi(text, &integer)) {
-    is_min ? range.set_integer_min(integer) : range.set_integer_max(integer);
-  } else if (double number = 0; absl::SimpleAtod(text, &number)) {
-    is_min ? range.set_min(number) : range.set_max(number);
-  } else {
-    return text.empty();
-  }
-  return true;
+  const std::optional<long double> bound = ParseNumber(text);
+  if (bound) SetRangeBound(*bound, is_min, range);
+  return bound || text.empty();
 }
 
 v1::AttributeRange ParseRange(const std::string& text) {
@@ -72,21 +68,26 @@ void AddRepeatableFlag(CLI::App& command, const std::string& name,
       ->allow_extra_args(false);
 }
 
-void AddTagFlag(CLI::App& command, const std::string& name, std::vector<std::string>& tags,
-                const std::string& description) {
-  const auto append_tags = [name, &tags](const std::string& text) {
-    std::ranges::move(ParseTagList(name, text), std::back_inserter(tags));
+void AddFilterFlags(CLI::App& command, v1::SearchRequest& request) {
+  const auto add_tag_flag = [&](const std::string& name, auto get_tags, const char* description) {
+    const auto add_tags = [name, get_tags, &request](const std::string& text) {
+      const std::vector<std::string> tags = ParseTagList(name, text);
+      get_tags(request.mutable_filter())->Add(tags.begin(), tags.end());
+    };
+    AddRepeatableFlag(command, name, add_tags, description);
   };
-  AddRepeatableFlag(command, name, append_tags, description);
-}
-
-void AddCatalogFlags(CLI::App& command, v1::SearchRequest& request) {
-  const auto add_group = [&request](const std::string& text) {
-    const std::vector<std::string> tags = ParseTagList("--any-of-group", text);
-    request.mutable_filter()->add_any_of_groups()->mutable_tags()->Add(tags.begin(), tags.end());
-  };
-  AddRepeatableFlag(command, "--any-of-group", add_group,
-                    "Require one of these tags; each use is a separate condition");
+  add_tag_flag(
+      "--all-of", [](auto* filter) { return filter->mutable_all_of(); },
+      "Require each of these tags");
+  add_tag_flag(
+      "--any-of", [](auto* filter) { return filter->mutable_any_of(); },
+      "Require one of these tags");
+  add_tag_flag(
+      "--none-of", [](auto* filter) { return filter->mutable_none_of(); },
+      "Omit items with one of these tags");
+  add_tag_flag(
+      "--any-of-group", [](auto* filter) { return filter->add_any_of_groups()->mutable_tags(); },
+      "Require one of these tags; each use is a separate condition");
   const auto add_range = [&request](const std::string& text) {
     *request.mutable_filter()->add_ranges() = ParseRange(text);
   };

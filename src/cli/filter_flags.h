@@ -16,13 +16,8 @@ void AddRepeatableFlag(CLI::App& command, const std::string& name,
                        std::function<void(const std::string&)> add_value,
                        const std::string& description);
 
-// Adds a repeatable flag whose values have the syntax of a line of a tag file. `tags` must outlive
-// `command`.
-void AddTagFlag(CLI::App& command, const std::string& name, std::vector<std::string>& tags,
-                const std::string& description);
-
-// Adds --any-of-group, --range, --group-limit and --return-attributes, which set the fields of
+// Adds the flags for tags, --range, --group-limit and --return-attributes, which set the fields of
 // `request`. That must outlive `command`.
-void AddCatalogFlags(CLI::App& command, v1::SearchRequest& request);
+void AddFilterFlags(CLI::App& command, v1::SearchRequest& request);
 
 }  // namespace lockstep::cli

@@ -41,8 +41,19 @@ std::string CheckFinite(const std::string& text) {
   return fmt::format("expected a finite number, got {}", QuoteText(text));
 }
 
-void AddNumberCheck(CLI::Option& flag) {
-  if (flag.get_expected_min() == 0) return;
+// CLI11 reads any text that starts with a positive number, such as 1h, as true.
+std::string CheckBoolean(const std::string& text) {
+  bool value = false;
+  const std::string word = absl::AsciiStrToLower(text);
+  if (absl::SimpleAtob(word, &value) || word == "on" || word == "off") return "";
+  return fmt::format("expected true or false, got {}", QuoteText(text));
+}
+
+void AddValueCheck(CLI::Option& flag) {
+  if (flag.get_expected_min() == 0) {
+    flag.check(CLI::Validator(CheckBoolean, ""));
+    return;
+  }
   const std::string type_name = flag.get_type_name();
   if (type_name.starts_with("UINT")) flag.transform(CLI::Validator(NormalizeInteger<uint64_t>, ""));
   if (type_name.starts_with("INT")) flag.transform(CLI::Validator(NormalizeInteger<int64_t>, ""));
@@ -54,7 +65,7 @@ void BindVariables(CLI::App& command, std::set<std::string>& flag_names) {
   for (CLI::App* subcommand : command.get_subcommands([](CLI::App*) { return true; })) {
     subcommand->fallthrough();
     for (CLI::Option* flag : subcommand->get_options()) {
-      AddNumberCheck(*flag);
+      AddValueCheck(*flag);
       if (flag->get_lnames().empty() || flag == subcommand->get_help_ptr()) continue;
       flag->envname(GetVariableName(flag->get_lnames().front()));
       flag_names.insert(flag->get_lnames().front());
@@ -79,12 +90,18 @@ class SharedConfig final : public CLI::ConfigTOML {
     for (const config::ConfigEntry& entry : entries) {
       CLI::ConfigItem item{entry.sections, absl::StrReplaceAll(entry.key, {{"_", "-"}})};
       CheckItem(item);
-      if (std::getenv(GetVariableName(item.name).c_str()) != nullptr) continue;
+      // CLI11 ignores an empty variable.
+      const char* const variable = std::getenv(GetVariableName(item.name).c_str());
+      if (variable != nullptr && *variable != '\0') continue;
       const CLI::Option* const flag = AssignCommand(item);
       if (flag == nullptr || entry.values.empty()) continue;
       // `version = 1.10` names the version "1.10", not the number 1.1.
       const bool is_text = flag->get_type_name().starts_with("TEXT");
       for (const config::ConfigValue& value : entry.values) {
+        if (flag->get_expected_min() == 0 && value.text.empty()) {
+          throw CLI::ConfigError(
+              fmt::format("--config: {} is empty, expected true or false", item.name));
+        }
         item.inputs.push_back(is_text ? value.text : value.decimal_text);
       }
       applicable_items.push_back(std::move(item));

@@ -18,7 +18,7 @@ constexpr uint64_t kMaxDefaultQueryCount = 110'000;
 
 struct GenerateFlags {
   std::string output_directory;
-  std::string distribution = "two-tower";
+  std::string distribution = "easy";
   std::optional<uint64_t> query_count;
   std::vector<std::string> only_shards;
   generator::DatasetOptions dataset{.shard_count = 48};
@@ -43,8 +43,8 @@ void AddModelFlags(CLI::App& command, GenerateFlags& flags) {
   generator::GeneratorOptions& generator = flags.dataset.generator;
   command.add_option("--dimension", generator.dimension, "Values per vector")
       ->check(CLI::Range(1U, index::kMaxDimension));
-  command.add_option("--distribution", flags.distribution, "Distribution of the vectors")
-      ->check(CLI::IsMember({"two-tower", "trained", "gaussian"}));
+  command.add_option("--distribution", flags.distribution, "two-tower is another name for easy")
+      ->check(CLI::IsMember({"easy", "trained", "gaussian", "two-tower"}));
   command.add_option("--seed", generator.seed, "Seed of the items and queries");
   command.add_option("--space-seed", generator.space_seed,
                      "Another value gives the same items and queries in another space");

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "cluster/blocklist.h"
+#include "cluster/blocklist/blocklist.h"
 #include "common/status.h"
 #include "lockstep/v1/admin.pb.h"
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <map>
 #include <regex>
+#include <span>
 
 #include "absl/synchronization/mutex.h"
 #include "cli/command.h"
@@ -53,6 +54,17 @@ void ConfigureProcess() {
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
 }
 
+// CLI11 reads `--flag=`, as an unset shell variable leaves it, like `--flag`: a boolean becomes
+// true, and any other flag takes the next argument.
+void RejectEmptyValues(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(std::string(argument), "the value is empty");
+    }
+  }
+}
+
 int RunProgram(int argument_count, char** arguments) {
   CLI::App program("Sharded, replicated vector retrieval with whole-version cutover", "lockstep");
   const CLI::Option* const version_flag =
@@ -66,6 +78,7 @@ int RunProgram(int argument_count, char** arguments) {
   }
   AddFlagSources(program);
   try {
+    RejectEmptyValues({arguments, arguments + argument_count});
     program.parse(argument_count, arguments);
     if (*version_flag) {
       // A subcommand passes unknown flags up, and `rollout --version v2` must not succeed.

@@ -3,13 +3,12 @@
 #include <deque>
 #include <future>
 
-#include "builder/input/tag_file.h"
+#include "builder/input/text_lines.h"
 #include "builder/input/vector_file.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/filter_flags.h"
 #include "client/search_client.h"
-#include "common/text.h"
 #include "index/types.h"
 #include "manifest/column_schema.h"
 #include "net/search_json.h"
@@ -30,9 +29,8 @@ struct SearchFlags {
   std::optional<std::string> item_id;
   uint32_t k = 300;
   uint64_t query_limit = std::numeric_limits<uint64_t>::max();
-  index::TagFilter filter;
   std::vector<std::string> exclude_ids;
-  // Has the fields of AddCatalogFlags, and after CompleteRequest all but the vectors.
+  // Has the fields of AddFilterFlags, and after CompleteRequest all but the vectors.
   v1::SearchRequest request;
   uint64_t min_epoch = 0;
   Duration timeout = std::chrono::seconds(30);
@@ -40,7 +38,7 @@ struct SearchFlags {
   bool json = false;
 };
 
-// Integers are sent as such where possible, so that a router of release 0.1.0 applies them.
+// Unsigned ids are parsed here, so that a malformed one is a usage error.
 absl::Status SetIds(SearchFlags& flags, client::SearchClient& client) {
   if (!flags.item_id && flags.exclude_ids.empty()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::EpochInfo epoch, client.GetEpoch());
@@ -48,7 +46,7 @@ absl::Status SetIds(SearchFlags& flags, client::SearchClient& client) {
                              epoch.previous().space() == flags.space;
   const v1::IdType id_type = (uses_previous ? epoch.previous() : epoch.active()).id_type();
   const auto parse_id = [id_type](const std::string& flag_name, const std::string& text) {
-    const absl::StatusOr<uint64_t> id = manifest::ParseIntegerId(TrimText(text), id_type);
+    const absl::StatusOr<uint64_t> id = manifest::ParseIntegerId(text, id_type);
     if (!id.ok()) throw CLI::ValidationError(flag_name, std::string(id.status().message()));
     return *id;
   };
@@ -71,9 +69,6 @@ absl::Status CompleteRequest(SearchFlags& flags, client::SearchClient& client) {
   request.set_min_epoch(flags.min_epoch);
   request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(flags.timeout).count());
   request.set_allow_partial(flags.allow_partial);
-  for (const std::string& tag : flags.filter.all_of) request.mutable_filter()->add_all_of(tag);
-  for (const std::string& tag : flags.filter.any_of) request.mutable_filter()->add_any_of(tag);
-  for (const std::string& tag : flags.filter.none_of) request.mutable_filter()->add_none_of(tag);
   return SetIds(flags, client);
 }
 
@@ -177,10 +172,7 @@ CommandRunner ConfigureSearch(CLI::App& command) {
   command.add_option("--k", flags->k, "Items per answer")->check(CLI::Range(1U, index::kMaxK));
   command.add_option("--limit", flags->query_limit, "Search only the first rows of --queries")
       ->default_str("");
-  AddTagFlag(command, "--all-of", flags->filter.all_of, "Require each of these tags");
-  AddTagFlag(command, "--any-of", flags->filter.any_of, "Require one of these tags");
-  AddTagFlag(command, "--none-of", flags->filter.none_of, "Omit items with one of these tags");
-  AddCatalogFlags(command, flags->request);
+  AddFilterFlags(command, flags->request);
   const auto add_excluded_ids = [flags](const std::string& text) {
     std::vector<std::string> ids;
     if (const absl::Status status = builder::SplitFields(text, ids); !status.ok()) {

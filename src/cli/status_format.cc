@@ -95,6 +95,11 @@ Table ListSummaryRows(const v1::ClusterStatus& status) {
   if (status.has_previous()) rows.push_back({"previous", FormatVersion(status.previous())});
   if (status.has_next()) rows.push_back({"next", FormatVersion(status.next())});
   if (status.has_rollout()) rows.push_back({"rollout", FormatRollout(status.rollout())});
+  for (const auto& [label, rollout] : {std::pair("last full", &status.full_rollout()),
+                                       std::pair("last upsert", &status.upsert_rollout())}) {
+    if (rollout->id() == 0 || rollout->id() == status.rollout().id()) continue;
+    rows.push_back({label, FormatRollout(*rollout)});
+  }
   for (const v1::RefusedRollout& refusal : status.refused_rollouts()) {
     rows.push_back({"refused", fmt::format("{} at {}: {}", refusal.version(),
                                            FormatTime(refusal.time_ms()), refusal.reason())});
@@ -109,10 +114,6 @@ Table ListSummaryRows(const v1::ClusterStatus& status) {
   for (const v1::Problem& problem : status.problems()) {
     rows.push_back({problem.critical() ? "critical" : "warning", problem.message()});
   }
-  // A controller of release 0.1.0 sends only the messages.
-  for (int index = status.problems_size(); index < status.warnings_size(); ++index) {
-    rows.push_back({"warning", status.warnings(index)});
-  }
   return rows;
 }
 
@@ -124,7 +125,11 @@ Table ListRouterRows(const v1::ClusterStatus& status) {
          fmt::format("{:.0f}", router.query_qps()),
          fmt::format("{:.0f}", std::ceil(router.failed_qps() + router.wrong_space_qps())),
          fmt::format("{:.0f}", std::ceil(router.rejected_qps())),
-         fmt::format("{:.0f}", router.fallback_qps()), fmt::format("{:.1f}ms", router.p99_ms())});
+         fmt::format("{:.0f}", router.fallback_qps()),
+         router.query_qps() > 0 ? fmt::format("{:.1f}ms", router.p99_ms()) : "-"});
+  }
+  for (const v1::RouterStatus& router : status.missing_routers()) {
+    rows.push_back({router.name(), router.grpc_address(), "down", "-", "-", "-", "-", "-"});
   }
   return rows;
 }
@@ -208,12 +213,14 @@ std::string FormatHistory(const v1::ClusterStatus& status) {
 }
 
 std::string FormatRolloutPlan(const v1::RolloutPlan& plan) {
-  Table waves = {{"WAVE", "WHEN", "UNLOADED REPLICAS", "LOADED REPLICAS", "LOADED BYTES"}};
+  Table waves = {
+      {"WAVE", "WHEN", "UNLOADED REPLICAS", "LOADED REPLICAS", "LOADED BYTES", "CAPACITY QPS"}};
   for (const v1::PlannedWave& wave : plan.waves()) {
     waves.push_back({std::to_string(waves.size()),
                      wave.after_activation() ? "after activation" : "before activation",
                      std::to_string(wave.unloaded_replica_count()),
-                     std::to_string(wave.loaded_replica_count()), FormatSize(wave.loaded_bytes())});
+                     std::to_string(wave.loaded_replica_count()), FormatSize(wave.loaded_bytes()),
+                     fmt::format("{:.0f}", wave.capacity_qps())});
   }
   Table nodes = {{"NODE", "NOW", "PEAK", "FINAL", "LIMIT"}};
   for (const v1::PlannedNode& node : plan.nodes()) {
@@ -227,10 +234,12 @@ std::string FormatRolloutPlan(const v1::RolloutPlan& plan) {
                       fmt::format("{:.3g}%", 100 * check.limit()),
                       check.exceeded() ? "exceeded" : "ok", check.description()});
   }
-  return fmt::format("{} changes {} of {} shards in {} waves\n\n{}\n{}{}", plan.version(),
-                     plan.changed_segment_count(), plan.shard_count(), plan.waves_size(),
-                     FormatTable(waves), FormatTable(nodes),
-                     plan.content_checks().empty() ? "" : "\n" + FormatTable(checks));
+  return fmt::format(
+      "{} changes {} of {} shards in {} waves\n\n{}\nWith one node down, the capacity is now "
+      "{:.0f} QPS, for a peak of {:.0f} QPS.\n\n{}{}",
+      plan.version(), plan.changed_segment_count(), plan.shard_count(), plan.waves_size(),
+      FormatTable(waves), plan.capacity_qps(), plan.peak_qps(), FormatTable(nodes),
+      plan.content_checks().empty() ? "" : "\n" + FormatTable(checks));
 }
 
 }  // namespace lockstep::cli

@@ -10,6 +10,15 @@ namespace {
 constexpr double kMaxBudget = 100;
 constexpr Duration kInitialHedgeDelay = std::chrono::milliseconds(20);
 constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
+// A router's estimate rises faster than it falls, so a long tail counts for more than its mean.
+constexpr double kRisingSmoothing = 1.0 / 8;
+constexpr double kFallingSmoothing = 1.0 / 16;
+constexpr double kMeanSmoothing = 1.0 / 32;
+// Without new samples an estimate returns to the mean, so that a slow router is tried again.
+constexpr double kEstimateHalfLifeSeconds = 0.1;
+// When all queues grow, the mean follows sooner than the quantile does, and hedges would only
+// lengthen them. The hedge delay is therefore at least this multiple of the mean.
+constexpr double kMinDelayPerMeanLatency = 2;
 
 }  // namespace
 
@@ -45,8 +54,10 @@ AttemptPolicy::AttemptPolicy(size_t router_count, const HedgingOptions& options)
 
 size_t AttemptPolicy::ChooseFirstRouter(TimePoint now, size_t call_count) {
   budget_ = std::min(kMaxBudget, budget_ + options_.budget_ratio * static_cast<double>(call_count));
-  rotation_ = (rotation_ + 1) % routers_.size();
-  return *FindBestRouter({}, now);
+  const size_t router = *FindBestRouter({}, now);
+  // Continuing after the chosen router keeps the one after an avoided router from taking its turns.
+  rotation_ = router + 1;
+  return router;
 }
 
 std::optional<size_t> AttemptPolicy::ChooseProbeRouter(size_t first_router, TimePoint now) const {
@@ -88,12 +99,37 @@ void AttemptPolicy::RecordAttemptStart(size_t router_index, TimePoint now) {
   if (!router.silent_since) router.silent_since = now;
 }
 
-void AttemptPolicy::RecordAttemptResult(size_t router_index, absl::StatusCode code, TimePoint now) {
+void AttemptPolicy::RecordAttemptResult(size_t router_index, absl::StatusCode code,
+                                        Duration latency, TimePoint now) {
   Router& router = routers_[router_index];
   --router.outstanding_count;
-  if (code == absl::StatusCode::kCancelled || code == absl::StatusCode::kDeadlineExceeded) return;
+  const bool has_reply =
+      code != absl::StatusCode::kCancelled && code != absl::StatusCode::kDeadlineExceeded;
+  const double estimate = EstimateLatency(router, now);
+  // The age of an attempt without an answer is only a lower bound of the router's latency.
+  if (const double sample = ToSeconds(latency);
+      sample > estimate || code == absl::StatusCode::kOk) {
+    router.latency_seconds =
+        std::lerp(estimate, sample, sample > estimate ? kRisingSmoothing : kFallingSmoothing);
+    router.sample_time = now;
+    mean_latency_seconds_ = std::lerp(mean_latency_seconds_, sample, kMeanSmoothing);
+  }
+  if (!has_reply) return;
   router.unavailable = code == absl::StatusCode::kUnavailable;
   router.silent_since = router.outstanding_count > 0 ? std::optional(now) : std::nullopt;
+}
+
+Duration AttemptPolicy::GetHedgeDelay() const {
+  const double seconds =
+      std::max(hedge_delay_seconds_, kMinDelayPerMeanLatency * mean_latency_seconds_);
+  return std::min(FromSeconds(seconds), options_.max_delay);
+}
+
+double AttemptPolicy::EstimateLatency(const Router& router, TimePoint now) const {
+  if (router.latency_seconds == 0) return mean_latency_seconds_;
+  const double age_seconds = ToSeconds(now - router.sample_time);
+  return std::lerp(mean_latency_seconds_, router.latency_seconds,
+                   std::exp2(-age_seconds / kEstimateHalfLifeSeconds));
 }
 
 bool AttemptPolicy::IsStalled(const Router& router, TimePoint now) const {
@@ -106,9 +142,11 @@ bool AttemptPolicy::IsSuspect(const Router& router, TimePoint now) const {
 
 std::optional<size_t> AttemptPolicy::FindBestRouter(std::span<const size_t> used_routers,
                                                     TimePoint now) const {
-  const auto get_cost = [&](size_t router) {
-    return std::tuple(routers_[router].unavailable, IsStalled(routers_[router], now),
-                      routers_[router].outstanding_count);
+  // Outstanding calls grow with the latency too, so its full weight would leave routers idle.
+  const auto get_cost = [&](size_t index) {
+    const Router& router = routers_[index];
+    return std::tuple(router.unavailable, IsStalled(router, now),
+                      (router.outstanding_count + 1) * std::sqrt(EstimateLatency(router, now)));
   };
   std::optional<size_t> best;
   for (size_t offset = 0; offset < routers_.size(); ++offset) {
@@ -130,7 +168,7 @@ bool AttemptPolicy::SpendBudget() {
 // value quickly.
 void AttemptPolicy::RecordCallLatency(Duration latency) {
   const double step = std::max(0.02, 1 / std::sqrt(static_cast<double>(++sample_count_)));
-  const double direction = latency > GetHedgeDelay() ? 1 : 0;
+  const double direction = ToSeconds(latency) > hedge_delay_seconds_ ? 1 : 0;
   hedge_delay_seconds_ *= 1 + step * (direction - (1 - options_.delay_quantile));
   hedge_delay_seconds_ = std::clamp(hedge_delay_seconds_, ToSeconds(options_.min_delay),
                                     ToSeconds(options_.max_delay));

@@ -1,5 +1,5 @@
 // Decides which router gets each attempt of a call, and when a call is hedged or retried.
-// docs/clients.md is the specification, which the Python client shares.
+// docs/api.md is the specification, which the Python client shares.
 
 #pragma once
 
@@ -49,12 +49,12 @@ class AttemptPolicy {
                                           absl::StatusCode code, TimePoint now);
 
   void RecordAttemptStart(size_t router, TimePoint now);
-  // CANCELLED means that another attempt won.
-  void RecordAttemptResult(size_t router, absl::StatusCode code, TimePoint now);
+  // CANCELLED means that another attempt won. `latency` is the age of the attempt.
+  void RecordAttemptResult(size_t router, absl::StatusCode code, Duration latency, TimePoint now);
   // Takes the latency of a successful call, from its first attempt.
   void RecordCallLatency(Duration latency);
 
-  Duration GetHedgeDelay() const { return FromSeconds(hedge_delay_seconds_); }
+  Duration GetHedgeDelay() const;
 
  private:
   struct Router {
@@ -63,8 +63,12 @@ class AttemptPolicy {
     std::optional<TimePoint> silent_since;
     TimePoint last_attempt_time;
     bool unavailable = false;
+    // A moving average, or zero before the first sample.
+    double latency_seconds = 0;
+    TimePoint sample_time;
   };
 
+  double EstimateLatency(const Router& router, TimePoint now) const;
   bool IsStalled(const Router& router, TimePoint now) const;
   bool IsSuspect(const Router& router, TimePoint now) const;
   std::optional<size_t> FindBestRouter(std::span<const size_t> used_routers, TimePoint now) const;
@@ -73,6 +77,8 @@ class AttemptPolicy {
   HedgingOptions options_;
   std::vector<Router> routers_;
   size_t rotation_ = 0;
+  // A moving average over all routers.
+  double mean_latency_seconds_ = 0.001;
   double budget_;
   double hedge_delay_seconds_;
   uint64_t sample_count_ = 0;

@@ -51,6 +51,7 @@ struct Attempt {
   std::shared_ptr<Call> call;
   size_t router = 0;
   AttemptKind kind = AttemptKind::kNormal;
+  TimePoint start_time;
   TimePoint deadline;
 };
 
@@ -170,12 +171,13 @@ class AsioCallDispatcher final : public CallDispatcher {
         std::min(call->unary.deadline, waits ? now + kMaxConnectionWait : TimePoint::max());
     const uint64_t id = next_attempt_id_++;
     policy_.RecordAttemptStart(router, now);
-    attempts_[id] = {call, router, kind, deadline};
+    attempts_[id] = {call, router, kind, now, deadline};
     deadlines_.emplace(deadline, id);
     call->used_routers.push_back(router);
     call->running_attempt_ids.push_back(id);
-    channels_[router].StartRequest({id, call->unary.method, {call, &call->unary.body}, deadline},
-                                   waits);
+    channels_[router].StartRequest(
+        {id, call->unary.method, {call, &call->unary.body}, deadline, !call->router_error.ok()},
+        waits);
   }
 
   Attempt RemoveAttempt(uint64_t id, absl::StatusCode code, TimePoint now) {
@@ -183,7 +185,7 @@ class AsioCallDispatcher final : public CallDispatcher {
     deadlines_.erase({attempt.deadline, id});
     auto& running_ids = attempt.call->running_attempt_ids;
     running_ids.erase(std::ranges::find(running_ids, id));
-    policy_.RecordAttemptResult(attempt.router, code, now);
+    policy_.RecordAttemptResult(attempt.router, code, now - attempt.start_time, now);
     return attempt;
   }
 
@@ -191,7 +193,8 @@ class AsioCallDispatcher final : public CallDispatcher {
     if (!attempts_.contains(result.id)) return;
     const TimePoint now = Clock::now();
     const absl::Status& status = result.payload.status();
-    const auto [call, router, kind, deadline] = RemoveAttempt(result.id, status.code(), now);
+    const auto [call, router, kind, start_time, deadline] =
+        RemoveAttempt(result.id, status.code(), now);
     if (call->finished) return;
     call->info.router = router;
     if (!IsTransient(status.code()) && !absl::IsDeadlineExceeded(status)) {

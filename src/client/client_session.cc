@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 
+#include "absl/container/inlined_vector.h"
 #include "net/grpc_server/encoding.h"
 #include "net/grpc_server/http2.h"
 
@@ -190,18 +191,19 @@ void ClientSession::StartRequest(const UnaryRequest& request, TimePoint now) {
   nghttp2_nv timeout_header = MakeHeader("grpc-timeout", timeout);
   // Its values differ, and would evict the constant headers from the compression table.
   timeout_header.flags = NGHTTP2_NV_FLAG_NO_INDEX;
-  const std::array headers = {MakeHeader(":method", "POST"),
-                              MakeHeader(":scheme", options_.uses_tls ? "https" : "http"),
-                              MakeHeader(":path", request.method),
-                              MakeHeader(":authority", options_.authority),
-                              MakeHeader("content-type", "application/grpc"),
-                              MakeHeader("te", "trailers"),
-                              timeout_header,
-                              MakeHeader("authorization", authorization_)};
-  const size_t header_count = headers.size() - (options_.token.empty() ? 1 : 0);
+  absl::InlinedVector<nghttp2_nv, 9> headers = {
+      MakeHeader(":method", "POST"),
+      MakeHeader(":scheme", options_.uses_tls ? "https" : "http"),
+      MakeHeader(":path", request.method),
+      MakeHeader(":authority", options_.authority),
+      MakeHeader("content-type", "application/grpc"),
+      MakeHeader("te", "trailers"),
+      timeout_header};
+  if (!options_.token.empty()) headers.push_back(MakeHeader("authorization", authorization_));
+  if (request.is_retry) headers.push_back(MakeHeader(rpc::kRetryHeader, "1"));
   const nghttp2_data_provider provider = {.read_callback = Callbacks::ReadBody};
   const int32_t stream_id = nghttp2_submit_request(session_.get(), nullptr, headers.data(),
-                                                   header_count, &provider, nullptr);
+                                                   headers.size(), &provider, nullptr);
   if (stream_id < 0) return results_.push_back({request.id, MakeSessionError(stream_id)});
   streams_[stream_id].request = request;
   stream_ids_by_request_[request.id] = stream_id;

@@ -34,6 +34,8 @@ struct UnaryRequest {
   std::shared_ptr<const std::string> body;
   // Sent to the server. The caller cancels the request when it passes.
   TimePoint deadline;
+  // A router has failed an earlier attempt.
+  bool is_retry = false;
 };
 
 struct UnaryResult {

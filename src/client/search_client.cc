@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "net/catalog_fields.h"
 #include "net/grpc_server/encoding.h"
 
 namespace lockstep::client {
@@ -17,29 +16,14 @@ Duration GetTimeout(const v1::SearchRequest& request) {
                                    : std::chrono::milliseconds(request.timeout_ms());
 }
 
+// The responses of a batch have one epoch, so the first stands for all. Null if there is none.
+const v1::SearchResponse* FindFirstResponse(const v1::BatchSearchResponse& batch) {
+  return batch.responses().empty() ? nullptr : &batch.responses(0);
+}
+
 template <typename Response>
-uint64_t GetResponseEpoch(const Response& response) {
-  return response.epoch();
-}
-
-uint64_t GetResponseEpoch(const v1::BatchSearchResponse& response) {
-  return response.responses().empty() ? 0 : response.responses(0).epoch();
-}
-
-int CountCatalogRequests(const v1::GetEpochRequest& /*request*/) { return 0; }
-int CountCatalogRequests(const v1::SearchRequest& request) {
-  return HasCatalogFields(request) ? 1 : 0;
-}
-int CountCatalogRequests(const v1::BatchSearchRequest& batch) {
-  return std::ranges::count_if(batch.requests(), HasCatalogFields);
-}
-
-int CountCatalogResponses(const v1::EpochInfo& /*response*/) { return 0; }
-int CountCatalogResponses(const v1::SearchResponse& response) {
-  return response.applied_catalog_fields() ? 1 : 0;
-}
-int CountCatalogResponses(const v1::BatchSearchResponse& batch) {
-  return std::ranges::count_if(batch.responses(), &v1::SearchResponse::applied_catalog_fields);
+const Response* FindFirstResponse(const Response& response) {
+  return &response;
 }
 
 template <typename Response>
@@ -48,40 +32,6 @@ absl::StatusOr<Response> ParseResponse(const absl::StatusOr<std::string>& payloa
   Response response;
   if (response.ParseFromString(*payload)) return response;
   return absl::InternalError(fmt::format("the response is not a valid {}", response.GetTypeName()));
-}
-
-// Empty unless a request names a version.
-std::vector<std::string> ListNamedVersions(const v1::SearchRequest& request) {
-  return request.version().empty() ? std::vector<std::string>() : std::vector{request.version()};
-}
-
-std::vector<std::string> ListNamedVersions(const v1::BatchSearchRequest& batch) {
-  std::vector<std::string> names;
-  for (int index = 0; index < batch.requests_size(); ++index) {
-    if (batch.requests(index).version().empty()) continue;
-    names.resize(batch.requests_size());
-    names[index] = batch.requests(index).version();
-  }
-  return names;
-}
-
-std::vector<std::string> ListNamedVersions(const v1::GetEpochRequest& /*request*/) { return {}; }
-
-template <typename Response>
-absl::Status CheckNamedVersions(const std::vector<std::string>& names, const Response& response) {
-  for (size_t index = 0; index < names.size(); ++index) {
-    std::string_view answered;
-    if constexpr (std::is_same_v<Response, v1::SearchResponse>) answered = response.version();
-    if constexpr (std::is_same_v<Response, v1::BatchSearchResponse>) {
-      if (std::cmp_less(index, response.responses_size()))
-        answered = response.responses(index).version();
-    }
-    if (names[index].empty() || names[index] == answered) continue;
-    return absl::UnimplementedError(
-        fmt::format("the request names version {:?}, but {:?} answered; upgrade the routers",
-                    names[index], answered));
-  }
-  return absl::OkStatus();
 }
 
 template <typename Response, typename Starter>
@@ -106,20 +56,11 @@ void SearchClient::StartCall(std::string_view method, const Request& request, Du
   const TimePoint now = Clock::now();
   UnaryCall call{.method = method, .submit_time = now, .deadline = now + timeout + kReplyMargin};
   rpc::AppendMessage(request, call.body);
-  call.on_result = [this, min_epoch, catalog_request_count = CountCatalogRequests(request),
-                    names = ListNamedVersions(request), callback = std::move(callback)](
+  call.on_result = [this, min_epoch, callback = std::move(callback)](
                        const absl::StatusOr<std::string>& payload, const CallInfo& info) {
     Reply<Response> reply{ParseResponse<Response>(payload), info, min_epoch};
-    if (reply.response.ok() && CountCatalogResponses(*reply.response) < catalog_request_count) {
-      reply.response = absl::UnimplementedError("the router is too old for a field of the request");
-    }
-    if (reply.response.ok() && GetResponseEpoch(*reply.response) > highest_epoch_) {
-      highest_epoch_ = GetResponseEpoch(*reply.response);
-    }
-    if (reply.response.ok()) {
-      if (absl::Status status = CheckNamedVersions(names, *reply.response); !status.ok()) {
-        reply.response = std::move(status);
-      }
+    if (const auto* first = reply.response.ok() ? FindFirstResponse(*reply.response) : nullptr) {
+      if (first->epoch() > highest_epoch_) highest_epoch_ = first->epoch();
     }
     callback(std::move(reply));
   };

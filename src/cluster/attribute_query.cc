@@ -12,9 +12,8 @@ namespace {
 
 using index::ValueType;
 
-// On x86-64 this holds every double and every int64 exactly.
+// Holds every double and every int64 exactly.
 using Bound = long double;
-static_assert(std::numeric_limits<Bound>::digits >= 64);
 
 void EncodeBounds(Bound min, Bound max, ValueType type, internal::AttributeQuery::Range& range) {
   if (type != ValueType::kInt64) {

@@ -1,11 +1,11 @@
-// The server of PeerService, and the client of its GetTable.
+// The server of PeerService, and the clients of its unary methods.
 
 #pragma once
 
 #include <functional>
 #include <string>
 
-#include "cluster/blob_cache.h"
+#include "cluster/blobs/blob_cache.h"
 #include "cluster/table.h"
 #include "lockstep/internal/peer.grpc.pb.h"
 
@@ -17,11 +17,15 @@ class PeerService final : public internal::PeerService::Service {
   // Called after each chunk that is sent. It may sleep to limit the rate.
   using ChunkCallback = std::function<void(size_t chunk_bytes)>;
 
+  using ListSource = std::function<absl::StatusOr<internal::RoutingTable>()>;
+
   PeerService(std::function<TablePointer()> get_table, const BlobCache& cache,
-              ChunkCallback on_chunk = nullptr);
+              ChunkCallback on_chunk = nullptr, ListSource get_blocklist = nullptr);
 
   grpc::Status GetTable(grpc::ServerContext* context, const internal::GetTableRequest* request,
                         internal::RoutingTable* response) override;
+  grpc::Status GetBlocklist(grpc::ServerContext* context, const internal::GetTableRequest* request,
+                            internal::RoutingTable* response) override;
   grpc::Status ReadBlob(grpc::ServerContext* context, const internal::ReadBlobRequest* request,
                         grpc::ServerWriter<internal::BlobChunk>* writer) override;
 
@@ -29,10 +33,13 @@ class PeerService final : public internal::PeerService::Service {
   std::function<TablePointer()> get_table_;
   const BlobCache& cache_;
   ChunkCallback on_chunk_;
+  ListSource get_blocklist_;
 };
 
-// Blocks for at most 1 s.
+// Both block for at most 1 s.
 absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address,
                                                       const Security& security);
+absl::StatusOr<internal::RoutingTable> FetchPeerBlocklist(const std::string& peer_address,
+                                                          const Security& security);
 
 }  // namespace lockstep::cluster

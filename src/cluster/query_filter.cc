@@ -10,9 +10,19 @@ namespace {
 std::vector<std::string> NormalizeTags(
     const google::protobuf::RepeatedPtrField<std::string>& field) {
   std::vector<std::string> values(field.size());
-  std::ranges::transform(field, values.begin(), NormalizeText);
+  std::ranges::transform(field, values.begin(), [](const auto& tag) { return NormalizeText(tag); });
   std::ranges::sort(values);
   return values;
+}
+
+// Returns whether it has appended a tag to `tags`.
+bool AppendStrippedTags(std::vector<std::string>& tags) {
+  const size_t tag_count = tags.size();
+  for (size_t i = 0; i < tag_count; ++i) {
+    std::string stripped = NormalizeText(tags[i], /*strips_selectors=*/true);
+    if (stripped != tags[i]) tags.push_back(std::move(stripped));
+  }
+  return tags.size() > tag_count;
 }
 
 }  // namespace
@@ -33,6 +43,18 @@ index::TagFilter MakeIndexFilter(const v1::TagFilter& tags,
     filter.excluded_values = {attributes.full_groups().begin(), attributes.full_groups().end()};
   }
   return filter;
+}
+
+void MatchStrippedTags(index::TagFilter& filter) {
+  AppendStrippedTags(filter.any_of);
+  AppendStrippedTags(filter.none_of);
+  for (std::vector<std::string>& group : filter.any_of_groups) AppendStrippedTags(group);
+  std::erase_if(filter.all_of, [&](const std::string& tag) {
+    std::vector group = {tag};
+    if (!AppendStrippedTags(group)) return false;
+    filter.any_of_groups.push_back(std::move(group));
+    return true;
+  });
 }
 
 }  // namespace lockstep::cluster

@@ -11,4 +11,8 @@ namespace lockstep::cluster {
 index::TagFilter MakeIndexFilter(const v1::TagFilter& tags,
                                  const internal::AttributeQuery& attributes);
 
+// Lets each tag of `filter` also match its form without joiners and selectors, for a version that
+// lacks SampleSet.tags_keep_selectors.
+void MatchStrippedTags(index::TagFilter& filter);
+
 }  // namespace lockstep::cluster

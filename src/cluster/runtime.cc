@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/blobs/loaded_manifest.h"
+#include "cluster/membership/table_file.h"
 #include "common/process.h"
 #include "store/store.h"
 
@@ -35,7 +37,12 @@ Runtime::Runtime(RuntimeOptions options, File directory_lock, std::unique_ptr<st
       store_(std::move(store)),
       blob_cache_(options_.server.data_directory / "blobs", *store_, options_.server.security),
       peer_service_([this] { return GetTable(); }, blob_cache_,
-                    std::bind_front(&Runtime::PaceUpload, this)) {}
+                    std::bind_front(&Runtime::PaceUpload, this),
+                    [this] { return blocklist_follower_->GetVerifiedList(); }) {
+  blocklist_follower_.emplace(MakeBlocklistSources(), [this](const auto& list, bool is_verified) {
+    for (Role* role : roles_) role->AdoptBlocklist(list, is_verified);
+  });
+}
 
 Runtime::~Runtime() { StopPeerService(); }
 
@@ -56,7 +63,31 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
   for (Role* role : roles_) role->StopServing();
   // The lease ends only now that no query can start.
   member_.reset();
+  blocklist_follower_.reset();
   return status;
+}
+
+BlocklistSources Runtime::MakeBlocklistSources() {
+  const ServerOptions& server = options_.server;
+  const auto load_blob = [&](const internal::BlobReference& blob,
+                             const internal::RoutingTable& table) -> absl::StatusOr<std::string> {
+    // Peers learn of a change at the same time, and one that is paused would delay a takedown,
+    // so they are asked only when the store fails.
+    absl::StatusOr<LoadedBlob> loaded = blob_cache_.LoadBlob({blob});
+    if (!loaded.ok()) loaded = blob_cache_.LoadBlob({blob, ChoosePeers(table, server.name)});
+    LOCKSTEP_RETURN_IF_ERROR(loaded.status());
+    return std::string(loaded->buffer.GetStringView());
+  };
+  BlocklistSources sources{GetThreadScheduler(), *store_, load_blob, [&](const auto& address) {
+                             return FetchPeerBlocklist(address, server.security);
+                           }};
+  if (!options_.has_router) return sources;
+  const std::filesystem::path directory = server.data_directory / "blocklist";
+  sources.saved_list = {std::bind_front(LoadSavedTable, directory), [directory](const auto& list) {
+                          LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(directory));
+                          return SaveTable(directory, list);
+                        }};
+  return sources;
 }
 
 absl::Status Runtime::StartRoles() {
@@ -96,6 +127,7 @@ void Runtime::AdoptTable(const TablePointer& table) {
     table_ = table;
   }
   for (Role* role : roles_) role->AdoptTable(table);
+  blocklist_follower_->FollowTable(table);
 }
 
 TablePointer Runtime::GetTable() const {

@@ -9,9 +9,10 @@
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
-#include "cluster/blob_cache.h"
+#include "cluster/blobs/blob_cache.h"
+#include "cluster/blocklist/blocklist_follower.h"
 #include "cluster/diagnostic_service.h"
-#include "cluster/member.h"
+#include "cluster/membership/member.h"
 #include "cluster/peer_service.h"
 #include "net/grpc.h"
 #include "net/http/http_server.h"
@@ -36,6 +37,8 @@ class Role : public DiagnosticHandler {
 
   // See MemberOptions::on_table.
   virtual void AdoptTable(const TablePointer& table) = 0;
+  // See BlocklistFollower.
+  virtual void AdoptBlocklist(const BlocklistPointer& blocklist, bool is_verified) = 0;
   virtual absl::Status CheckReadiness() const = 0;
   // See PeerService::ChunkCallback.
   virtual void PaceUpload(size_t /*chunk_bytes*/) {}
@@ -52,8 +55,8 @@ struct RuntimeOptions {
   Duration drain_delay{};
 };
 
-// Owns a process's data directory, blob cache, routing table, lease, PeerService and HTTP port.
-// Thread-safe, apart from RunRoles.
+// Owns a process's data directory, blob cache, routing table, blocklist, lease, PeerService and
+// HTTP port. Thread-safe, apart from RunRoles.
 class Runtime {
  public:
   static absl::StatusOr<std::unique_ptr<Runtime>> Open(RuntimeOptions options);
@@ -74,6 +77,7 @@ class Runtime {
  private:
   Runtime(RuntimeOptions options, File directory_lock, std::unique_ptr<store::Store> store);
 
+  BlocklistSources MakeBlocklistSources();
   absl::Status StartRoles();
   void AdoptTable(const TablePointer& table);
   TablePointer GetTable() const;
@@ -89,6 +93,7 @@ class Runtime {
   mutable absl::Mutex mutex_;
   TablePointer table_ ABSL_GUARDED_BY(mutex_) = std::make_shared<const internal::RoutingTable>();
   std::vector<Role*> roles_;
+  std::optional<BlocklistFollower> blocklist_follower_;
   std::unique_ptr<Member> member_;
   // Publishes `roles_` and `member_` to the threads that started before them.
   std::atomic<bool> has_joined_ = false;

@@ -1,7 +1,6 @@
 #include "cluster/table.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace lockstep::cluster {
 
@@ -29,12 +28,6 @@ Duration GetSpreadPeriod(const internal::RoutingTable& table) {
   constexpr Duration kMaxPeriod = std::chrono::seconds(5);
   return std::clamp(kPeriodPerNode * (table.nodes_size() - kSmallNodeCount), Duration(),
                     kMaxPeriod);
-}
-
-uint64_t GetShardPosition(uint64_t shard, uint64_t shard_count) {
-  uint64_t stride = (shard_count * 5 / 8) + 1;
-  while (std::gcd(stride, shard_count) != 1) ++stride;
-  return shard * stride % shard_count;
 }
 
 uint64_t GetMergedBytes(const internal::SegmentEntry& segment, std::optional<int> delta_index) {

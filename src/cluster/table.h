@@ -27,10 +27,6 @@ std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingT
 // all of them and that nothing waits for. It is zero for a small cluster.
 Duration GetSpreadPeriod(const internal::RoutingTable& table);
 
-// Returns the shard's position in the order in which shards form groups. It separates consecutive
-// shards, so that all nodes share the loads of a refresh of a range of shards.
-uint64_t GetShardPosition(uint64_t shard, uint64_t shard_count);
-
 // The memory that a replica needs for the base segment or for one delta: its share of the merged
 // lists, and that together with its file.
 uint64_t GetMergedBytes(const internal::SegmentEntry& segment,

@@ -1,6 +1,6 @@
 #include "cluster/table.h"
 
-#include "cluster/table_file.h"
+#include "cluster/membership/table_file.h"
 #include "common/file.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"

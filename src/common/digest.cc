@@ -29,6 +29,15 @@ std::string ComputeDigest(std::string_view bytes) {
   return digester.FinishDigest();
 }
 
+std::array<unsigned char, 32> ComputeBinaryDigest(std::string_view bytes) {
+  SHA256_CTX context;
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256_Init(&context);
+  SHA256_Update(&context, bytes.data(), bytes.size());
+  SHA256_Final(digest.data(), &context);
+  return digest;
+}
+
 bool IsDigest(std::string_view text) {
   return text.size() == size_t{2} * SHA256_DIGEST_LENGTH &&
          text.find_first_not_of("0123456789abcdef") == std::string_view::npos;

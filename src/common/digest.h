@@ -4,6 +4,7 @@
 
 #include <openssl/types.h>
 
+#include <array>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -24,6 +25,8 @@ class Digester {
 };
 
 std::string ComputeDigest(std::string_view bytes);
+// The same as bytes, and several times as fast for a short input.
+std::array<unsigned char, 32> ComputeBinaryDigest(std::string_view bytes);
 
 // Returns whether `text` has the form of a digest, which also makes it safe as a file name.
 bool IsDigest(std::string_view text);

@@ -12,6 +12,10 @@
 #include "common/cgroup.h"
 #include "common/units.h"
 
+// jemalloc's control function. Null in an executable that does not link it.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
+
 namespace lockstep {
 namespace {
 
@@ -77,6 +81,11 @@ absl::Status CheckMemoryHeadroom(uint64_t size_bytes) {
   return absl::ResourceExhaustedError(
       fmt::format("out of memory: the process can allocate {} beyond its reserve, but needs {}",
                   FormatSize(headroom_bytes), FormatSize(size_bytes)));
+}
+
+void ReleaseFreeMemory() {
+  // 4096 is MALLCTL_ARENAS_ALL.
+  if (mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
 }
 
 }  // namespace lockstep

@@ -14,4 +14,8 @@ uint64_t MeasureMemoryHeadroom();
 // Fails with RESOURCE_EXHAUSTED unless the headroom is above `size_bytes`.
 absl::Status CheckMemoryHeadroom(uint64_t size_bytes);
 
+// Returns the pages of freed allocations to the kernel, which jemalloc otherwise does over about a
+// second. Does nothing under another allocator.
+void ReleaseFreeMemory();
+
 }  // namespace lockstep

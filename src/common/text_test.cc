@@ -16,7 +16,26 @@ TEST(TextTest, TagsThatLookTheSameHaveOneForm) {
   EXPECT_EQ(NormalizeText("caf\xE9"), "caf\xE9");
 }
 
-TEST(TextTest, TrimmingKeepsTheInside) {
+TEST(TextTest, TagsKeepTheCodePointsThatSelectAGlyph) {
+  for (const char* text : {"\u2764\ufe0f", "1\ufe0f\u20e3", "\U0001f469\u200d\U0001f4bb",
+                           "\U0001f3f4\U000e0067\U000e0062\U000e007f", "\u0645\u06cc\u200c\u0631",
+                           "\u845b\U000e0100", "\u0d28\u0d4d\u200d"}) {
+    EXPECT_EQ(NormalizeText(std::string("\ufeff\u200f ") + text + "\u200b"), text);
+  }
+  EXPECT_EQ(NormalizeText("\u200dsa\u200cle\ufe0f"), "sale");
+}
+
+TEST(TextTest, NumbersKeepEveryDigitOfA64BitInteger) {
+  EXPECT_EQ(ParseNumber("9007199254740993.00"), 9007199254740993.0L);
+  EXPECT_EQ(ParseNumber("+18446744073709551615"), 18446744073709551615.0L);
+  EXPECT_EQ(ParseNumber("-9.223372036854775807e18"), -9223372036854775807.0L);
+  EXPECT_EQ(ParseNumber("0.1"), 0.1);
+  for (const char* text : {"", "+-1", "0x10", "1,5", "1e999"})
+    EXPECT_FALSE(ParseNumber(text)) << text;
+}
+
+TEST(TextTest, TrimmingRemovesOnlyOuterWhitespaceAndByteOrderMarks) {
+  EXPECT_EQ(TrimText(" \u200ba\ufe0f\u200d "), "\u200ba\ufe0f\u200d");
   EXPECT_EQ(TrimText("\ufeff a\u200bb\u00a0c\u00a0\r"), "a\u200bb\u00a0c");
   EXPECT_EQ(TrimText(" \xFF "), "\xFF");
   EXPECT_EQ(TrimText("\ufeff"), "");

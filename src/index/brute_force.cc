@@ -24,7 +24,8 @@ SearchResult ScoreAllRows(const SearchQuery& query, InstructionSet instruction_s
       rows.clear();
     });
   }
-  SearchResult result = rescorer.FinishQueryWithRows(rows);
+  rescorer.RescoreRows(rows);
+  SearchResult result = rescorer.FinishQuery();
   result.scanned_row_count = row_count;
   return result;
 }

@@ -9,8 +9,8 @@
 namespace lockstep::index {
 namespace {
 
-constexpr uint64_t kMultiplierStep = 1 << 10;
-constexpr uint64_t kMaxMultiplier = 1 << 30;
+// The best hits of one segment may lie outside the cells that matter for the whole version.
+constexpr float kSearchDepthFactor = 16;
 
 bool IsTrueHit(const Segment& segment, std::span<const float> query, const Hit& hit) {
   const std::optional<size_t> row = segment.FindRow(hit.id);
@@ -20,21 +20,13 @@ bool IsTrueHit(const Segment& segment, std::span<const float> query, const Hit& 
 
 }  // namespace
 
-// The plans are exhaustive, because the best hits of one segment may lie outside the cells that
-// matter for the whole version.
 Canary::Canary(const QueryPlanner& planner, MatrixView queries, uint32_t k)
     : queries_(queries), k_(k) {
   std::vector<PlanRequest> requests(queries.GetRowCount());
-  for (uint64_t multiplier = kMultiplierStep; multiplier <= kMaxMultiplier;
-       multiplier *= kMultiplierStep) {
-    for (size_t i = 0; i < requests.size(); ++i) {
-      requests[i] = {.vector = queries.GetRow(i),
-                     .k = k,
-                     .search_depth_factor = static_cast<float>(multiplier)};
-    }
-    plans_ = planner.PlanQueries(requests);
-    if (std::ranges::all_of(plans_, &QueryPlan::exhaustive)) break;
+  for (size_t i = 0; i < requests.size(); ++i) {
+    requests[i] = {.vector = queries.GetRow(i), .k = k, .search_depth_factor = kSearchDepthFactor};
   }
+  plans_ = planner.PlanQueries(requests);
 }
 
 absl::Status Canary::CheckSegment(Searcher& searcher, const Segment& segment,
@@ -74,7 +66,7 @@ absl::Status Canary::CheckSegment(Searcher& searcher, const Segment& segment,
       return !expected_hits.empty() && hit.score >= expected_hits.back().score;
     });
   }
-  // The compact codes of an ivf index lose some hits even under an exhaustive plan.
+  // An ivf search is approximate.
   if (reproduced_count < expected_count / 2) {
     return absl::DataLossError(
         fmt::format("the sample queries reproduce only {} of the {} hits of the expected answers",

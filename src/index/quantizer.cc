@@ -3,26 +3,74 @@
 #include <xxhash.h>
 
 #include "index/binary_format.h"
-#include "index/ivf/format/ivf_quantizer.h"
-#include "index/ivf/format1/quantizer.h"
+#include "index/segment/segment.h"
 
 namespace lockstep::index {
+namespace {
+
+uint64_t ComputeHash(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+}  // namespace
 
 absl::StatusOr<std::shared_ptr<const Quantizer>> Quantizer::Parse(std::string_view bytes) {
   std::string_view content = bytes;
   uint64_t checksum = 0;
-  if (!ReadValue(content, checksum) || checksum != XXH3_64bits(content.data(), content.size())) {
+  if (!ReadValue(content, checksum) || checksum != ComputeHash(content)) {
     return MakeDataLoss("the quantizer of {} bytes has a wrong checksum", bytes.size());
   }
   uint32_t format_version = 0;
-  if (std::string_view header = content; ReadValue(header, format_version)) {
-    if (format_version == format1::Quantizer::kFormatVersion) {
-      return format1::Quantizer::ParseContent(content);
-    }
-    if (format_version == IvfQuantizer::kFormatVersion) return IvfQuantizer::ParseContent(content);
+  if (!ReadValue(content, format_version) || format_version < 1 ||
+      format_version > kFormatVersion) {
+    return MakeDataLoss("the quantizer has format version {}, expected at most {}", format_version,
+                        kFormatVersion);
   }
-  return MakeDataLoss("the quantizer has format version {}, expected at most {}", format_version,
-                      IvfQuantizer::kFormatVersion);
+  std::shared_ptr<Quantizer> quantizer(new Quantizer);
+  quantizer->format_version_ = format_version;
+  quantizer->hash_ = ComputeHash(bytes);
+  if (format_version == 1) {
+    LOCKSTEP_ASSIGN_OR_RETURN(quantizer->format1_projection_, Format1Projection::Parse(content));
+    quantizer->schema_ = quantizer->format1_projection_.schema;
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(IvfModel model, IvfModel::Parse(format_version, content));
+    quantizer->SetModel(std::move(model));
+  }
+  return quantizer;
+}
+
+Quantizer::Quantizer(IvfModel model) {
+  SetModel(std::move(model));
+  hash_ = ComputeHash(Serialize());
+}
+
+void Quantizer::SetModel(IvfModel model) {
+  model_ = std::move(model);
+  schema_ = {model_.metric, IndexType::kIvf, model_.dimension};
+  tables_ = std::make_unique<Tables>(model_);
+}
+
+absl::Status Quantizer::CheckSegment(const Segment& segment) const {
+  if (segment.HasLists() && segment.GetSchema() == schema_ &&
+      segment.GetLists().GetQuantizerHash() == hash_) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "the segment of shard {} was not built with the version's quantizer", segment.GetShard()));
+}
+
+std::string Quantizer::Serialize() const {
+  LOCKSTEP_CHECK(format_version_ == kFormatVersion);
+  std::string content;
+  AppendValue(content, kFormatVersion);
+  model_.AppendTo(content);
+  std::string bytes;
+  AppendValue(bytes, ComputeHash(content));
+  return bytes + content;
+}
+
+const CellAssigner& Quantizer::GetAssigner() const {
+  std::call_once(assigner_flag_,
+                 [this] { assigner_.emplace(model_.assigner_vectors, model_.assigner_offsets); });
+  return *assigner_;
 }
 
 absl::Status CheckQuantizer(const Quantizer* quantizer, const Schema& schema) {
@@ -30,18 +78,6 @@ absl::Status CheckQuantizer(const Quantizer* quantizer, const Schema& schema) {
   return absl::InvalidArgumentError(
       fmt::format("an ivf index needs a quantizer of metric {} and dimension {}",
                   GetMetricName(schema.metric), schema.dimension));
-}
-
-std::string Quantizer::Serialize() const {
-  const std::string content = SerializeContent();
-  std::string bytes;
-  AppendValue(bytes, uint64_t{XXH3_64bits(content.data(), content.size())});
-  return bytes + content;
-}
-
-uint64_t Quantizer::ComputeHash() const {
-  const std::string bytes = Serialize();
-  return XXH3_64bits(bytes.data(), bytes.size());
 }
 
 }  // namespace lockstep::index

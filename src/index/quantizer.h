@@ -2,46 +2,71 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/status.h"
-#include "index/query_planner.h"
-#include "index/segment/segment_builder.h"
-#include "index/segment/segment_index.h"
+#include "index/ivf/format/cell_table.h"
+#include "index/ivf/format/format1.h"
+#include "index/ivf/format/ivf_model.h"
+#include "index/ivf/format/vector_transform.h"
+#include "index/kernels/cell_assigner.h"
 #include "index/types.h"
 
 namespace lockstep::index {
 
-// What all segments of an `ivf` version share. Format 2 is IvfQuantizer, and format 1, which only
-// release 0.1.0 trains, is format1::Quantizer. Immutable and thread-safe.
-class Quantizer : public std::enable_shared_from_this<Quantizer> {
+// What all segments of an `ivf` version share: an IvfModel and the tables that follow from it.
+// Immutable and thread-safe.
+class Quantizer {
  public:
-  // Copies what it needs from `bytes`. Damaged bytes give DATA_LOSS.
+  // The format that training writes.
+  static constexpr uint32_t kFormatVersion = 3;
+
+  // Reads every format, and copies what it needs from `bytes`. Damaged bytes give DATA_LOSS.
   static absl::StatusOr<std::shared_ptr<const Quantizer>> Parse(std::string_view bytes);
+  explicit Quantizer(IvfModel model);
 
-  virtual ~Quantizer() = default;
-
-  virtual uint32_t GetFormatVersion() const = 0;
-  virtual Schema GetSchema() const = 0;
-  // A checksum, the format version, and the rest of the content.
+  uint32_t GetFormatVersion() const { return format_version_; }
+  const Schema& GetSchema() const { return schema_; }
+  // Segments record it.
+  uint64_t GetHash() const { return hash_; }
+  // Returns INVALID_ARGUMENT unless `segment` was built with this quantizer.
+  absl::Status CheckSegment(const Segment& segment) const;
+  // A checksum, the format version and the model. Needs kFormatVersion.
   std::string Serialize() const;
 
-  // `input` is valid and has this schema, and `rows_by_id` lists its rows in ascending order of id.
-  // Uses oneTBB.
-  virtual EncodedIndex EncodeIndex(const SegmentInput& input,
-                                   std::span<const uint32_t> rows_by_id) const = 0;
-  virtual absl::StatusOr<std::unique_ptr<QueryPlanner>> CreatePlanner(
-      std::string_view calibration) const = 0;
+  // False for format 1, which has only GetFormat1Projection and none of the functions after it.
+  bool HasCells() const { return tables_ != nullptr; }
+  const Format1Projection& GetFormat1Projection() const { return format1_projection_; }
 
- protected:
-  // Segments record it, so that a search with another quantizer is refused.
-  uint64_t ComputeHash() const;
+  const IvfModel& GetModel() const { return model_; }
+  const CellTable& GetCellTable() const { return tables_->cells; }
+  const VectorTransform& GetTransform() const { return tables_->transform; }
+  // Built on first use, because only builders need it.
+  const CellAssigner& GetAssigner() const;
 
  private:
-  // Begins with the format version as a uint32.
-  virtual std::string SerializeContent() const = 0;
+  struct Tables {
+    explicit Tables(const IvfModel& model)
+        : cells(model), transform(model.metric, model.origin, model.prior.mean_query) {}
+
+    CellTable cells;
+    VectorTransform transform;
+  };
+
+  Quantizer() = default;
+  void SetModel(IvfModel model);
+
+  uint32_t format_version_ = kFormatVersion;
+  Schema schema_;
+  uint64_t hash_ = 0;
+  Format1Projection format1_projection_;
+  IvfModel model_;
+  std::unique_ptr<const Tables> tables_;
+  mutable std::once_flag assigner_flag_;
+  mutable std::optional<CellAssigner> assigner_;
 };
 
 // Returns INVALID_ARGUMENT unless `quantizer` is one of `schema`.

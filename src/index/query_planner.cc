@@ -1,6 +1,6 @@
 #include "index/query_planner.h"
 
-#include "index/quantizer.h"
+#include "index/ivf/planning/ivf_planner.h"
 
 namespace lockstep::index {
 namespace {
@@ -19,7 +19,7 @@ absl::StatusOr<std::unique_ptr<QueryPlanner>> QueryPlanner::Create(
     std::string_view calibration) {
   if (schema.type == IndexType::kExact) return std::make_unique<ExactPlanner>();
   LOCKSTEP_RETURN_IF_ERROR(CheckQuantizer(quantizer.get(), schema));
-  return quantizer->CreatePlanner(calibration);
+  return CreateIvfPlanner(quantizer, calibration);
 }
 
 }  // namespace lockstep::index

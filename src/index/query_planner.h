@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <span>
 #include <string>
@@ -23,13 +24,16 @@ struct PlanRequest {
   float search_depth_factor = 1;
   // `vector` is that of an item, and not from the encoder of the sample queries.
   bool is_item_vector = false;
+  // Above 1, about this many nodes each have a part of every cell, and reject few rows.
+  float node_count = 1;
 };
 
 struct QueryPlan {
   // For SearchQuery::plan.
   std::string bytes;
-  // The plan covers every row, so a higher effort cannot find more hits.
-  bool exhaustive = true;
+  // If not empty, a cheaper plan. Its hits are valid only if k of them reach `minimum_score`.
+  std::string first_round_bytes;
+  float minimum_score = -std::numeric_limits<float>::infinity();
 };
 
 // Does the work of a query that is the same for all segments of a version. Thread-safe.

@@ -11,18 +11,11 @@
 namespace lockstep::index {
 namespace {
 
-constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kPrefetchDistance = 16;
 constexpr size_t kMaxEarlyRowCount = 4096;
-// The hardware prefetcher takes over for the rest of a longer vector.
-constexpr size_t kMaxPrefetchedBytes = 1024;
-
-void PrefetchVector(const RowReference& row) {
-  const std::span<const std::byte> bytes = row.GetVectorBytes();
-  const size_t size = std::min(bytes.size(), kMaxPrefetchedBytes);
-  for (size_t i = 0; i < size; i += kCacheLineBytes) __builtin_prefetch(&bytes[i], 0, 0);
-  if (size % kCacheLineBytes != 0) __builtin_prefetch(&bytes[size - 1]);
-}
+// After this many rejected rows per hit, the groups may be too few to fill the limit. The search
+// then returns their further hits, and the router excludes those groups with a filter.
+constexpr size_t kMaxGroupRejectionsPerHit = 8;
 
 // A closure, unlike a function pointer, is inlined into the algorithms.
 constexpr auto kRankOrder = [](const Hit& left, const Hit& right) {
@@ -37,10 +30,12 @@ std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> h
   std::vector<Hit> sorted(hits.begin(), hits.end());
   if (hits.size() <= kMaxCountedHitCount) {
     constexpr size_t kBlockSize = 32;
-    alignas(64) std::array<float, kMaxCountedHitCount> scores = {};
-    std::ranges::transform(hits, scores.begin(), &Hit::score);
+    alignas(64) std::array<float, kMaxCountedHitCount> scores;
+    std::fill_n(std::ranges::transform(hits, scores.begin(), &Hit::score).out,
+                -hits.size() % kBlockSize, 0);
     // By rank: the hits of equal score that are already in `sorted`.
-    std::array<uint16_t, kMaxCountedHitCount> tie_counts = {};
+    std::array<uint16_t, kMaxCountedHitCount> tie_counts;
+    std::fill_n(tie_counts.begin(), hits.size(), 0);
     CallVectorized(instruction_set, [&] {
       using Scores = float __attribute__((ext_vector_type(kBlockSize)));
       using Ranks = int32_t __attribute__((ext_vector_type(kBlockSize)));
@@ -62,14 +57,18 @@ std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> h
 
 }  // namespace
 
-void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set) {
+void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set,
+                          size_t min_hit_count) {
   query_ = &query;
   instruction_set_ = instruction_set;
   score_functions_ = {GetScoreFunction(metric, instruction_set, VectorType::kFloat32),
                       GetScoreFunction(metric, instruction_set, VectorType::kFloat16)};
   cutoff_ = {.id = std::numeric_limits<uint64_t>::max(), .score = query.minimum_score};
+  required_count_ = std::max(size_t{query.limit} + 1, min_hit_count);
   hits_.clear();
-  selected_count_ = 0;
+  groups_.clear();
+  displaced_ids_.clear();
+  selected_count_ = checked_count_ = rejected_count_ = 0;
 }
 
 void Rescorer::ComputeScores(std::span<const RowReference> rows) {
@@ -79,9 +78,9 @@ void Rescorer::ComputeScores(std::span<const RowReference> rows) {
   for (const RowReference& row : rows.first(std::min(rows.size(), kMaxEarlyRowCount))) {
     __builtin_prefetch(row.GetVectorBytes().data(), 0, 2);
   }
-  for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) PrefetchVector(rows[i]);
+  for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) rows[i].PrefetchVector();
   for (size_t i = 0; i < rows.size(); ++i) {
-    if (i + kPrefetchDistance < rows.size()) PrefetchVector(rows[i + kPrefetchDistance]);
+    if (i + kPrefetchDistance < rows.size()) rows[i + kPrefetchDistance].PrefetchVector();
     const ScoreFunction compute_score =
         score_functions_[static_cast<size_t>(rows[i].segment->GetVectorType())];
     // The addition makes -0 equal to 0 as a key too.
@@ -94,62 +93,103 @@ void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key
   indexes_.resize(rows.size() + kSelectionPadding);
   indexes_.resize(SelectKeys(instruction_set_, score_keys_, min_key, 0, indexes_.data()));
   for (const uint32_t i : indexes_) __builtin_prefetch(&rows[i].GetId());
-  for (const uint32_t i : indexes_) {
-    const Hit hit = {rows[i].GetId(), DecodeSortKey(std::exchange(score_keys_[i], kLowestKey)),
-                     rows[i].GetLocation()};
-    if (!CanChangeResult(hit)) continue;
-    hits_.push_back(hit);
-    if (hits_.size() >= 2 * GetRequiredHitCount() + kIdBatchSize) SelectBestHits();
+  for (size_t first = 0; first < indexes_.size(); first += kIdBatchSize) {
+    const std::span<const uint32_t> batch(&indexes_[first],
+                                          std::min(kIdBatchSize, indexes_.size() - first));
+    std::array<uint64_t, kIdBatchSize> ids;
+    for (size_t i = 0; i < batch.size(); ++i) ids[i] = rows[batch[i]].GetId();
+    const uint32_t excluded =
+        HasExclusions(*query_) ? FindExcludedIds(*query_, {ids.data(), batch.size()}) : 0;
+    for (size_t i = 0; i < batch.size(); ++i) {
+      const RowReference& row = rows[batch[i]];
+      const Hit hit = {ids[i], DecodeSortKey(std::exchange(score_keys_[batch[i]], kLowestKey)),
+                       row.GetLocation()};
+      if (!CanChangeResult(hit)) continue;
+      ++checked_count_;
+      if ((excluded >> i & 1) != 0 || row.segment->IsDeleted(row.row) ||
+          (query_->max_group_count > 0 && !AddToGroup(row, hit))) {
+        ++rejected_count_;
+        continue;
+      }
+      hits_.push_back(hit);
+    }
+    if (hits_.size() >= 2 * required_count_ + kIdBatchSize) SelectBestHits();
   }
 }
 
-void Rescorer::AddHits(std::span<const RowReference> rows) {
-  ComputeScores(rows);
-  const SortKey cutoff_key = EncodeSortKey(cutoff_.score + 0.0F);
-  const size_t required_count = GetRequiredHitCount();
-  if (rows.size() <= required_count) return AddScoredRows(rows, cutoff_key);
-  // Only the best rows need their ids, unless the query excludes too many of them.
-  const size_t spare_count = HasExclusions(*query_) ? required_count / 8 : 0;
-  const SortKey min_key = FindThreshold(instruction_set_, score_keys_, required_count + spare_count,
-                                        required_count / 16, cutoff_key);
-  AddScoredRows(rows, min_key);
-  if (min_key == cutoff_key || !HasExclusions(*query_)) return;
-  SelectBestHits();
-  AddScoredRows(rows, EncodeSortKey(cutoff_.score + 0.0F));
+bool Rescorer::AddToGroup(const RowReference& row, const Hit& hit) {
+  if (rejected_count_ > kMaxGroupRejectionsPerHit * required_count_) return true;
+  const AttributeIndex* const attribute =
+      FindAttribute(row.segment->GetAttributes(), query_->group_attribute);
+  const std::string_view value = attribute != nullptr ? attribute->GetValue(row.row) : "";
+  if (value.empty()) return true;
+  auto& heap = groups_[value];
+  heap.push_back(hit);
+  std::ranges::push_heap(heap, kRankOrder);
+  if (heap.size() <= query_->max_group_count) return true;
+  std::ranges::pop_heap(heap, kRankOrder);
+  const uint64_t worst_id = heap.back().id;
+  heap.pop_back();
+  if (worst_id == hit.id) return false;
+  displaced_ids_.insert(worst_id);
+  ++rejected_count_;
+  return true;
 }
 
 void Rescorer::RescoreRows(std::span<const RowReference> rows) {
-  AddHits(rows);
-  const size_t required_count = GetRequiredHitCount();
+  ComputeScores(rows);
+  // Only the best rows need their ids, unless the query rejects some of them.
+  const size_t rejected_count = rejected_count_;
+  const SortKey cutoff_key = EncodeSortKey(cutoff_.score + 0.0F);
+  const SortKey min_key = rows.size() <= required_count_
+                              ? cutoff_key
+                              : FindThreshold(instruction_set_, score_keys_, required_count_,
+                                              required_count_ / 16, cutoff_key);
+  AddScoredRows(rows, min_key);
+  if (min_key > cutoff_key && rejected_count_ > rejected_count) {
+    SelectBestHits();
+    AddScoredRows(rows, EncodeSortKey(cutoff_.score + 0.0F));
+  }
   // A selection takes linear time, so it waits for enough new hits to amortize that.
-  if (hits_.size() >= required_count && hits_.size() - selected_count_ > required_count / 8) {
+  if (hits_.size() >= required_count_ && hits_.size() - selected_count_ > required_count_ / 8) {
     SelectBestHits();
   }
 }
 
 void Rescorer::SelectBestHits() {
-  EraseExcludedIds(*query_, hits_, selected_count_, [](const Hit& hit) { return hit.id; });
-  const size_t required_count = GetRequiredHitCount();
-  if (hits_.size() >= required_count) {
-    std::nth_element(hits_.begin(), hits_.begin() + required_count - 1, hits_.end(), kRankOrder);
-    hits_.resize(required_count);
-    cutoff_ = hits_.back();
+  if (hits_.size() == selected_count_) return;
+  if (!displaced_ids_.empty()) {
+    std::erase_if(hits_, [&](const Hit& hit) { return displaced_ids_.contains(hit.id); });
+    displaced_ids_.clear();
+  }
+  if (hits_.size() >= required_count_) {
+    hit_keys_.resize(hits_.size());
+    std::ranges::transform(hits_, hit_keys_.begin(),
+                           [](const Hit& hit) { return EncodeSortKey(hit.score); });
+    const SortKey min_key = FindThreshold(instruction_set_, hit_keys_, required_count_, 0);
+    size_t count = 0;
+    for (size_t i = 0; i < hits_.size(); ++i) {
+      hits_[count] = hits_[i];
+      count += hit_keys_[i] >= min_key ? 1 : 0;
+    }
+    hits_.resize(count);
+    // Only ties leave more than are required.
+    if (count > required_count_) {
+      std::ranges::nth_element(hits_, hits_.begin() + static_cast<ptrdiff_t>(required_count_),
+                               kRankOrder);
+      hits_.resize(required_count_);
+    }
+    cutoff_ = std::ranges::max(hits_, kRankOrder);
   }
   selected_count_ = hits_.size();
 }
 
 SearchResult Rescorer::FinishQuery() {
-  if (hits_.size() > kMaxCountedHitCount) SelectBestHits();
-  EraseExcludedIds(*query_, hits_, selected_count_, [](const Hit& hit) { return hit.id; });
+  SelectBestHits();
   SearchResult result = {.hits = SortHits(instruction_set_, hits_),
                          .truncated = hits_.size() > query_->limit};
   if (result.truncated) result.hits.resize(query_->limit);
   return result;
-}
-
-SearchResult Rescorer::FinishQueryWithRows(std::span<const RowReference> rows) {
-  AddHits(rows);
-  return FinishQuery();
 }
 
 }  // namespace lockstep::index

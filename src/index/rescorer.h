@@ -3,8 +3,12 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "absl/container/inlined_vector.h"
 #include "index/kernels/instruction_set.h"
 #include "index/kernels/score.h"
 #include "index/kernels/selection.h"
@@ -22,48 +26,64 @@ struct RowReference {
     return row * kLocationShardModulus + segment->GetShard() % kLocationShardModulus;
   }
   std::span<const std::byte> GetVectorBytes() const { return segment->GetVectorBytes(row); }
+  void PrefetchVector() const { segment->PrefetchVector(row); }
 };
 
 // The last stage of every search: computes the true scores of one query's candidates and keeps the
-// best, applying the query's limit, minimum_score, exclude_ids and blocked_ids, but not its filter.
-// Memory is proportional to the limit. Not thread-safe.
+// best. It omits deleted rows, and applies all of the query but its filter. Memory is proportional
+// to the limit. Not thread-safe.
 class Rescorer {
  public:
   // Discards all hits. `query` outlives the following calls.
-  void StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set);
+  void StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set,
+                  size_t min_hit_count = 0);
 
   // A row may be passed once per query. Long spans are faster, because their reads are prefetched.
   void RescoreRows(std::span<const RowReference> rows);
+  // Drops all but the required hits, which RescoreRows does only from time to time.
+  void SelectBestHits();
 
   // The hits that decide the result: the limit, and one more that shows whether it is truncated.
-  size_t GetRequiredHitCount() const { return size_t{query_->limit} + 1; }
+  size_t GetRequiredHitCount() const { return required_count_; }
   // No row with a lower score can change the result. Never decreases during a query.
   float GetThreshold() const { return cutoff_.score; }
   // Returns false if neither `hit` nor any that ranks after it can change the result.
   bool CanChangeResult(const Hit& hit) const { return hit == cutoff_ || RanksBefore(hit, cutoff_); }
+  // Unordered. Needs SelectBestHits after the last RescoreRows.
+  std::span<const Hit> GetHits() const { return hits_; }
+  // The part that was not omitted, of the rows that reached the threshold when they were rescored.
+  float GetAcceptedFraction() const {
+    return 1 - static_cast<float>(rejected_count_) / static_cast<float>(checked_count_ + 1);
+  }
 
   // Leaves `scanned_row_count` to the caller.
   SearchResult FinishQuery();
-  // RescoreRows and FinishQuery, without the selection between them.
-  SearchResult FinishQueryWithRows(std::span<const RowReference> rows);
 
  private:
-  void AddHits(std::span<const RowReference> rows);
   void ComputeScores(std::span<const RowReference> rows);
   // Adds those of the `rows` of ComputeScores that reach `min_key`, each at most once.
   void AddScoredRows(std::span<const RowReference> rows, SortKey min_key);
-  void SelectBestHits();
+  // Returns false if the group of `row` has enough better hits. May displace one of its hits.
+  bool AddToGroup(const RowReference& row, const Hit& hit);
 
   const SearchQuery* query_ = nullptr;
   InstructionSet instruction_set_ = InstructionSet::kPortable;
   // By VectorType.
   std::array<ScoreFunction, 2> score_functions_ = {};
+  size_t required_count_ = 0;
   // A hit is kept unless it ranks after this one.
   Hit cutoff_;
-  // Unordered. The first `selected_count_` are known not to be excluded.
   std::vector<Hit> hits_;
+  // The size of `hits_` after the last selection.
   size_t selected_count_ = 0;
+  size_t checked_count_ = 0;
+  size_t rejected_count_ = 0;
+  // By value of the query's group_attribute: a heap with the group's worst hit on top.
+  absl::flat_hash_map<std::string_view, absl::InlinedVector<Hit, 3>> groups_;
+  // Of `hits_`, until the next selection.
+  absl::flat_hash_set<uint64_t> displaced_ids_;
   std::vector<SortKey> score_keys_;
+  std::vector<SortKey> hit_keys_;
   std::vector<uint32_t> indexes_;
 };
 

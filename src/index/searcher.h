@@ -5,12 +5,12 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/ivf/search/ivf_options.h"
 #include "index/kernels/instruction_set.h"
 #include "index/types.h"
 
 namespace lockstep::index {
 
+class ExactSearcher;
 class Quantizer;
 
 // Searches segments, and keeps its scratch memory between calls. Not thread-safe: use one per
@@ -19,7 +19,7 @@ class Searcher {
  public:
   Searcher() : Searcher(GetInstructionSet()) {}
   // The processor must support `instruction_set`.
-  explicit Searcher(InstructionSet instruction_set, const IvfOptions& ivf_options = {});
+  explicit Searcher(InstructionSet instruction_set);
   Searcher(Searcher&&) noexcept;
   Searcher& operator=(Searcher&&) noexcept;
   ~Searcher();
@@ -32,9 +32,12 @@ class Searcher {
                                                    const Quantizer* quantizer);
 
  private:
-  struct IndexSearchers;
+  absl::StatusOr<SearchResult> SearchIvf(const SearchQuery& query, const Quantizer& quantizer);
 
-  std::unique_ptr<IndexSearchers> searchers_;
+  InstructionSet instruction_set_;
+  std::unique_ptr<ExactSearcher> exact_searcher_;
+  // Null until it is needed, and after a paused search has taken it.
+  std::shared_ptr<IvfSearch> ivf_search_;
 };
 
 }  // namespace lockstep::index

@@ -336,7 +336,7 @@ TEST(QueryPlannerTest, GivesEmptyExhaustivePlansForExact) {
   const std::vector<QueryPlan> plans = (*planner)->PlanQueries({&request, 1});
   ASSERT_EQ(plans.size(), 1);
   EXPECT_THAT(plans[0].bytes, IsEmpty());
-  EXPECT_TRUE(plans[0].exhaustive);
+  EXPECT_TRUE(plans[0].first_round_bytes.empty());
 }
 
 }  // namespace

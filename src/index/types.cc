@@ -46,9 +46,4 @@ std::string_view GetIndexTypeName(IndexType type) {
   return type == IndexType::kExact ? "exact" : "ivf";
 }
 
-absl::Status MakeScanLimitError(const SearchQuery& query) {
-  return absl::ResourceExhaustedError(
-      fmt::format("the search would scan more than {} rows", query.max_scanned_row_count));
-}
-
 }  // namespace lockstep::index

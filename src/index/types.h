@@ -18,6 +18,7 @@ inline constexpr uint32_t kMaxDimension = 4096;
 inline constexpr uint32_t kMaxK = 10'000;
 
 class IdSet;
+class IvfSearch;
 class MergedLists;
 
 enum class Metric : uint8_t { kDot, kCosine, kL2 };
@@ -110,18 +111,33 @@ struct SearchQuery {
   std::span<const uint64_t> blocked_ids;
   // Optional: the same ids as blocked_ids. A long list is much slower to search.
   const IdSet* blocked_id_set = nullptr;
-  // Optional copies of the lists of `ivf` segments, which make their search faster.
+  // If positive, an `ivf` search may omit an item if this many better ones have its value of
+  // `group_attribute`.
+  uint32_t max_group_count = 0;
+  std::string_view group_attribute;
+  // The codes of `ivf` segments. A segment that none of them holds is several times slower.
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
-  // An `ivf` search that would scan more rows gives up early, with RESOURCE_EXHAUSTED.
+  // An `ivf` search whose SearchResult::GetCost would exceed this fails with RESOURCE_EXHAUSTED. It
+  // leaves its state in `paused_search` unless that is null, and a search of the same query that
+  // finds a state there continues from it.
   uint64_t max_scanned_row_count = std::numeric_limits<uint64_t>::max();
+  std::shared_ptr<IvfSearch>* paused_search = nullptr;
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
   bool is_brute_force = false;
 };
 
-// The error of a search that exceeds its max_scanned_row_count.
-absl::Status MakeScanLimitError(const SearchQuery& query);
-
 struct SearchResult {
+  // Relative to that of a scanned row.
+  static constexpr uint64_t kRefiningCost = 8;
+  static constexpr uint64_t kRescoringCost = 50;
+  static constexpr uint64_t kLookupCost = 24;
+
+  // Of an `ivf` search, in scanned rows.
+  uint64_t GetCost() const {
+    return scanned_row_count + kRefiningCost * refined_row_count +
+           kRescoringCost * rescored_row_count + kLookupCost * lookup_count;
+  }
+
   // Ordered by RanksBefore.
   std::vector<Hit> hits;
   // The same query with a higher limit could return more hits.
@@ -132,6 +148,9 @@ struct SearchResult {
   uint32_t refined_row_count = 0;
   uint32_t rescored_row_count = 0;
   uint32_t probed_cell_count = 0;
+  // Of one cell's centroid, or of its lists in one table.
+  uint32_t lookup_count = 0;
+  uint32_t round_count = 0;
 };
 
 }  // namespace lockstep::index

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/testing/assertions.h"
+#include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
 
 namespace lockstep::manifest {
@@ -21,9 +22,7 @@ class CellShardsTest : public ::testing::TestWithParam<index::Metric> {
     AddShard(index::ListSegmentCells(GetModel(), *version_.segments[0], items_.size()));
   }
 
-  const index::IvfModel& GetModel() const {
-    return static_cast<const index::IvfQuantizer&>(*version_.quantizer).GetModel();
-  }
+  const index::IvfModel& GetModel() const { return version_.quantizer->GetModel(); }
 
   void AddShard(const index::SegmentCells& cells) {
     internal::SegmentReference& segment = *manifest_.add_segments();
@@ -63,6 +62,34 @@ TEST_P(CellShardsTest, OutliersDecideWhetherTheirShardCanBeSkipped) {
   EXPECT_TRUE(std::isinf(hit_counts[1]));
   EXPECT_EQ(hit_counts[2], 0);
   EXPECT_TRUE(std::isinf(hit_counts[3]));
+}
+
+TEST_P(CellShardsTest, ASearchKeepsToACompleteRanking) {
+  const auto predictor = index::GetValue(CreateHitPredictor(manifest_, version_.quantizer));
+  index::SearchQuery query = {.vector = items_[0].vector, .limit = kK};
+  query.segments = version_.segments;
+  const index::PlanRequest request = {.vector = query.vector, .k = kK};
+  index::CellRanker ranker(index::GetInstructionSet());
+  index::QueryScores scores;
+  predictor->ScoreQuery(query.vector, version_.planner->PlanQueries({&request, 1})[0].bytes, ranker,
+                        scores);
+  const auto search_with_plan = [&](const std::string& plan) {
+    index::SearchQuery planned = query;
+    planned.plan = plan;
+    return *index::Searcher().Search({&planned, 1}, version_.quantizer.get())[0];
+  };
+  std::vector<index::Hit> found;
+  std::ranges::set_intersection(
+      search_with_plan(predictor->CompleteRanking(3 * kK, ranker, scores)).hits,
+      index::SearchByBruteForce(GetParam(), items_, query).hits, std::back_inserter(found),
+      index::RanksBefore);
+  EXPECT_GE(found.size(), 0.9 * kK);
+
+  query.limit = 500;
+  scores.plan.best_cells.resize(1);
+  EXPECT_EQ(search_with_plan(index::SerializeSearchPlan(scores.plan)).probed_cell_count, 1);
+  scores.plan.is_ranking_complete = false;
+  EXPECT_GT(search_with_plan(index::SerializeSearchPlan(scores.plan)).probed_cell_count, 1);
 }
 
 TEST_P(CellShardsTest, RefusesCellsThatDoNotDescribeTheRows) {

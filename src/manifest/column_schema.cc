@@ -70,7 +70,8 @@ bool AreTypesCompatible(const internal::ColumnSchema& left, const internal::Colu
 }
 
 absl::StatusOr<uint64_t> ParseIntegerId(std::string_view text, v1::IdType id_type) {
-  const absl::string_view digits(text.data(), text.size());
+  // An invisible character that was pasted with a number cannot be part of it.
+  const std::string digits = NormalizeText(text);
   if (id_type == v1::ID_TYPE_SIGNED) {
     if (int64_t id = 0; absl::SimpleAtoi(digits, &id)) return static_cast<uint64_t>(id);
   } else if (uint64_t id = 0; absl::SimpleAtoi(digits, &id)) {
@@ -89,7 +90,7 @@ std::string FormatIntegerId(uint64_t id, v1::IdType id_type) {
 absl::Status ValidateStringId(std::string_view string_id) {
   if (TrimText(string_id).size() != string_id.size()) {
     return absl::InvalidArgumentError(
-        fmt::format("the string id {} starts or ends with whitespace or an invisible character",
+        fmt::format("the string id {} starts or ends with whitespace or a byte order mark",
                     QuoteText(string_id)));
   }
   return ValidateText("the string id", string_id, index::kMaxValueBytes);

@@ -3,11 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cmath>
 
+#include "manifest/answer_check.h"
 #include "manifest/column_schema.h"
 #include "manifest/content_profile.h"
-#include "manifest/content_summary.h"
 #include "manifest/id_hash.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
@@ -18,22 +17,16 @@ namespace {
 
 constexpr double kMaxLostItemShare = 0.25;
 constexpr double kMaxLostShareOfChangedShards = 0.5;
-constexpr double kMaxEmptiedShardShare = 0.4;
 constexpr double kMaxMovedShare = 0.25;
 // An item has moved if its displacement exceeds this share of the distance between different items.
 constexpr double kMovedDistanceRatio = 0.5;
 constexpr double kMaxScaledShare = 0.005;
 constexpr double kToleratedScaledCount = 2;
-// Models of different kinds on the same interactions have about 0.5.
-constexpr double kMaxNeighbourLoss = 0.85;
+// Retrained models, also of another kind, have up to 0.07.
+constexpr double kMaxUnrelatedShare = 1.0 / 3;
+constexpr size_t kMaxSimilarityPairCount = 1024;
 constexpr double kMaxDegenerateShareIncrease = 0.1;
-constexpr double kMaxLargeNormShareIncrease = 0.001;
-// Factors of 4 and 128 over the 99.9th percentile of the norms.
-constexpr int32_t kLargeNormBucketOffset = 2 * kNormBucketsPerOctave;
-constexpr int32_t kExtremeNormBucketOffset = 7 * kNormBucketsPerOctave;
-// In a normal distribution: the distance of the 99.9th percentile from the median, over that of the
-// 90th.
-constexpr double kTailExtrapolationFactor = 2.41;
+constexpr double kMaxImplausibleHitShare = 0.5;
 constexpr double kMaxLostTagShare = 1.0 / 3;
 constexpr double kMinCheckedTagShare = 0.02;
 constexpr double kMaxLostShareOfOneTag = 0.9;
@@ -46,6 +39,7 @@ double ComputeLostShare(double before, double after) {
 }
 
 // Returns the only shard that `candidate` has emptied, which is how a category is withdrawn.
+// Its items count as lost, but its tags do not.
 std::optional<uint32_t> FindEmptiedShard(const internal::Manifest& active,
                                          const internal::Manifest& candidate) {
   if (active.segments_size() != candidate.segments_size()) return std::nullopt;
@@ -53,7 +47,7 @@ std::optional<uint32_t> FindEmptiedShard(const internal::Manifest& active,
   for (int shard = 0; shard < active.segments_size(); ++shard) {
     const uint64_t row_count = GetLiveRowCount(active.segments(shard));
     if (row_count == 0 || GetLiveRowCount(candidate.segments(shard)) > 0) continue;
-    if (emptied || ComputeShare(row_count, GetRowCount(active)) > kMaxEmptiedShardShare) {
+    if (emptied || ComputeShare(row_count, GetRowCount(active)) > kMaxLostItemShare) {
       return std::nullopt;
     }
     emptied = shard;
@@ -77,11 +71,12 @@ class ContentComparison {
     check.set_description(std::move(description));
   }
 
-  void CompareItemCounts() {
-    AddCheck("lost_items", ComputeLostShare(active_.item_count, candidate_.item_count),
+  // `active_item_count` includes an emptied shard.
+  void CompareItemCounts(uint64_t active_item_count) {
+    AddCheck("lost_items", ComputeLostShare(active_item_count, candidate_.item_count),
              kMaxLostItemShare,
              fmt::format("it has {} items, and active version {} has {}", candidate_.item_count,
-                         active_.name, active_.item_count));
+                         active_.name, active_item_count));
     if (active_.changed_item_count == active_.item_count) return;
     AddCheck("lost_items_of_changed_shards",
              ComputeLostShare(active_.changed_item_count, candidate_.changed_item_count),
@@ -131,23 +126,22 @@ class ContentComparison {
                          scaled_count, pairs.size()));
   }
 
-  // Any model of the same items keeps similar ones closer than random ones.
   void CompareNeighbours() {
     std::vector<uint64_t> ids;
     for (const auto& [id, vector] : active_.sampled_vectors) {
       if (candidate_.sampled_vectors.contains(id)) ids.push_back(id);
     }
     std::vector<VectorPair> pairs;
-    for (const uint32_t index : SelectSample(ids, kMaxNeighbourSampleCount)) {
+    for (const uint32_t index : SelectSample(ids, kMaxSimilarityPairCount)) {
       pairs.push_back(
           {active_.sampled_vectors.at(ids[index]), candidate_.sampled_vectors.at(ids[index])});
     }
-    const std::optional<double> loss = MeasureNeighbourLoss(pairs);
-    if (!loss) return;
-    AddCheck("lost_neighbours", std::min(1.0, *loss), kMaxNeighbourLoss,
-             fmt::format("among {} sampled ids, the nearest neighbour of one has a mean rank of "
-                         "{:.0f} in the new space; shuffled ids would give {}",
-                         pairs.size(), 1 + (*loss * pairs.size() / 2), pairs.size() / 2));
+    if (const std::optional<double> share = EstimateUnrelatedShare(pairs)) {
+      AddCheck("lost_neighbours", *share, kMaxUnrelatedShare,
+               fmt::format("of {} sampled ids, that share is similar to other items than before, "
+                           "as if it had the vectors of other ids",
+                           pairs.size()));
+    }
   }
 
   void CompareDegenerateVectors() {
@@ -158,27 +152,18 @@ class ContentComparison {
                          100 * active_share));
   }
 
-  // Under the dot product, a few vectors with large norms fill every answer.
-  void CompareNorms(bool has_same_space) {
-    const int32_t active_tail = FindNormQuantile(active_, 0.999);
-    int32_t tail = active_tail;
-    if (!has_same_space) {
-      // Another model has its own scale, and may spread its norms further.
-      const int32_t median = FindNormQuantile(candidate_, 0.5);
-      const double spread = FindNormQuantile(candidate_, 0.9) + 1 - median;
-      tail = median + std::max(active_tail - FindNormQuantile(active_, 0.5),
-                               static_cast<int32_t>(std::ceil(kTailExtrapolationFactor * spread)));
-    }
-    const auto add_check = [&](const char* name, int32_t offset, double tolerance) {
-      const double active_count = CountNormsAbove(active_, active_tail + offset);
-      const double count = CountNormsAbove(candidate_, tail + offset);
-      AddCheck(name, ComputeShare(count, candidate_.item_count),
-               ComputeShare(2 * active_count, active_.item_count) + tolerance,
-               fmt::format("{:.0f} vectors have a norm above {:.3g}", count,
-                           std::exp2((tail + offset + 1.0) / kNormBucketsPerOctave)));
-    };
-    add_check("large_norms", kLargeNormBucketOffset, kMaxLargeNormShareIncrease);
-    add_check("extreme_norms", kExtremeNormBucketOffset, 0);
+  void CompareAnswers(bool has_same_space) {
+    const ImplausibleHits hits = FindImplausibleHits(active_, candidate_, has_same_space);
+    AddCheck("implausible_hits", hits.share, kMaxImplausibleHitShare,
+             fmt::format("that share of the best {} hits of the sample queries {}", hits.k,
+                         has_same_space ? "is new and outscores those of the active version"
+                                        : "has a far larger norm than the other items"));
+    if (candidate_.metric == index::Metric::kCosine) return;
+    const size_t count = CountExtremeNorms(candidate_, active_, has_same_space);
+    AddCheck(
+        "extreme_norms", ComputeShare(count, candidate_.item_count),
+        ComputeShare(2.0 * CountExtremeNorms(active_, active_, true), candidate_.item_count),
+        fmt::format("{} known vectors have over 128 times the norm of the largest others", count));
   }
 
   void CompareTagCounts() {
@@ -204,7 +189,6 @@ class ContentComparison {
   // The value is 1 minus Cohen's kappa: 0 if the sampled ids keep their frequent tags, and 1 if
   // they keep only as many as a random permutation of the tag file would.
   void CompareTagsOfIds(bool has_same_space) {
-    if (!active_.has_all_summaries || !candidate_.has_all_summaries) return;
     // A new model may assign its own tags, such as cluster numbers.
     if (!has_same_space && DoTagsFollowVectors(candidate_)) return;
     const auto count_common = [&](const auto& ids, const auto& other_ids) {
@@ -291,17 +275,10 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
   LOCKSTEP_ASSIGN_OR_RETURN(ContentProfile candidate_profile,
                             ReadContentProfile(store, candidate, active));
   ContentComparison comparison(std::move(active_profile), std::move(candidate_profile));
-  if (emptied_shard) {
-    const uint64_t row_count = GetLiveRowCount(active.segments(static_cast<int>(*emptied_shard)));
-    comparison.AddCheck("emptied_shard", ComputeShare(row_count, GetRowCount(active)),
-                        kMaxEmptiedShardShare,
-                        fmt::format("shard {} is empty; the other checks omit its {} items",
-                                    *emptied_shard, row_count));
-  }
   const index::Metric metric = GetSchema(candidate).metric;
   const bool has_same_space =
       active.space() == candidate.space() && active.dimension() == candidate.dimension();
-  comparison.CompareItemCounts();
+  comparison.CompareItemCounts(GetRowCount(active));
   comparison.CompareIds();
   if (active.has_columns() || candidate.has_columns()) {
     comparison.AddCheck(
@@ -318,7 +295,7 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
     comparison.CompareNeighbours();
   }
   comparison.CompareDegenerateVectors();
-  if (metric != index::Metric::kCosine) comparison.CompareNorms(has_same_space);
+  comparison.CompareAnswers(has_same_space);
   comparison.CompareTagCounts();
   comparison.CompareTagsOfIds(has_same_space);
   comparison.CompareAttributes();

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/parallel.h"
-#include "manifest/content_summary.h"
 #include "manifest/id_hash.h"
 #include "manifest/manifest.h"
 
@@ -16,9 +15,6 @@ constexpr size_t kMaxConcurrentReadCount = 8;
 void AddSummary(const internal::ContentSummary& summary, uint64_t summarized_count,
                 uint64_t item_count, ContentProfile& profile) {
   const double scale = static_cast<double>(item_count) / std::max<uint64_t>(1, summarized_count);
-  for (const auto& bucket : summary.norm_buckets()) {
-    profile.norm_counts[bucket.index()] += scale * bucket.row_count();
-  }
   for (const auto& tag : summary.tag_counts()) {
     ContentProfile::Tag& entry = profile.tags[tag.name()];
     entry.item_count += scale * tag.row_count();
@@ -30,31 +26,40 @@ void AddSummary(const internal::ContentSummary& summary, uint64_t summarized_cou
 }
 
 void AddShard(const internal::SegmentReference& segment, const internal::Fingerprint& fingerprint,
-              size_t dimension, ContentProfile& profile) {
+              uint32_t dimension, ContentProfile& profile) {
   const uint64_t item_count = GetLiveRowCount(segment);
   const auto sampled_count = static_cast<uint64_t>(fingerprint.ids_size());
-  uint64_t summarized_count = 0;
-  for (const auto& bucket : fingerprint.summary().norm_buckets()) {
-    summarized_count += bucket.row_count();
-  }
-  const bool has_summary = summarized_count > 0 || item_count == 0;
+  uint64_t summarized_count = segment.row_count();
+  for (const auto& delta : segment.changes().deltas()) summarized_count += delta.row_count();
   profile.item_count += item_count;
-  profile.has_all_summaries &= has_summary;
-  AddSummary(fingerprint.summary(), has_summary ? summarized_count : segment.row_count(),
-             item_count, profile);
-
-  uint64_t largest_hash = 0;
-  for (size_t row = 0; row < sampled_count; ++row) {
-    const uint64_t id = fingerprint.ids(static_cast<int>(row));
-    const std::span vector(fingerprint.values().data() + (row * dimension), dimension);
-    profile.sampled_vectors[id].assign(vector.begin(), vector.end());
-    largest_hash = std::max(largest_hash, GetSamplingHash(id));
-    if (!has_summary) {
-      profile.norm_counts[GetNormBucket(vector)] += static_cast<double>(item_count) / sampled_count;
-    }
-  }
+  AddSummary(fingerprint.summary(), summarized_count, item_count, profile);
+  AddVectors(fingerprint, dimension, profile.sampled_vectors);
+  AddVectors(fingerprint, dimension, profile.known_vectors);
+  AddVectors(fingerprint.hits(), dimension, profile.known_vectors);
+  profile.hit_ids.insert(fingerprint.hits().ids().begin(), fingerprint.hits().ids().end());
   if (sampled_count < item_count) {
+    uint64_t largest_hash = 0;
+    for (const uint64_t id : fingerprint.ids())
+      largest_hash = std::max(largest_hash, GetSamplingHash(id));
     profile.complete_hash_limit = std::min(profile.complete_hash_limit, largest_hash);
+  }
+}
+
+void AddAnswers(const internal::SampleSet& samples, uint32_t dimension, ContentProfile& profile) {
+  const index::MatrixView queries{
+      std::span(samples.query_values().data(), samples.query_values_size()), dimension};
+  for (const internal::SegmentAnswers& segment : samples.segment_answers()) {
+    for (size_t query = 0; query < std::min<size_t>(segment.answers_size(), queries.GetRowCount());
+         ++query) {
+      if (query == profile.answers.size()) {
+        profile.answers.push_back({{queries.GetRow(query).begin(), queries.GetRow(query).end()}});
+      }
+      const internal::ExpectedAnswer& answer = segment.answers(static_cast<int>(query));
+      for (int rank = 0; rank < std::min(answer.ids_size(), answer.scores_size()); ++rank) {
+        profile.answers[query].scores[answer.ids(rank)] = answer.scores(rank);
+        profile.hit_ids.insert(answer.ids(rank));
+      }
+    }
   }
 }
 
@@ -66,62 +71,40 @@ absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
                                                   std::optional<uint32_t> omitted_shard) {
   std::vector<internal::Fingerprint> fingerprints(manifest.segments_size());
   const auto read_shard = [&](size_t shard) -> absl::Status {
-    internal::Fingerprint& fingerprint = fingerprints[shard];
-    LOCKSTEP_ASSIGN_OR_RETURN(fingerprint, ReadFingerprint(store, manifest, shard));
-    if (fingerprint.has_summary() || !manifest.has_tags()) return absl::OkStatus();
-    LOCKSTEP_ASSIGN_OR_RETURN(*fingerprint.mutable_summary(),
-                              ReadTagSummary(store, manifest.segments(static_cast<int>(shard))));
+    LOCKSTEP_ASSIGN_OR_RETURN(fingerprints[shard], ReadFingerprint(store, manifest, shard));
     return absl::OkStatus();
   };
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(RunInParallel(fingerprints.size(), read_shard, kMaxConcurrentReadCount),
                  fmt::format("cannot compare the content of version \"{}\"", manifest.name())));
 
-  absl::flat_hash_set<std::string> other_segments;
-  for (const auto& segment : other.segments()) other_segments.insert(segment.SerializeAsString());
-  ContentProfile profile{.name = manifest.name()};
+  ContentProfile profile{.name = manifest.name(), .metric = GetSchema(manifest).metric};
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, ReadSamples(store, manifest));
+  AddAnswers(samples, manifest.dimension(), profile);
+  const std::vector<uint32_t> changed_shards = ListUnsharedShards(manifest, other);
   for (uint32_t shard = 0; shard < fingerprints.size(); ++shard) {
     if (shard == omitted_shard) continue;
     const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
     AddShard(segment, fingerprints[shard], manifest.dimension(), profile);
-    if (other_segments.contains(segment.SerializeAsString())) continue;
+    if (!std::ranges::binary_search(changed_shards, shard)) continue;
     profile.changed_item_count += GetLiveRowCount(segment);
     std::ranges::copy(fingerprints[shard].ids(), std::back_inserter(profile.changed_sampled_ids));
   }
   return profile;
 }
 
-int32_t FindNormQuantile(const ContentProfile& profile, double quantile) {
-  const auto first = profile.norm_counts.upper_bound(kZeroNormBucket);
-  double remaining_count = 0;
-  for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
-    remaining_count += quantile * bucket->second;
-  }
-  for (auto bucket = first; bucket != profile.norm_counts.end(); ++bucket) {
-    remaining_count -= bucket->second;
-    if (remaining_count <= 0) return bucket->first;
-  }
-  return 0;
-}
-
-double CountNormsAbove(const ContentProfile& profile, int32_t bucket_index) {
-  double count = 0;
-  for (const auto& [index, item_count] : profile.norm_counts) {
-    if (index > bucket_index) count += item_count;
-  }
-  return count;
-}
-
 double ComputeDegenerateShare(const ContentProfile& profile) {
   absl::flat_hash_map<std::vector<float>, size_t> counts;
+  size_t zero_count = 0;
   size_t largest_count = 1;
   for (const auto& [id, vector] : profile.sampled_vectors) {
-    if (GetNormBucket(vector) == kZeroNormBucket) continue;
-    largest_count = std::max(largest_count, ++counts[vector]);
+    if (std::ranges::count(vector, 0.0F) == std::ssize(vector)) {
+      ++zero_count;
+    } else {
+      largest_count = std::max(largest_count, ++counts[vector]);
+    }
   }
-  const auto zeros = profile.norm_counts.find(kZeroNormBucket);
-  return ComputeShare(largest_count - 1, profile.sampled_vectors.size()) +
-         (zeros == profile.norm_counts.end() ? 0 : ComputeShare(zeros->second, profile.item_count));
+  return ComputeShare(zero_count + largest_count - 1, profile.sampled_vectors.size());
 }
 
 }  // namespace lockstep::manifest

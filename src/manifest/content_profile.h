@@ -22,7 +22,14 @@ struct ContentProfile {
     absl::flat_hash_set<uint64_t> sampled_ids;
   };
 
+  struct Answer {
+    std::vector<float> query;
+    // The best hits of each base segment.
+    absl::flat_hash_map<uint64_t, float> scores;
+  };
+
   std::string name;
+  index::Metric metric = index::Metric::kDot;
   uint64_t item_count = 0;
   // The items of the shards that the other version does not share, and the sampled ones of those.
   uint64_t changed_item_count = 0;
@@ -30,13 +37,14 @@ struct ContentProfile {
   // It holds every item whose sampling hash is at most `complete_hash_limit`, and possibly others.
   VectorsById sampled_vectors;
   uint64_t complete_hash_limit = std::numeric_limits<uint64_t>::max();
-  // Item counts by the result of GetNormBucket.
-  std::map<int32_t, double> norm_counts;
+  std::vector<Answer> answers;
+  // The best hits of each base segment and delta.
+  absl::flat_hash_set<uint64_t> hit_ids;
+  // The sampled rows, and the hits whose vectors are in the fingerprints.
+  VectorsById known_vectors;
   // The entry without a name is the sum of the infrequent tags.
   std::map<std::string, Tag> tags;
   std::map<std::string, double> attribute_item_counts;
-  // Otherwise `norm_counts` is estimated from the sample, and Tag::sampled_ids is incomplete.
-  bool has_all_summaries = true;
 };
 
 // Returns the profile of `manifest` without `omitted_shard`, for a comparison with `other`. Fails
@@ -46,9 +54,6 @@ absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
                                                   const internal::Manifest& other,
                                                   std::optional<uint32_t> omitted_shard = {});
 
-// Returns the norm bucket at `quantile` of the vectors that are not zero, or 0 if there are none.
-int32_t FindNormQuantile(const ContentProfile& profile, double quantile);
-double CountNormsAbove(const ContentProfile& profile, int32_t bucket_index);
 // Returns the share of the items that are zero or repeat the most frequent other vector.
 double ComputeDegenerateShare(const ContentProfile& profile);
 

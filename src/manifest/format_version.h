@@ -4,23 +4,12 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
-#include <string>
-
-namespace lockstep::internal {
-class Manifest;
-}
 
 namespace lockstep::manifest {
 
-// The format of release 0.1.0, whose processes report no format version.
-inline constexpr uint32_t kFirstFormatVersion = 1;
-// The highest format that this program reads. A builder sets it if one of the version's blobs has a
-// later format. PublishManifest sets it if the manifest has a field that the first format lacks.
-inline constexpr uint32_t kMaxFormatVersion = 2;
-
-// Returns the JSON that release 0.1.0 writes for `manifest`, or nothing if the manifest needs a
-// later format. That release refuses any other field, even one with its default value.
-std::optional<std::string> SerializeInFirstFormat(const internal::Manifest& manifest);
+// The lowest format that this program writes. Stored versions may also have format 1.
+inline constexpr uint32_t kMinWrittenFormatVersion = 2;
+// The highest format that this program reads: that of `ivf` segments without codes.
+inline constexpr uint32_t kMaxFormatVersion = 3;
 
 }  // namespace lockstep::manifest

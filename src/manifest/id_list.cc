@@ -3,30 +3,14 @@
 #include <oneapi/tbb/parallel_sort.h>
 
 #include <algorithm>
-#include <iterator>
 #include <numeric>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "common/parallel.h"
-#include "manifest/delta.h"
 #include "manifest/id_hash.h"
 
 namespace lockstep::manifest {
-
-absl::StatusOr<std::vector<uint64_t>> SelectLiveIds(store::Store& store,
-                                                    const internal::SegmentReference& segment,
-                                                    const IdSelector& select_ids) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> base_ids, ReadSegmentIds(store, segment));
-  std::vector<uint64_t> live_ids = select_ids(base_ids);
-  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const std::vector<uint64_t> delta_ids,
-        ReadIds(store, delta.ids(), delta.row_count() + delta.deleted_id_count()));
-    const auto row_count = std::min<uint64_t>(delta.row_count(), delta_ids.size());
-    live_ids = UniteIds(SubtractIds(live_ids, std::span(delta_ids).subspan(row_count)),
-                        select_ids(std::span(delta_ids).first(row_count)));
-  }
-  return live_ids;
-}
 
 std::vector<IdPosition> SortIds(std::span<const uint64_t> ids) {
   std::vector<IdPosition> sorted(ids.size());
@@ -66,30 +50,49 @@ absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
   return ReadIds(store, segment.ids(), segment.row_count());
 }
 
-absl::StatusOr<std::vector<std::optional<uint16_t>>> FindShards(store::Store& store,
-                                                                const internal::Manifest& manifest,
-                                                                std::span<const uint64_t> ids) {
-  const std::vector<IdPosition> sorted = SortIds(ids);
-  std::vector<uint64_t> sorted_ids(sorted.size());
-  std::ranges::transform(sorted, sorted_ids.begin(), &IdPosition::id);
-  const auto intersect = [&](std::span<const uint64_t> stored_ids) {
-    std::vector<uint64_t> common_ids;
-    std::ranges::set_intersection(stored_ids, sorted_ids, std::back_inserter(common_ids));
-    return common_ids;
-  };
-  std::vector<std::vector<uint64_t>> live_ids(manifest.segments_size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(live_ids.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(live_ids[shard],
-                              SelectLiveIds(store, manifest.segments(shard), intersect));
-    return absl::OkStatus();
-  }));
-  std::vector<std::optional<uint16_t>> shards(ids.size());
-  for (size_t shard = 0; shard < live_ids.size(); ++shard) {
-    for (const uint64_t id : live_ids[shard]) {
-      shards[std::ranges::lower_bound(sorted, id, {}, &IdPosition::id)->position] = shard;
+absl::Status VisitLiveIds(store::Store& store, const internal::Manifest& manifest, uint32_t shard,
+                          absl::FunctionRef<bool(uint64_t)> select,
+                          absl::FunctionRef<absl::Status(uint64_t, RowLocation)> visit) {
+  const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
+  absl::flat_hash_set<uint64_t> later_ids;
+  const auto visit_layer = [&](int layer, const auto& reference, uint64_t deleted_id_count) {
+    const auto ids = ReadIds(store, reference.ids(), reference.row_count() + deleted_id_count);
+    absl::Status status = ids.status();
+    for (uint32_t rank = 0; status.ok() && rank < ids->size(); ++rank) {
+      const uint64_t id = (*ids)[rank];
+      if (!select(id) || later_ids.contains(id)) continue;
+      if (layer > 0) later_ids.insert(id);
+      if (rank >= reference.row_count()) continue;
+      status = visit(id, {static_cast<uint16_t>(shard), static_cast<uint16_t>(layer), rank});
     }
+    return status;
+  };
+  for (int layer = segment.changes().deltas_size(); layer > 0; --layer) {
+    const internal::DeltaReference& delta = segment.changes().deltas(layer - 1);
+    LOCKSTEP_RETURN_IF_ERROR(visit_layer(layer, delta, delta.deleted_id_count()));
   }
-  return shards;
+  return visit_layer(0, segment, 0);
+}
+
+absl::StatusOr<RowLocations> LocateRows(store::Store& store, const internal::Manifest& manifest,
+                                        std::span<const uint64_t> ids,
+                                        const std::optional<std::vector<uint32_t>>& shards) {
+  absl::flat_hash_map<uint64_t, uint32_t> indexes(ids.size());
+  for (uint32_t index = 0; index < ids.size(); ++index) indexes[ids[index]] = index;
+  RowLocations locations(ids.size());
+  const auto search_shard = [&](size_t index) {
+    return VisitLiveIds(
+        store, manifest, shards ? (*shards)[index] : index,
+        [&](uint64_t id) { return indexes.contains(id); },
+        [&](uint64_t id, RowLocation location) {
+          locations[indexes.at(id)] = location;
+          return absl::OkStatus();
+        });
+  };
+  if (ids.empty()) return locations;
+  LOCKSTEP_RETURN_IF_ERROR(
+      RunInParallel(shards ? shards->size() : manifest.segments_size(), search_shard));
+  return locations;
 }
 
 }  // namespace lockstep::manifest

@@ -3,11 +3,11 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "common/status.h"
 #include "store/store.h"
 
@@ -36,17 +36,24 @@ absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
                                                      const internal::SegmentReference& segment);
 
-// Returns some of the ascending ids, in their order.
-using IdSelector = std::function<std::vector<uint64_t>(std::span<const uint64_t>)>;
+// Where an id is live.
+struct RowLocation {
+  uint16_t shard = 0;
+  // 0 for the base segment, and from 1 on a delta.
+  uint16_t layer = 0;
+  // The index of the id in the ascending ids of that layer.
+  uint32_t id_rank = 0;
+};
+using RowLocations = std::vector<std::optional<RowLocation>>;
 
-// Returns the live ids of a shard that `select_ids` keeps, ascending.
-absl::StatusOr<std::vector<uint64_t>> SelectLiveIds(store::Store& store,
-                                                    const internal::SegmentReference& segment,
-                                                    const IdSelector& select_ids);
+// Calls `visit` for each live id of `shard` for which `select` is true.
+absl::Status VisitLiveIds(store::Store& store, const internal::Manifest& manifest, uint32_t shard,
+                          absl::FunctionRef<bool(uint64_t)> select,
+                          absl::FunctionRef<absl::Status(uint64_t, RowLocation)> visit);
 
-// Returns, for each of the unique `ids`, the shard of `manifest` in which it is live.
-absl::StatusOr<std::vector<std::optional<uint16_t>>> FindShards(store::Store& store,
-                                                                const internal::Manifest& manifest,
-                                                                std::span<const uint64_t> ids);
+// Returns the location of each of the unique `ids`. Searches `shards`, or all shards.
+absl::StatusOr<RowLocations> LocateRows(store::Store& store, const internal::Manifest& manifest,
+                                        std::span<const uint64_t> ids,
+                                        const std::optional<std::vector<uint32_t>>& shards = {});
 
 }  // namespace lockstep::manifest

@@ -91,9 +91,8 @@ std::string GetVersionKey(std::string_view name) {
 }
 
 std::string SerializeManifest(const internal::Manifest& manifest) {
-  if (std::optional<std::string> bytes = SerializeInFirstFormat(manifest)) return *std::move(bytes);
   internal::Manifest marked = manifest;
-  marked.set_format_version(std::max(manifest.format_version(), kMaxFormatVersion));
+  marked.set_format_version(std::max(manifest.format_version(), kMinWrittenFormatVersion));
   return FormatJson(marked, JsonLayout::kIndented);
 }
 
@@ -131,6 +130,18 @@ uint64_t GetRowCount(const internal::Manifest& manifest) {
   uint64_t row_count = 0;
   for (const auto& segment : manifest.segments()) row_count += GetLiveRowCount(segment);
   return row_count;
+}
+
+std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
+                                         const internal::Manifest& other) {
+  std::set<std::string> other_shards;
+  for (const auto& segment : other.segments()) other_shards.insert(segment.SerializeAsString());
+  std::vector<uint32_t> shards;
+  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
+    if (!other_shards.contains(manifest.segments(shard).SerializeAsString()))
+      shards.push_back(shard);
+  }
+  return shards;
 }
 
 std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment) {
@@ -179,6 +190,18 @@ absl::StatusOr<internal::Manifest> ReadManifestBlob(store::Store& store,
                                                     const internal::BlobReference& blob) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
   return ParseManifest(bytes);
+}
+
+absl::StatusOr<internal::SampleSet> ReadSamples(store::Store& store,
+                                                const internal::Manifest& manifest) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, manifest.samples()));
+  internal::SampleSet samples;
+  if (samples.ParseFromString(bytes) &&
+      samples.segment_answers_size() == manifest.segments_size()) {
+    return samples;
+  }
+  return absl::DataLossError(fmt::format("blob {} is not a sample set of {} shards",
+                                         manifest.samples().digest(), manifest.segments_size()));
 }
 
 absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,

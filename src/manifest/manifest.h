@@ -30,7 +30,7 @@ struct StoredManifest {
 
 std::string GetVersionKey(std::string_view name);
 
-// Raises format_version if the manifest has a field that the first format lacks.
+// Raises format_version to kMinWrittenFormatVersion.
 std::string SerializeManifest(const internal::Manifest& manifest);
 // Validates every field. Fails with DATA_LOSS.
 absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes);
@@ -43,6 +43,9 @@ index::Schema GetSchema(const internal::Manifest& manifest);
 // Both count the rows that a search can return.
 uint64_t GetLiveRowCount(const internal::SegmentReference& segment);
 uint64_t GetRowCount(const internal::Manifest& manifest);
+// Returns the shards of `manifest` whose base segment and deltas `other` does not have.
+std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
+                                         const internal::Manifest& other);
 // Both return every blob that their argument refers to.
 std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment);
 std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifest);
@@ -53,6 +56,10 @@ absl::StatusOr<StoredManifest> ReadManifest(store::Store& store, const std::stri
 // Reads a manifest by its digest. Fails with DATA_LOSS if it is missing or corrupt.
 absl::StatusOr<internal::Manifest> ReadManifestBlob(store::Store& store,
                                                     const internal::BlobReference& blob);
+
+// Fails with DATA_LOSS if the blob is missing or corrupt.
+absl::StatusOr<internal::SampleSet> ReadSamples(store::Store& store,
+                                                const internal::Manifest& manifest);
 
 // Reads the blobs of `segment` that only later builds need, and that no node therefore verifies.
 // Skips those of the segments and deltas in `verified_digests`. Fails with DATA_LOSS if one is

@@ -9,7 +9,7 @@ namespace {
 
 std::string MakeValidManifest() {
   internal::Manifest manifest;
-  manifest.set_format_version(kFirstFormatVersion);
+  manifest.set_format_version(kMinWrittenFormatVersion);
   manifest.set_name("v1");
   manifest.set_space("model-a");
   manifest.set_metric("dot");

@@ -36,13 +36,10 @@ TEST_F(ManifestTest, ReadReturnsTheDigestOfThePublishedBlob) {
   EXPECT_THAT(ReadManifest(*store_, "v2"), HasError(StatusCode::kNotFound, "does not exist"));
 }
 
-TEST_F(ManifestTest, OnlyAFieldThatTheFirstFormatLacksRaisesTheFormatVersion) {
+TEST_F(ManifestTest, AManifestDerivedFromFormat1IsWrittenInFormat2) {
   Manifest manifest = published_.manifest;
-  manifest.set_format_version(kFirstFormatVersion);
-  EXPECT_EQ(ParseManifest(SerializeManifest(manifest))->format_version(), kFirstFormatVersion);
-  // Field 99 of a nested message, with the value 1.
-  ASSERT_TRUE(manifest.mutable_segments(0)->MergeFromString("\x98\x06\x01"));
-  EXPECT_EQ(ParseManifest(SerializeManifest(manifest))->format_version(), kMaxFormatVersion);
+  manifest.set_format_version(1);
+  EXPECT_EQ(ParseManifest(SerializeManifest(manifest))->format_version(), 2);
 }
 
 TEST_F(ManifestTest, EditedOrCopiedManifestIsDataLoss) {
@@ -64,7 +61,7 @@ TEST_F(ManifestTest, ParseNamesTheInvalidField) {
     change(manifest);
     EXPECT_THAT(ParseManifest(SerializeManifest(manifest)), HasError(StatusCode::kDataLoss, text));
   };
-  expect_error("format_version is 3", [](Manifest& manifest) { manifest.set_format_version(3); });
+  expect_error("format_version is 4", [](Manifest& manifest) { manifest.set_format_version(4); });
   expect_error("dimension is 0", [](Manifest& manifest) { manifest.set_dimension(0); });
   expect_error("hamming", [](Manifest& manifest) { manifest.set_metric("hamming"); });
   expect_error("quantizer", [](Manifest& manifest) { manifest.set_index_type("ivf"); });

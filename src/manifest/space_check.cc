@@ -2,7 +2,6 @@
 
 #include <Eigen/Core>
 #include <algorithm>
-#include <set>
 
 #include "common/median.h"
 #include "manifest/manifest.h"
@@ -45,19 +44,6 @@ std::vector<float> CopyVector(const internal::Fingerprint& fingerprint, int row,
   return {begin, begin + dimension};
 }
 
-// A segment that two versions share shows nothing about their spaces, and its ids are in no other
-// segment.
-std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
-                                         const internal::Manifest& other) {
-  std::set<std::string_view> other_digests;
-  for (const auto& segment : other.segments()) other_digests.insert(segment.blob().digest());
-  std::vector<uint32_t> shards;
-  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
-    if (!other_digests.contains(manifest.segments(shard).blob().digest())) shards.push_back(shard);
-  }
-  return shards;
-}
-
 }  // namespace
 
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize) {
@@ -74,15 +60,20 @@ Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool norma
   return {std::move(distances), ComputeMedian(std::move(spreads))};
 }
 
+void AddVectors(const internal::Fingerprint& fingerprint, uint32_t dimension,
+                VectorsById& vectors) {
+  for (int row = 0; row < fingerprint.ids_size(); ++row) {
+    vectors.try_emplace(fingerprint.ids(row), CopyVector(fingerprint, row, dimension));
+  }
+}
+
 absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
                                              const internal::Manifest& manifest,
                                              std::span<const uint32_t> shards) {
   VectorsById vectors;
   for (const uint32_t shard : shards) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, manifest, shard));
-    for (int row = 0; row < fingerprint.ids_size(); ++row) {
-      vectors[fingerprint.ids(row)] = CopyVector(fingerprint, row, manifest.dimension());
-    }
+    AddVectors(fingerprint, manifest.dimension(), vectors);
   }
   return vectors;
 }
@@ -122,6 +113,7 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
         reference, candidate,
         fmt::format("its dimension is {}, not {}", candidate.dimension(), reference.dimension()));
   }
+  // A shard that both versions have shows nothing about their spaces.
   LOCKSTEP_ASSIGN_OR_RETURN(
       VectorsById reference_vectors,
       ReadFingerprints(store, reference, ListUnsharedShards(reference, candidate)));

@@ -35,6 +35,9 @@ struct Displacements {
 // `pairs` is not empty. With `normalize`, only the directions of the vectors count.
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize);
 
+// Adds the rows of `fingerprint` whose ids `vectors` lacks.
+void AddVectors(const internal::Fingerprint& fingerprint, uint32_t dimension, VectorsById& vectors);
+
 // Returns the union of the fingerprints of `shards`.
 absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
                                              const internal::Manifest& manifest,

@@ -26,6 +26,11 @@ const internal::BlobReference& StoredShard::GetBlob(size_t layer) const {
                     : reference_.changes().deltas(static_cast<int>(layer) - 1).blob();
 }
 
+uint64_t StoredShard::GetRowCount(size_t layer) const {
+  return layer == 0 ? reference_.row_count()
+                    : reference_.changes().deltas(static_cast<int>(layer) - 1).row_count();
+}
+
 // Removes the ids that the layer has from `ids`.
 absl::StatusOr<StoredShard::LayerRows> StoredShard::TakeLayerRows(size_t layer,
                                                                   std::vector<uint64_t>& ids,

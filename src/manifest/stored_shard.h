@@ -23,6 +23,9 @@ class StoredShard {
       : store_(store), reference_(reference), layers_(1 + reference.changes().deltas_size()) {}
 
   size_t GetLayerCount() const { return layers_.size(); }
+  const internal::BlobReference& GetBlob(size_t layer) const;
+  // Includes the dead rows.
+  uint64_t GetRowCount(size_t layer) const;
   // The result is valid as long as this object.
   absl::StatusOr<ShardLayer> LoadLayer(size_t layer);
 
@@ -44,7 +47,6 @@ class StoredShard {
     std::optional<index::PartialSegment> partial;
   };
 
-  const internal::BlobReference& GetBlob(size_t layer) const;
   absl::StatusOr<LayerRows> TakeLayerRows(size_t layer, std::vector<uint64_t>& ids,
                                           bool needs_vectors);
 

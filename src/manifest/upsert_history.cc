@@ -1,224 +1,295 @@
 #include "manifest/upsert_history.h"
 
 #include <algorithm>
-#include <map>
+#include <array>
+#include <ranges>
 #include <set>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
-#include "manifest/id_list.h"
-#include "manifest/row_fields.h"
+#include "absl/strings/escaping.h"
+#include "common/parallel.h"
+#include "manifest/delta.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::manifest {
 namespace {
 
-using IdField = google::protobuf::RepeatedField<uint64_t>;
-using IdSet = absl::flat_hash_set<uint64_t>;
+using internal::UpsertLog;
 
-constexpr size_t kMaxIdCountPerUpsert = 1024;
-constexpr int kMaxIdCount = 4096;
-constexpr size_t kMaxReplacedCountPerUpsert = 64;
-constexpr int kMaxFieldChangeCount = 256;
-// The rows of the shards whose tags and attributes are read.
-constexpr uint64_t kMaxBuildReadRowCount = 250'000;
-constexpr uint64_t kMaxCheckReadRowCount = 4'000'000;
+// Every upsert rewrites the newest blob of its log, which becomes a part above this size.
+constexpr size_t kMaxHeadBytes = 64 << 10;
+// The parts that are compared at once. A comparison needs about 6 times as much memory.
+constexpr uint64_t kMaxBatchBytes = 128 << 20;
+constexpr size_t kReadThreadCount = 8;
+// Of its norm. Two runs of one model give vectors that differ by less.
+constexpr float kMinVectorMovement = 0.01F;
+// Of the distance that an upsert moved a vector: a closer one is the old vector. An unrelated
+// movement of the same size ends there with a probability below 1e-8.
+constexpr float kOldVectorRadius = 0.1F;
 
-// Adds a sample of `new_ids`, and then the `old_ids` that are in neither of the other two lists.
-void MergeIds(const std::vector<uint64_t>& new_ids, const IdField& old_ids,
-              const std::vector<uint64_t>& reversed_ids, IdField& merged_ids) {
-  IdSet kept_ids(old_ids.begin(), old_ids.end());
-  for (const uint64_t id : reversed_ids) kept_ids.erase(id);
-  for (const uint32_t index : SelectSample(new_ids, kMaxIdCountPerUpsert)) {
-    merged_ids.Add(new_ids[index]);
-    kept_ids.erase(new_ids[index]);
+// Does nothing if the two digests are those of one value. A deleted row has an empty one.
+void AddOldValue(uint64_t id, std::string_view old_digest, std::string_view new_digest,
+                 UpsertLog::OldValues& values) {
+  if (old_digest == new_digest) return;
+  if (values.field() == kVectorField) {
+    const float distance = MeasureDistance(old_digest, new_digest);
+    if (distance < kMinVectorMovement * MeasureDistance(old_digest, "")) return;
+    values.add_radii(kOldVectorRadius * distance);
   }
-  for (const uint64_t id : old_ids) {
-    if (merged_ids.size() < kMaxIdCount && kept_ids.contains(id)) merged_ids.Add(id);
-  }
+  values.add_ids(id);
+  values.mutable_digests()->append(old_digest);
 }
 
-struct ReplacedFields {
-  std::map<uint64_t, RowFields> old_fields;
-  std::map<uint64_t, RowFields> new_fields;
-};
-
-absl::StatusOr<ReplacedFields> SampleReplacedRows(store::Store& store,
-                                                  const internal::Manifest& base,
-                                                  const internal::Manifest& upsert,
-                                                  const UpsertChanges& changes) {
-  std::vector<uint64_t> ids;
-  ids.reserve(changes.replaced_rows.size());
-  for (const ReplacedRow& row : changes.replaced_rows) ids.push_back(row.id);
-  std::vector<RowLocation> rows;
-  absl::flat_hash_map<uint64_t, uint32_t> new_shards;
-  for (const uint32_t index :
-       SelectSample(ids, kMaxReplacedCountPerUpsert * base.segments_size())) {
-    const ReplacedRow& row = changes.replaced_rows[index];
-    rows.push_back({row.id, row.base_shard});
-    new_shards[row.id] = row.shard;
-  }
-  rows = SelectFirstShards(base, rows, kMaxBuildReadRowCount);
-  rows.resize(std::min(rows.size(), kMaxReplacedCountPerUpsert));
-  ReplacedFields fields;
-  LOCKSTEP_ASSIGN_OR_RETURN(fields.old_fields,
-                            ReadRowFields(store, base, rows, changes.has_vectors));
-  for (RowLocation& row : rows) row.shard = new_shards.at(row.id);
-  LOCKSTEP_ASSIGN_OR_RETURN(fields.new_fields,
-                            ReadRowFields(store, upsert, rows, changes.has_vectors));
-  return fields;
+std::string ConvertSampledValue(std::string_view field, const std::string& value) {
+  std::vector<float> sums(8);
+  value.copy(reinterpret_cast<char*>(sums.data()), std::span(sums).size_bytes());
+  std::string digest = field == kVectorField ? DigestVector(sums) : absl::HexStringToBytes(value);
+  digest.resize(GetDigestSize(field));
+  return digest;
 }
 
-void MergeFieldChanges(ReplacedFields fields, const internal::ChangeSample& old_sample,
-                       const UpsertChanges& changes, internal::ChangeSample& sample) {
-  const auto add_change = [&](uint64_t id, const std::string& field, const std::string& old_value,
-                              const std::string& new_value) {
-    if (old_value == new_value || sample.field_changes_size() == kMaxFieldChangeCount) return;
-    internal::ChangeSample::FieldChange& change = *sample.add_field_changes();
-    change.set_id(id);
-    change.set_field(field);
-    change.set_old_value(old_value);
-    change.set_new_value(new_value);
+absl::StatusOr<UpsertLog> ReadLog(store::Store& store, const internal::BlobReference& blob) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
+  const auto is_complete = [](const UpsertLog::OldValues& values) {
+    return values.digests().size() == values.ids_size() * GetDigestSize(values.field()) &&
+           values.radii_size() == (values.field() == kVectorField ? values.ids_size() : 0);
   };
-  for (auto& [id, old_fields] : fields.old_fields) {
-    RowFields& new_fields = fields.new_fields.at(id);
-    for (const auto& [field, value] : new_fields) old_fields.try_emplace(field);
-    for (const auto& [field, value] : old_fields) add_change(id, field, value, new_fields[field]);
+  UpsertLog log;
+  if (!log.ParseFromString(bytes) || !std::ranges::all_of(log.old_values(), is_complete)) {
+    return absl::DataLossError(fmt::format("blob {} is not an upsert log", blob.digest()));
   }
-
-  IdSet unchanged_ids;
-  for (const auto& change : old_sample.field_changes()) unchanged_ids.insert(change.id());
-  for (const uint64_t id : changes.deleted_ids) unchanged_ids.erase(id);
-  for (const ReplacedRow& row : changes.replaced_rows) unchanged_ids.erase(row.id);
-  for (const auto& change : old_sample.field_changes()) {
-    const auto sampled = fields.new_fields.find(change.id());
-    const bool is_sampled = sampled != fields.new_fields.end();
-    if (!is_sampled && !unchanged_ids.contains(change.id())) continue;
-    const bool keeps_value =
-        !is_sampled || (change.field() == kVectorField && !changes.has_vectors);
-    add_change(change.id(), change.field(), change.old_value(),
-               keeps_value ? change.new_value() : sampled->second[change.field()]);
+  for (const UpsertLog::SampledChange& change : log.sampled_changes()) {
+    UpsertLog::OldValues& values = *log.add_old_values();
+    values.set_field(change.field());
+    AddOldValue(change.id(), ConvertSampledValue(change.field(), change.old_value()),
+                ConvertSampledValue(change.field(), change.new_value()), values);
   }
+  log.clear_sampled_changes();
+  return log;
 }
 
-// The sampled ids whose change a version lacks.
-struct LostChanges {
-  std::set<uint64_t> added_ids;
-  std::set<uint64_t> deleted_ids;
-  std::set<uint64_t> replaced_ids;
-  size_t compared_row_count = 0;
-
-  bool IsEmpty() const { return added_ids.empty() && deleted_ids.empty() && replaced_ids.empty(); }
-};
-
-absl::StatusOr<LostChanges> FindLostChanges(store::Store& store,
-                                            const internal::ChangeSample& sample,
-                                            const internal::Manifest& version,
-                                            bool compares_vectors) {
-  std::vector<uint64_t> ids(sample.added_ids().begin(), sample.added_ids().end());
-  ids.insert(ids.end(), sample.deleted_ids().begin(), sample.deleted_ids().end());
-  for (const auto& change : sample.field_changes()) ids.push_back(change.id());
-  if (ids.empty()) return LostChanges();
-  std::ranges::sort(ids);
-  ids.erase(std::ranges::unique(ids).begin(), ids.end());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto shards, FindShards(store, version, ids));
-  const auto find_shard = [&](uint64_t id) {
-    return shards[std::ranges::lower_bound(ids, id) - ids.begin()];
-  };
-
-  LostChanges lost;
-  for (const uint64_t id : sample.added_ids()) {
-    if (!find_shard(id)) lost.added_ids.insert(id);
+void AddChanges(const UpsertChanges& changes, const RowDigests& old_digests, UpsertLog& log) {
+  for (size_t row = 0; row < changes.ids.size(); ++row) {
+    const bool is_written = row < changes.written_count;
+    if (is_written && !changes.base_locations[row]) log.add_added_ids(changes.ids[row]);
+    if (!is_written && changes.base_locations[row]) log.add_deleted_ids(changes.ids[row]);
   }
-  for (const uint64_t id : sample.deleted_ids()) {
-    if (find_shard(id)) lost.deleted_ids.insert(id);
-  }
-  std::vector<RowLocation> rows;
-  IdSet listed_ids;
-  bool reads_vectors = false;
-  for (const auto& change : sample.field_changes()) {
-    const auto shard = find_shard(change.id());
-    if (!shard || (change.field() == kVectorField && !compares_vectors)) continue;
-    reads_vectors |= change.field() == kVectorField;
-    if (listed_ids.insert(change.id()).second) rows.push_back({change.id(), *shard});
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      auto fields_by_id,
-      ReadRowFields(store, version, SelectFirstShards(version, rows, kMaxCheckReadRowCount),
-                    reads_vectors));
-  lost.compared_row_count = fields_by_id.size();
-  for (const auto& change : sample.field_changes()) {
-    const auto fields = fields_by_id.find(change.id());
-    if (fields == fields_by_id.end() || (change.field() == kVectorField && !reads_vectors))
-      continue;
-    if (IsOldValue(change.field(), fields->second[change.field()], change.old_value(),
-                   change.new_value())) {
-      lost.replaced_ids.insert(change.id());
+  for (const std::string& field : old_digests.GetFields()) {
+    UpsertLog::OldValues& values = *log.add_old_values();
+    values.set_field(field);
+    for (size_t row = 0; row < changes.ids.size(); ++row) {
+      if (!changes.base_locations[row]) continue;
+      // A deleted item may be added again with other values.
+      AddOldValue(changes.ids[row], old_digests.GetDigest(row, field),
+                  row < changes.written_count ? changes.written_digests.GetDigest(row, field) : "",
+                  values);
     }
   }
-  return lost;
+}
+
+// Keeps one list of them, because a pipeline may repeat all of its deletions in every upsert.
+absl::Status AddAbsentIds(store::Store& store, const UpsertChanges& changes, UpsertLog& head) {
+  std::vector<uint64_t> ids;
+  for (size_t row = changes.written_count; row < changes.ids.size(); ++row) {
+    if (!changes.base_locations[row]) ids.push_back(changes.ids[row]);
+  }
+  if (ids.empty()) return absl::OkStatus();
+  UpsertLog absent;
+  if (head.has_absent_ids()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(absent, ReadLog(store, head.absent_ids()));
+  }
+  ids = UniteIds(ids, std::span(absent.deleted_ids().data(), absent.deleted_ids_size()));
+  absent.mutable_deleted_ids()->Assign(ids.begin(), ids.end());
+  LOCKSTEP_ASSIGN_OR_RETURN(*head.mutable_absent_ids(),
+                            store::PutBlob(store, absent.SerializeAsString()));
+  return absl::OkStatus();
+}
+
+enum ChangeKind : uint8_t { kDeleted, kAdded, kReplaced };
+
+// By ChangeKind, in items.
+struct LostChanges {
+  std::array<uint64_t, 3> compared_counts{};
+  std::array<uint64_t, 3> lost_counts{};
+};
+
+// The rows of one version that have the ids of some logs.
+struct LoggedRows {
+  RowLocations locations;
+  RowDigests digests;
+};
+
+// A shard that both versions have cannot differ, so its rows count as absent from both.
+absl::StatusOr<LoggedRows> ReadLoggedRows(store::Store& store, const internal::Manifest& version,
+                                          const internal::Manifest& other,
+                                          std::span<const uint64_t> ids, bool reads_digests) {
+  LoggedRows rows;
+  LOCKSTEP_ASSIGN_OR_RETURN(rows.locations,
+                            LocateRows(store, version, ids, ListUnsharedShards(version, other)));
+  if (!reads_digests) return rows;
+  LOCKSTEP_ASSIGN_OR_RETURN(rows.digests, ReadRowDigests(store, version, ids, rows.locations));
+  return rows;
+}
+
+// Returns whether `row` has the old value `index` of `values`, within `margin` times its radius.
+bool HasOldValue(const LoggedRows& rows, size_t row, const UpsertLog::OldValues& values, int index,
+                 float margin) {
+  if (!rows.locations[row]) return false;
+  const std::string_view digest = rows.digests.GetDigest(row, values.field());
+  const auto old_digest =
+      std::string_view(values.digests()).substr(index * digest.size(), digest.size());
+  return values.radii().empty()
+             ? digest == old_digest
+             : MeasureDistance(digest, old_digest) < margin * values.radii(index);
+}
+
+absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
+                              const internal::Manifest& active, const internal::Manifest& candidate,
+                              LostChanges& lost) {
+  absl::flat_hash_map<uint64_t, uint32_t> rows_by_id;
+  std::vector<uint64_t> ids;
+  const auto add_ids = [&](const auto& logged_ids) {
+    for (const uint64_t id : logged_ids) {
+      if (rows_by_id.try_emplace(id, ids.size()).second) ids.push_back(id);
+    }
+  };
+  for (const UpsertLog::OldValues& values : log.old_values()) add_ids(values.ids());
+  const bool has_values = !ids.empty();
+  add_ids(log.deleted_ids());
+  add_ids(log.added_ids());
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedRows after,
+                            ReadLoggedRows(store, candidate, active, ids, has_values));
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedRows before,
+                            ReadLoggedRows(store, active, candidate, ids, has_values));
+
+  // An item counts once per kind, and is lost once.
+  std::vector<uint8_t> compared_kinds(ids.size());
+  std::vector<bool> is_lost(ids.size());
+  const auto count_change = [&](ChangeKind kind, uint32_t row, bool is_undone) {
+    lost.compared_counts[kind] += (compared_kinds[row] >> kind & 1) ^ 1;
+    compared_kinds[row] |= 1 << kind;
+    if (!is_undone || is_lost[row]) return;
+    is_lost[row] = true;
+    ++lost.lost_counts[kind];
+  };
+  for (const uint64_t id : log.deleted_ids()) {
+    const uint32_t row = rows_by_id.at(id);
+    count_change(kDeleted, row, after.locations[row] && !before.locations[row]);
+  }
+  for (const uint64_t id : log.added_ids()) {
+    const uint32_t row = rows_by_id.at(id);
+    count_change(kAdded, row, !after.locations[row] && before.locations[row]);
+  }
+  for (const UpsertLog::OldValues& values : log.old_values()) {
+    const bool is_comparable =
+        values.field() != kVectorField || active.space() == candidate.space();
+    for (int index = 0; index < values.ids_size(); ++index) {
+      const uint32_t row = rows_by_id.at(values.ids(index));
+      if (!after.locations[row] || (is_lost[row] && !before.locations[row])) continue;
+      // The margin keeps noise from deciding about two vectors at the radius.
+      count_change(kReplaced, row,
+                   HasOldValue(after, row, values, index, 1) &&
+                       !(is_comparable && HasOldValue(before, row, values, index, 2)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Returns the changes of all `blobs`. The flag of a blob says whether to include its vectors.
+absl::StatusOr<UpsertLog> ReadBatch(
+    store::Store& store, std::span<const std::pair<internal::BlobReference, bool>> blobs) {
+  std::vector<UpsertLog> logs(blobs.size());
+  const auto read_blob = [&](size_t index) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(logs[index], ReadLog(store, blobs[index].first));
+    for (UpsertLog::OldValues& values : *logs[index].mutable_old_values()) {
+      if (values.field() == kVectorField && !blobs[index].second) values.Clear();
+    }
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(RunOnThreads(blobs.size(), read_blob, kReadThreadCount));
+  UpsertLog batch;
+  for (UpsertLog& log : logs) batch.MergeFrom(std::exchange(log, {}));
+  return batch;
 }
 
 }  // namespace
 
 absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
                                                             const internal::Manifest& base,
-                                                            const internal::Manifest& upsert,
+                                                            const internal::UpsertSummary& summary,
                                                             const UpsertChanges& changes) {
   internal::UpsertHistory history = base.upsert_history();
-  if (changes.added_ids.empty() && changes.deleted_ids.empty() && changes.replaced_rows.empty()) {
-    return history;
+  if (changes.ids.empty()) return history;
+  UpsertLog head;
+  if (history.has_sample()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(head, ReadLog(store, history.sample()));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::ChangeSample old_sample, ReadChangeSample(store, base));
-  LOCKSTEP_ASSIGN_OR_RETURN(ReplacedFields fields,
-                            SampleReplacedRows(store, base, upsert, changes));
-  internal::ChangeSample sample;
-  MergeIds(changes.added_ids, old_sample.added_ids(), changes.deleted_ids,
-           *sample.mutable_added_ids());
-  MergeIds(changes.deleted_ids, old_sample.deleted_ids(), changes.added_ids,
-           *sample.mutable_deleted_ids());
-  MergeFieldChanges(std::move(fields), old_sample, changes, sample);
+  LOCKSTEP_ASSIGN_OR_RETURN(const RowDigests old_digests,
+                            ReadRowDigests(store, base, changes.ids, changes.base_locations));
+  UpsertLog references;
+  references.mutable_parts()->Swap(head.mutable_parts());
+  references.set_allocated_absent_ids(head.release_absent_ids());
+  LOCKSTEP_RETURN_IF_ERROR(AddAbsentIds(store, changes, references));
+  AddChanges(changes, old_digests, head);
+  if (head.ByteSizeLong() > kMaxHeadBytes) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*references.add_parts(),
+                              store::PutBlob(store, std::exchange(head, {}).SerializeAsString()));
+  }
+  head.MergeFrom(references);
   LOCKSTEP_ASSIGN_OR_RETURN(*history.mutable_sample(),
-                            store::PutBlob(store, sample.SerializeAsString()));
+                            store::PutBlob(store, head.SerializeAsString()));
   history.set_upsert_count(history.upsert_count() + 1);
-  history.set_added_count(history.added_count() + upsert.upsert().added_count());
-  history.set_replaced_count(history.replaced_count() + upsert.upsert().replaced_count());
-  history.set_deleted_count(history.deleted_count() + upsert.upsert().deleted_count());
+  history.set_added_count(history.added_count() + summary.added_count());
+  history.set_replaced_count(history.replaced_count() + summary.replaced_count());
+  history.set_deleted_count(history.deleted_count() + summary.deleted_count());
   return history;
 }
 
-absl::StatusOr<internal::ChangeSample> ReadChangeSample(store::Store& store,
-                                                        const internal::Manifest& manifest) {
-  internal::ChangeSample sample;
-  if (!manifest.upsert_history().has_sample()) return sample;
-  const internal::BlobReference& blob = manifest.upsert_history().sample();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
-  if (sample.ParseFromString(bytes)) return sample;
-  return absl::DataLossError(fmt::format("blob {} is not a change sample", blob.digest()));
+absl::StatusOr<std::vector<internal::BlobReference>> ListLogBlobs(
+    store::Store& store, const internal::BlobReference& log) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head, ReadLog(store, log));
+  std::vector<internal::BlobReference> blobs(head.parts().begin(), head.parts().end());
+  if (head.has_absent_ids()) blobs.push_back(head.absent_ids());
+  blobs.push_back(log);
+  return blobs;
 }
 
-absl::Status CheckIncludesUpserts(store::Store& store, const internal::Manifest& active,
+absl::Status CheckIncludesUpserts(store::Store& store,
+                                  std::span<const internal::UpsertLogEntry> logs,
+                                  const internal::Manifest& active,
                                   const internal::Manifest& candidate) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::ChangeSample sample, ReadChangeSample(store, active));
-  const bool has_same_space =
-      active.space() == candidate.space() && active.dimension() == candidate.dimension();
-  LOCKSTEP_ASSIGN_OR_RETURN(LostChanges lost,
-                            FindLostChanges(store, sample, candidate, has_same_space));
-  if (lost.IsEmpty()) return absl::OkStatus();
-  // A refresh inherits the sample, also if it has discarded some of the changes.
-  LOCKSTEP_ASSIGN_OR_RETURN(const LostChanges discarded,
-                            FindLostChanges(store, sample, active, has_same_space));
-  for (const auto ids :
-       {&LostChanges::added_ids, &LostChanges::deleted_ids, &LostChanges::replaced_ids}) {
-    for (const uint64_t id : discarded.*ids) (lost.*ids).erase(id);
+  std::vector<std::vector<std::pair<internal::BlobReference, bool>>> batches;
+  std::set<std::string> listed_digests;
+  uint64_t batch_bytes = kMaxBatchBytes;
+  for (const internal::UpsertLogEntry& log : logs) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListLogBlobs(store, log.blob()));
+    for (const internal::BlobReference& blob : blobs | std::views::reverse) {
+      if (!listed_digests.insert(blob.digest()).second) continue;
+      if (batch_bytes >= kMaxBatchBytes) {
+        batches.emplace_back();
+        batch_bytes = 0;
+      }
+      batches.back().emplace_back(blob, log.space() == candidate.space());
+      batch_bytes += blob.size_bytes();
+    }
   }
-  if (lost.IsEmpty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "version {} lacks changes that upserts made to the active version {}: of the sampled items, "
-      "{} of {} deleted ones would return, {} of {} added ones would be lost, and {} of {} "
-      "replaced ones would get an old value",
-      candidate.name(), active.name(), lost.deleted_ids.size(), sample.deleted_ids_size(),
-      lost.added_ids.size(), sample.added_ids_size(), lost.replaced_ids.size(),
-      lost.compared_row_count));
+  for (const auto& blobs : batches) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog batch, ReadBatch(store, blobs));
+    LostChanges lost;
+    LOCKSTEP_RETURN_IF_ERROR(CountLostChanges(store, batch, active, candidate, lost));
+    if (std::ranges::max(lost.lost_counts) == 0) continue;
+    const auto format_count = [&](ChangeKind kind) {
+      return fmt::format("{} of {}", lost.lost_counts[kind], lost.compared_counts[kind]);
+    };
+    return absl::FailedPreconditionError(fmt::format(
+        "version {} lacks changes that upserts made to the active version {} or its predecessors: "
+        "of the changed items, "
+        "{} deleted ones would return, {} added ones would be lost, and {} replaced ones would get "
+        "an old value{}",
+        candidate.name(), active.name(), format_count(kDeleted), format_count(kAdded),
+        format_count(kReplaced), batches.size() > 1 ? ", in one part of the changes" : ""));
+  }
+  return absl::OkStatus();
 }
 
 std::string DescribeUpsertsSince(const internal::UpsertHistory& earlier,

@@ -1,48 +1,48 @@
-// Records a sample of what upserts changed, and finds those changes that another version lacks. An
-// older export lacks the latest changes, so the sample prefers them. See journal/lost-upserts.md.
+// Records every value that upserts replaced, and finds the changes that another version would undo.
+// See journal/lost-upserts.md.
 
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "common/status.h"
 #include "lockstep/internal/manifest.pb.h"
+#include "manifest/row_digests.h"
 #include "store/store.h"
 
 namespace lockstep::manifest {
 
-struct ReplacedRow {
-  uint64_t id = 0;
-  uint32_t base_shard = 0;
-  uint32_t shard = 0;
-};
-
-// All changes of one upsert. The lists are disjoint.
+// All changes of one upsert.
 struct UpsertChanges {
-  std::vector<uint64_t> added_ids;
-  // Includes ids that the base does not have, because another version may have them.
-  std::vector<uint64_t> deleted_ids;
-  std::vector<ReplacedRow> replaced_rows;
-  bool has_vectors = false;
+  // The `written_count` ids that it writes, and then those that it deletes.
+  std::vector<uint64_t> ids;
+  size_t written_count = 0;
+  // Of `ids`.
+  RowLocations base_locations;
+  // Of the written rows, as they are stored.
+  RowDigests written_digests;
 };
 
-// Returns the history of `base` followed by `changes`, and writes its sample. `upsert` has its
-// summary, and its segments are in the store.
+// Returns the history of `base` followed by `changes`, and writes its log.
 absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
                                                             const internal::Manifest& base,
-                                                            const internal::Manifest& upsert,
+                                                            const internal::UpsertSummary& summary,
                                                             const UpsertChanges& changes);
 
-// The sample is empty for a version without upserts. Fails with DATA_LOSS if it is corrupt.
-absl::StatusOr<internal::ChangeSample> ReadChangeSample(store::Store& store,
-                                                        const internal::Manifest& manifest);
+// Returns `log` and the blobs that it refers to. Fails with DATA_LOSS if it is missing or corrupt.
+absl::StatusOr<std::vector<internal::BlobReference>> ListLogBlobs(
+    store::Store& store, const internal::BlobReference& log);
 
-// Fails with FAILED_PRECONDITION and the figures if `candidate` lacks sampled changes of `active`,
-// and with DATA_LOSS if a blob is corrupt. Other errors are transient. Reads the id lists of
-// `candidate`, and the tags and attributes of up to 4M of its rows.
-absl::Status CheckIncludesUpserts(store::Store& store, const internal::Manifest& active,
+// Fails with FAILED_PRECONDITION and the figures if `candidate` has a value that an upsert of
+// `logs` replaced and that `active` does not have. Fails with DATA_LOSS if a blob is corrupt, and
+// other errors are transient. Reads the id lists and row digests of the shards that the two do not
+// share.
+absl::Status CheckIncludesUpserts(store::Store& store,
+                                  std::span<const internal::UpsertLogEntry> logs,
+                                  const internal::Manifest& active,
                                   const internal::Manifest& candidate);
 
 // Describes the upserts of `later` that follow `earlier`. Empty if they changed no row.

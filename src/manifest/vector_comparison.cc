@@ -2,16 +2,23 @@
 
 #include <Eigen/Core>
 #include <algorithm>
+#include <cmath>
 
 namespace lockstep::manifest {
 namespace {
 
 constexpr double kMaxNormRatio = 4;
 constexpr double kMinScaledCosine = 0.9;
-// The standard deviation of the loss is then 0.035 for shuffled ids.
-constexpr size_t kMinNeighbourSampleCount = 512;
+// The estimated share then has a standard deviation of at most 0.045.
+constexpr size_t kMinSimilarityPairCount = 512;
+// A lower share shows that some items are related.
+constexpr double kMinShareOfUnrelatedModel = 0.8;
 // In the mean cosine of the nearest neighbour. Trained models have 0.05 or more.
 constexpr float kMinNeighbourAdvantage = 0.02F;
+constexpr size_t kMinRotationPairCount = 32;
+// Both are 0 for independent vectors and 1 for equal ones. A rotation keeps only the second.
+constexpr double kMaxCoordinateCorrelation = 0.3;
+constexpr double kMinSimilarityCorrelation = 0.5;
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
 
@@ -30,12 +37,16 @@ Eigen::MatrixXf CenterDirections(std::span<const VectorPair> pairs,
   return directions;
 }
 
-// The diagonal is below every cosine.
+// The diagonal is 0.
 Eigen::MatrixXf ComputeCosines(Eigen::MatrixXf vectors) {
   for (auto column : vectors.colwise()) column.normalize();
   Eigen::MatrixXf cosines = vectors.transpose() * vectors;
-  cosines.diagonal().setConstant(-2);
+  cosines.diagonal().setZero();
   return cosines;
+}
+
+double Correlate(const Eigen::MatrixXf& left, const Eigen::MatrixXf& right) {
+  return left.normalized().cwiseProduct(right.normalized()).sum();
 }
 
 // Keeps the distribution of each dimension, and removes the dependence between them.
@@ -59,23 +70,35 @@ size_t CountScaledPairs(std::span<const VectorPair> pairs) {
   });
 }
 
-std::optional<double> MeasureNeighbourLoss(std::span<const VectorPair> pairs) {
-  if (pairs.size() < kMinNeighbourSampleCount) return std::nullopt;
+std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs) {
+  if (pairs.size() < kMinSimilarityPairCount) return std::nullopt;
   const Eigen::MatrixXf directions = CenterDirections(pairs, &VectorPair::reference);
   const Eigen::MatrixXf reference = ComputeCosines(directions);
-  const Eigen::MatrixXf control = ComputeCosines(ShiftDimensions(directions));
-  if (reference.colwise().maxCoeff().mean() - control.colwise().maxCoeff().mean() <
-      kMinNeighbourAdvantage) {
-    return std::nullopt;
-  }
   const Eigen::MatrixXf candidate = ComputeCosines(CenterDirections(pairs, &VectorPair::candidate));
-  Eigen::Index closer_count = 0;
-  for (Eigen::Index item = 0; item < reference.cols(); ++item) {
-    Eigen::Index neighbour = 0;
-    reference.col(item).maxCoeff(&neighbour);
-    closer_count += (candidate.col(item).array() > candidate(neighbour, item)).count();
-  }
-  return 2.0 * static_cast<double>(closer_count) / static_cast<double>(reference.size());
+  // The correlation is positive for a related item, and has either sign for an unrelated one.
+  const auto negative_count =
+      (reference.cwiseProduct(candidate).colwise().sum().array() < 0).count();
+  const double share = std::min(1.0, ComputeShare(2.0 * negative_count, pairs.size()));
+  if (share < kMinShareOfUnrelatedModel) return share;
+  const Eigen::MatrixXf control = ComputeCosines(ShiftDimensions(directions));
+  const float advantage =
+      reference.colwise().maxCoeff().mean() - control.colwise().maxCoeff().mean();
+  return advantage < kMinNeighbourAdvantage ? std::nullopt : std::optional(share);
+}
+
+bool IsFromAnotherModel(std::span<const VectorPair> pairs) {
+  if (pairs.size() < kMinRotationPairCount) return false;
+  const Eigen::MatrixXf reference = CenterDirections(pairs, &VectorPair::reference);
+  const Eigen::MatrixXf candidate = CenterDirections(pairs, &VectorPair::candidate);
+  const auto center_cosines = [](const Eigen::MatrixXf& directions) {
+    Eigen::MatrixXf cosines = ComputeCosines(directions);
+    cosines.array() -= cosines.mean();
+    cosines.diagonal().setZero();
+    return cosines;
+  };
+  return std::abs(Correlate(reference, candidate)) < kMaxCoordinateCorrelation &&
+         Correlate(center_cosines(reference), center_cosines(candidate)) >
+             kMinSimilarityCorrelation;
 }
 
 bool DoTagsFollowVectors(const ContentProfile& profile) {

@@ -1,4 +1,5 @@
-// The content gate's comparisons of the two vectors that each sampled id has in two versions.
+// Compares the two vectors that each of some items has. Any model of the items keeps the
+// similarities between them, although its coordinates are its own.
 
 #pragma once
 
@@ -11,16 +12,18 @@
 
 namespace lockstep::manifest {
 
-inline constexpr size_t kMaxNeighbourSampleCount = 1024;
-
 // Counts the pairs of one space that keep their direction while their norm changes over 4 times.
 size_t CountScaledPairs(std::span<const VectorPair> pairs);
 
-// Finds each item's nearest neighbour among the reference vectors, and returns twice the mean
-// quantile of that neighbour among the candidate vectors: 0 if the neighbours stay, and about 1 if
-// the ids are shuffled. The two sides may be in different spaces. Returns nothing for fewer than
-// 512 pairs, or if the reference has no closer neighbours than vectors of independent values have.
-std::optional<double> MeasureNeighbourLoss(std::span<const VectorPair> pairs);
+// Estimates the share of the items whose similarities to the others are unrelated on the two sides,
+// as they are for shuffled ids. Returns nothing for fewer than 512 pairs, and if no item is related
+// while the reference has no closer neighbours than vectors of independent values have.
+std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs);
+
+// Returns whether the candidate vectors are unrelated to the reference vectors, although the items
+// are as similar to one another as before. That distinguishes another model from items that
+// changed, which an upsert consists of. False for fewer than 32 pairs.
+bool IsFromAnotherModel(std::span<const VectorPair> pairs);
 
 // Returns whether the vectors of items with the same frequent tag are more alike than chance
 // explains, as they are if a model assigns the tags.

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "absl/strings/ascii.h"
+
 namespace lockstep {
 namespace {
 
@@ -13,6 +15,10 @@ using google::protobuf::FieldDescriptor;
 using google::protobuf::internal::WireFormatLite;
 
 constexpr int kMaxDepth = 32;
+// Ten times the longest list of a valid request, so that validation names a limit that is just
+// exceeded. It also bounds the whitespace between two values, which the parser's errors copy
+// slowly.
+constexpr size_t kMaxJsonRunLength = 1'000'000;
 // Each includes the unused capacity of the array that holds the value.
 constexpr size_t kMessageBytes = 256;
 constexpr size_t kStringBytes = 64;
@@ -93,10 +99,22 @@ absl::StatusOr<size_t> EstimateParsedBytes(const Descriptor& descriptor, std::st
 absl::StatusOr<size_t> EstimateParsedJsonBytes(std::string_view text, size_t max_bytes) {
   size_t size_bytes = 0;
   int depth = 0;
+  // Since the last bracket, and since the last string or digit.
+  size_t entry_count = 0;
+  size_t gap_bytes = 0;
   for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == '"' || absl::ascii_isdigit(text[index])) gap_bytes = 0;
+    if (absl::ascii_isspace(text[index])) ++gap_bytes;
+    if (entry_count > kMaxJsonRunLength || gap_bytes > kMaxJsonRunLength) {
+      return absl::InvalidArgumentError(
+          fmt::format("invalid JSON: at byte {}, over {} {}", index, kMaxJsonRunLength,
+                      gap_bytes > kMaxJsonRunLength ? "bytes of whitespace without a value"
+                                                    : "entries in a list"));
+    }
     switch (text[index]) {
       case ',':
         size_bytes += kNumberBytes;
+        ++entry_count;
         break;
       // Protobuf's parser also accepts strings in single quotes.
       case '"':
@@ -117,6 +135,7 @@ absl::StatusOr<size_t> EstimateParsedJsonBytes(std::string_view text, size_t max
       case '}':
       case ']':
         depth = std::max(0, depth - 1);
+        entry_count = 0;
         break;
       default:
         continue;

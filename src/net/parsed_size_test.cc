@@ -63,5 +63,14 @@ TEST(ParsedSizeTest, CountsJsonNestingOutsideStringsOnly) {
               HasError(StatusCode::kResourceExhausted, "100000 bytes"));
 }
 
+TEST(ParsedSizeTest, RefusesJsonListsAndGapsThatNoRequestHas) {
+  EXPECT_OK(
+      EstimateParsedJsonBytes(RepeatText("[" + RepeatText("1,\n", 100'000) + "1],", 20), SIZE_MAX));
+  EXPECT_THAT(EstimateParsedJsonBytes("[" + RepeatText("1,", 2'000'000), SIZE_MAX),
+              HasError(StatusCode::kInvalidArgument, "entries in a list"));
+  EXPECT_THAT(EstimateParsedJsonBytes(RepeatText("\n\n\n[]", 400'000), SIZE_MAX),
+              HasError(StatusCode::kInvalidArgument, "bytes of whitespace"));
+}
+
 }  // namespace
 }  // namespace lockstep

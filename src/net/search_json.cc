@@ -7,45 +7,43 @@
 #include <optional>
 #include <vector>
 
-#include "net/json.h"
+#include "common/text.h"
 
 namespace lockstep {
 namespace {
 
+using google::protobuf::DynamicCastToGenerated;
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
+using google::protobuf::Reflection;
 
-// Every integer up to this magnitude is a float.
-constexpr int64_t kMaxExactFloatInteger = 1 << 24;
-// The same for a double.
-constexpr int64_t kMaxExactDoubleInteger = int64_t{1} << 53;
-
-template <typename Integer>
-std::optional<Integer> ParseCanonicalInteger(const std::string& text) {
-  Integer value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  const bool is_padded = text.size() > 1 && text[text[0] == '-' ? 1 : 0] == '0';
+// Returns the value of a decimal number without a sign or leading zeros.
+std::optional<uint64_t> ParseCanonicalId(const std::string& text) {
+  uint64_t id = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id);
+  const bool is_padded = text.size() > 1 && text[0] == '0';
   if (error != std::errc() || end != text.data() + text.size() || is_padded) return std::nullopt;
-  return value;
+  return id;
 }
 
-// Fills a message from the usual spelling of its fields. It stops the parse at anything else, valid
-// or not, so that protobuf alone defines the rare forms and the error messages. It also
-// moves an id or a bound that its field cannot hold to the field that can.
+// Fills a message from the events of a parse. Each method returns false after setting the error.
 class RequestReader final : public nlohmann::json::json_sax_t {
  public:
   explicit RequestReader(Message& request) : request_(request) {}
+
+  const std::string& GetError() const { return error_; }
 
   bool start_object(size_t /*size*/) override {
     if (levels_.empty()) {
       levels_.push_back({&request_});
       return true;
     }
-    if (!Expects(FieldDescriptor::CPPTYPE_MESSAGE)) return false;
+    if (!Expects(FieldDescriptor::CPPTYPE_MESSAGE)) return RejectValue("an object");
     const Level& level = levels_.back();
-    const auto& reflection = *level.message->GetReflection();
-    levels_.push_back({level.is_in_array ? reflection.AddMessage(level.message, level.field)
-                                         : reflection.MutableMessage(level.message, level.field)});
+    const Reflection& reflection = *level.message->GetReflection();
+    levels_.push_back({level.field->is_repeated()
+                           ? reflection.AddMessage(level.message, level.field)
+                           : reflection.MutableMessage(level.message, level.field)});
     return true;
   }
 
@@ -59,86 +57,65 @@ class RequestReader final : public nlohmann::json::json_sax_t {
     const auto& descriptor = *level.message->GetDescriptor();
     level.field = descriptor.FindFieldByName(name);
     if (level.field == nullptr) level.field = descriptor.FindFieldByCamelcaseName(name);
-    if (level.field == nullptr || level.field->index() >= 64) return false;
-    const auto* const oneof = level.field->real_containing_oneof();
-    if (oneof != nullptr && level.message->GetReflection()->HasOneof(*level.message, oneof))
-      return false;
+    if (level.field == nullptr) return SetError("unknown field " + QuoteText(name));
     const uint64_t field_bit = uint64_t{1} << level.field->index();
-    return (std::exchange(level.seen_fields, level.seen_fields | field_bit) & field_bit) == 0;
+    return (std::exchange(level.seen_fields, level.seen_fields | field_bit) & field_bit) == 0 ||
+           SetError("the field is repeated");
   }
 
   bool start_array(size_t /*size*/) override {
-    return !levels_.empty() && levels_.back().field->is_repeated() &&
-           !std::exchange(levels_.back().is_in_array, true);
+    if (levels_.empty() || !levels_.back().field->is_repeated()) return RejectValue("an array");
+    ++levels_.back().array_depth;
+    return true;
   }
 
   bool end_array() override {
-    levels_.back().is_in_array = false;
+    --levels_.back().array_depth;
     return true;
   }
 
   bool boolean(bool value) override {
-    return Expects(FieldDescriptor::CPPTYPE_BOOL) &&
-           StoreValue(&Reflection::SetBool, &Reflection::AddBool, value);
+    if (!Expects(FieldDescriptor::CPPTYPE_BOOL)) return RejectValue(fmt::to_string(value));
+    return StoreValue(&Reflection::SetBool, &Reflection::AddBool, value);
   }
 
-  bool number_float(double value, const std::string& /*text*/) override {
-    if (Expects(FieldDescriptor::CPPTYPE_DOUBLE)) {
-      return StoreValue(&Reflection::SetDouble, &Reflection::AddDouble, value);
-    }
-    return Expects(FieldDescriptor::CPPTYPE_FLOAT) &&
-           std::abs(value) <= std::numeric_limits<float>::max() &&
-           StoreValue(&Reflection::SetFloat, &Reflection::AddFloat, static_cast<float>(value));
+  bool number_float(double value, const std::string& text) override {
+    const long double number =
+        std::abs(value) < kExactDoubleLimit ? value : ParseNumber(text).value_or(value);
+    return StoreNumber(number, text);
   }
 
-  // Called for negative integers only.
-  bool number_integer(int64_t value) override {
-    if (Expects(FieldDescriptor::CPPTYPE_UINT64))
-      return value != 0 && StoreStringId(fmt::to_string(value));
-    if (ExpectsBound()) return StoreBound(value);
-    return value >= -kMaxExactFloatInteger && number_float(value, {});
-  }
-
-  bool number_unsigned(uint64_t value) override {
-    if (Expects(FieldDescriptor::CPPTYPE_UINT64)) {
-      return StoreValue(&Reflection::SetUInt64, &Reflection::AddUInt64, value);
-    }
-    if (ExpectsBound()) {
-      return std::in_range<int64_t>(value) ? StoreBound(value) : number_float(value, {});
-    }
-    if (value > kMaxExactFloatInteger) return false;
-    if (Expects(FieldDescriptor::CPPTYPE_UINT32)) {
-      return StoreValue<uint32_t>(&Reflection::SetUInt32, &Reflection::AddUInt32, value);
-    }
-    if (Expects(FieldDescriptor::CPPTYPE_INT32)) {
-      return StoreValue<int32_t>(&Reflection::SetInt32, &Reflection::AddInt32, value);
-    }
-    return number_float(value, {});
-  }
+  bool number_integer(int64_t value) override { return StoreNumber(value, {}); }
+  bool number_unsigned(uint64_t value) override { return StoreNumber(value, {}); }
 
   bool string(std::string& text) override {
     if (Expects(FieldDescriptor::CPPTYPE_STRING)) {
       return StoreValue(&Reflection::SetString, &Reflection::AddString, text);
     }
-    if (ExpectsBound()) {
-      const auto bound = ParseCanonicalInteger<int64_t>(text);
-      return bound && StoreBound(*bound);
+    if (ExpectsId()) {
+      const std::optional<uint64_t> id = ParseCanonicalId(text);
+      return id ? number_unsigned(*id) : StoreStringId(text);
     }
-    if (!Expects(FieldDescriptor::CPPTYPE_UINT64)) return false;
-    const auto value = ParseCanonicalInteger<uint64_t>(text);
-    return value ? number_unsigned(*value) : StoreStringId(text);
+    if (Expects(FieldDescriptor::CPPTYPE_BOOL) && (text == "true" || text == "false")) {
+      return boolean(text == "true");
+    }
+    const std::optional<long double> number = ParseNumber(text);
+    return number ? StoreNumber(*number, text) : RejectValue(QuoteText(text));
   }
 
-  // As in protobuf, a field that is null is absent.
-  bool null() override { return !levels_.empty() && !levels_.back().is_in_array; }
+  // A field that is null is absent.
+  bool null() override {
+    return (!levels_.empty() && levels_.back().array_depth == 0) || RejectValue("null");
+  }
   bool binary(binary_t& /*bytes*/) override { return false; }
   bool parse_error(size_t /*position*/, const std::string& /*token*/,
-                   const nlohmann::json::exception& /*error*/) override {
-    return false;
+                   const nlohmann::json::exception& error) override {
+    // The message ends with the bytes that were read last, which need not be UTF-8.
+    const std::string_view message = error.what();
+    return SetError(message.substr(0, message.find("; last read")).substr(message.find(' ') + 1));
   }
 
  private:
-  using Reflection = google::protobuf::Reflection;
   template <typename Value>
   using Setter = void (Reflection::*)(Message*, const FieldDescriptor*, Value) const;
 
@@ -146,70 +123,124 @@ class RequestReader final : public nlohmann::json::json_sax_t {
   struct Level {
     Message* message = nullptr;
     const FieldDescriptor* field = nullptr;
-    bool is_in_array = false;
+    size_t array_depth = 0;
     // One bit for each field index.
     uint64_t seen_fields = 0;
   };
 
-  bool Expects(FieldDescriptor::CppType type) const {
-    return !levels_.empty() && levels_.back().field->cpp_type() == type &&
-           levels_.back().field->is_repeated() == levels_.back().is_in_array;
-  }
-
-  bool ExpectsBound() const {
-    return Expects(FieldDescriptor::CPPTYPE_DOUBLE) || Expects(FieldDescriptor::CPPTYPE_INT64);
-  }
-
-  bool StoreBound(int64_t value) {
-    Level& level = levels_.back();
-    if (Expects(FieldDescriptor::CPPTYPE_DOUBLE)) {
-      if (value >= -kMaxExactDoubleInteger && value <= kMaxExactDoubleInteger)
-        return number_float(value, {});
-      level.field =
-          level.message->GetDescriptor()->FindFieldByName("integer_" + level.field->name());
+  bool SetError(std::string_view cause) {
+    for (const Level& level : levels_) {
+      if (level.field != nullptr) error_ += level.field->name() + ": ";
     }
-    return level.field != nullptr &&
-           StoreValue(&Reflection::SetInt64, &Reflection::AddInt64, value);
+    error_ += cause;
+    return false;
+  }
+
+  bool RejectValue(std::string_view value) {
+    return SetError(fmt::format("expected type {}, got {}",
+                                levels_.empty() ? "message" : levels_.back().field->type_name(),
+                                value));
+  }
+
+  bool Expects(FieldDescriptor::CppType type) const {
+    return !levels_.empty() && levels_.back().field->cpp_type() == type;
+  }
+
+  bool ExpectsId() const {
+    return Expects(FieldDescriptor::CPPTYPE_UINT64) &&
+           levels_.back().field->number() != v1::SearchRequest::kMinEpochFieldNumber;
+  }
+
+  // `text` is the spelling of `number`, or empty for an integer literal.
+  bool StoreNumber(long double number, std::string_view text) {
+    if (Expects(FieldDescriptor::CPPTYPE_FLOAT)) {
+      const auto value = static_cast<float>(number);
+      if (std::isfinite(value) == std::isfinite(number)) {
+        return StoreValue(&Reflection::SetFloat, &Reflection::AddFloat, value);
+      }
+    } else if (Expects(FieldDescriptor::CPPTYPE_DOUBLE)) {
+      if (!CheckOneofIsUnset()) return false;
+      const Level& level = levels_.back();
+      SetRangeBound(number, level.field->number() == v1::AttributeRange::kMinFieldNumber,
+                    *DynamicCastToGenerated<v1::AttributeRange>(level.message));
+      return true;
+    } else if (text.empty() || IsExactInteger(number, text)) {
+      if (ExpectsInteger<uint64_t>(FieldDescriptor::CPPTYPE_UINT64, number)) {
+        return StoreValue<uint64_t>(&Reflection::SetUInt64, &Reflection::AddUInt64, number);
+      }
+      if (ExpectsInteger<int64_t>(FieldDescriptor::CPPTYPE_INT64, number)) {
+        return StoreValue<int64_t>(&Reflection::SetInt64, &Reflection::AddInt64, number);
+      }
+      if (ExpectsInteger<uint32_t>(FieldDescriptor::CPPTYPE_UINT32, number)) {
+        return StoreValue<uint32_t>(&Reflection::SetUInt32, &Reflection::AddUInt32, number);
+      }
+      if (ExpectsInteger<int32_t>(FieldDescriptor::CPPTYPE_INT32, number)) {
+        return StoreValue<int32_t>(&Reflection::SetInt32, &Reflection::AddInt32, number);
+      }
+      if (ExpectsId() && number < 0 && number >= -0x1p63) {
+        return StoreStringId(fmt::to_string(static_cast<int64_t>(number)));
+      }
+    }
+    return RejectValue(text.empty() ? fmt::format("{:.0f}", number) : QuoteText(text));
+  }
+
+  template <typename Integer>
+  bool ExpectsInteger(FieldDescriptor::CppType type, long double number) const {
+    return Expects(type) && number >= std::numeric_limits<Integer>::min() &&
+           number <= std::numeric_limits<Integer>::max();
   }
 
   bool StoreStringId(const std::string& text) {
+    Level& level = levels_.back();
+    const FieldDescriptor* const id_field = level.field;
+    level.field = level.message->GetDescriptor()->FindFieldByNumber(
+        id_field->is_repeated() ? v1::SearchRequest::kExcludeStringIdsFieldNumber
+                                : v1::SearchRequest::kStringItemIdFieldNumber);
+    const bool is_stored = StoreValue(&Reflection::SetString, &Reflection::AddString, text);
+    level.field = id_field;
+    return is_stored;
+  }
+
+  bool CheckOneofIsUnset() {
     const Level& level = levels_.back();
-    auto* const request =
-        google::protobuf::DynamicCastToGenerated<v1::SearchRequest>(level.message);
-    if (request == nullptr) return false;
-    if (level.field->number() == v1::SearchRequest::kExcludeIdsFieldNumber) {
-      request->add_exclude_string_ids(text);
-      return true;
-    }
-    if (level.field->number() != v1::SearchRequest::kItemIdFieldNumber ||
-        request->has_string_item_id())
-      return false;
-    request->set_string_item_id(text);
-    return true;
+    const auto* const oneof = level.field->containing_oneof();
+    return oneof == nullptr || !level.message->GetReflection()->HasOneof(*level.message, oneof) ||
+           SetError("another field has already set this value");
   }
 
   template <typename Value>
   bool StoreValue(Setter<Value> set_value, Setter<Value> add_value, Value value) {
+    if (!CheckOneofIsUnset()) return false;
     const Level& level = levels_.back();
-    const Setter<Value> store_value = level.is_in_array ? add_value : set_value;
+    const Setter<Value> store_value = level.field->is_repeated() ? add_value : set_value;
     (level.message->GetReflection()->*store_value)(level.message, level.field, std::move(value));
     return true;
   }
 
   Message& request_;
   std::vector<Level> levels_;
+  std::string error_;
 };
 
 }  // namespace
 
 absl::Status ParseSearchJson(std::string_view text, Message& request) {
   RequestReader reader(request);
-  // The reader would take a null character for the end of the text.
-  if (text.find('\0') == std::string_view::npos && nlohmann::json::sax_parse(text, &reader)) {
-    return absl::OkStatus();
+  // The parser would take a null character for the end of the text.
+  const bool has_null = text.find('\0') != std::string_view::npos;
+  if (!has_null && nlohmann::json::sax_parse(text, &reader)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("invalid JSON for {}: {:.300}", request.GetDescriptor()->name(),
+                  has_null ? "the text has a null character" : reader.GetError()));
+}
+
+void SetRangeBound(long double bound, bool is_min, v1::AttributeRange& range) {
+  const long double integer = is_min ? std::ceil(bound) : std::floor(bound);
+  if (std::abs(bound) > kExactDoubleLimit && integer >= -0x1p63 && integer < 0x1p63) {
+    is_min ? range.set_integer_min(integer) : range.set_integer_max(integer);
+  } else {
+    is_min ? range.set_min(bound) : range.set_max(bound);
   }
-  request.Clear();
-  return ParseJson(text, request);
 }
 
 }  // namespace lockstep

@@ -15,7 +15,11 @@ namespace lockstep {
 std::string FormatSearchJson(const v1::SearchResponse& response);
 std::string FormatSearchJson(const v1::BatchSearchResponse& batch);
 
-// Like ParseJson, for an empty SearchRequest or BatchSearchRequest.
+// Reads protobuf's JSON mapping into an empty SearchRequest or BatchSearchRequest. An id or a
+// bound that its field cannot hold goes to the field that can.
 absl::Status ParseSearchJson(std::string_view text, google::protobuf::Message& request);
+
+// Sets `min` or `max`, or the int64 field beside it if a double could round `bound`.
+void SetRangeBound(long double bound, bool is_min, v1::AttributeRange& range);
 
 }  // namespace lockstep

@@ -1,5 +1,5 @@
 // Parses the input as it is, and with each byte above 0x7F replaced by a field name or a value.
-// What both the fast reader and protobuf accept must give the same message.
+// What both ParseSearchJson and protobuf accept must give the same message.
 
 #include <span>
 #include <string>
@@ -29,7 +29,7 @@ void CheckRequest(std::string_view text) {
   ParseSearchJson(text, batch).IgnoreError();
   v1::SearchRequest request;
   v1::SearchRequest expected;
-  // The fast reader moves some ids and bounds to the catalog fields.
+  // ParseSearchJson moves some ids and bounds to the catalog fields.
   if (ParseSearchJson(text, request).ok() && !HasCatalogFields(request) &&
       ParseJson(text, expected).ok()) {
     LOCKSTEP_CHECK(request.SerializeAsString() == expected.SerializeAsString());

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
-#include "cluster/blocklist.h"
-#include "cluster/loaded_manifest.h"
+#include "cluster/blobs/loaded_manifest.h"
+#include "cluster/blocklist/blocklist.h"
 #include "common/time.h"
 #include "index/canary.h"
 #include "index/query_planner.h"
@@ -29,6 +29,8 @@ struct ItemLocation {
 struct Replica {
   std::span<const std::byte> bytes;
   const index::Segment* segment = nullptr;
+  // Null for `exact`.
+  std::shared_ptr<const index::Quantizer> quantizer;
   TimePoint load_time;
   // Counted only while a fault is injected.
   mutable std::atomic<uint64_t> query_count = 0;
@@ -56,8 +58,6 @@ struct LoadedVersion : cluster::LoadedManifest {
   std::vector<index::QueryPlan> warm_up_plans;
   // For shards of cells, by warm-up query: the ascending shards that a router would search.
   std::vector<std::vector<uint32_t>> warm_up_shards;
-  // See ManifestReport.
-  mutable std::atomic<double> cpu_seconds_per_shard_query = 0;
   mutable std::atomic<TimePoint> last_use_time = Clock::now();
   // The same without bulk sub-queries.
   mutable std::atomic<TimePoint> last_ordinary_use_time = TimePoint();

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "absl/random/random.h"
-#include "cluster/blocklist_follower.h"
 #include "common/process.h"
 #include "common/units.h"
 #include "net/json.h"
@@ -32,10 +31,7 @@ class NodeRole final : public Node {
                   .release_bytes_per_second = options.release_bytes_per_second,
                   .warm_up = options.warm_up,
                   .thread_count = options.thread_count},
-                 runtime.GetBlobCache(), pacer_, faults_, catalog_),
-        blocklist_follower_(cluster::MakeBlocklistSources(runtime.GetBlobCache(), server_.name),
-                            cluster::BlocklistFollower::Role::kNode,
-                            std::bind_front(&ReplicaManager::SetBlocklist, &manager_)) {}
+                 runtime.GetBlobCache(), pacer_, faults_, catalog_) {}
 
   absl::StatusOr<QueryServer*> StartQueryServer(
       std::vector<boost::asio::io_context*> shared_contexts) override {
@@ -44,7 +40,6 @@ class NodeRole final : public Node {
         QueryServer::Start({.address = server_.GetListenAddress(options_.query_port),
                             .security = server_.security,
                             .thread_count = options_.thread_count,
-                            .inline_time_slice = options_.inline_time_slice,
                             .on_newer_table = std::bind_front(&NodeRole::RecordNewerTable, this),
                             .shared_contexts = std::move(shared_contexts)},
                            catalog_, faults_, statistics_));
@@ -72,14 +67,15 @@ class NodeRole final : public Node {
     query_server_.reset();
   }
 
-  void AdoptTable(const cluster::TablePointer& table) override {
-    blocklist_follower_.FollowTable(table);
-    manager_.SetTable(table);
+  void AdoptTable(const cluster::TablePointer& table) override { manager_.SetTable(table); }
+  void AdoptBlocklist(const cluster::BlocklistPointer& blocklist, bool /*is_verified*/) override {
+    manager_.SetBlocklist(blocklist);
   }
 
   // A peer without replicas has no load and fetches at its highest rate, so this node limits it.
   void PaceUpload(size_t chunk_bytes) override {
-    std::this_thread::sleep_for(pacer_.ChargeUpload(chunk_bytes, Clock::now()));
+    std::this_thread::sleep_for(
+        pacer_.ChargeWork(StagingPacer::kUploadBytes, chunk_bytes, Clock::now()));
   }
 
   std::vector<HttpRoute> ListHttpRoutes() override {
@@ -122,7 +118,7 @@ class NodeRole final : public Node {
       internal::NodeReport report = manager_.RunStep(tick_time, stop_token);
       is_last = stop_token.stop_requested();
       report.set_stopping(is_last);
-      reporter.PublishReport(std::move(report));
+      reporter.PublishReport(std::move(report), statistics_.GetTotals().cpu_time);
       if (const TimePoint now = Clock::now(); now >= tick_time) {
         tick_time = now + kTickInterval;
         pacer_.ObserveQueries(statistics_.GetTotals(), now);
@@ -182,7 +178,6 @@ class NodeRole final : public Node {
   QueryStatistics statistics_;
   StagingPacer pacer_;
   ReplicaManager manager_;
-  cluster::BlocklistFollower blocklist_follower_;
   std::unique_ptr<QueryServer> query_server_;
   std::jthread report_thread_;
 };

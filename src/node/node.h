@@ -19,9 +19,6 @@ struct NodeOptions {
   uint16_t query_port = 0;
   uint64_t index_memory_limit_bytes = 0;
   uint32_t thread_count = 1;
-  // 0 passes every search to the pool, which costs two more thread wake-ups per sub-query. See
-  // journal/node-threading.md.
-  Duration inline_time_slice = kDefaultInlineTimeSlice;
   // See StagingPacer.
   uint64_t staging_bytes_per_second = StagingPacer::kRateByThreadCount;
   double staging_cpu_share = 0.1;

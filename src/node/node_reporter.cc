@@ -1,14 +1,20 @@
 #include "node/node_reporter.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "absl/random/random.h"
-#include "cluster/keys.h"
+#include "cluster/etcd/keys.h"
 #include "common/metrics.h"
 #include "common/process.h"
 
 namespace lockstep::node {
 namespace {
+
+constexpr Duration kBusyWindow = std::chrono::seconds(2);
+// Each change of busy_thread_count is an etcd write, so it must be this share of the threads.
+constexpr double kMinBusyChange = 0.05;
 
 void UpdateGauges(const internal::NodeReport& report) {
   GetGauge("lockstep_node_index_bytes", "Bytes reserved for replicas.").Set(report.index_bytes());
@@ -36,8 +42,16 @@ NodeReporter::NodeReporter(internal::NodeReport identity, cluster::Member& membe
       member_(member),
       throttle_(absl::Uniform(absl::BitGen(), 0.0, 1.0)) {}
 
-void NodeReporter::PublishReport(internal::NodeReport report) {
+void NodeReporter::PublishReport(internal::NodeReport report, Duration query_cpu_time) {
   report.MergeFrom(identity_);
+  if (const TimePoint now = Clock::now(); now - window_start_ >= kBusyWindow) {
+    const double busy_count =
+        ToSeconds(query_cpu_time - std::exchange(window_start_cpu_time_, query_cpu_time)) /
+        ToSeconds(now - std::exchange(window_start_, now));
+    if (std::abs(busy_count - busy_thread_count_) > kMinBusyChange * report.search_thread_count())
+      busy_thread_count_ = busy_count;
+  }
+  report.set_busy_thread_count(busy_thread_count_);
   report.set_resident_set_bytes(GetResidentSetBytes());
   if (!throttle_.AdmitReport(report, *member_.GetTable(), Clock::now())) return;
   member_.PublishReport(cluster::kNodeKeyPrefix, report.SerializeAsString());

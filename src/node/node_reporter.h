@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/member.h"
+#include "cluster/membership/member.h"
 #include "lockstep/internal/reports.pb.h"
 #include "node/core/report_throttle.h"
 
@@ -13,12 +13,16 @@ class NodeReporter {
   // `identity` has the fields that never change. `member` outlives the reporter.
   NodeReporter(internal::NodeReport identity, cluster::Member& member);
 
-  void PublishReport(internal::NodeReport report);
+  // `query_cpu_time` is QueryTotals::cpu_time.
+  void PublishReport(internal::NodeReport report, Duration query_cpu_time);
 
  private:
   const internal::NodeReport identity_;
   cluster::Member& member_;
   ReportThrottle throttle_;
+  TimePoint window_start_ = Clock::now();
+  Duration window_start_cpu_time_{};
+  double busy_thread_count_ = 0;
 };
 
 }  // namespace lockstep::node

@@ -18,9 +18,11 @@ std::vector<BoundCounter> BindCounters() {
   using S = Statistics;
   return {
       bind_counter(&S::fallback_count, "fallback_queries", "Answers from the previous version."),
+      bind_counter(&S::forwarded_count, "forwarded_queries",
+                   "Answers that other servers searched."),
       bind_counter(&S::partial_count, "partial_answers", "Answers with missing shards."),
       bind_counter(&S::restart_count, "restarts", "Calls restarted for a newer table."),
-      bind_counter(&S::replan_count, "replans", "Short answers searched again over more cells."),
+      bind_counter(&S::replan_count, "replans", "Further passes for group limits and string ids."),
       bind_counter(&S::catch_up_count, "catch_ups", "Requests to a node for its newer table."),
       bind_counter(&S::frame_count, "frames", "Frames with sub-queries or cancellations."),
       bind_counter(&S::sub_query_count, "sub_queries", "Sub-queries sent, including hedges."),

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/time.h"
-#include "router/core/statistics.h"
+#include "router/core/reporting/statistics.h"
 
 namespace lockstep::router {
 

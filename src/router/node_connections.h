@@ -7,7 +7,7 @@
 
 #include "cluster/local_node.h"
 #include "net/frames/frame_connection.h"
-#include "router/core/outbox.h"
+#include "router/core/dispatch/outbox.h"
 
 namespace lockstep::router {
 

@@ -8,7 +8,7 @@
 #include "absl/synchronization/mutex.h"
 #include "common/metrics.h"
 #include "common/time.h"
-#include "router/core/query_observations.h"
+#include "router/core/reporting/query_observations.h"
 
 namespace lockstep::router {
 

@@ -1,6 +1,6 @@
 #include "router/reporter.h"
 
-#include "cluster/keys.h"
+#include "cluster/etcd/keys.h"
 #include "common/metrics.h"
 #include "net/listener/refusals.h"
 #include "router/metrics.h"

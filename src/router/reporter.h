@@ -3,9 +3,9 @@
 #include <stop_token>
 
 #include "absl/synchronization/mutex.h"
-#include "cluster/member.h"
+#include "cluster/membership/member.h"
 #include "common/stoppable_condition.h"
-#include "router/core/report_builder.h"
+#include "router/core/reporting/report_builder.h"
 #include "router/query_monitor.h"
 #include "router/routes_source.h"
 #include "router/slow_query_log.h"

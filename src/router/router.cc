@@ -18,8 +18,7 @@ constexpr Duration kDrainTimeout = std::chrono::seconds(10);
 Router::Router(const RouterOptions& options, cluster::Runtime& runtime, bool trims_blob_cache)
     : options_(options),
       runtime_(runtime),
-      routes_source_(runtime.GetBlobCache(), runtime.GetServerOptions().data_directory,
-                     trims_blob_cache, [this] { NotifyRoutesChange(); }) {}
+      routes_source_(runtime.GetBlobCache(), trims_blob_cache, [this] { NotifyRoutesChange(); }) {}
 
 absl::Status Router::StartWorkers() {
   NodeConnectionOptions connections = {
@@ -78,6 +77,10 @@ void Router::StopServing() {
 }
 
 void Router::AdoptTable(const cluster::TablePointer& table) { routes_source_.FollowTable(table); }
+
+void Router::AdoptBlocklist(const cluster::BlocklistPointer& blocklist, bool is_verified) {
+  routes_source_.SetBlocklist(is_verified ? blocklist : nullptr);
+}
 
 absl::Status Router::CheckReadiness() const {
   if (is_stopping_) return absl::UnavailableError("the router is stopping");

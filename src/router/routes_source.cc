@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/blocklist.h"
-#include "cluster/loaded_manifest.h"
+#include "cluster/blobs/loaded_manifest.h"
+#include "cluster/blocklist/blocklist.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "manifest/cell_shards.h"
@@ -17,14 +17,11 @@ constexpr uint64_t kSpareCacheBytes = 64 << 20;
 
 }  // namespace
 
-RoutesSource::RoutesSource(cluster::BlobCache& cache, const std::filesystem::path& data_directory,
-                           bool trims_cache, std::function<void()> on_change)
+RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
+                           std::function<void()> on_change)
     : cache_(cache),
       trims_cache_(trims_cache),
       on_change_(std::move(on_change)),
-      blocklist_follower_(cluster::MakeBlocklistSources(cache, "", data_directory),
-                          cluster::BlocklistFollower::Role::kRouter,
-                          [this](const auto& blocklist) { ApplyBlocklist(blocklist); }),
       version_loader_(
           [this](const cluster::TablePointer& table, const std::stop_token& stop_token) {
             if (stop_token.stop_requested() || LoadVersions(*table)) return backoff_.Reset();
@@ -33,7 +30,6 @@ RoutesSource::RoutesSource(cluster::BlobCache& cache, const std::filesystem::pat
 
 void RoutesSource::FollowTable(cluster::TablePointer table) {
   UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { table_ = table; });
-  blocklist_follower_.FollowTable(table);
   version_loader_.SubmitValue(std::move(table));
 }
 
@@ -52,6 +48,10 @@ RoutesSource::Snapshot RoutesSource::GetSnapshot() const {
 absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
   const RoutesPointer routes = GetSnapshot().routes;
   if (routes == nullptr) return absl::UnavailableError("the router has no routing table yet");
+  if (routes->blocklist == nullptr && routes->table->epoch() > 0) {
+    return absl::UnavailableError(
+        "the router has not verified its blocklist against the store, or against a node that has");
+  }
   return DescribeEpoch(*routes->table);
 }
 
@@ -59,33 +59,17 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
   {
     const absl::MutexLock lock(&mutex_);
     change();
-    // Without a prepared version queries wait, as they must until the first blocklist is known.
     snapshot_.routes =
-        BuildRoutes(cluster::WithNewerBlocklist(table_, blocklist_record_),
-                    has_blocklist_ ? prepared_versions_ : PreparedVersions(), blocked_ids_,
-                    snapshot_.routes.get(), Clock::now(), blocked_string_ids_);
+        BuildRoutes(table_, prepared_versions_, blocklist_, snapshot_.routes.get(), Clock::now());
     revision_.fetch_add(1, std::memory_order_release);
   }
   on_change_();
 }
 
-void RoutesSource::ApplyBlocklist(const std::shared_ptr<const cluster::Blocklist>& blocklist) {
-  std::shared_ptr<const BlockedIds> ids;
-  if (blocklist->id_set) ids = {blocklist, &blocklist->id_set->GetIds()};
-  std::shared_ptr<const BlockedStringIds> string_ids;
-  if (!blocklist->string_ids.empty()) {
-    // The set points into the blocklist, so they share one owner.
-    using Owner = std::pair<std::shared_ptr<const cluster::Blocklist>, BlockedStringIds>;
-    const auto owner = std::make_shared<Owner>(
-        blocklist, BlockedStringIds(blocklist->string_ids.begin(), blocklist->string_ids.end()));
-    string_ids = {owner, &owner->second};
-  }
+void RoutesSource::SetBlocklist(cluster::BlocklistPointer blocklist) {
   UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    has_blocklist_ = true;
-    blocklist_record_ = blocklist->record;
-    blocked_ids_.swap(ids);
-    blocked_string_ids_.swap(string_ids);
-    snapshot_.blocklist_digest = blocklist->digest;
+    snapshot_.blocklist_digest = blocklist ? blocklist->GetDigest() : "";
+    blocklist_.swap(blocklist);
   });
 }
 

@@ -7,16 +7,16 @@
 #include <string>
 
 #include "absl/synchronization/mutex.h"
-#include "cluster/blob_cache.h"
-#include "cluster/blocklist_follower.h"
+#include "cluster/blobs/blob_cache.h"
+#include "cluster/blocklist/blocklist.h"
 #include "cluster/latest_value_worker.h"
 #include "common/backoff.h"
 #include "router/core/routes.h"
 
 namespace lockstep::router {
 
-// Turns each routing table into Routes at once, and again when the manifests and the blocklist that
-// it names have been loaded in the background. Thread-safe.
+// Turns each routing table into Routes at once, and again when the manifests that it names have
+// been loaded in the background. Thread-safe.
 class RoutesSource {
  public:
   struct Snapshot {
@@ -26,16 +26,17 @@ class RoutesSource {
   };
 
   // `cache` must outlive the source. `on_change` is called after each new snapshot, on any thread.
-  RoutesSource(cluster::BlobCache& cache, const std::filesystem::path& data_directory,
-               bool trims_cache, std::function<void()> on_change);
+  RoutesSource(cluster::BlobCache& cache, bool trims_cache, std::function<void()> on_change);
 
   // GetSnapshot reflects `table` when this returns.
   void FollowTable(cluster::TablePointer table);
+  // Null stops the router from answering queries.
+  void SetBlocklist(cluster::BlocklistPointer blocklist);
   // States that the cluster has no table yet. Does nothing once there is one.
   void FollowEmptyTable();
 
   Snapshot GetSnapshot() const;
-  // Fails with UNAVAILABLE before the first table.
+  // Fails with UNAVAILABLE before the first table, and while there is an epoch but no blocklist.
   absl::StatusOr<v1::EpochInfo> GetEpochInfo() const;
   // Changes with each snapshot, and is cheap enough to read for every query.
   uint64_t GetRevision() const { return revision_.load(std::memory_order_acquire); }
@@ -48,7 +49,6 @@ class RoutesSource {
 
   // Applies `change` under the lock, and publishes a snapshot.
   void UpdateRoutes(const std::function<void()>& change);
-  void ApplyBlocklist(const std::shared_ptr<const cluster::Blocklist>& blocklist);
   // Returns false if a load failed.
   bool LoadVersions(const internal::RoutingTable& table);
   absl::StatusOr<LoadedVersion> LoadVersion(const internal::VersionEntry& entry,
@@ -63,10 +63,7 @@ class RoutesSource {
   mutable absl::Mutex mutex_;
   cluster::TablePointer table_ ABSL_GUARDED_BY(mutex_);
   PreparedVersions prepared_versions_ ABSL_GUARDED_BY(mutex_);
-  bool has_blocklist_ ABSL_GUARDED_BY(mutex_) = false;
-  internal::BlocklistRecord blocklist_record_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<const BlockedIds> blocked_ids_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<const BlockedStringIds> blocked_string_ids_ ABSL_GUARDED_BY(mutex_);
+  cluster::BlocklistPointer blocklist_ ABSL_GUARDED_BY(mutex_);
   Snapshot snapshot_ ABSL_GUARDED_BY(mutex_);
 
   // Used by `version_loader_` only. Keyed by manifest digest.
@@ -74,7 +71,6 @@ class RoutesSource {
   std::set<std::string> cached_digests_;
   Backoff backoff_{std::chrono::milliseconds(100), std::chrono::milliseconds(400)};
 
-  cluster::BlocklistFollower blocklist_follower_;
   cluster::LatestValueWorker<cluster::TablePointer> version_loader_;
 };
 

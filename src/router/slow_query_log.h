@@ -4,7 +4,7 @@
 #include <string>
 
 #include "absl/synchronization/mutex.h"
-#include "router/core/query_trace.h"
+#include "router/core/reporting/query_trace.h"
 
 namespace lockstep::router {
 

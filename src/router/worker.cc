@@ -5,7 +5,6 @@
 
 #include "common/process.h"
 #include "net/event_loop.h"
-#include "router/relay.h"
 
 namespace lockstep::router {
 namespace {
@@ -14,6 +13,7 @@ constexpr Duration kStatisticsInterval = std::chrono::milliseconds(50);
 
 // Of the latency of a sub-query. The mean wait is half of it.
 constexpr double kGatherLatencyFraction = 0.5;
+constexpr Duration kMaxGatherInterval = std::chrono::milliseconds(3);
 // A loop that has not been idle for this long shares its calls, in parts of at least this size.
 constexpr Duration kMaxBusyDuration = std::chrono::milliseconds(2);
 constexpr size_t kMinSharedCallCount = 4;
@@ -40,7 +40,7 @@ Worker::Worker(const EngineOptions& engine_options, NodeConnectionOptions connec
                           has_work_ = true;
                         }}),
       engine_(engine_options, connections_),
-      pacer_(kGatherLatencyFraction, engine_options.batch_interval),
+      pacer_(kGatherLatencyFraction, kMaxGatherInterval),
       thread_([this] { RunLoop(); }) {}
 
 void Worker::RunLoop() {
@@ -51,10 +51,11 @@ void Worker::RunLoop() {
     RunReadyHandlers(context_);
     const TimePoint now = Clock::now();
     if (now >= GetGroupStartTime()) StartGatheredCalls(now);
+    const bool may_have_output = has_work_;
     if (has_work_) RunDueWork(now);
     if (local_node_ != nullptr && local_node_->HasPendingSearches()) {
       // The responses that are ready do not wait for the searches.
-      RunReadyHandlers(context_);
+      if (may_have_output) RunReadyHandlers(context_);
       local_node_->RunPendingSearches();
     } else {
       WaitForEvent();
@@ -77,19 +78,19 @@ void Worker::StopLoop() {
 void Worker::AttachLocalNode(cluster::LocalNode& node, std::string query_address) {
   boost::asio::post(context_, [this, &node, address = std::move(query_address)] {
     local_node_ = &node;
-    node.SetRelayHandler([this](const auto& query, const auto& manifest, auto on_result) {
-      StartCall(MakeRelayCall(query, manifest, std::move(on_result), Clock::now()));
-    });
     connections_.AttachLocalNode(node, address);
     engine_.SetLocalAddress(address);
   });
 }
 
 TimePoint Worker::GetGroupStartTime() const {
-  if (gathered_calls_.empty()) return TimePoint::max();
-  // A relayed call starts at once, because the router that sent it has already batched it.
-  return gathered_calls_.back().relayed != nullptr ? TimePoint()
-                                                   : pacer_.GetStartTime(gathered_calls_.size());
+  const size_t call_count = gathered_calls_.size();
+  if (call_count == 0) return TimePoint::max();
+  // Calls that came in one packet have already waited for one another in the client. A router
+  // without a node gathers them further, because each group costs a packet to every node.
+  const bool is_grouped = call_count > 1 && gathered_calls_[call_count - 2].arrival_time ==
+                                                gathered_calls_.back().arrival_time;
+  return is_grouped && local_node_ != nullptr ? TimePoint() : pacer_.GetStartTime(call_count);
 }
 
 void Worker::StartGatheredCalls(TimePoint now) {

@@ -6,7 +6,7 @@
 #include <latch>
 
 #include "client/search_client.h"
-#include "cluster/table_file.h"
+#include "cluster/membership/table_file.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
 #include "node/testing/test_version.h"
@@ -75,8 +75,7 @@ class ServerTest : public testing::Test {
       const node::NodeOptions node = {
           .query_port = static_cast<uint16_t>(options.grpc_port + kQueryPortOffset),
           .index_memory_limit_bytes = 1 << 30,
-          .thread_count = kThreadCount,
-          .warm_up = {.gate_enabled = false}};
+          .thread_count = kThreadCount};
       EXPECT_OK(index < kServerCount ? RunServer(options, peer_port, router, node, stop_token)
                                      : RunRouter(options, peer_port, router, stop_token));
     });
@@ -159,6 +158,24 @@ TEST_F(ServerTest, ServerWithEveryShardNeedsNoPeerButLearnsTheirTable) {
   table_.set_epoch(2);
   StartProcess(1);
   WaitForEpoch(0, 2);
+}
+
+TEST_F(ServerTest, ServerWithAnOldDiskGivesNoAnswerBeforeItHasItsPeersTable) {
+  AssignShards(3);
+  table_.set_number(2);
+  table_.set_epoch(2);
+  StartProcess(1);
+  WaitForEpoch(1, 2);
+  table_.set_number(1);
+  table_.set_epoch(1);
+  StartProcess(0);
+  client::SearchClient client({.router_addresses = {GetAddress(0)}});
+  absl::StatusOr<v1::SearchResponse> response;
+  for (const TimePoint deadline = Clock::now() + 60s; !response.ok() && Clock::now() < deadline;) {
+    response = client.Search(MakeRequest(version_.MakeQuery(1, {})));
+  }
+  ASSERT_OK(response);
+  EXPECT_EQ(response->epoch(), 2);
 }
 
 // A client would not retry FAILED_PRECONDITION on a server that has the space.

@@ -107,7 +107,7 @@ void Checker::CheckRouter(const SimulatedRouter& router) {
                                 router.GetName(), router.GetTable()->epoch(), confirmed_epoch_));
   }
   if (router.GetBlocklist() != nullptr &&
-      !std::ranges::includes(router.GetBlocklist()->ids, takedowns_ | std::views::keys)) {
+      !std::ranges::includes(router.GetBlocklist()->GetIds(), takedowns_ | std::views::keys)) {
     RecordViolation(fmt::format("P12: {} has a lease and lacks a blocked id", router.GetName()));
   }
 }

@@ -29,7 +29,7 @@ absl::Status CheckVersionIsComplete(store::Store& store, const std::string& name
 void PublishManifest(SimulatedCluster& cluster, const internal::VersionEntry& version) {
   SimulatedStore store = OpenDirectStore(cluster);
   internal::Manifest manifest;
-  manifest.set_format_version(manifest::kFirstFormatVersion);
+  manifest.set_format_version(manifest::kMinWrittenFormatVersion);
   manifest.set_name(version.name());
   manifest.set_space(version.space());
   manifest.set_metric("dot");

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "cluster/keys.h"
+#include "cluster/etcd/keys.h"
 #include "controller/testing/test_versions.h"
 
 namespace lockstep::simulation {

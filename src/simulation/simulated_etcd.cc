@@ -1,7 +1,7 @@
 #include "simulation/simulated_etcd.h"
 
-#include "cluster/keys.h"
-#include "cluster/table_codec.h"
+#include "cluster/etcd/keys.h"
+#include "cluster/etcd/table_codec.h"
 #include "simulation/simulated_member.h"
 
 namespace lockstep::simulation {
@@ -64,6 +64,12 @@ absl::StatusOr<internal::RoutingTable> SimulatedCoordinator::FetchPeerTable(
     const std::string& peer_address) {
   LOCKSTEP_ASSIGN_OR_RETURN(const SimulatedMember* peer, ReachPeer(peer_address));
   return *peer->GetTable();
+}
+
+absl::StatusOr<internal::RoutingTable> SimulatedCoordinator::FetchPeerBlocklist(
+    const std::string& peer_address) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const SimulatedMember* peer, ReachPeer(peer_address));
+  return peer->GetVerifiedBlocklist();
 }
 
 absl::StatusOr<std::string> SimulatedCoordinator::FetchPeerBlob(

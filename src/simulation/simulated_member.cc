@@ -1,12 +1,26 @@
 #include "simulation/simulated_member.h"
 
-#include "cluster/keys.h"
+#include <map>
+
+#include "cluster/etcd/keys.h"
+#include "cluster/etcd/table_codec.h"
 
 namespace lockstep::simulation {
 
 using namespace std::chrono_literals;
 
 namespace {
+
+// Decoding and freeing a table in each of 1,000 members would take three quarters of a run.
+cluster::TablePointer DecodeSharedTable(const std::string& value) {
+  static std::map<std::string, std::weak_ptr<const internal::RoutingTable>> tables;
+  cluster::TablePointer table = tables[value].lock();
+  if (table != nullptr) return table;
+  table = std::make_shared<const internal::RoutingTable>(cluster::DecodeTable(value).value());
+  tables[value] = table;
+  std::erase_if(tables, [](const auto& entry) { return entry.second.expired(); });
+  return table;
+}
 
 cluster::TableStorage MakeStorage(std::optional<internal::RoutingTable>& file,
                                   Incarnation& incarnation) {
@@ -32,6 +46,11 @@ absl::StatusOr<std::string> SimulatedMember::ReadCachedBlob(
   const auto entry = disk_.blobs.find(blob.digest());
   if (entry == disk_.blobs.end()) return absl::NotFoundError("the blob is not cached");
   return entry->second;
+}
+
+absl::StatusOr<internal::RoutingTable> SimulatedMember::GetVerifiedBlocklist() const {
+  if (member_ == nullptr) return absl::UnavailableError("the process is starting");
+  return follower_->GetVerifiedList();
 }
 
 void SimulatedMember::CatchUpFromPeer(const SimulatedMember& peer) {
@@ -69,13 +88,13 @@ void SimulatedMember::RunMainTask(Incarnation& incarnation, const std::stop_toke
     if (content.ok() && incarnation.IsAlive()) disk_.blobs[blob.digest()] = *content;
     return content;
   };
-  using Role = cluster::BlocklistFollower::Role;
   cluster::BlocklistFollower follower(
-      {incarnation, store, load_blob, MakeStorage(disk_.blocklist, incarnation)},
-      is_router_ ? Role::kRouter : Role::kNode,
-      [&](std::shared_ptr<const cluster::Blocklist> blocklist) {
+      {incarnation, store, load_blob,
+       std::bind_front(&SimulatedCoordinator::FetchPeerBlocklist, coordinator.get()),
+       is_router_ ? MakeStorage(disk_.blocklist, incarnation) : cluster::TableStorage()},
+      [&](cluster::BlocklistPointer blocklist, bool is_verified) {
         if (!incarnation.IsAlive()) return;
-        blocklist_ = std::move(blocklist);
+        blocklist_ = is_verified || !is_router_ ? std::move(blocklist) : nullptr;
         ApplyTable();
         PublishReport();
       });
@@ -86,11 +105,14 @@ void SimulatedMember::RunMainTask(Incarnation& incarnation, const std::stop_toke
     follower.FollowTable(table);
     ApplyTable();
   };
-  const auto member = cluster::Member::StartOn(
-      coordinator, MakeStorage(disk_.table, incarnation),
-      {.server = {.name = GetName()}, .is_router = is_router_, .on_table = on_table});
+  const auto member = cluster::Member::StartOn(coordinator, MakeStorage(disk_.table, incarnation),
+                                               {.server = {.name = GetName()},
+                                                .is_router = is_router_,
+                                                .on_table = on_table,
+                                                .decode_shared_table = DecodeSharedTable});
   if (!incarnation.IsAlive()) return;
   member_ = member.get();
+  follower_ = &follower;
   coordinator_ = coordinator.get();
   PublishReport();
   while (incarnation.SleepFor(1h, stop_token)) {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
-#include "cluster/blocklist_follower.h"
-#include "cluster/member.h"
+#include "cluster/blocklist/blocklist_follower.h"
+#include "cluster/membership/member.h"
 #include "simulation/simulated_etcd.h"
 #include "simulation/simulated_store.h"
 
@@ -33,6 +33,7 @@ class SimulatedMember : public Process {
   // Returns whether this incarnation's report is in etcd under its own lease.
   bool IsRegistered() const;
   absl::StatusOr<std::string> ReadCachedBlob(const internal::BlobReference& blob) const;
+  absl::StatusOr<internal::RoutingTable> GetVerifiedBlocklist() const;
   void CatchUpFromPeer(const SimulatedMember& peer);
 
  protected:
@@ -64,9 +65,10 @@ class SimulatedMember : public Process {
   Disk disk_;
   cluster::TablePointer table_ = std::make_shared<internal::RoutingTable>();
   std::shared_ptr<const cluster::Blocklist> blocklist_;
-  // Both belong to the main task, and are null until it has started the member.
+  // These belong to the main task, and are valid while `member_` is set.
   cluster::Member* member_ = nullptr;
   const SimulatedCoordinator* coordinator_ = nullptr;
+  const cluster::BlocklistFollower* follower_ = nullptr;
   bool is_report_scheduled_ = false;
 };
 

@@ -79,7 +79,7 @@ std::string SimulatedNode::SerializeReport() {
   report.set_zone(options_.zone);
   report.set_query_address(GetName());
   report.set_grpc_address(GetName());
-  if (GetBlocklist() != nullptr) report.set_blocklist_digest(GetBlocklist()->digest);
+  if (GetBlocklist() != nullptr) report.set_blocklist_digest(GetBlocklist()->GetDigest());
   for (const internal::VersionEntry* version : cluster::ListVersions(*GetTable())) {
     const auto query_time = manifests_.find(version->name());
     if (query_time == manifests_.end()) continue;
@@ -136,12 +136,13 @@ internal::SubReply SimulatedNode::AnswerQuery(const internal::SubQuery& query) c
   }
   reply.set_code(internal::SUB_REPLY_CODE_OK);
   reply.set_manifest_digest(name);
-  reply.set_blocklist_fingerprint(cluster::GetBlocklistFingerprint(GetBlocklist()->digest));
+  const cluster::Blocklist& blocklist = GetBlocklist()->SelectForQuery(query);
+  reply.set_blocklist_fingerprint(cluster::GetBlocklistFingerprint(blocklist.GetDigest()));
   *reply.mutable_shards() = query.shards();
   for (const index::Hit& hit :
        store_.SearchShards(name, std::vector(query.shards().begin(), query.shards().end()))) {
     if (query.has_minimum_score() && hit.score < query.minimum_score()) break;
-    if (std::ranges::binary_search(GetBlocklist()->ids, hit.id) ||
+    if (std::ranges::binary_search(blocklist.GetIds(), hit.id) ||
         std::ranges::binary_search(query.exclude_ids(), hit.id)) {
       continue;
     }

@@ -62,15 +62,7 @@ void SimulatedRouter::ApplyTable() {
     });
   }
   const TimePoint now = GetScheduler().GetTime();
-  const std::shared_ptr<const cluster::Blocklist>& blocklist = GetBlocklist();
-  if (blocklist == nullptr) {
-    routes_ = router::BuildRoutes(GetTable(), {}, nullptr, routes_.get(), now);
-  } else {
-    routes_ = router::BuildRoutes(
-        cluster::WithNewerBlocklist(GetTable(), blocklist->record), prepared_versions_,
-        std::make_shared<router::BlockedIds>(blocklist->ids.begin(), blocklist->ids.end()),
-        routes_.get(), now);
-  }
+  routes_ = router::BuildRoutes(GetTable(), prepared_versions_, GetBlocklist(), routes_.get(), now);
   engine_->SetRoutes(routes_, now);
   RunEngine();
 }
@@ -80,7 +72,7 @@ std::string SimulatedRouter::SerializeReport() {
   report_builder_->SetStatus(0, engine_->GetStatus());
   report_builder_->AddStatistics(engine_->TakeStatistics(), now);
   internal::RouterReport report = report_builder_->BuildReport(
-      *GetTable(), GetBlocklist() == nullptr ? "" : GetBlocklist()->digest, now);
+      *GetTable(), GetBlocklist() == nullptr ? "" : GetBlocklist()->GetDigest(), now);
   report.set_grpc_address(GetName());
   report.set_peer_address(GetName());
   report.set_max_format_version(manifest::kMaxFormatVersion);

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "router/core/engine.h"
-#include "router/core/report_builder.h"
+#include "router/core/reporting/report_builder.h"
 #include "simulation/simulated_node.h"
 
 namespace lockstep::simulation {

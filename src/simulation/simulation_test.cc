@@ -46,6 +46,15 @@ TEST(SimulationTest, KeepsThePromises) {
   EXPECT_GT(total.collected_blob_count, 0);
 }
 
+TEST(SimulationTest, KeepsThePromisesWhileItReplacesWholeCopies) {
+  for (uint64_t index = 0; index <= flags.seed_count / 5; ++index) {
+    Scenario scenario = DrawScenario(flags.first_seed + index);
+    scenario.shape.node_count = scenario.shape.core.placement.replicas = 6;
+    scenario.shape.shard_count = 12;
+    EXPECT_OK(RunSimulation(scenario)) << "seed " << scenario.seed;
+  }
+}
+
 TEST(SimulationTest, EqualSeedsGiveEqualRuns) {
   const absl::StatusOr<Outcome> first = RunSimulation(DrawScenario(1));
   const absl::StatusOr<Outcome> second = RunSimulation(DrawScenario(1));

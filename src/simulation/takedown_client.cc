@@ -48,8 +48,7 @@ void TakedownClient::SendChange(const v1::UpdateBlocklistRequest& request, uint6
                            controller::Archive& archive) -> absl::StatusOr<uint64_t> {
     LOCKSTEP_RETURN_IF_ERROR(archive.UpdateBlocklist(request));
     LOCKSTEP_ASSIGN_OR_RETURN(
-        const auto response,
-        controller::WaitForBlocklistConfirmation(leader, !request.added_ids().empty(), is_stopped));
+        const auto response, controller::WaitForBlocklistConfirmation(leader, request, is_stopped));
     return response.blocked_id_count();
   };
   const auto on_response = [this, request,

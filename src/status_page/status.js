@@ -4,12 +4,15 @@ import { createElement, getElement, markSeverity, renderTable, setContent } from
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+// How long a problem stays on the page after it has ended, so that an intermittent one can be read.
+const PROBLEM_RETENTION_MS = 10000;
 const VERSION_ROLES = ["previous", "active", "next"];
 const REPLICA_STATES = ["fetching", "loading", "warming", "warm", "serving", "draining"];
 
 const getEnumName = (value) => value.split("_").at(-1).toLowerCase();
 const formatCount = (value) => Math.round(Number(value)).toLocaleString("en-US");
-const formatLatency = (milliseconds) => `${milliseconds.toFixed(1)} ms`;
+// Only answered queries have a latency.
+const formatLatency = (milliseconds) => (milliseconds > 0 ? `${milliseconds.toFixed(1)} ms` : "-");
 const formatTime = (timeMs) => new Date(Number(timeMs)).toISOString().replace(/\.\d+/, "");
 const formatErrorRate = (qps, severity) => markSeverity(formatCount(Math.ceil(qps)), qps > 0 && severity);
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
@@ -24,22 +27,38 @@ function createSwatch(classNames, title = "") {
   return createElement("span", { className: `replica ${classNames}`, title });
 }
 
+// By name and severity, in the order of appearance: the problems of the last status that had them.
+const recentProblems = new Map();
+
 function renderProblems({ problems }) {
-  const getSeverity = (problem) => (problem.critical ? "critical" : "warning");
+  const now = performance.now();
+  for (const problem of problems) {
+    const severity = problem.critical ? "critical" : "warning";
+    const key = `${problem.name} ${severity}`;
+    const entry = recentProblems.get(key);
+    const messages = entry?.timeMs === now ? entry.messages : [];
+    recentProblems.set(key, { severity, timeMs: now, messages: [...messages, problem.message] });
+  }
+  for (const [key, { timeMs }] of recentProblems) {
+    if (now - timeMs > PROBLEM_RETENTION_MS) recentProblems.delete(key);
+  }
   // The critical problems come first.
-  const severity = problems.length > 0 ? getSeverity(problems[0]) : "healthy";
-  setContent("health", markSeverity(severity, severity));
+  const entries = [...recentProblems.values()].sort((left, right) => compareNames(left.severity, right.severity));
+  const health = entries[0]?.severity ?? "healthy";
+  setContent("health", markSeverity(health, health));
   setContent(
     "warnings",
-    problems.map((problem) =>
-      createElement("p", { className: `alert ${getSeverity(problem)}` }, problem.message),
-    ),
+    entries.flatMap(({ severity, timeMs, messages }) => {
+      const age = timeMs === now ? "" : ` (last seen ${Math.round((now - timeMs) / 1000)} s ago)`;
+      return messages.map((message) => createElement("p", { className: `alert ${severity}` }, message, age));
+    }),
   );
 }
 
 function renderSummary(status) {
   setContent("leader", `controller ${status.leader}`);
   const hasNoRouter = status.routers.length === 0;
+  const missingCount = status.missing_routers.length;
   const liveCount = status.nodes.filter((node) => node.live).length;
   // Without a router, nobody measures the queries.
   const ifMeasured = (figure) => (hasNoRouter ? markSeverity("unknown", "critical") : figure);
@@ -50,7 +69,10 @@ function renderSummary(status) {
     "Rejected QPS": ifMeasured(formatErrorRate(status.rejected_qps, "warning")),
     "Fallback QPS": ifMeasured(formatCount(status.fallback_qps)),
     "Worst p99": ifMeasured(formatLatency(Math.max(...status.routers.map((router) => router.p99_ms)))),
-    Routers: markSeverity(status.routers.length, hasNoRouter && "critical"),
+    Routers: markSeverity(
+      `${status.routers.length} of ${status.routers.length + missingCount}`,
+      hasNoRouter ? "critical" : missingCount > 0 && "warning",
+    ),
     "Live nodes": markSeverity(`${liveCount} of ${status.nodes.length}`, liveCount < status.nodes.length && "warning"),
     "Blocked ids": formatCount(status.blocked_id_count),
   };
@@ -80,6 +102,15 @@ function describeRollout(rollout) {
 
 function renderRollouts(status) {
   setContent("rollout", describeRollout(status.rollout));
+  const lastRollouts = { "Last full rollout": status.full_rollout, "Last upsert": status.upsert_rollout };
+  setContent(
+    "last-rollouts",
+    Object.entries(lastRollouts)
+      .filter(([, rollout]) => rollout && rollout.id !== status.rollout.id)
+      .map(([label, rollout]) =>
+        createElement("p", {}, `${label}, started ${formatTime(rollout.start_time_ms)}: `, describeRollout(rollout)),
+      ),
+  );
   setContent(
     "refusals",
     status.refused_rollouts.map(({ version, time_ms: timeMs, reason }) =>
@@ -153,14 +184,17 @@ function renderLegend() {
 
 function renderProcesses(status) {
   const sortByName = (rows) => [...rows].sort((left, right) => compareNames(left.name, right.name));
-  renderTable("routers", sortByName(status.routers), {
+  const isMissing = (router) => status.missing_routers.includes(router);
+  const ifLive = (getCell) => (router) => (isMissing(router) ? "-" : getCell(router));
+  renderTable("routers", sortByName([...status.routers, ...status.missing_routers]), {
     Router: (router) => router.name,
     Address: (router) => router.grpc_address,
-    Epoch: (router) => (router.epoch_confirmed ? "current" : markSeverity("behind", "warning")),
-    QPS: (router) => formatCount(router.query_qps),
-    Failed: (router) => formatErrorRate(router.failed_qps + router.wrong_space_qps, "critical"),
-    Rejected: (router) => formatErrorRate(router.rejected_qps, "warning"),
-    "Fallback QPS": (router) => formatCount(router.fallback_qps),
+    Epoch: (router) =>
+      router.epoch_confirmed ? "current" : markSeverity(isMissing(router) ? "down" : "behind", "warning"),
+    QPS: ifLive((router) => formatCount(router.query_qps)),
+    Failed: ifLive((router) => formatErrorRate(router.failed_qps + router.wrong_space_qps, "critical")),
+    Rejected: ifLive((router) => formatErrorRate(router.rejected_qps, "warning")),
+    "Fallback QPS": ifLive((router) => formatCount(router.fallback_qps)),
     p99: (router) => formatLatency(router.p99_ms),
   });
   renderTable("nodes", sortByName(status.nodes), {
@@ -200,6 +234,8 @@ function renderStatus(status) {
 let adminToken = "";
 // By performance.now(), when the status on the page was read.
 let statusTimeMs = null;
+// The pages of the other controllers, as last known. They outlive this controller.
+let otherPages = [];
 
 async function fetchJson(path) {
   const response = await fetch(path, {
@@ -212,10 +248,13 @@ async function fetchJson(path) {
   return body;
 }
 
-async function createLeaderLink() {
-  const leader = await fetchJson("v1/leader").catch(() => ({}));
-  if (!/^https?:\/\//.test(leader.url)) return [];
-  return [". ", createElement("a", { href: leader.url }, `Open the page of ${leader.name}`)];
+// Links to the leader if this controller knows it, and to each other controller if it does not answer.
+async function createControllerLinks(isReachable) {
+  const leader = isReachable ? await fetchJson("v1/leader").catch(() => null) : null;
+  if (leader && !otherPages.some(({ name }) => name === leader.name)) otherPages.push(leader);
+  return (leader ? [leader] : isReachable ? [] : otherPages)
+    .filter(({ url }) => /^https?:\/\//.test(url))
+    .flatMap(({ name, url }) => [". ", createElement("a", { href: url }, `Open the page of ${name}`)]);
 }
 
 // Also covers a request that has not returned yet.
@@ -231,13 +270,16 @@ function renderAge() {
 // After an error the last status stays on the page, dimmed.
 async function pollStatus() {
   try {
-    renderStatus(await fetchJson("v1/status"));
+    const status = await fetchJson("v1/status");
+    renderStatus(status);
+    otherPages = status.controllers.filter(({ name }) => name !== status.leader);
     statusTimeMs = performance.now();
     document.querySelector("main").hidden = false;
     getElement("error").hidden = true;
   } catch (error) {
-    const link = error.name === "Error" ? await createLeaderLink() : [];
-    setContent("error", `Cannot read the status: ${error.message}`, link);
+    const isReachable = error.name === "Error";
+    const cause = isReachable ? error.message : "this controller does not answer";
+    setContent("error", `Cannot read the status: ${cause}`, await createControllerLinks(isReachable));
     getElement("error").hidden = false;
   }
   renderAge();

@@ -10,6 +10,7 @@ import pytest
 from harness import check_answer, measure_recall, wait_until
 from harness.catalog import DEFAULT_SPACE
 from harness.etcd import restore_etcd_member
+from harness.upserts import list_deltas, read_manifest
 
 from compatibility.fixture import BLOCKED_IDS, load_versions
 from compatibility.shop_fixture import ADDED_BLOCKED_IDS, INITIAL_BLOCKED_IDS, make_shop_versions
@@ -23,6 +24,31 @@ def fixture_directory(request, tmp_path):
     with tarfile.open(request.param) as archive:
         archive.extractall(tmp_path / "fixture")
     return tmp_path / "fixture"
+
+
+def copy_versions(directory, store):
+    ignored = shutil.ignore_patterns("control")
+    shutil.copytree(directory / "store", store.path, ignore=ignored, dirs_exist_ok=True)
+
+
+def rebuild_under_the_same_name(store, name):
+    """Replaces a version by its rebuild, which must have the same schema and no delta."""
+    source = read_manifest(store, name)
+    store.run_rebuild("copy", name)
+    # At k=300, ivf scans about half of this version's 4,000 rows, which is where exact is as cheap.
+    if name == "refresh" and "cannot beat" in read_manifest(store, "copy").get(
+        "fallback_reason", ""
+    ):
+        source["index_type"] = "exact"
+    (store.path / f"versions/{name}.json").unlink()
+    store.run_rebuild(name, "copy")
+    (store.path / "versions/copy.json").unlink()
+    rebuilt = read_manifest(store, name)
+    for key in ["space", "metric", "index_type", "has_tags", "columns"]:
+        assert rebuilt.get(key) == source.get(key), key
+    assert bool(rebuilt.get("cell_shards")) == bool(source.get("cell_shards"))
+    assert not any(list_deltas(rebuilt))
+    assert source["index_type"] == "exact" or rebuilt["format_version"] >= 2
 
 
 def check_version(cluster, directory, name, blocked_ids):
@@ -78,6 +104,8 @@ def restore_cluster(cluster, directory, source):
         process.erase_data()
     shutil.rmtree(cluster.store.path)
     if source == "data_directories":
+        # Routers wait for a store that is unreachable, but not for one that is empty.
+        (cluster.store.path / "blobs").mkdir(parents=True)
         for process in cluster.nodes + cluster.routers:
             shutil.copytree(directory / process.name, process.data_directory)
     else:
@@ -92,12 +120,7 @@ def restore_cluster(cluster, directory, source):
 
 
 def test_versions_roll_out_and_serve_as_a_base(fixture_directory, store, start_cluster):
-    shutil.copytree(
-        fixture_directory / "store",
-        store.path,
-        ignore=shutil.ignore_patterns("control"),
-        dirs_exist_ok=True,
-    )
+    copy_versions(fixture_directory, store)
     cluster = start_cluster(**CLUSTER_FLAGS)
     has_cells = (store.path / "versions/cells.json").exists()
     for name in ["exact", *["cells"] * has_cells, "ivf", "refresh"]:
@@ -110,7 +133,31 @@ def test_versions_roll_out_and_serve_as_a_base(fixture_directory, store, start_c
     assert cluster.get_status()["active"]["version"] == "new"
 
 
-def test_data_directories_serve_with_an_empty_etcd_and_no_store(fixture_directory, start_cluster):
+def test_rebuilt_versions_have_the_same_items(fixture_directory, store, start_cluster):
+    copy_versions(fixture_directory, store)
+    cluster = start_cluster(**CLUSTER_FLAGS)
+    has_cells = (store.path / "versions/cells.json").exists()
+    for name in ["exact", *["cells"] * has_cells, "refresh"]:
+        rebuild_under_the_same_name(store, name)
+        cluster.run_command("rollout", name)
+        check_version(cluster, fixture_directory, name, [])
+
+
+@pytest.mark.parametrize(
+    "fixture_directory", ARCHIVES[1:], ids=lambda path: path.name, indirect=True
+)
+def test_rebuilt_upsert_has_the_same_string_ids_and_attributes(
+    fixture_directory, store, start_cluster
+):
+    copy_versions(fixture_directory / "shop", store)
+    rebuild_under_the_same_name(store, "upsert")
+    cluster = start_cluster(**CLUSTER_FLAGS)
+    cluster.run_command("rollout", "upsert")
+    cluster.run_command("blocklist", "add", *INITIAL_BLOCKED_IDS, *ADDED_BLOCKED_IDS)
+    check_shop_version(cluster, fixture_directory, "upsert")
+
+
+def test_data_directories_serve_with_an_empty_etcd_and_store(fixture_directory, start_cluster):
     cluster = start_cluster(**CLUSTER_FLAGS)
     restore_cluster(cluster, fixture_directory, "data_directories")
     for name in ("ivf", "exact"):

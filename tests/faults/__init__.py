@@ -7,5 +7,5 @@
     catalog_fields.py, catalog_client.py        filters, attributes and string ids
     record.py, *_checks.py                      the checks, which read only the record
 
-docs/guarantees.md lists the promises and the commands.
+README.md lists the checks and the commands.
 """

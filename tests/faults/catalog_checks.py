@@ -14,7 +14,6 @@ from faults.answer_checks import (
     check_labels,
     check_scores,
 )
-from faults.catalog_fields import derive_fields
 from faults.record import Violation
 
 # A recall is judged from this many answers on.
@@ -67,7 +66,7 @@ class CatalogChecker:
         self._catalogs = dataset.catalogs
         self._blocklist = BlocklistHistory(record)
         self._get_reference = cache(lambda version: Reference(self._catalogs[version]))
-        self._get_fields = cache(lambda version: derive_fields(self._catalogs[version].vectors))
+        self._get_fields = cache(dataset.derive_fields)
         self._rankings = {}
         # By version and kind, and by kind over all versions: answers, true hits and found hits.
         self.tallies = defaultdict(Counter)

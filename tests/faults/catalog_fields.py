@@ -1,14 +1,15 @@
 """Tags, attributes and string ids for the versions of a Dataset, and the requests that use them.
 
 A row's tags and attributes are a function of its vector. They therefore differ between versions
-wherever the vectors do, and a value from another version is detected.
+wherever the vectors do, and a value from another version is detected. After an upsert of single
+fields, each field is a function of its own copy of the vectors.
 """
 
 from dataclasses import dataclass, replace
 
 import numpy as np
 from harness import Store
-from harness.upserts import build_upsert
+from harness.upserts import build_upsert, run_upsert
 
 REQUESTS_PER_KIND = 100
 EXCLUDED_ID_COUNT = 20
@@ -49,6 +50,13 @@ def derive_fields(vectors):
     )
 
 
+def combine_fields(tag_vectors, price_vectors, seller_vectors):
+    fields = derive_fields(seller_vectors)
+    prices = derive_fields(price_vectors).attributes["price"]
+    tags = derive_fields(tag_vectors).tags
+    return replace(fields, tags=tags, attributes=fields.attributes | {"price": prices})
+
+
 class FieldStore(Store):
     """Applies the fields and the sharding of the DatasetOptions options to every build.
 
@@ -84,6 +92,17 @@ class FieldStore(Store):
             flags["delete_ids"] = self._write_lines("deleted_ids", deleted_ids)
             omitted += ["ids", "delete_ids"]
         return build_upsert(self, name, base, rows, deleted_ids, omitted, **flags)
+
+    def build_field_upsert(self, name, base_name, field_name, rows):
+        """Replaces only field_name of the Catalog rows, with what follows from their vectors."""
+        flags = self._write_fields(rows)
+        ids = {"string_ids": flags["string_ids"]} if "string_ids" in flags else {"ids": rows.ids}
+        values = {
+            "price": {"attribute": flags["attribute"][0]},
+            "tags": {"tags": flags["tags"]},
+            "vectors": {"vectors": rows.vectors, "space": rows.space},
+        }
+        run_upsert(self, name, base_name, **ids, **values[field_name])
 
     def _write_fields(self, catalog):
         flags = {}

@@ -6,6 +6,7 @@
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <stdarg.h>
@@ -13,6 +14,7 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <time.h>
 
 enum { kSyscallArgumentCount = 6 };
@@ -36,6 +38,27 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return result;
 }
 
+int gettimeofday(struct timeval* time, void* zone) {
+  struct timespec now;
+  const int result = clock_gettime(CLOCK_REALTIME, &now);
+  TIMESPEC_TO_TIMEVAL(time, &now);
+  return result;
+}
+
+// As in the kernel, a backward step prolongs a wait that has already begun.
+static long WaitUntilWallTime(const long* arguments) {
+  for (;;) {
+    const int64_t offset = GetOffsetSeconds();
+    struct timespec deadline = *(const struct timespec*)arguments[3];
+    deadline.tv_sec -= offset;
+    // Abseil passes an expired timeout as 1 ns, and the kernel refuses a negative one.
+    if (deadline.tv_sec < 0) deadline.tv_sec = 0;
+    const long result = real_syscall(SYS_futex, arguments[0], arguments[1], arguments[2], &deadline,
+                                     arguments[4], arguments[5]);
+    if (result != -1 || errno != ETIMEDOUT || GetOffsetSeconds() >= offset) return result;
+  }
+}
+
 long syscall(long number, ...) {
   if (real_syscall == NULL) real_syscall = dlsym(RTLD_NEXT, "syscall");
   long arguments[kSyscallArgumentCount];
@@ -44,13 +67,8 @@ long syscall(long number, ...) {
   for (int index = 0; index < kSyscallArgumentCount; ++index) arguments[index] = va_arg(list, long);
   va_end(list);
 
-  struct timespec deadline;
   if (number == SYS_futex && (arguments[1] & FUTEX_CLOCK_REALTIME) != 0 && arguments[3] != 0) {
-    deadline = *(const struct timespec*)arguments[3];
-    deadline.tv_sec -= GetOffsetSeconds();
-    // Abseil passes an expired timeout as 1 ns, and the kernel refuses a negative one.
-    if (deadline.tv_sec < 0) deadline.tv_sec = 0;
-    arguments[3] = (long)&deadline;
+    return WaitUntilWallTime(arguments);
   }
   return real_syscall(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4],
                       arguments[5]);

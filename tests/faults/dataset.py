@@ -8,13 +8,15 @@ import numpy as np
 from harness import Catalog
 from harness.upserts import apply_upsert, draw_changes, read_manifest
 
-from faults.catalog_fields import FieldStore, list_catalog_requests
+from faults.catalog_fields import FieldStore, combine_fields, derive_fields, list_catalog_requests
 from faults.workload import (
     CATALOG_REQUESTS_FILE,
     CORRUPT_VERSION,
     DAMAGED_VERSIONS,
+    FIELD_UPSERTS,
     MISLABELLED_VERSION,
     SPACES,
+    STALE_EXPORT_VERSION,
     STALE_VERSION,
 )
 
@@ -27,6 +29,7 @@ UPSERT_NUMBERS = {1: 3, 3: 4}
 # Two upserts of this fraction of the items exceed the threshold for merging.
 UPSERT_FRACTION = 0.09
 MERGED_SHARD_COUNT = 1
+FIELD_UPSERT_FRACTION = 0.01
 BLOCKLIST_CANDIDATE_COUNT = 24
 
 
@@ -48,7 +51,7 @@ class DatasetOptions:
 class Dataset:
     """Each space s has the version s1, its refresh s2, its upsert s3, and s4, an upsert of s3.
 
-    The versions s1 of both spaces hold the same ids.
+    The versions s1 of both spaces hold the same ids. With attributes, FIELD_UPSERTS follow s4.
     """
 
     def __init__(self, options):
@@ -78,9 +81,21 @@ class Dataset:
         for space in SPACES:
             for base, name in UPSERT_NUMBERS.items():
                 self._draw_upsert(f"{space}{name}", self.catalogs[f"{space}{base}"])
+        # By version: the arguments of combine_fields, where they are not the version's vectors.
+        self._field_vectors = {}
+        for space in SPACES if options.has_attributes else []:
+            self._draw_field_upserts(space)
 
-    def write_files(self, directory):
-        """Writes queries-SPACE.npy and store/, and returns the largest segment's index bytes."""
+    def derive_fields(self, version):
+        if version in self._field_vectors:
+            return combine_fields(*self._field_vectors[version])
+        return derive_fields(self.catalogs[version].vectors)
+
+    def write_files(self, directory, changes):
+        """Writes queries-SPACE.npy and store/, and returns the largest segment's index bytes.
+
+        changes names the operator's changes. Some versions are built only if one uses them.
+        """
         store = FieldStore(directory / "store", self.options)
         for space in SPACES:
             np.save(directory / f"queries-{space}.npy", self.queries[space])
@@ -97,10 +112,13 @@ class Dataset:
                     max_merged_shards=MERGED_SHARD_COUNT,
                 )
             assert read_manifest(store, base.name)["upsert"]["merged_shards"]
-        self._build_bad_versions(store, FieldStore(directory / "other-store", self.options))
+            if "field_upserts" in changes:
+                self._build_field_upserts(store, space)
+        if "bad_versions" in changes:
+            self._build_bad_versions(store, FieldStore(directory / "other-store", self.options))
         if self.options.has_attributes:
             (directory / CATALOG_REQUESTS_FILE).write_text(json.dumps(list_catalog_requests(self)))
-        manifests = [read_manifest(store, name) for name in self.catalogs]
+        manifests = [read_manifest(store, name) for name in self.catalogs if name in store.versions]
         assert {manifest["index_type"] for manifest in manifests} == {self.options.index}
         return max(
             int(segment["blob"]["size_bytes"]) + int(segment.get("merged_size_bytes", 0))
@@ -111,6 +129,13 @@ class Dataset:
     def _build_version(self, store, name, catalog):
         queries = self._calibration_queries[catalog.space]
         return store.build_version(name, catalog, queries, index=self.options.index)
+
+    def _build_field_upserts(self, store, space):
+        for number, field_name in FIELD_UPSERTS.items():
+            name = f"{space}{number}"
+            store.build_field_upsert(name, f"{space}{number - 1}", field_name, self._changes[name])
+        base = self.catalogs[f"{space}{min(FIELD_UPSERTS) - 1}"]
+        store.build_version(f"{STALE_EXPORT_VERSION}-{space}", base)
 
     def _build_bad_versions(self, store, other_store):
         first, second = (self.catalogs[f"{space}1"] for space in SPACES)
@@ -161,6 +186,20 @@ class Dataset:
         shards = self._random.integers(base.shard_count, size=len(rows.ids))
         self._changes[name] = (replace(rows, shards=shards), deleted_ids)
         self.catalogs[name] = apply_upsert(base, *self._changes[name])
+
+    def _draw_field_upserts(self, space):
+        """Each changes the same items, so a later one has to keep the earlier ones' values."""
+        base = self.catalogs[f"{space}{min(FIELD_UPSERTS) - 1}"]
+        count = int(FIELD_UPSERT_FRACTION * len(base.ids))
+        rows = self._random.choice(len(base.ids), count, replace=False)
+        sources = dict.fromkeys(FIELD_UPSERTS.values(), base.vectors)
+        for number, field_name in FIELD_UPSERTS.items():
+            name, vectors = f"{space}{number}", base.vectors.copy()
+            vectors[rows] += np.float32(0.1) * self._draw_gaussian(count)
+            sources[field_name] = vectors
+            self._changes[name] = replace(base, vectors=vectors).select_rows(rows)
+            self.catalogs[name] = replace(base, vectors=sources["vectors"])
+            self._field_vectors[name] = (sources["tags"], sources["price"], base.vectors)
 
     def _refresh_catalog(self, base):
         """Changes the vectors of REFRESHED_SHARDS, moves items among them, and replaces ids."""

@@ -10,10 +10,13 @@ import numpy as np
 from faults.answer_checks import BlocklistHistory
 from faults.isolation_checks import OVERLOAD_CODES, check_isolation
 from faults.record import Violation, get_action, is_overload, list_targets
+from faults.residency import has_resident_space, map_resident_intervals
 from faults.workload import PADDING_IDS, SHORTFALL_MESSAGE
 
 # A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
 MAX_OVERHEAD_BYTES = 160 << 20
+# The limit on a router's request buffers, from docs/api.md. Only disruptive clients fill them.
+MAX_BUFFER_BYTES = 512 << 20
 # After these a router still has to answer every query by itself.
 ROUTER_PRESERVING_ACTIONS = {
     "disrupt",
@@ -182,13 +185,20 @@ def check_memory_limit(record):
     """
     highest_limits = Counter()
     for status in record.statuses:
+        buffer_limits = {
+            name: MAX_BUFFER_BYTES
+            for fault in record.list_faults(status["start_time"], status["end_time"])
+            if get_action(fault) == "disrupt"
+            for name in list_targets(fault, "router")
+        }
         for node in status["nodes"]:
+            overhead_bytes = MAX_OVERHEAD_BYTES + buffer_limits.get(node["name"], 0)
             current_limit = node["index_memory_limit_bytes"]
             highest_limits[node["name"]] = max(highest_limits[node["name"]], current_limit)
             for name, limit_bytes in [
                 ("index_bytes", current_limit),
                 ("peak_index_bytes", highest_limits[node["name"]]),
-                ("resident_set_bytes", current_limit + MAX_OVERHEAD_BYTES),
+                ("resident_set_bytes", current_limit + overhead_bytes),
             ]:
                 if node[name] > limit_bytes:
                     message = f"{node['name']} has {name}={node[name]}, limit {limit_bytes}"
@@ -218,7 +228,7 @@ def check_min_replicas(record):
 
 
 def check_refusals(record):
-    """P7: a rollout lacks memory only while nodes have failed, and never at a limit of 2x."""
+    """P7: a rollout lacks memory only with failed nodes, and at 2x only as a third version."""
     for command in record.commands:
         if SHORTFALL_MESSAGE not in command["stderr"]:
             continue
@@ -226,8 +236,15 @@ def check_refusals(record):
             list_targets(fault, "node") and get_action(fault) not in LEASE_PRESERVING_ACTIONS
             for fault in record.list_faults(command["start_time"], command["end_time"])
         )
-        if not has_lost_nodes or any(map(has_memory_for_two_versions, record.statuses)):
+        must_fit = any(map(has_memory_for_two_versions, record.statuses))
+        if not has_lost_nodes or (must_fit and not is_beside_staged_version(record, command)):
             yield Violation("P7", command["start_time"], command["stderr"].strip())
+
+
+def is_beside_staged_version(record, command):
+    statuses = (entry for entry in record.statuses if entry["start_time"] >= command["start_time"])
+    staged = next(statuses, {"next": None})["next"]
+    return bool(staged) and staged["version"] not in command["arguments"]
 
 
 def has_memory_for_two_versions(status):
@@ -247,28 +264,13 @@ def requires_reconnection(fault):
     return is_succession and len(list_targets(fault, "router")) > 1
 
 
-def list_resident_intervals(record, space):
-    """Returns when the commands guarantee that a version in space is active or retained."""
-    intervals, active_space = [], None
-    for command in record.commands:
-        is_open = bool(intervals) and intervals[-1][1] == math.inf
-        if "activated_version" in command and command["exit_status"] == 0:
-            active_space = command["activated_version"][0]
-            if active_space == space and not is_open:
-                intervals.append([command["end_time"], math.inf])
-        elif command["arguments"] == ["retire"] and is_open and active_space != space:
-            intervals[-1][1] = command["start_time"]
-    return intervals
-
-
 def check_availability(record):
     """P8: a query fails only in an outage, for an absent space, or with its one router.
 
     During an overload it may also be shed or late. A query that needed a second round counts as
     failed, unless a router was lost just after another one's partition.
     """
-    spaces = {space for request in record.requests for space in request.vectors}
-    intervals = {space: list_resident_intervals(record, space) for space in spaces}
+    intervals = map_resident_intervals(record)
     for request in record.requests:
         if request.code == "OK" and request.round_count == 1:
             continue
@@ -278,12 +280,7 @@ def check_availability(record):
         is_shed = request.code in OVERLOAD_CODES and request.round_count == 1
         if is_shed and any(map(is_overload, faults)):
             continue
-        # A request by item id has no vector.
-        is_resident = len(request.vectors) != 1 or any(
-            start_time < request.send_time and request.end_time < end_time
-            for space in request.vectors
-            for start_time, end_time in intervals[space]
-        )
+        is_resident = has_resident_space(request, intervals)
         has_lost_router = any(
             request.client in fault["targets"]
             and get_action(fault) not in ROUTER_PRESERVING_ACTIONS
@@ -335,8 +332,7 @@ def check_containment(record):
 def check_takedowns(record):
     """P12: from the moment that `blocklist add` exits 0, no router returns the ids.
 
-    A router without a lease relies on the nodes' lists. It is exempt during overlapping faults,
-    and from the next removal of any id, which makes the nodes load their lists again.
+    A router without a lease relies on the nodes' lists. It is exempt during overlapping faults.
     """
     changes = [command for command in record.commands if command["arguments"][0] == "blocklist"]
     answers = defaultdict(list)
@@ -346,9 +342,8 @@ def check_takedowns(record):
         if change["arguments"][1] != "add" or change["exit_status"] != 0:
             continue
         removals = [item for item in changes[index:] if item["arguments"][1] == "remove"]
-        exemption_time = removals[0]["start_time"] if removals else math.inf
-        if any(map(is_outage, record.list_faults(change["start_time"], change["end_time"]))):
-            exemption_time = change["end_time"]
+        faults = record.list_faults(change["start_time"], change["end_time"])
+        has_outage = any(map(is_outage, faults))
         for router, router_answers in answers.items():
             lease_time = find_barrier_time(record, change, router)
             first = bisect.bisect(
@@ -359,7 +354,7 @@ def check_takedowns(record):
                 for answer in itertools.islice(router_answers, first, None):
                     if answer.send_time > removal_time:
                         break
-                    is_exempt = exemption_time <= answer.end_time and answer.send_time <= lease_time
+                    is_exempt = has_outage and answer.send_time <= lease_time
                     is_blocked = answer.end_time < removal_time and not is_exempt
                     if is_blocked and np.uint64(item_id) in answer.ids:
                         yield answer.make_violation("P12", f"id {item_id} had been taken down")

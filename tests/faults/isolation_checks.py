@@ -3,6 +3,7 @@
 import numpy as np
 
 from faults.record import Violation, get_action
+from faults.residency import has_resident_space, map_resident_intervals
 
 # By quantile: the latency that always passes. The disruptive clients share the machine's cores.
 LATENCY_BUDGETS_S = {0.5: 0.03, 0.99: 0.3}
@@ -11,8 +12,13 @@ MAX_SLOWDOWN = 3
 OVERLOAD_CODES = {"RESOURCE_EXHAUSTED", "DEADLINE_EXCEEDED"}
 
 
-def list_latencies(requests):
-    return [request.end_time - request.send_time for request in requests if request.code == "OK"]
+def list_latencies(requests, intervals_by_space):
+    """Omits the requests for a space that is only staged, which wait for its activation."""
+    return [
+        request.end_time - request.send_time
+        for request in requests
+        if request.code == "OK" and has_resident_space(request, intervals_by_space)
+    ]
 
 
 def check_isolation(record):
@@ -22,20 +28,23 @@ def check_isolation(record):
         return
     for message in record.errors:
         yield Violation("P11", faults[0]["start_time"], message)
-    baseline_s = list_latencies(
+    intervals = map_resident_intervals(record)
+    baseline_requests = (
         request
         for request in record.requests
         if not record.list_faults(request.send_time, request.end_time)
     )
+    baseline_s = list_latencies(baseline_requests, intervals)
     for fault in faults:
         start_time, end_time = fault["start_time"], fault["end_time"]
         requests = [entry for entry in record.requests if start_time <= entry.send_time <= end_time]
         for request in requests:
             if request.code in OVERLOAD_CODES:
                 yield request.make_violation("P11", f"{request.code}: {request.message}")
+        latencies_s = list_latencies(requests, intervals)
         for quantile, budget_s in LATENCY_BUDGETS_S.items():
             limit_s = max(budget_s, MAX_SLOWDOWN * np.quantile(baseline_s or [0], quantile))
-            latency_s = np.quantile(list_latencies(requests) or [np.inf], quantile, method="lower")
+            latency_s = np.quantile(latencies_s or [np.inf], quantile, method="lower")
             if latency_s > limit_s:
                 message = f"latency quantile {quantile} is {latency_s:.3f} s, limit {limit_s:.3f} s"
                 yield Violation("P11", start_time, message)

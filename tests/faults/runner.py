@@ -14,7 +14,7 @@ from harness import wait_until
 from harness.binary import BINARY
 
 from faults.dataset import Dataset, DatasetOptions
-from faults.deployment import ZONE_COUNT, Deployment
+from faults.deployment import Deployment
 from faults.injection import ACTIONS, TARGETS, back_up_disks
 from faults.recorder import Recorder
 from faults.workload import CommandError, Operator
@@ -36,8 +36,9 @@ def run_scenario(scenario, seed, directory, every_phase=False):
     options = DatasetOptions(seed=seed, **scenario.dataset)
     dataset = Dataset(options)
     (directory / "dataset.json").write_text(json.dumps(asdict(options)))
-    segment_size_bytes = dataset.write_files(directory)
-    replicas_per_node = math.ceil(ZONE_COUNT * options.shard_count / scenario.node_count)
+    episodes = scenario.draw_episodes(Random(f"{scenario.name} {seed}"), every_phase)
+    segment_size_bytes = dataset.write_files(directory, {episode.change for episode in episodes})
+    replicas_per_node = math.ceil(scenario.replicas * options.shard_count / scenario.node_count)
     try:
         with Deployment(
             directory, scenario.node_count, scenario.store == "s3", scenario.uses_servers
@@ -47,7 +48,7 @@ def run_scenario(scenario, seed, directory, every_phase=False):
                 list_server_flags(scenario, replicas_per_node * segment_size_bytes),
                 adjustable_clocks=any("step_clock" in fault for fault in scenario.faults),
             )
-            ScenarioRun(scenario, seed, directory, deployment, dataset).run_episodes(every_phase)
+            ScenarioRun(scenario, seed, directory, deployment, dataset).run_episodes(episodes)
     finally:
         shutil.rmtree(directory / "data", ignore_errors=True)
         shutil.rmtree(directory / "store")
@@ -56,10 +57,11 @@ def run_scenario(scenario, seed, directory, every_phase=False):
 def list_server_flags(scenario, steady_bytes):
     return {
         "controller": {
+            "replicas": scenario.replicas,
             "repair_grace_period": scenario.repair_grace_period,
             "idle_period": IDLE_PERIOD,
         },
-        "router": {"threads": scenario.router_thread_count, "fan_out": scenario.fan_out},
+        "router": {"threads": scenario.router_thread_count},
         "node": {
             "threads": 1,
             "index_memory_limit": int(scenario.memory_factor * steady_bytes),
@@ -85,7 +87,6 @@ class ScenarioRun:
         self._seed = seed
         self._directory = directory
         self._deployment = deployment
-        self._random = Random(f"{scenario.name} {seed}")
         self._recorder = Recorder(
             directory,
             [*deployment.client_host.command_prefix, "setpriv", "--pdeathsig=KILL", str(BINARY)],
@@ -95,9 +96,8 @@ class ScenarioRun:
         self._has_attributes = dataset.options.has_attributes
         self._operator = Operator(self._recorder, dataset.blocklist_candidates, Random(seed))
 
-    def run_episodes(self, every_phase):
+    def run_episodes(self, episodes):
         scenario = self._scenario
-        episodes = scenario.draw_episodes(self._random, every_phase)
         self._wait_for_status(self._has_every_member, "every node and router")
         self._operator.activate_first_version()
         self._wait_for_status(self._is_steady, "the steady state")
@@ -116,9 +116,9 @@ class ScenarioRun:
                 self._run_episode(episode, Random(f"{scenario.name} {self._seed} {index}"))
         except (CommandError, TimeoutError) as error:
             self._recorder.record_event("error", message=f"{episode}: {error}")
-            self._deployment.save_metrics()
         finally:
             self._recorder.stop_clients()
+        self._deployment.save_metrics()
         for server in self._deployment.servers:
             if (exit_status := server.get_exit_status()) is not None:
                 message = f"{server.name} exited with status {exit_status}"

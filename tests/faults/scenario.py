@@ -40,11 +40,11 @@ class Scenario:
     # last long enough for a fault to hit it.
     staging_rate_factor: int = 4
     node_count: int = 6
+    # From 4 on, at a memory_factor of 1.4, a rollout replaces whole copies.
+    replicas: int = 3
     # Runs node_count servers in place of the nodes and the routers.
     uses_servers: bool = False
     router_thread_count: int = 2
-    # The routers' --fan-out.
-    fan_out: str | None = None
     store: str = "directory"
     repair_grace_period: str = "2s"
     k: int = 50

@@ -43,6 +43,7 @@ def make_status(time, version="a1", serving_count=2, routers=("router-0",), **no
         "epoch": EPOCHS[version],
         "active": {"version": version, "shard_count": 1, "index_bytes": LIMIT_BYTES},
         "previous": None,
+        "next": None,
         "replicas": 2,
         "min_replicas": 2,
         "routers": [{"name": name} for name in routers],
@@ -114,6 +115,15 @@ DISRUPTION = make_fault("disrupt routers", ["router-0"])
 OVERLOAD = make_fault("overload routers + kill node", ["node-1"])
 SHED = make_request(5, code="RESOURCE_EXHAUSTED")
 RETRIED = make_answer(5, round_count=2)
+KILLED_NODE = make_fault("kill node", ["node-1"])
+STAGED_STATUS = make_status(6, index_memory_limit_bytes=2 * LIMIT_BYTES) | {
+    "next": {"version": "b1"}
+}
+LARGE_SERVER = make_status(5)
+LARGE_SERVER["nodes"][0] |= {"name": "server-0", "resident_set_bytes": 400 << 20}
+DISRUPTED_SERVER = make_fault("disrupt node", ["server-0"])
+# It is sent before the activation of its space ends.
+WAITING_ANSWER = replace(make_answer(9, "b1", spaces="b"), end_time=10.5)
 
 CORRECT_RECORDS = {
     "peak before a lowered limit": dict(
@@ -121,6 +131,15 @@ CORRECT_RECORDS = {
     ),
     "shed in an overload": dict(requests=[SHED], faults=[OVERLOAD]),
     "disruptive clients": dict(faults=[DISRUPTION], requests=[make_answer(5)]),
+    "wait for an activation beside disruptive clients": dict(
+        faults=[DISRUPTION], requests=[make_answer(5), WAITING_ANSWER, WAITING_ANSWER]
+    ),
+    "buffers of a disrupted server": dict(
+        statuses=[LARGE_SERVER], faults=[DISRUPTED_SERVER], requests=[make_answer(5)]
+    ),
+    "refusal of a third version": dict(
+        commands=[REFUSAL], statuses=[STAGED_STATUS], faults=[KILLED_NODE]
+    ),
     "cutover": dict(
         requests=[ANSWER, make_answer(10.5), make_answer(10.6, "b1"), make_answer(12, "b1")],
         statuses=[make_status(2), make_status(12, "b1")],
@@ -133,7 +152,7 @@ CORRECT_RECORDS = {
         ]
     ),
     "refusal with a killed node": dict(
-        commands=[REFUSAL], statuses=[make_status(2)], faults=[make_fault("kill node", ["node-1"])]
+        commands=[REFUSAL], statuses=[make_status(2)], faults=[KILLED_NODE]
     ),
     "router without a lease": dict(requests=[make_answer(12)], faults=[PAUSED_ROUTER]),
     "client of a lost router": dict(
@@ -142,13 +161,13 @@ CORRECT_RECORDS = {
     ),
     "outage": dict(requests=[UNAVAILABLE], faults=[make_fault("kill everything", [])]),
     "min_replicas with a killed node": dict(
-        statuses=[make_status(5, serving_count=1)], faults=[make_fault("kill node", ["node-1"])]
+        statuses=[make_status(5, serving_count=1)], faults=[KILLED_NODE]
     ),
     "second rollback": dict(commands=[make_command(12, "rollback", stdout="active, epoch 2")]),
-    "takedown without a lease, after another id's removal": dict(
+    "takedown without a lease during an outage": dict(
         requests=[make_answer(3.5)],
-        commands=[BLOCK, make_command(3.2, "blocklist", "remove", "7")],
-        faults=[make_fault("pause router", ["router-0"], 1)],
+        commands=[BLOCK],
+        faults=[make_fault("kill everything", ["router-0"], 1)],
     ),
     "second round while a router reconnects": dict(
         requests=[RETRIED],
@@ -199,6 +218,17 @@ DEFECTIVE_RECORDS = {
     ),
     "P7 peak": dict(statuses=[make_status(2, peak_index_bytes=LIMIT_BYTES + 1)]),
     "P7 resident set": dict(statuses=[make_status(2, resident_set_bytes=1 << 30)]),
+    "P7 resident set of another server": dict(
+        statuses=[LARGE_SERVER], faults=[DISRUPTION], requests=[make_answer(5)]
+    ),
+    "P7 refusal of a third version without a fault": dict(
+        commands=[REFUSAL], statuses=[STAGED_STATUS]
+    ),
+    "P7 refusal of the version that is staged next": dict(
+        commands=[REFUSAL | {"arguments": ["rollout", "b1"]}],
+        statuses=[STAGED_STATUS],
+        faults=[KILLED_NODE],
+    ),
     "P7 replicas in one zone": dict(statuses=[make_status(2, zone="zone-0")]),
     "P7 needless refusal": dict(commands=[REFUSAL]),
     "P7 refusal with a slow node": dict(
@@ -207,13 +237,13 @@ DEFECTIVE_RECORDS = {
     "P7 refusal at a limit of 2x": dict(
         commands=[REFUSAL],
         statuses=[make_status(2, index_memory_limit_bytes=2 * LIMIT_BYTES)],
-        faults=[make_fault("kill node", ["node-1"])],
+        faults=[KILLED_NODE],
     ),
     "P7 min_replicas": dict(statuses=[make_status(2, serving_count=1)]),
     "P7 min_replicas with a killed node": dict(
-        statuses=[make_status(5, serving_count=0)], faults=[make_fault("kill node", ["node-1"])]
+        statuses=[make_status(5, serving_count=0)], faults=[KILLED_NODE]
     ),
-    "P8 second round": dict(requests=[RETRIED], faults=[make_fault("kill node", ["node-1"])]),
+    "P8 second round": dict(requests=[RETRIED], faults=[KILLED_NODE]),
     "P8 shed in a second round": dict(requests=[replace(SHED, round_count=2)], faults=[OVERLOAD]),
     "P8 no fault": dict(requests=[UNAVAILABLE]),
     "P8 unavailable in an overload": dict(requests=[UNAVAILABLE], faults=[OVERLOAD]),
@@ -226,6 +256,10 @@ DEFECTIVE_RECORDS = {
     ),
     "P8 retired while in use": dict(requests=[make_request(15, "a", code="FAILED_PRECONDITION")]),
     "P11 slow": dict(faults=[DISRUPTION], requests=[replace(ANSWER, send_time=5, end_time=6)]),
+    "P11 slow in one space, beside a wait for an activation": dict(
+        faults=[make_fault("disrupt routers", ["router-0"], 3, 8)],
+        requests=[replace(make_answer(5, spaces="a"), end_time=6), WAITING_ANSWER],
+    ),
     "P11 shed": dict(
         faults=[DISRUPTION],
         requests=[make_answer(5), make_request(5, "b", code="RESOURCE_EXHAUSTED")],
@@ -249,7 +283,12 @@ DEFECTIVE_RECORDS = {
     "P12 leak with a new lease": dict(
         requests=[make_answer(3.5)],
         statuses=[make_status(3.2)],
-        commands=[BLOCK, make_command(3.1, "blocklist", "remove", "7")],
+        commands=[BLOCK],
+        faults=[make_fault("kill everything", ["router-0"], 1)],
+    ),
+    "P12 leak without a lease, after another id's removal": dict(
+        requests=[make_answer(3.5)],
+        commands=[BLOCK, make_command(3.2, "blocklist", "remove", "7")],
         faults=[make_fault("pause router", ["router-0"], 1)],
     ),
     "P12 leak": dict(requests=[make_answer(6)], commands=[BLOCK]),

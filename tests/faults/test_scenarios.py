@@ -1,6 +1,7 @@
 """The short form of the fault suite. LOCKSTEP_FAULT_SEED selects other phases and targets."""
 
 import os
+import re
 
 import pytest
 
@@ -11,6 +12,11 @@ from faults.scenario import read_scenarios
 
 SEED = int(os.environ.get("LOCKSTEP_FAULT_SEED", 1))
 SCENARIOS = {name: entry for name, entry in read_scenarios().items() if not entry.long_form_only}
+
+
+def count_forwarded_queries(directory):
+    text = "".join(path.read_text() for path in directory.glob("logs/server-*.metrics"))
+    return sum(map(float, re.findall(r"^\w+_forwarded_queries_total (\S+)", text, re.MULTILINE)))
 
 
 @pytest.mark.slow
@@ -26,3 +32,5 @@ def test_promises_hold(name, tmp_path):
     assert len(record.faults) == len(SCENARIOS[name].faults)
     role = "server" if SCENARIOS[name].uses_servers else "router"
     assert {answer.client for answer in record.list_answers()} >= {"both", f"{role}-0", f"{role}-1"}
+    if SCENARIOS[name].replicas == SCENARIOS[name].node_count > 3:
+        assert count_forwarded_queries(tmp_path) > 0

@@ -11,6 +11,10 @@ CATALOG_REQUESTS_FILE = "catalog-requests.json"
 CORRUPT_VERSION = "corrupt"
 MISLABELLED_VERSION = "mislabelled"
 STALE_VERSION = "stale-refresh"
+# By version number: the only field that the upsert changes. Its base has the preceding number.
+FIELD_UPSERTS = {5: "price", 6: "tags", 7: "vectors"}
+# Exists once per space, as NAME-SPACE: a full version that lacks only the upsert of prices.
+STALE_EXPORT_VERSION = "stale-export"
 # Each exists once per space, as NAME-SPACE. Only the content gate refuses them.
 DAMAGED_VERSIONS = ["truncated", "renumbered", "zeroed", "shuffled", "outliers"]
 # Ids of no item. They make the blocklist so long that its changes are stored as a delta.
@@ -49,6 +53,7 @@ class Operator:
         self._random = random
         self._blocked_ids = set()
         self._active_version = None
+        self._has_activated_upsert = False
         self._rollback_target = None
 
     def activate_first_version(self):
@@ -98,6 +103,22 @@ class Operator:
         self._run_command("rollback", *flags, must_fail=True)
         self._activate(last_upsert, "rollback", *flags, "--discard-upserts")
         yield from self._retire()
+
+    def _apply_field_upserts(self):
+        """Needs a data set with attributes, so it is not drawn; a fault has to name it."""
+        space = self._activate_base()
+        versions = [f"{space}{number}" for number in (3, 4, *FIELD_UPSERTS)]
+        for version in versions[:-1]:
+            self._activate(version, "rollout", version)
+            if version == f"{space}{min(FIELD_UPSERTS)}":
+                self._expect_lost_upserts(f"{STALE_EXPORT_VERSION}-{space}")
+        yield from self._roll_out(versions[-1])
+        yield from self._retire()
+
+    def _expect_lost_upserts(self, version):
+        message = self._run_command("rollout", version, must_fail=True)["stderr"]
+        if "--discard-upserts" not in message:
+            raise CommandError(f"expected {version} to be refused for lost upserts: {message}")
 
     def _activate_base(self):
         """Makes the first version of a space the active one, and returns that space."""
@@ -152,8 +173,9 @@ class Operator:
         retention = "1h" if version[0] == self._active_version[0] else "0s"
         yield "staging"
         flags = ["--hold", f"--retain={retention}"]
-        # The full versions lack the changes of the upserts.
-        if version.endswith("1") and self._active_version.endswith(("3", "4")):
+        # The full versions lack the changes of the upserts, and a refresh's new tags can equal
+        # those that an upsert once replaced.
+        if version.endswith(("1", "2")) and self._has_activated_upsert:
             flags.append("--discard-upserts")
         self._run_command("rollout", version, *flags)
         yield "staged"
@@ -174,6 +196,7 @@ class Operator:
     def _activate(self, version, *arguments):
         self._run_command(*arguments, activated_version=version)
         self._rollback_target, self._active_version = self._active_version, version
+        self._has_activated_upsert |= version.endswith(("3", "4", "7"))
 
     def _toggle_blocked_ids(self):
         ids = set(self._random.sample(self._candidates, 3))
@@ -201,3 +224,4 @@ class Operator:
                 f"`{' '.join(arguments)}` exited with status {event['exit_status']}: "
                 f"{event['stderr'][-500:]}"
             )
+        return event

@@ -11,15 +11,16 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("LOCKSTEP_BINARY", REPOSITORY / "build/release/lockstep")).resolve()
 
 
-def find_tool(name):
-    """Returns the path of an executable in .tools/bin or on PATH.
+def skip_outside_ci(reason):
+    """Skips the test, or fails it if the variable CI is "true"."""
+    (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(reason)
 
-    A missing one skips the test, or fails it if the variable CI is "true".
-    """
+
+def find_tool(name):
+    """Returns the path of an executable in .tools/bin or on PATH, or calls skip_outside_ci."""
     path = shutil.which(name, path=f"{REPOSITORY / '.tools/bin'}:{os.environ['PATH']}")
     if path is None:
-        end_test = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        end_test(f"{name} is not installed; scripts/test.sh installs it if micromamba is on PATH")
+        skip_outside_ci(f"{name} is missing; scripts/test.sh installs it if micromamba is on PATH")
     return path
 
 

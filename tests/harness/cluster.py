@@ -104,6 +104,15 @@ class Cluster:
         self.launcher.send_signal(signal_number)
         return self.launcher.wait(timeout=60)
 
+    def add_process(self, name, role, argv, directory, grpc_address, http_address):
+        """Starts argv, whose data is in directory/name, and stops it with the cluster."""
+        entry = {"name": name, "role": role, "zone": None, "pid": None, "argv": argv}
+        entry |= {"data_directory": directory / name, "log_path": directory / f"{name}.log"}
+        entry |= {"grpc_address": grpc_address, "http_address": http_address}
+        process = self.processes[name] = Process(entry)
+        process.restart(wait_until_ready=False)
+        return process
+
     def list_processes(self, role):
         return [process for process in self.processes.values() if process.role == role]
 

@@ -6,11 +6,34 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import textwrap
 
-from harness.binary import REPOSITORY, make_environment
+from harness.binary import BINARY, REPOSITORY, make_environment
 
 CODE_BLOCK = re.compile(r"^( *)```(sh|python)\n(.*?)^\1```", re.MULTILINE | re.DOTALL)
+# Gives each full build an ivf index. Without sample queries, it is calibrated on its own vectors.
+IVF_WRAPPER = """#!/bin/bash
+if [[ $1 == build && ! "$*" =~ --base|--step.(shards|publish) ]]; then
+  export LOCKSTEP_INDEX=ivf LOCKSTEP_SHARDING={sharding}
+  export LOCKSTEP_QUERIES=$0.npy
+  [[ "$*" =~ --vectors.([^ ]*) ]]
+  {python} -c "import numpy; numpy.save('$0', numpy.load('${{BASH_REMATCH[1]}}')[:200])"
+  set -- "$@" --require-index
+fi
+exec {binary} "$@"
+"""
+
+
+def prepare_binary(directory, layout):
+    """Returns the directory of a `lockstep` for "default", or for ivf by "hash" or "cells"."""
+    if layout == "default":
+        return BINARY.parent
+    path = directory / "wrapper/lockstep"
+    path.parent.mkdir()
+    path.write_text(IVF_WRAPPER.format(sharding=layout, binary=BINARY, python=sys.executable))
+    path.chmod(0o755)
+    return path.parent
 
 
 def list_examples(page, heading=None):
@@ -21,15 +44,22 @@ def list_examples(page, heading=None):
     return [(language, textwrap.dedent(code)) for _, language, code in CODE_BLOCK.findall(text)]
 
 
+def join_examples(page, heading=None):
+    return "".join(
+        code if language == "sh" else f"python3 - <<'END'\n{code}END\n"
+        for language, code in list_examples(page, heading)
+    )
+
+
 def run_examples(page, directory, search_path, heading=None):
     """Runs the blocks in one shell in directory, each python block in its own python3.
 
     search_path lists the directories that precede PATH.
     """
-    script = "".join(
-        code if language == "sh" else f"python3 - <<'END'\n{code}END\n"
-        for language, code in list_examples(page, heading)
-    )
+    run_script(join_examples(page, heading), directory, search_path)
+
+
+def run_script(script, directory, search_path):
     path = os.pathsep.join(map(str, [*search_path, os.environ["PATH"]]))
     log_path = directory / "examples.log"
     with log_path.open("w") as log:
@@ -49,4 +79,4 @@ def run_examples(page, directory, search_path, heading=None):
             os.killpg(shell.pid, signal.SIGKILL)
         shutil.rmtree(directory / "cluster/data", ignore_errors=True)
     if shell.returncode != 0:
-        raise AssertionError(f"an example in {page} failed:\n{log_path.read_text()[-4000:]}")
+        raise AssertionError(f"an example failed:\n{log_path.read_text()[-4000:]}")

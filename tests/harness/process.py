@@ -25,6 +25,15 @@ def is_process_running(pid):
     return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
 
 
+def read_thread_states(pid):
+    """Returns the state letters of the process's threads."""
+    states = set()
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            states.add(path.read_text().rpartition(")")[2].split()[0])
+    return states
+
+
 class Process:
     def __init__(self, entry, credentials=None):
         self.name = entry["name"]
@@ -53,7 +62,9 @@ class Process:
                 os.kill(self.pid, signal_number)
 
     def pause(self):
+        """Sends SIGSTOP and waits until it has reached every thread."""
         self.send_signal(signal.SIGSTOP)
+        wait_until(lambda: read_thread_states(self.pid) <= {"T", "Z", "X"})
 
     def resume(self):
         self.send_signal(signal.SIGCONT)

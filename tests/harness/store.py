@@ -1,7 +1,7 @@
 """Builds versions into a store."""
 
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -43,6 +43,20 @@ class Store:
         flags |= {"base": base.name, "refresh_shards": ",".join(map(str, shards))}
         self.run_build(name, refreshed_rows, queries, **flags)
         self.versions[name] = Version(name, catalog, base.index)
+        return self.versions[name]
+
+    def run_rebuild(self, name, source_name, expected_status=0, environment=None, **flags):
+        flags |= {"store": self.uri, "from": source_name, "version": name}
+        return run_lockstep(
+            "rebuild",
+            *format_flags(flags),
+            expected_status=expected_status,
+            environment=self.environment | (environment or {}),
+        )
+
+    def rebuild_version(self, name, source_name, **flags):
+        self.run_rebuild(name, source_name, **flags)
+        self.versions[name] = replace(self.versions[source_name], name=name)
         return self.versions[name]
 
     def run_build(self, name, catalog, queries=None, expected_status=0, **flags):

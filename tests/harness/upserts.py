@@ -49,6 +49,7 @@ def build_upsert(store, name, base, rows, deleted_ids=(), omitted=(), **flags):
     """Publishes an upsert of the Version base. omitted names the flags not to derive."""
     if len(rows.ids) > 0:
         fields = {"ids": rows.ids, "vectors": rows.vectors, "tags": rows.tags}
+        fields["space"] = base.catalog.space
         flags |= {flag: value for flag, value in fields.items() if flag not in omitted}
     if len(deleted_ids) > 0 and "delete_ids" not in omitted:
         flags["delete_ids"] = np.asarray(deleted_ids, dtype=rows.ids.dtype)

@@ -158,7 +158,7 @@ class RolloutOptions(google.protobuf.message.Message):
     """Stop at STAGED until Activate."""
 
     force: builtins.bool
-    """Overrides the stale-base refusal and the capacity gate, nothing else."""
+    """Overrides the stale-base refusal and the checks of capacity, nothing else."""
 
     retain_ms: builtins.int
     """The previous version stays resident at least this long. The default is 2 minutes."""
@@ -217,6 +217,7 @@ class PlannedWave(google.protobuf.message.Message):
     LOADED_REPLICA_COUNT_FIELD_NUMBER: builtins.int
     LOADED_BYTES_FIELD_NUMBER: builtins.int
     AFTER_ACTIVATION_FIELD_NUMBER: builtins.int
+    CAPACITY_QPS_FIELD_NUMBER: builtins.int
     unloaded_replica_count: builtins.int
     """Replicas removed to free memory for this wave."""
 
@@ -225,14 +226,18 @@ class PlannedWave(google.protobuf.message.Message):
     after_activation: builtins.bool
     """The wave restores the replica count after activation and retirement."""
 
+    capacity_qps: builtins.float
+    """The predicted rate that the active version can carry during the wave, with one node down."""
+
     def __init__(self,
         *,
         unloaded_replica_count: builtins.int = ...,
         loaded_replica_count: builtins.int = ...,
         loaded_bytes: builtins.int = ...,
         after_activation: builtins.bool = ...,
+        capacity_qps: builtins.float = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["after_activation",b"after_activation","loaded_bytes",b"loaded_bytes","loaded_replica_count",b"loaded_replica_count","unloaded_replica_count",b"unloaded_replica_count"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["after_activation",b"after_activation","capacity_qps",b"capacity_qps","loaded_bytes",b"loaded_bytes","loaded_replica_count",b"loaded_replica_count","unloaded_replica_count",b"unloaded_replica_count"]) -> None: ...
 global___PlannedWave = PlannedWave
 
 class PlannedNode(google.protobuf.message.Message):
@@ -295,6 +300,8 @@ class RolloutPlan(google.protobuf.message.Message):
     CHANGED_SEGMENT_COUNT_FIELD_NUMBER: builtins.int
     WAVES_FIELD_NUMBER: builtins.int
     NODES_FIELD_NUMBER: builtins.int
+    CAPACITY_QPS_FIELD_NUMBER: builtins.int
+    PEAK_QPS_FIELD_NUMBER: builtins.int
     CONTENT_CHECKS_FIELD_NUMBER: builtins.int
     version: typing.Text
     shard_count: builtins.int
@@ -305,6 +312,12 @@ class RolloutPlan(google.protobuf.message.Message):
     def waves(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___PlannedWave]: ...
     @property
     def nodes(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___PlannedNode]: ...
+    capacity_qps: builtins.float
+    """As in PlannedWave, before the rollout."""
+
+    peak_qps: builtins.float
+    """The rate that every wave must carry: the peak of the last 24 hours, or 0 if it was negligible."""
+
     @property
     def content_checks(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ContentCheck]:
         """Empty if no other version is active."""
@@ -316,9 +329,11 @@ class RolloutPlan(google.protobuf.message.Message):
         changed_segment_count: builtins.int = ...,
         waves: typing.Optional[typing.Iterable[global___PlannedWave]] = ...,
         nodes: typing.Optional[typing.Iterable[global___PlannedNode]] = ...,
+        capacity_qps: builtins.float = ...,
+        peak_qps: builtins.float = ...,
         content_checks: typing.Optional[typing.Iterable[global___ContentCheck]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["changed_segment_count",b"changed_segment_count","content_checks",b"content_checks","nodes",b"nodes","shard_count",b"shard_count","version",b"version","waves",b"waves"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["capacity_qps",b"capacity_qps","changed_segment_count",b"changed_segment_count","content_checks",b"content_checks","nodes",b"nodes","peak_qps",b"peak_qps","shard_count",b"shard_count","version",b"version","waves",b"waves"]) -> None: ...
 global___RolloutPlan = RolloutPlan
 
 class Rollout(google.protobuf.message.Message):
@@ -890,17 +905,38 @@ class RefusedRollout(google.protobuf.message.Message):
     VERSION_FIELD_NUMBER: builtins.int
     TIME_MS_FIELD_NUMBER: builtins.int
     REASON_FIELD_NUMBER: builtins.int
+    UPSERT_FIELD_NUMBER: builtins.int
     version: typing.Text
     time_ms: builtins.int
     reason: typing.Text
+    upsert: builtins.bool
+    """False if the version could not be read."""
+
     def __init__(self,
         *,
         version: typing.Text = ...,
         time_ms: builtins.int = ...,
         reason: typing.Text = ...,
+        upsert: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["reason",b"reason","time_ms",b"time_ms","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["reason",b"reason","time_ms",b"time_ms","upsert",b"upsert","version",b"version"]) -> None: ...
 global___RefusedRollout = RefusedRollout
+
+class ControllerPage(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    NAME_FIELD_NUMBER: builtins.int
+    URL_FIELD_NUMBER: builtins.int
+    name: typing.Text
+    url: typing.Text
+    """Of its status page."""
+
+    def __init__(self,
+        *,
+        name: typing.Text = ...,
+        url: typing.Text = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["name",b"name","url",b"url"]) -> None: ...
+global___ControllerPage = ControllerPage
 
 class ClusterStatus(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
@@ -931,6 +967,9 @@ class ClusterStatus(google.protobuf.message.Message):
     PREVIOUS_UPSERT_FIELD_NUMBER: builtins.int
     NEXT_UPSERT_FIELD_NUMBER: builtins.int
     UPSERT_ROLLOUT_FIELD_NUMBER: builtins.int
+    FULL_ROLLOUT_FIELD_NUMBER: builtins.int
+    MISSING_ROUTERS_FIELD_NUMBER: builtins.int
+    CONTROLLERS_FIELD_NUMBER: builtins.int
     epoch: builtins.int
     """0 until the first activation."""
 
@@ -977,7 +1016,8 @@ class ClusterStatus(google.protobuf.message.Message):
         pass
     failed_qps: builtins.float
     """Beside `query_qps`, which counts answers: queries that the cluster failed or shed, that named a
-    space or a version that is not resident, and that were invalid or lacked the token.
+    space or a version that is not resident, and that were invalid or lacked the token. A gRPC
+    client's retries do not count again.
     """
 
     wrong_space_qps: builtins.float
@@ -988,7 +1028,9 @@ class ClusterStatus(google.protobuf.message.Message):
         pass
     @property
     def refused_rollouts(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___RefusedRollout]:
-        """The last 8 that this controller refused since it last accepted one, oldest first."""
+        """The last 8 that this controller refused since it last accepted one, oldest first. An accepted
+        upsert removes only the refused upserts.
+        """
         pass
     @property
     def previous_upsert(self) -> global___VersionStatus:
@@ -1003,6 +1045,20 @@ class ClusterStatus(google.protobuf.message.Message):
         """The latest rollout that has `upsert` set. It is also `rollout`, unless another rollout is later
         or is not yet active.
         """
+        pass
+    @property
+    def full_rollout(self) -> global___Rollout:
+        """The latest rollout that does not have `upsert` set."""
+        pass
+    @property
+    def missing_routers(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___RouterStatus]:
+        """The routers that lost their lease without stopping, within the last 24 hours. Only the name and
+        the address are set.
+        """
+        pass
+    @property
+    def controllers(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ControllerPage]:
+        """The running controllers."""
         pass
     def __init__(self,
         *,
@@ -1033,7 +1089,10 @@ class ClusterStatus(google.protobuf.message.Message):
         previous_upsert: typing.Optional[global___VersionStatus] = ...,
         next_upsert: typing.Optional[global___VersionStatus] = ...,
         upsert_rollout: typing.Optional[global___Rollout] = ...,
+        full_rollout: typing.Optional[global___Rollout] = ...,
+        missing_routers: typing.Optional[typing.Iterable[global___RouterStatus]] = ...,
+        controllers: typing.Optional[typing.Iterable[global___ControllerPage]] = ...,
         ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["active",b"active","next",b"next","next_upsert",b"next_upsert","previous",b"previous","previous_upsert",b"previous_upsert","rollout",b"rollout","upsert_rollout",b"upsert_rollout"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","history",b"history","leader",b"leader","live_recall",b"live_recall","min_replicas",b"min_replicas","next",b"next","next_upsert",b"next_upsert","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","previous_upsert",b"previous_upsert","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","table_number",b"table_number","upsert_rollout",b"upsert_rollout","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["active",b"active","full_rollout",b"full_rollout","next",b"next","next_upsert",b"next_upsert","previous",b"previous","previous_upsert",b"previous_upsert","rollout",b"rollout","upsert_rollout",b"upsert_rollout"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","min_replicas",b"min_replicas","missing_routers",b"missing_routers","next",b"next","next_upsert",b"next_upsert","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","previous_upsert",b"previous_upsert","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","table_number",b"table_number","upsert_rollout",b"upsert_rollout","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
 global___ClusterStatus = ClusterStatus

@@ -194,9 +194,7 @@ class SearchRequest(google.protobuf.message.Message):
         """The attributes whose values the response gives for each hit."""
         pass
     version: typing.Text
-    """Names the active, the previous or a staged version, which then answers or the request fails.
-    A router of release 0.1.0 ignores it, so compare it with SearchResponse.version.
-    """
+    """Names the active, the previous or a staged version, which then answers or the request fails."""
 
     def __init__(self,
         *,
@@ -271,6 +269,7 @@ class SearchResponse(google.protobuf.message.Message):
     ATTRIBUTES_FIELD_NUMBER: builtins.int
     ID_TYPE_FIELD_NUMBER: builtins.int
     APPLIED_CATALOG_FIELDS_FIELD_NUMBER: builtins.int
+    WAS_FORWARDED_FIELD_NUMBER: builtins.int
     @property
     def ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]:
         """Ordered by descending score, then by ascending id."""
@@ -301,8 +300,11 @@ class SearchResponse(google.protobuf.message.Message):
     """With ID_TYPE_SIGNED, `ids` holds int64 values in two's complement."""
 
     applied_catalog_fields: builtins.bool
-    """Set if the request has string ids, ranges, any_of_groups, group_limit or return_attributes. A
-    router of release 0.1.0 ignores those fields, and leaves this one unset.
+    """Set if the request has string ids, ranges, any_of_groups, group_limit or return_attributes."""
+
+    was_forwarded: builtins.bool
+    """The server lacks the version, or holds only a part where others hold all, so other servers
+    searched. A client saves a round trip by preferring, for a while, those that leave this unset.
     """
 
     def __init__(self,
@@ -318,8 +320,9 @@ class SearchResponse(google.protobuf.message.Message):
         attributes: typing.Optional[typing.Iterable[global___AttributeValues]] = ...,
         id_type: global___IdType.ValueType = ...,
         applied_catalog_fields: builtins.bool = ...,
+        was_forwarded: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["applied_catalog_fields",b"applied_catalog_fields","attributes",b"attributes","epoch",b"epoch","id_type",b"id_type","ids",b"ids","missing_shards",b"missing_shards","scores",b"scores","space",b"space","string_ids",b"string_ids","version",b"version","version_epoch",b"version_epoch"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["applied_catalog_fields",b"applied_catalog_fields","attributes",b"attributes","epoch",b"epoch","id_type",b"id_type","ids",b"ids","missing_shards",b"missing_shards","scores",b"scores","space",b"space","string_ids",b"string_ids","version",b"version","version_epoch",b"version_epoch","was_forwarded",b"was_forwarded"]) -> None: ...
 global___SearchResponse = SearchResponse
 
 class BatchSearchRequest(google.protobuf.message.Message):

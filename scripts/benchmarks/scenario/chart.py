@@ -6,11 +6,10 @@ from typing import Any
 
 from matplotlib.figure import Figure
 
-from scenario.config import INITIAL, NEW_SPACE, REFRESH, Settings
+from scenario.config import INITIAL, NEW_SPACE, REFRESH, WINDOW_SECONDS, Settings
 from scenario.report import Report
 
 LIMIT_STYLE: dict[str, Any] = {"color": "black", "linestyle": "--", "linewidth": 0.8}
-PROBE_WINDOW_SECONDS = 5
 PHASE_COLORS = {"validating": "#cccccc", "staging": "#f4b860", "active": "#7fc8a9"}
 
 
@@ -20,7 +19,7 @@ def list_window_edges(load: Report) -> list[float]:
 
 def draw_probe(axes: Any, report: Report) -> None:
     latencies = [window["p99_ms"] for window in report["probe"]]
-    edges = [PROBE_WINDOW_SECONDS * index for index in range(len(latencies) + 1)]
+    edges = [WINDOW_SECONDS * index for index in range(len(latencies) + 1)]
     axes.stairs(latencies, edges, baseline=None, color="gray", label="bare round trip, p99")
 
 

@@ -15,6 +15,7 @@ NODE_ROLES = ("node", "server")
 MAIN_PORT, HTTP_PORT, INTERNAL_PORT, PROBE_PORT = range(4)
 PORTS_PER_ROLE = 4
 PORTS_PER_HOST = 24
+WINDOW_SECONDS = 5
 
 
 @dataclass(frozen=True)

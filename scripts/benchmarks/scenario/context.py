@@ -59,25 +59,31 @@ class Context:
     def get_environment(self) -> dict[str, str]:
         return {**os.environ, "AWS_ENDPOINT_URL": self.get_store_url(), "no_proxy": "*"}
 
-    def request_store(self, method: str, path: str) -> subprocess.CompletedProcess[str]:
+    def request_store(
+        self, method: str, path: str, *flags: str
+    ) -> subprocess.CompletedProcess[bytes]:
         credentials = f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
-        command = ["curl", "--silent", "--show-error", "--fail", "--config", "-"]
+        command = ["curl", "--silent", "--show-error", "--fail", "--config", "-", *flags]
         command += ["--request", method, "--aws-sigv4", "aws:amz:us-east-1:s3"]
+        command += ["--header", "content-length: 0"]
         command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
         return subprocess.run(
             [*command, f"{self.get_store_url()}/{BUCKET}{path}"],
-            input=f"user = {json.dumps(credentials)}",
+            input=f"user = {json.dumps(credentials)}".encode(),
             env=self.get_environment(),
             capture_output=True,
-            text=True,
         )
 
-    def read_manifest(self, name: str) -> dict[str, Any]:
+    def read_object(self, key: str, offset: int = 0, size_bytes: int | None = None) -> bytes:
         prefix = self.settings["catalog"]["store_prefix"]
-        reply = self.request_store("GET", f"/{prefix}/versions/{name}.json")
+        flags = ["--range", f"{offset}-{offset + size_bytes - 1}"] if size_bytes else []
+        reply = self.request_store("GET", f"/{prefix}/{key}", *flags)
         if reply.returncode != 0:
-            raise RuntimeError(f"cannot read version {name}: {reply.stderr}")
-        return dict(json.loads(reply.stdout))
+            raise RuntimeError(f"cannot read {key}: {reply.stderr.decode()}")
+        return reply.stdout
+
+    def read_manifest(self, name: str) -> dict[str, Any]:
+        return dict(json.loads(self.read_object(f"versions/{name}.json")))
 
     def run_lockstep(self, *arguments: object) -> str:
         """Returns the command's standard output."""

@@ -15,22 +15,31 @@ CONTROL_SECONDS = 15
 MARGIN_SECONDS = 3
 
 
-def run_probe(context: Context, name: str, qps: float, start_time: float, seconds: int) -> None:
-    """Performs this host's part. qps is the sum over all load generators."""
-    binary = str(context.probe_binary)
+def exchange_round_trips(
+    context: Context,
+    name: str,
+    roles: tuple[str, tuple[str, ...]],
+    load: tuple[float, float, int],
+    *flags: str,
+) -> None:
+    """Performs this host's part.
+
+    roles is the clients' role and the servers' roles. load is the rate of all clients together, the
+    start time and the duration in seconds.
+    """
+    client_role, server_roles = roles
+    qps, start_time, seconds = load
+    command = [str(context.probe_binary), *flags]
     server = None
-    # The first hop that leaves a load generator's host.
-    has_own_routers = all("router" in host.roles for host in context.list_hosts("load"))
-    router_roles = ("router",) if context.list_hosts("router") else ROUTER_ROLES
-    target_roles = NODE_ROLES if has_own_routers else router_roles
-    if role := context.host.find_role(*target_roles):
-        server = subprocess.Popen([binary, f"--serve={context.host.get_address(role, PROBE_PORT)}"])
+    if role := context.host.find_role(*server_roles):
+        address = context.host.get_address(role, PROBE_PORT)
+        server = subprocess.Popen([*command, f"--serve={address}"])
     try:
-        if "load" in context.host.roles:
+        if client_role in context.host.roles:
             time.sleep(max(0, start_time - MARGIN_SECONDS - time.time()))
-            command = [binary, f"--qps={qps / len(context.list_hosts('load'))}"]
+            command += [f"--qps={qps / len(context.list_hosts(client_role))}"]
             command += [f"--start-time={start_time}", f"--seconds={seconds}"]
-            command += context.list_addresses(*target_roles, offset=PROBE_PORT)
+            command += context.list_addresses(*server_roles, offset=PROBE_PORT)
             context.get_output_path(f"{name}.jsonl").write_bytes(subprocess.check_output(command))
         time.sleep(max(0, start_time + seconds + MARGIN_SECONDS - time.time()))
     finally:
@@ -39,8 +48,31 @@ def run_probe(context: Context, name: str, qps: float, start_time: float, second
             server.wait()
 
 
+def run_probe(context: Context, name: str, qps: float, start_time: float, seconds: int) -> None:
+    """Probes the first hop that leaves a load generator's host."""
+    has_own_routers = all("router" in host.roles for host in context.list_hosts("load"))
+    router_roles = ("router",) if context.list_hosts("router") else ROUTER_ROLES
+    server_roles = NODE_ROLES if has_own_routers else router_roles
+    exchange_round_trips(context, name, ("load", server_roles), (qps, start_time, seconds))
+
+
 def run_control(start_time: float, context: Context) -> None:
     run_probe(context, "control", context.settings["load"]["qps"], start_time, CONTROL_SECONDS)
+
+
+def run_fan_out_control(start_time: float, context: Context) -> None:
+    """Scatters from the routers over one copy of the nodes, with the delays and one hedge."""
+    settings = context.settings
+    exchange_round_trips(
+        context,
+        "fan-out",
+        ("router", NODE_ROLES),
+        (settings["load"]["qps"], start_time, CONTROL_SECONDS),
+        f"--fan-out={len(context.list_hosts(*NODE_ROLES)) // settings['cluster']['replicas']}",
+        f"--hedge-ms={settings['load']['probe_hedge_ms']}",
+        f"--delay-probability={settings['faults']['delay_probability']}",
+        f"--delay-ms={settings['faults']['delay_ms']}",
+    )
 
 
 def find_quantile(counts: Counter[float], fraction: float) -> float:

@@ -54,6 +54,7 @@ def judge_timeline(settings: Settings, report: Report) -> dict[str, bool]:
         "refresh_time": events.get(f"{REFRESH.name} active", infinity)
         - events.get(f"{REFRESH.name} started", 0)
         <= settings["criteria"]["max_refresh_seconds"],
+        "rollout_complete": f"{NEW_SPACE.name} complete" in events,
         "rollout_under_load": NEW_SPACE.name in report["load"]["answers_by_version"],
         "killed_during_staging": start_time < events.get("node killed", infinity) < active_time,
         "restarted_under_load": events.get("node restarted", infinity)
@@ -87,6 +88,7 @@ def create_report(settings: Settings, lockstep_binary: Path, directory: Path) ->
         "status": [sample for record in records for sample in record["status"]],
         "probe": probe.merge_windows(directory, "probe"),
         "control": probe.merge_windows(directory, "control"),
+        "fan-out": probe.merge_windows(directory, "fan-out"),
         "control_by_server": probe.merge_results(directory, "control", "server"),
         "load": merge_load_results(settings, lockstep_binary, directory),
     }
@@ -104,6 +106,17 @@ def format_windows(name: str, windows: list[Report]) -> str:
     )
 
 
+def format_window_table(report: Report) -> str:
+    """Returns each window of the load beside the probe's, as CSV."""
+    lines = ["second,answers,failures,p50_ms,p99_ms,probe_p99_ms"]
+    for window, probe_window in zip(report["load"]["windows"], report["probe"], strict=True):
+        lines.append(
+            f"{window['offset_seconds']:.0f},{window['completed_count']},{window['error_count']},"
+            f"{window['p50_ms']:.1f},{window['p99_ms']:.1f},{probe_window['p99_ms']:.1f}"
+        )
+    return "\n".join(lines) + "\n"
+
+
 def format_report(report: Report) -> str:
     load, status = report["load"], report["status"]
     busy_cores = ", ".join(f"{name} {cores:.1f}" for name, cores in report["busy_cores"].items())
@@ -115,7 +128,11 @@ def format_report(report: Report) -> str:
         f"p99.9 {load['p999_ms']:.1f} ms, "
         f"worst window p99 {load['worst_window_p99_ms']:.1f} ms, late {load['late_fraction']:.3%}",
         format_windows("query", load["windows"]),
-        *(format_windows(name, report[name]) for name in ("probe", "control") if report[name]),
+        *(
+            format_windows(name, report[name])
+            for name in ("probe", "control", "fan-out")
+            if report[name]
+        ),
         f"{load['completed_count']} answers: {load['mixed_count']} mixed, "
         f"{load['incomplete_count']} incomplete, {load['wrong_count']} wrong; "
         f"{load['error_count']} failed; {load['hedge_count']} client hedges",

@@ -4,6 +4,7 @@ Hosts share only the settings and the start time. Times in the output are second
 """
 
 import contextlib
+import functools
 import json
 import os
 import subprocess
@@ -14,7 +15,15 @@ from pathlib import Path
 from typing import Any
 
 from scenario import probe, servers, versions
-from scenario.config import NEW_SPACE, NODE_ROLES, PROVISIONED_ROLES, REFRESH, ROUTER_ROLES, Version
+from scenario.config import (
+    NEW_SPACE,
+    NODE_ROLES,
+    PROVISIONED_ROLES,
+    REFRESH,
+    ROUTER_ROLES,
+    WINDOW_SECONDS,
+    Version,
+)
 from scenario.context import Context
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
@@ -134,9 +143,10 @@ class Timeline:
                         "index_memory_limit_bytes",
                     )
                 }
-                self.record["status"].append(
-                    sample | {"time": self.get_time(), "rollout": status["rollout"]}
-                )
+                rollout = status["rollout"]
+                self.record["status"].append(sample | {"time": self.get_time(), "rollout": rollout})
+                if (rollout["version"], rollout["phase"]) == (NEW_SPACE.name, "complete"):
+                    self.record["events"].setdefault(f"{NEW_SPACE.name} complete", self.get_time())
 
     def sample_cpu_time(self) -> None:
         for second in self.iterate_seconds():
@@ -147,10 +157,15 @@ class Timeline:
                         sample[role] = read_process_cpu_seconds(pid)
             self.record["cpu_seconds"].append(sample)
 
-    def save_metrics(self) -> None:
-        for role in {*ROUTER_ROLES, *NODE_ROLES} & set(self.context.host.roles):
-            metrics = servers.request_http(self.context, role, "/metrics")
-            self.context.get_output_path(f"{role}-metrics.txt").write_text(metrics or "")
+    def sample_metrics(self, role: str) -> None:
+        """Writes the server's metrics at the edge of each window, without histogram buckets."""
+        with self.context.get_output_path(f"{role}-metrics.jsonl").open("w") as file:
+            for second in range(0, self.duration_seconds + 1, WINDOW_SECONDS):
+                self.sleep_until(second)
+                lines = (servers.request_http(self.context, role, "/metrics") or "").splitlines()
+                samples = (line.rpartition(" ") for line in lines if line.startswith("lockstep_"))
+                values = {name: float(value) for name, _, value in samples if "_bucket" not in name}
+                print(json.dumps(values | {"time": second}), file=file, flush=True)
 
     def run_tasks(self) -> None:
         context = self.context
@@ -159,6 +174,8 @@ class Timeline:
             servers.inject_faults(context, node_role)
             if self.schedule["enabled"] and context.get_rank(*NODE_ROLES) == 0:
                 tasks.append(lambda: self.fail_node(node_role))
+        for role in {*ROUTER_ROLES, *NODE_ROLES} & set(context.host.roles):
+            tasks.append(functools.partial(self.sample_metrics, role))
         if "load" in context.host.roles:
             tasks.append(self.send_load)
         if context.get_rank("operator") == 0:
@@ -168,6 +185,5 @@ class Timeline:
         with ThreadPoolExecutor(len(tasks)) as executor:
             futures = [executor.submit(task) for task in tasks]
         context.get_output_path("timeline.json").write_text(json.dumps(self.record))
-        self.save_metrics()
         for future in futures:
             future.result()

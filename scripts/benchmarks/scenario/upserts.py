@@ -39,7 +39,9 @@ class UpsertTimeline(Timeline):
         ) as directory:
             start_time = self.get_time()
             base_flag = f"--base={get_upsert_name(number - 1)}"
-            versions.run_build(context, version, directory, base_flag, "--upsert")
+            versions.run_build(
+                context, version, directory, base_flag, "--upsert", f"--space={version.space}"
+            )
             build_end_time = self.get_time()
             context.run_admin_command("rollout", version.name)
             end_time = self.get_time()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from scenario.config import INITIAL, NEW_SPACE, REFRESH, Version, get_upsert_name
 from scenario.context import Context
+from scenario.row_shards import get_assignment_path
 
 WHOLE_VERSIONS = (INITIAL, NEW_SPACE)
 
@@ -78,17 +79,27 @@ def train_versions(context: Context) -> None:
             )
 
 
+def select_input(context: Context, version: Version, shards: str) -> list[str]:
+    """Returns the flags that generate the rows of shards."""
+    flags = [f"--items={context.settings['catalog']['items']}"]
+    # Only the builder can tell which rows a shard of cells has.
+    return flags + [f"--only-shards={shards}"] * (get_sharding(context, version) == "hash")
+
+
 def build_shards(context: Context) -> None:
-    catalog, rank = context.settings["catalog"], context.get_rank("build")
-    if rank is None or rank >= catalog["shards"]:
-        return
-    shards = range(rank, catalog["shards"], len(context.list_hosts("build")))
-    shard_flag = f"--only-shards={','.join(map(str, shards))}"
-    for version in list_built_versions(context):
-        # Only the builder can tell which rows a shard of cells has.
-        flags = [shard_flag] * (get_sharding(context, version) == "hash")
-        with generate_input(context, version, f"--items={catalog['items']}", *flags) as files:
-            run_build(context, version, files, "--step=shards", shard_flag)
+    """Gives each host few versions, because a host may have to generate each of them whole."""
+    rank, versions = context.get_rank("build"), list_built_versions(context)
+    shard_count = context.settings["catalog"]["shards"]
+    host_count = len(context.list_hosts("build"))
+    for index, version in enumerate(versions):
+        shards = ",".join(
+            str(shard)
+            for shard in range(shard_count)
+            if (index * shard_count + shard) * host_count // (len(versions) * shard_count) == rank
+        )
+        if shards:
+            with generate_input(context, version, *select_input(context, version, shards)) as files:
+                run_build(context, version, files, "--step=shards", f"--only-shards={shards}")
 
 
 def publish_versions(context: Context) -> None:
@@ -98,8 +109,7 @@ def publish_versions(context: Context) -> None:
     has_refresh = catalog["refreshed_shards"] > 0 and "upserts" not in context.settings
     if INITIAL in list_own_versions(context) and has_refresh:
         shards = f"0-{catalog['refreshed_shards'] - 1}"
-        input_flags = (f"--items={catalog['items']}", f"--only-shards={shards}")
-        with generate_input(context, REFRESH, *input_flags) as directory:
+        with generate_input(context, REFRESH, *select_input(context, INITIAL, shards)) as directory:
             flags = (f"--base={INITIAL.name}", f"--refresh-shards={shards}")
             run_build(context, REFRESH, directory, f"--space={REFRESH.space}", *flags)
 
@@ -131,6 +141,10 @@ def write_bench_inputs(context: Context) -> list[str]:
         }
         for version in (INITIAL, REFRESH, NEW_SPACE)
     }
+    # A refresh selects its rows by their shards in the base.
+    for version, source in ((INITIAL, INITIAL), (REFRESH, INITIAL), (NEW_SPACE, NEW_SPACE)):
+        if get_sharding(context, source) == "cells":
+            entries[version]["shard_assignment"] = str(get_assignment_path(context, source))
     refresh_shards = list(range(catalog["refreshed_shards"]))
     entries[REFRESH] |= {"base": INITIAL.name, "refresh_shards": refresh_shards}
     upsert_entries = []

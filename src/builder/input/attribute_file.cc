@@ -1,7 +1,6 @@
 #include "builder/input/attribute_file.h"
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <variant>
 
@@ -17,40 +16,36 @@ namespace {
 
 using index::ValueType;
 
-template <typename Number>
-std::optional<Number> ParseNumber(std::string_view text) {
-  Number number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
-  return number;
-}
-
-template <typename Number>
-absl::StatusOr<std::string> EncodeNumber(Number number, ValueType type) {
-  constexpr bool kIsFloat = std::is_floating_point_v<Number>;
-  const auto value = static_cast<double>(number);
-  if (std::isnan(value)) return "";
+// `is_integer` is false for a fraction, and for a float that may be a rounded integer.
+absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, ValueType type) {
+  if (std::isnan(number)) return "";
+  const auto rounded = static_cast<double>(number);
   if (type == ValueType::kString) {
-    if (!kIsFloat) return fmt::to_string(number);
+    if (is_integer)
+      return number < 0 ? fmt::to_string(static_cast<int64_t>(number))
+                        : fmt::to_string(static_cast<uint64_t>(number));
   } else if (type == ValueType::kInt64) {
-    if constexpr (kIsFloat) {
-      if (value == std::trunc(value) && std::abs(value) < 0x1p63)
-        return index::EncodeInteger(value);
-    } else if (std::in_range<int64_t>(number)) {
-      return index::EncodeInteger(number);
+    if (is_integer && number >= -0x1p63 && number < 0x1p63) return index::EncodeInteger(number);
+    if (!is_integer && std::isfinite(number) && std::abs(number) >= kExactDoubleLimit) {
+      return absl::InvalidArgumentError(fmt::format(
+          "the float {} may be a rounded integer; type int64 needs all of its digits", rounded));
     }
-  } else if (std::string bytes = index::EncodeFloat(value, type);
+  } else if (is_integer && rounded != number) {
+    return absl::InvalidArgumentError(
+        fmt::format("type {} would round the integer {:.0f}; use type int64 or string",
+                    index::GetValueTypeName(type), number));
+  } else if (std::string bytes = index::EncodeFloat(rounded, type);
              std::isfinite(index::DecodeFloat(bytes))) {
     return bytes;
   }
   return absl::InvalidArgumentError(
-      fmt::format("{} is not a finite value of type {}", number, index::GetValueTypeName(type)));
+      fmt::format("{} is not a finite value of type {}", rounded, index::GetValueTypeName(type)));
 }
 
 absl::StatusOr<std::string> EncodeNumberText(std::string_view text, ValueType type) {
   if (text.empty()) return "";
-  if (const auto integer = ParseNumber<int64_t>(text)) return EncodeNumber(*integer, type);
-  if (const auto number = ParseNumber<double>(text)) return EncodeNumber(*number, type);
+  if (const auto number = ParseNumber(text))
+    return EncodeNumber(*number, IsExactInteger(*number, text), type);
   return absl::InvalidArgumentError(fmt::format("{} is not a number, but the attribute has type {}",
                                                 QuoteText(text), index::GetValueTypeName(type)));
 }
@@ -66,33 +61,38 @@ absl::Status EncodeRows(const std::string& path, size_t row_count, Encode encode
   return absl::OkStatus();
 }
 
-// Codes such as 007, 12E4 or 30 digits stay strings, because as numbers they could equal others.
+// Codes such as 007, +49, 12E4 or 30 digits stay strings, because as numbers they could equal
+// others. Integers with a decimal point are float64, unless that would round one.
 ValueType InferTextType(const index::ValueList& lines) {
-  bool has_integer = false;
+  bool has_number = false;
+  bool has_float_syntax = false;
   bool has_fraction = false;
+  bool has_large_integer = false;
   for (size_t row = 0; row < lines.GetRowCount(); ++row) {
     const std::string_view text = lines.GetValue(row);
     if (text.empty() || text == "nan" || text == "NaN") continue;
     const std::string_view digits = text.substr(text.starts_with('-') ? 1 : 0);
-    if (digits.size() > 1 && digits[0] == '0' && absl::ascii_isdigit(digits[1])) {
+    const std::optional<long double> number = ParseNumber(text);
+    const bool is_code = digits.starts_with('+') ||
+                         (digits.size() > 1 && digits[0] == '0' && absl::ascii_isdigit(digits[1]));
+    if (!number || is_code) return ValueType::kString;
+    has_number = true;
+    if (digits.find_first_of(".+-") != std::string_view::npos) {
+      has_float_syntax = true;
+      has_fraction |= !IsExactInteger(*number, text);
+    } else if (!std::ranges::all_of(digits, absl::ascii_isdigit) || *number < -0x1p63 ||
+               *number >= 0x1p63) {
       return ValueType::kString;
     }
-    if (ParseNumber<int64_t>(text)) {
-      has_integer = true;
-    } else if (digits.find_first_of(".+-") != std::string_view::npos && ParseNumber<double>(text)) {
-      has_fraction = true;
-    } else {
-      return ValueType::kString;
-    }
+    has_large_integer |= *number != static_cast<double>(*number);
   }
-  if (has_fraction) return ValueType::kFloat64;
-  return has_integer ? ValueType::kInt64 : ValueType::kString;
+  if (has_fraction || (has_float_syntax && !has_large_integer)) return ValueType::kFloat64;
+  return has_number ? ValueType::kInt64 : ValueType::kString;
 }
 
 absl::StatusOr<index::Attribute> ReadTextAttribute(const AttributeFile& file) {
   index::ValueList lines;
-  LOCKSTEP_RETURN_IF_ERROR(ReadTextLines(file.path, [&](std::string_view line) {
-    const std::string value = NormalizeText(line);
+  LOCKSTEP_RETURN_IF_ERROR(ReadTextValues(file.path, [&](std::string_view value) {
     lines.AppendValue(value);
     return value.empty() ? absl::OkStatus()
                          : manifest::ValidateText("the value", value, index::kMaxValueBytes);
@@ -120,10 +120,14 @@ ValueType GetArrayType(const NumberArray& array) {
 absl::StatusOr<index::Attribute> ReadArrayAttribute(const AttributeFile& file) {
   LOCKSTEP_ASSIGN_OR_RETURN(const NumberArray array, ReadNumberFile(file.path));
   index::Attribute attribute = {file.name, file.type.value_or(GetArrayType(array))};
-  const auto encode_values = [&](const auto& values) {
-    return EncodeRows(
-        file.path, values.size(),
-        [&](size_t row) { return EncodeNumber(values[row], attribute.type); }, attribute.values);
+  const auto encode_values = [&]<typename Number>(const std::vector<Number>& values) {
+    const auto encode_row = [&](size_t row) {
+      const long double number = values[row];
+      const bool is_integer = std::is_integral_v<Number> ||
+                              (std::abs(number) < kExactDoubleLimit && number == std::rint(number));
+      return EncodeNumber(number, is_integer, attribute.type);
+    };
+    return EncodeRows(file.path, values.size(), encode_row, attribute.values);
   };
   LOCKSTEP_RETURN_IF_ERROR(std::visit(encode_values, array.values));
   return attribute;

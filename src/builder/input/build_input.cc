@@ -172,7 +172,10 @@ absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shar
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const internal::Manifest& base) {
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input,
                             LoadInput(files, base.segments_size(), &base.columns()));
-  if (input.vectors == nullptr || input.vectors->GetDimension() == base.dimension()) return input;
+  if (input.vectors == nullptr || input.ids.empty() ||
+      input.vectors->GetDimension() == base.dimension()) {
+    return input;
+  }
   return absl::InvalidArgumentError(
       fmt::format("{} has dimension {}, but version \"{}\" has dimension {}", files.vectors,
                   input.vectors->GetDimension(), base.name(), base.dimension()));

@@ -42,13 +42,12 @@ struct BuildInput {
   std::optional<index::RowTags> tags;
   index::Columns columns;
   v1::IdType id_type = v1::ID_TYPE_UNSIGNED;
+  // If not empty, the row-major sample queries of a version without a query file.
+  std::vector<float> default_queries;
 
   // Returns the id of `row` as the user wrote it, for an error message.
   std::string FormatId(uint32_t row) const;
 };
-
-// By input row: the shard of the base version that has the row's id.
-using BaseShards = std::vector<std::optional<uint16_t>>;
 
 // Checks everything but the values of the vectors.
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shard_count);

@@ -53,6 +53,8 @@ absl::StatusOr<IdList> ReadIntegerIdFile(const std::string& path) {
   }
   const auto* const ids = std::get_if<std::vector<int64_t>>(&array.values);
   if (ids == nullptr) {
+    // NumPy gives an empty list the type float64.
+    if (std::get<std::vector<double>>(array.values).empty()) return IdList();
     return absl::InvalidArgumentError(fmt::format("{} has dtype float{}, expected an integer dtype",
                                                   path, 8 * array.element_type.size_bytes));
   }
@@ -66,7 +68,7 @@ absl::StatusOr<IdList> ReadStringIdFile(const std::string& path) {
   index::ValueList& string_ids = list.string_ids.emplace();
   // Empty lines may end the file.
   bool has_empty_line = false;
-  LOCKSTEP_RETURN_IF_ERROR(ReadTextLines(path, [&](std::string_view line) {
+  LOCKSTEP_RETURN_IF_ERROR(ReadTextValues(path, [&](std::string_view line) {
     if (line.empty()) {
       has_empty_line = true;
       return absl::OkStatus();

@@ -8,47 +8,6 @@
 #include "manifest/names.h"
 
 namespace lockstep::builder {
-namespace {
-
-// `text` starts with a quote. Removes the field from it.
-absl::StatusOr<std::string> ConsumeQuotedField(std::string_view& text) {
-  std::string field;
-  while (true) {
-    const size_t end = text.find('"', 1);
-    if (end == std::string_view::npos) {
-      return absl::InvalidArgumentError(
-          fmt::format("the double quote in {} is not closed", QuoteText(text)));
-    }
-    field += text.substr(1, end - 1);
-    text.remove_prefix(end + 1);
-    if (!text.starts_with('"')) return field;
-    field += '"';
-  }
-}
-
-}  // namespace
-
-absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields) {
-  fields.clear();
-  while (true) {
-    std::string_view field = TrimText(text.substr(0, text.find(',')));
-    if (field.starts_with('"')) {
-      text.remove_prefix(field.data() - text.data());
-      LOCKSTEP_ASSIGN_OR_RETURN(const std::string content, ConsumeQuotedField(text));
-      if (!TrimText(text.substr(0, text.find(','))).empty()) {
-        return absl::InvalidArgumentError(
-            fmt::format("expected a comma after the quoted field {}, got {}", QuoteText(content),
-                        QuoteText(text)));
-      }
-      fields.push_back(content);
-    } else {
-      fields.emplace_back(field);
-    }
-    const size_t comma = text.find(',');
-    if (comma == std::string_view::npos) return absl::OkStatus();
-    text.remove_prefix(comma + 1);
-  }
-}
 
 absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path) {
   index::RowTags tags{.offsets = {0}};

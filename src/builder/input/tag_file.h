@@ -6,9 +6,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <span>
-#include <string>
-#include <string_view>
-#include <vector>
 
 #include "common/status.h"
 #include "index/filter/tag_index.h"
@@ -16,10 +13,6 @@
 namespace lockstep::builder {
 
 inline constexpr size_t kMaxTagBytes = 256;
-
-// Replaces `fields` by those of the CSV record `text`, empty ones included. A field in double
-// quotes may hold commas, and "" for a quote. Any other is trimmed.
-absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields);
 
 // The result has one offset more than the file has lines.
 absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path);

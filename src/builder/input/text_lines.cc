@@ -1,14 +1,56 @@
 #include "builder/input/text_lines.h"
 
+#include <algorithm>
 #include <fstream>
 #include <vector>
 
+#include "absl/strings/match.h"
 #include "common/text.h"
 
 namespace lockstep::builder {
+namespace {
 
-absl::Status ReadTextLines(const std::filesystem::path& path,
-                           const std::function<absl::Status(std::string_view line)>& read_line) {
+// `text` starts with a quote. Removes the field from it.
+absl::StatusOr<std::string> ConsumeQuotedField(std::string_view& text) {
+  std::string field;
+  while (true) {
+    const size_t end = text.find('"', 1);
+    if (end == std::string_view::npos) {
+      return absl::InvalidArgumentError(
+          fmt::format("the double quote in {} is not closed", QuoteText(text)));
+    }
+    field += text.substr(1, end - 1);
+    text.remove_prefix(end + 1);
+    if (!text.starts_with('"')) return field;
+    field += '"';
+  }
+}
+
+}  // namespace
+
+absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields) {
+  fields.clear();
+  while (true) {
+    std::string_view field = TrimText(text.substr(0, text.find(',')));
+    if (field.starts_with('"')) {
+      text.remove_prefix(field.data() - text.data());
+      LOCKSTEP_ASSIGN_OR_RETURN(const std::string content, ConsumeQuotedField(text));
+      if (!TrimText(text.substr(0, text.find(','))).empty()) {
+        return absl::InvalidArgumentError(
+            fmt::format("expected a comma after the quoted field {}, got {}", QuoteText(content),
+                        QuoteText(text)));
+      }
+      fields.push_back(content);
+    } else {
+      fields.emplace_back(field);
+    }
+    const size_t comma = text.find(',');
+    if (comma == std::string_view::npos) return absl::OkStatus();
+    text.remove_prefix(comma + 1);
+  }
+}
+
+absl::Status ReadTextLines(const std::filesystem::path& path, const TextConsumer& read_line) {
   std::ifstream stream(path, std::ios::binary);
   if (!stream) return MakeErrnoStatus("cannot open " + path.string());
   std::vector<char> buffer(kMaxLineBytes + 1);
@@ -26,6 +68,22 @@ absl::Status ReadTextLines(const std::filesystem::path& path,
       return AddContext(status, fmt::format("{}: row {} (line {})", path.string(), row, row + 1));
     }
   }
+}
+
+absl::Status ReadTextValues(const std::filesystem::path& path, const TextConsumer& read_value) {
+  const bool is_csv = absl::EqualsIgnoreCase(path.extension().string(), ".csv");
+  std::vector<std::string> fields;
+  return ReadTextLines(path, [&](std::string_view line) {
+    const auto is_syntax = [](char character) { return character == '"' || character == ','; };
+    if (!is_csv || std::ranges::none_of(line, is_syntax))
+      return read_value(line == R"("")" ? "" : line);
+    LOCKSTEP_RETURN_IF_ERROR(SplitFields(line, fields));
+    if (std::all_of(fields.begin() + 1, fields.end(), std::mem_fn(&std::string::empty)))
+      return read_value(fields[0]);
+    return absl::InvalidArgumentError(fmt::format(
+        "{} has several columns, expected one; a value with a comma needs double quotes",
+        QuoteText(line)));
+  });
 }
 
 }  // namespace lockstep::builder

@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/status.h"
 
@@ -11,10 +13,19 @@ namespace lockstep::builder {
 
 inline constexpr size_t kMaxLineBytes = 1 << 20;
 
+using TextConsumer = std::function<absl::Status(std::string_view text)>;
+
+// Replaces `fields` by those of the CSV record `text`, empty ones included. A field in double
+// quotes may hold commas, and "" for a quote. Any other is trimmed.
+absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields);
+
 // Calls `read_line` for each line of a file or pipe, after TrimText, which also removes CR and byte
 // order marks. Stops at the first error and adds the path and the position to it. A line longer
 // than kMaxLineBytes is an error.
-absl::Status ReadTextLines(const std::filesystem::path& path,
-                           const std::function<absl::Status(std::string_view line)>& read_line);
+absl::Status ReadTextLines(const std::filesystem::path& path, const TextConsumer& read_line);
+
+// The same for a file with one value per line. A file named *.csv has one CSV column, whose quoted
+// fields are read byte for byte. In any file, the line "" is an empty value.
+absl::Status ReadTextValues(const std::filesystem::path& path, const TextConsumer& read_value);
 
 }  // namespace lockstep::builder

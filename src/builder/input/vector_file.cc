@@ -82,6 +82,9 @@ absl::StatusOr<MatrixLayout> ReadNpyLayout(const File& file) {
                                                   file.GetPath().string(),
                                                   fmt::join(header.shape, ", ")));
   }
+  // An array that NumPy makes of an empty list has no dimension.
+  if (header.shape.front() == 0 && header.shape.back() == 0)
+    return MatrixLayout{header.element_type, 0, 1, header.data_offset};
   return MatrixLayout{.element_type = header.element_type,
                       .row_count = header.shape.size() == 1 ? 1 : header.shape[0],
                       .dimension = header.shape.back(),

@@ -1,10 +1,10 @@
 #include "builder/upsert/change_set.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "absl/strings/str_join.h"
 #include "builder/cell_sharding.h"
 #include "builder/input/id_file.h"
 #include "builder/upsert/string_id_resolver.h"
@@ -25,8 +25,9 @@ absl::StatusOr<BuildInput> LoadInput(const internal::Manifest& base, const Input
 
 absl::StatusOr<IdList> ReadDeletedIds(const std::string& path, v1::IdType id_type) {
   if (path.empty()) return IdList();
-  LOCKSTEP_ASSIGN_OR_RETURN(IdList list, id_type == v1::ID_TYPE_STRING ? ReadStringIdFile(path)
-                                                                       : ReadIntegerIdFile(path));
+  const bool is_text = id_type == v1::ID_TYPE_STRING && !path.ends_with(".npy");
+  LOCKSTEP_ASSIGN_OR_RETURN(IdList list,
+                            is_text ? ReadStringIdFile(path) : ReadIntegerIdFile(path));
   LOCKSTEP_RETURN_IF_ERROR(CheckIdType(list, path, id_type));
   return list;
 }
@@ -46,16 +47,6 @@ absl::StatusOr<ResolvedIds> ResolveIds(store::Store& store, const internal::Mani
   return resolved;
 }
 
-std::vector<std::optional<uint16_t>> GetShards(const ResolvedIds& resolved,
-                                               std::span<const uint64_t> ids) {
-  std::vector<std::optional<uint16_t>> shards(ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    const auto found = resolved.base_shards.find(ids[index]);
-    if (found != resolved.base_shards.end()) shards[index] = found->second;
-  }
-  return shards;
-}
-
 // Returns `ids`, which are from `path`, ascending and unique.
 absl::StatusOr<std::vector<uint64_t>> SortDeletedIds(std::vector<uint64_t> ids,
                                                      const std::string& path,
@@ -71,12 +62,33 @@ absl::StatusOr<std::vector<uint64_t>> SortDeletedIds(std::vector<uint64_t> ids,
   return ids;
 }
 
-// Returns the flags of the fields that `base` has and `input` lacks.
-std::vector<std::string> ListOmittedFields(const internal::Manifest& base,
-                                           const BuildInput& input) {
+absl::StatusOr<TagFields> DivideTagFields(const std::vector<std::string>& input_fields,
+                                          const ManifestBuilder& builder) {
+  TagFields fields{.replaced = input_fields};
+  for (const std::string& field : builder.samples.tag_fields()) {
+    if (input_fields.empty() || std::ranges::count(input_fields, field) > 0) continue;
+    if (!HasNoPrefix(field) || std::ranges::none_of(input_fields, HasNoPrefix)) {
+      fields.kept.push_back(field);
+    } else if (field != kOtherTagsField && std::ranges::count(input_fields, kOtherTagsField) == 0) {
+      return absl::InvalidArgumentError(fmt::format(
+          "tags without a prefix are replaced together, so the upsert also needs --tag-field {}, "
+          "the Parquet column {}",
+          field, field.substr(1)));
+    }
+  }
+  return fields;
+}
+
+// Returns the flags of the fields that a new id needs and `input` lacks.
+std::vector<std::string> ListOmittedFields(const internal::Manifest& base, const BuildInput& input,
+                                           std::span<const std::string> kept_tag_fields) {
   std::vector<std::string> flags;
   if (input.vectors == nullptr) flags.emplace_back("--vectors");
   if (base.has_tags() && !input.tags.has_value()) flags.emplace_back("--tags");
+  for (const std::string& field : kept_tag_fields) {
+    // A base that was built without --tag-field has only this one, whatever its columns were.
+    if (field != kOtherTagsField) flags.push_back("--tag-field " + field);
+  }
   for (const internal::AttributeSchema& attribute : base.columns().attributes()) {
     if (input.columns.FindAttribute(attribute.name()) != nullptr) continue;
     flags.push_back(fmt::format("--attribute {}=FILE", attribute.name()));
@@ -84,51 +96,44 @@ std::vector<std::string> ListOmittedFields(const internal::Manifest& base,
   return flags;
 }
 
-absl::Status AssignRows(const internal::Manifest& base,
-                        std::span<const std::optional<uint16_t>> base_shards, ChangeSet& changes) {
+absl::Status AssignRows(const internal::Manifest& base, std::span<const std::string> omitted_flags,
+                        ChangeSet& changes) {
   BuildInput& input = changes.input;
-  const std::vector<std::string> omitted_flags = ListOmittedFields(base, input);
+  const bool keeps_fields = !omitted_flags.empty() || !changes.tag_fields.kept.empty();
   // A row follows its new vector to another cell's shard only if the input has all of its fields.
-  const bool moves_rows = !input.files.shard_assignment.empty() ||
-                          (manifest::HasCellShards(base) && omitted_flags.empty());
+  const bool moves_rows =
+      !input.files.shard_assignment.empty() || (manifest::HasCellShards(base) && !keeps_fields);
   std::vector<uint32_t> input_shards(input.ids.size());
   for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
     for (const uint32_t row : std::exchange(input.shard_rows[shard], {})) input_shards[row] = shard;
   }
   for (uint32_t row = 0; row < input.ids.size(); ++row) {
-    const std::optional<uint16_t> base_shard = base_shards[row];
-    const uint32_t shard = base_shard && !moves_rows ? *base_shard : input_shards[row];
-    input.shard_rows[shard].push_back(row);
-    if (base_shard) {
-      changes.changed_ids.replaced_rows.push_back({input.ids[row], *base_shard, shard});
-    } else {
-      changes.changed_ids.added_ids.push_back(input.ids[row]);
-    }
+    const auto& location = changes.rows.base_locations[row];
+    const uint32_t shard = location && !moves_rows ? location->shard : input_shards[row];
     ShardUpdate& update = changes.updates[shard];
-    update.keeps_fields = !omitted_flags.empty();
-    if (base_shard == shard) continue;
-    if (update.keeps_fields) {
+    if (location && location->shard == shard) {
+      if (keeps_fields) update.patched_positions.push_back(input.shard_rows[shard].size());
+    } else if (location ? keeps_fields : !omitted_flags.empty()) {
       return absl::InvalidArgumentError(fmt::format(
           "{}: row {}: id {} is not in {}base \"{}\", so it needs {}", input.files.ids, row,
-          input.FormatId(row), base_shard ? fmt::format("shard {} of ", shard) : "", base.name(),
-          fmt::join(omitted_flags, " and ")));
+          input.FormatId(row), location ? fmt::format("shard {} of ", shard) : "", base.name(),
+          omitted_flags.empty() ? "all of its tags" : absl::StrJoin(omitted_flags, " and ")));
+    } else {
+      ++update.added_count;
+      if (location) changes.updates[location->shard].deleted_ids.push_back(input.ids[row]);
     }
-    ++update.added_count;
-    if (base_shard) changes.updates[*base_shard].deleted_ids.push_back(input.ids[row]);
+    input.shard_rows[shard].push_back(row);
+    if (location) changes.summary.set_replaced_count(changes.summary.replaced_count() + 1);
   }
-  changes.changed_ids.has_vectors = input.vectors != nullptr;
-  changes.summary.set_replaced_count(changes.changed_ids.replaced_rows.size());
-  changes.summary.set_added_count(changes.changed_ids.added_ids.size());
+  changes.summary.set_added_count(input.ids.size() - changes.summary.replaced_count());
   return absl::OkStatus();
 }
 
-void AssignDeletions(std::span<const uint64_t> ids,
-                     std::span<const std::optional<uint16_t>> base_shards, ChangeSet& changes) {
-  changes.changed_ids.deleted_ids.assign(ids.begin(), ids.end());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    const std::optional<uint16_t> shard = base_shards[index];
-    if (!shard.has_value()) continue;
-    changes.updates[*shard].deleted_ids.push_back(ids[index]);
+void AssignDeletions(ChangeSet& changes) {
+  for (size_t index = changes.rows.written_count; index < changes.rows.ids.size(); ++index) {
+    const auto& location = changes.rows.base_locations[index];
+    if (!location) continue;
+    changes.updates[location->shard].deleted_ids.push_back(changes.rows.ids[index]);
     changes.summary.set_deleted_count(changes.summary.deleted_count() + 1);
   }
   for (ShardUpdate& update : changes.updates) std::ranges::sort(update.deleted_ids);
@@ -137,36 +142,43 @@ void AssignDeletions(std::span<const uint64_t> ids,
 }  // namespace
 
 absl::StatusOr<ChangeSet> LoadChangeSet(store::Store& store, const internal::Manifest& base,
-                                        const ManifestBuilder& builder, const InputFiles& files,
+                                        const ManifestBuilder& builder, const BuildOptions& options,
                                         const std::string& delete_ids_file) {
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadInput(base, files));
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadInput(base, options.files));
   LOCKSTEP_ASSIGN_OR_RETURN(IdList deleted, ReadDeletedIds(delete_ids_file, input.id_type));
-  return MakeChangeSet(store, base, builder, std::move(input), std::move(deleted), delete_ids_file);
+  LOCKSTEP_ASSIGN_OR_RETURN(TagFields tag_fields,
+                            DivideTagFields(options.version.tag_fields, builder));
+  return MakeChangeSet(store, base, builder, std::move(input), std::move(deleted), delete_ids_file,
+                       std::move(tag_fields));
 }
 
 absl::StatusOr<ChangeSet> MakeChangeSet(store::Store& store, const internal::Manifest& base,
                                         const ManifestBuilder& builder, BuildInput input,
-                                        IdList deleted, const std::string& delete_ids_file) {
+                                        IdList deleted, const std::string& delete_ids_file,
+                                        TagFields tag_fields) {
   ChangeSet changes{.input = std::move(input),
+                    .tag_fields = std::move(tag_fields),
                     .updates = std::vector<ShardUpdate>(base.segments_size())};
-  // A row that keeps fields of the base also keeps its shard.
-  if (ListOmittedFields(base, changes.input).empty()) {
-    LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, changes.input));
-  }
+  const auto omitted_flags = ListOmittedFields(base, changes.input, changes.tag_fields.kept);
+  if (omitted_flags.empty()) LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, changes.input));
   std::optional<ResolvedIds> resolved;
   if (changes.input.id_type == v1::ID_TYPE_STRING) {
     LOCKSTEP_ASSIGN_OR_RETURN(resolved, ResolveIds(store, base, changes.input, deleted));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> deleted_ids,
                             SortDeletedIds(std::move(deleted.ids), delete_ids_file, changes.input));
-  std::vector<uint64_t> ids = changes.input.ids;
-  ids.insert(ids.end(), deleted_ids.begin(), deleted_ids.end());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto base_shards, resolved
-                                                        ? GetShards(*resolved, ids)
-                                                        : manifest::FindShards(store, base, ids));
-  LOCKSTEP_RETURN_IF_ERROR(
-      AssignRows(base, std::span(base_shards).first(changes.input.ids.size()), changes));
-  AssignDeletions(deleted_ids, std::span(base_shards).last(deleted_ids.size()), changes);
+  manifest::UpsertChanges& rows = changes.rows;
+  rows.ids = changes.input.ids;
+  rows.written_count = rows.ids.size();
+  rows.written_digests = manifest::RowDigests(base, rows.written_count);
+  rows.ids.insert(rows.ids.end(), deleted_ids.begin(), deleted_ids.end());
+  if (resolved) {
+    for (const uint64_t id : rows.ids) rows.base_locations.push_back(resolved->base_locations[id]);
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(rows.base_locations, manifest::LocateRows(store, base, rows.ids));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(AssignRows(base, omitted_flags, changes));
+  AssignDeletions(changes);
   if (const uint64_t absent_count = deleted_ids.size() - changes.summary.deleted_count();
       absent_count > 0) {
     spdlog::warn("{} of the {} ids of {} are not in base \"{}\"", absent_count, deleted_ids.size(),

@@ -17,20 +17,17 @@ absl::StatusOr<IdList> ListRemovedIds(store::Store& store, const internal::Manif
                                       std::span<const uint32_t> shards, const BuildInput& input) {
   std::vector<uint64_t> input_ids = input.ids;
   std::ranges::sort(input_ids);
-  const auto select_removed = [&](std::span<const uint64_t> stored_ids) {
-    std::vector<uint64_t> ids;
-    std::ranges::copy_if(stored_ids, std::back_inserter(ids), [&](uint64_t id) {
-      return std::ranges::binary_search(shards,
-                                        manifest::GetDefaultShard(id, base.segments_size())) &&
-             !std::ranges::binary_search(input_ids, id);
-    });
-    return ids;
+  const auto is_removed = [&](uint64_t id) {
+    return std::ranges::binary_search(shards,
+                                      manifest::GetDefaultShard(id, base.segments_size())) &&
+           !std::ranges::binary_search(input_ids, id);
   };
   std::vector<std::vector<uint64_t>> shard_ids(base.segments_size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard],
-                              manifest::SelectLiveIds(store, base.segments(shard), select_removed));
-    return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) {
+    return manifest::VisitLiveIds(store, base, shard, is_removed, [&](uint64_t id, auto) {
+      shard_ids[shard].push_back(id);
+      return absl::OkStatus();
+    });
   }));
   IdList removed;
   for (const auto& ids : shard_ids) removed.ids.insert(removed.ids.end(), ids.begin(), ids.end());

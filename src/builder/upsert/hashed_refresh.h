@@ -1,4 +1,4 @@
-// Refreshes of a version that has shards of cells by default. The pipeline that builds it selects
+// Refreshes of a version that has Manifest.refreshes_by_hash. The pipeline that builds it selects
 // the rows of a refresh by the hash of their ids, so they are spread over all shards.
 
 #pragma once

@@ -8,6 +8,11 @@
 namespace lockstep::builder {
 namespace {
 
+// The mean size of the deltas over that of the base segments. With three replicas, a full rollout
+// holds two of each version, which fit in 1.4 times the memory only with deltas of up to 10%.
+constexpr double kMeanDeltaFraction = 0.08;
+// Smaller upserts leave the merging to larger ones. One a minute adds under 1% a day to 1.5M items.
+constexpr double kMinMergingChangeSize = 10;
 // A delta up to this fraction of the base segment is cheap enough to rewrite in every upsert.
 constexpr double kSmallDeltaFraction = 0.001;
 // A shard with deltas of this fraction is merged even if the other shards have none.
@@ -50,7 +55,8 @@ size_t CountMergedDeltas(const ShardSizes& shard, size_t max_delta_count) {
 
 }  // namespace
 
-std::vector<ShardMerge> PlanMerges(std::span<const ShardSizes> shards, const MergePolicy& policy) {
+std::vector<ShardMerge> PlanMerges(std::span<const ShardSizes> shards,
+                                   std::optional<uint32_t> max_merged_shard_count) {
   std::vector<ShardMerge> merges;
   double base_size = 1;
   double delta_size = 0;
@@ -62,17 +68,20 @@ std::vector<ShardMerge> PlanMerges(std::span<const ShardSizes> shards, const Mer
     delta_size += SumDeltaSizes(shard);
     change_size += shard.change_size;
   }
-  // When the shards take turns, each is merged at twice the mean fraction.
-  const double steady_count =
-      shards.size() * change_size / base_size / (2 * policy.max_delta_fraction);
-  size_t remaining_count = policy.max_merged_shard_count.value_or(
-      std::clamp<double>(std::round(steady_count), 1, shards.size()));
+  // When the shards take turns, each is merged at twice the mean fraction. Rounding the totals lets
+  // smaller upserts add up to one merge.
+  const double size_per_merge = 2 * kMeanDeltaFraction * base_size / shards.size();
+  const double steady_count = std::floor(delta_size / size_per_merge) -
+                              std::floor((delta_size - change_size) / size_per_merge);
+  size_t remaining_count =
+      max_merged_shard_count.value_or(change_size < kMinMergingChangeSize ? 0 : steady_count);
   std::vector<size_t> order(shards.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(),
                            [&](size_t index) { return GetDeltaFraction(shards[index]); });
   for (const size_t index : order) {
-    const bool is_due = delta_size > policy.max_delta_fraction * base_size ||
+    // Merging starts early, because the first merged shards have few changes.
+    const bool is_due = delta_size > kMeanDeltaFraction / 2 * base_size ||
                         GetDeltaFraction(shards[index]) > kMaxShardDeltaFraction;
     if (!is_due || remaining_count-- == 0) break;
     merges[index] = {.merges_base = true};

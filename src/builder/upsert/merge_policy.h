@@ -26,15 +26,9 @@ struct ShardMerge {
   size_t merged_delta_count = 0;
 };
 
-struct MergePolicy {
-  // Base segments are merged while the deltas of all shards exceed this fraction of them. A query
-  // scans that many more rows.
-  double max_delta_fraction = 0.15;
-  // Unset: the number that keeps up with upserts of this size, and at least 1.
-  std::optional<uint32_t> max_merged_shard_count;
-};
-
-// Returns one element per shard.
-std::vector<ShardMerge> PlanMerges(std::span<const ShardSizes> shards, const MergePolicy& policy);
+// Returns one element per shard. Without `max_merged_shard_count`, the merged bytes are in
+// proportion to the change.
+std::vector<ShardMerge> PlanMerges(std::span<const ShardSizes> shards,
+                                   std::optional<uint32_t> max_merged_shard_count);
 
 }  // namespace lockstep::builder

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/median.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::builder {
@@ -23,9 +22,9 @@ struct StepResult {
 
 // Applies an upsert that replaces `change_size` rows of each shard, all of them new to its deltas.
 StepResult ApplyUpsert(std::vector<ShardSizes>& shards, uint64_t change_size,
-                       const MergePolicy& policy = {}) {
+                       std::optional<uint32_t> max_merged_shard_count = {}) {
   for (ShardSizes& shard : shards) shard.change_size = change_size;
-  const std::vector<ShardMerge> merges = PlanMerges(shards, policy);
+  const std::vector<ShardMerge> merges = PlanMerges(shards, max_merged_shard_count);
   const double total_size = kBaseSize * shards.size();
   StepResult result;
   for (size_t index = 0; index < shards.size(); ++index) {
@@ -49,17 +48,32 @@ StepResult ApplyUpsert(std::vector<ShardSizes>& shards, uint64_t change_size,
 
 std::vector<ShardSizes> MakeShards() { return {kShardCount, {.base_size = kBaseSize}}; }
 
-TEST(MergePolicyTest, HourlyUpsertsWriteATenthOfAVersionAndMergeFewShards) {
+TEST(MergePolicyTest, HourlyUpsertsMergeFewShardsAndLeaveMemoryForAFullRollout) {
   std::vector<ShardSizes> shards = MakeShards();
-  std::vector<double> written_fractions;
   for (int step = 1; step <= 240; ++step) {
     const StepResult result = ApplyUpsert(shards, kBaseSize / 50);
-    written_fractions.push_back(result.written_fraction);
-    EXPECT_LE(result.merged_shard_count, 3);
-    EXPECT_LE(result.delta_fraction + result.written_fraction, 0.35);
-    if (step == 24) {
-      EXPECT_LE(ComputeMedian(written_fractions), 0.1);
-    }
+    EXPECT_LE(result.merged_shard_count, 6);
+    EXPECT_LE(result.delta_fraction, 0.085);
+    EXPECT_LE(result.delta_fraction + result.written_fraction, 0.3);
+  }
+}
+
+TEST(MergePolicyTest, SmallUpsertsMergeInProportionToTheirSize) {
+  std::vector<ShardSizes> shards = MakeShards();
+  size_t merged_shard_count = 0;
+  for (int step = 0; step < 5000; ++step) {
+    const StepResult result = ApplyUpsert(shards, 100);
+    merged_shard_count += result.merged_shard_count;
+    EXPECT_LE(result.delta_fraction, 0.095);
+  }
+  EXPECT_LE(merged_shard_count * kBaseSize, kShardCount * 5000 * 100 * 13);
+}
+
+TEST(MergePolicyTest, OneRowRewritesNoShardThatIsDueForMerging) {
+  for (uint64_t size = 1; size < 500; ++size) {
+    const std::vector<ShardSizes> shards(
+        2, {.base_size = 1000, .delta_sizes = {size}, .change_size = 1});
+    EXPECT_EQ(std::ranges::count_if(PlanMerges(shards, {}), &ShardMerge::merges_base), 0) << size;
   }
 }
 
@@ -75,7 +89,7 @@ TEST(MergePolicyTest, DeltaCountFitsTheFormatWithoutBaseMerges) {
   std::vector<ShardSizes> shards = MakeShards();
   for (uint64_t step = 0; step < 2000; ++step) {
     const StepResult result =
-        ApplyUpsert(shards, 1 + (step * step % 5000), {.max_merged_shard_count = 0});
+        ApplyUpsert(shards, 1 + (step * step % 5000), /*max_merged_shard_count=*/0);
     EXPECT_EQ(result.merged_shard_count, 0);
     EXPECT_LE(result.max_delta_count, manifest::kMaxDeltaCount);
   }

@@ -1,6 +1,7 @@
 #include "builder/upsert/shard_update.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "absl/container/flat_hash_map.h"
 #include "builder/segment_writer.h"
@@ -24,23 +25,13 @@ class RowCollector {
   RowCollector(PageBuffer vectors, size_t dimension, const index::Quantizer* quantizer)
       : vectors_(std::move(vectors)), dimension_(dimension), quantizer_(quantizer) {}
 
-  void AddInputRows(const BuildInput& input, std::span<const uint32_t> rows,
-                    std::span<const float> values) {
-    std::ranges::copy(values, GetFreeValues().begin());
-    AppendRows(SelectRows(input, rows), rows_);
-  }
-
-  void AddStoredRows(const LayerRows& stored) {
-    AddVectors(stored);
-    AppendRows(SelectRows(*stored.segment, stored.rows), rows_);
-  }
-
-  // `input_rows` and `values` are as in AddInputRows, and `positions` are the indexes in them of
-  // the rows of `stored`. `values` is empty if the input has no vectors.
-  void AddPatchedRows(const LayerRows& stored, const BuildInput& input,
-                      std::span<const uint32_t> input_rows, std::span<const float> values,
-                      std::span<const uint32_t> positions) {
-    if (values.empty()) AddVectors(stored);
+  // `input_rows` are the shard's rows of the input, and `values` has their vectors or is empty.
+  // Adds those at `positions`, which keep the other fields of the rows of `stored`, if that is not
+  // null.
+  void AddInputRows(const ChangeSet& changes, std::span<const uint32_t> input_rows,
+                    std::span<const float> values, std::span<const uint32_t> positions,
+                    const LayerRows* stored) {
+    if (values.empty() && stored != nullptr) AddVectors(*stored);
     std::vector<uint32_t> matching_rows;
     auto output = GetFreeValues().begin();
     for (const uint32_t position : positions) {
@@ -48,9 +39,15 @@ class RowCollector {
       if (values.empty()) continue;
       output = std::ranges::copy(values.subspan(position * dimension_, dimension_), output).out;
     }
-    RowMetadata rows = SelectRows(*stored.segment, stored.rows);
-    ReplaceFields(input, matching_rows, rows);
+    if (stored == nullptr) return AppendRows(SelectRows(changes.input, matching_rows), rows_);
+    RowMetadata rows = SelectRows(*stored->segment, stored->rows);
+    ReplaceFields(changes.input, matching_rows, changes.tag_fields, rows);
     AppendRows(rows, rows_);
+  }
+
+  void AddStoredRows(const LayerRows& stored) {
+    AddVectors(stored);
+    AppendRows(SelectRows(*stored.segment, stored.rows), rows_);
   }
 
   absl::StatusOr<EncodedSegment> EncodeRows(const ManifestBuilder& builder, uint32_t shard) && {
@@ -84,23 +81,28 @@ class RowCollector {
   std::vector<uint32_t> known_cells_;
 };
 
-absl::Status AddRowsWithKeptFields(manifest::StoredShard& stored, const BuildInput& input,
-                                   std::span<const uint32_t> input_rows,
-                                   std::span<const float> values, RowCollector& collector) {
+absl::Status AddShardInput(manifest::StoredShard& stored, const ChangeSet& changes, uint32_t shard,
+                           std::span<const float> values, RowCollector& collector) {
+  const std::vector<uint32_t>& input_rows = changes.input.shard_rows[shard];
+  const std::vector<uint32_t>& patched_positions = changes.updates[shard].patched_positions;
+  std::vector<uint32_t> positions;
+  std::ranges::set_difference(std::views::iota(0U, static_cast<uint32_t>(input_rows.size())),
+                              patched_positions, std::back_inserter(positions));
+  collector.AddInputRows(changes, input_rows, values, positions, nullptr);
   std::vector<uint64_t> ids;
   absl::flat_hash_map<uint64_t, uint32_t> positions_by_id;
-  for (const uint32_t row : input_rows) {
-    positions_by_id[input.ids[row]] = ids.size();
-    ids.push_back(input.ids[row]);
+  for (const uint32_t position : patched_positions) {
+    ids.push_back(changes.input.ids[input_rows[position]]);
+    positions_by_id[ids.back()] = position;
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<LayerRows> found,
                             stored.FindLiveRows(std::move(ids), /*needs_vectors=*/values.empty()));
   for (const LayerRows& layer : found) {
-    std::vector<uint32_t> positions;
-    positions.reserve(layer.rows.size());
-    for (const uint32_t row : layer.rows)
+    positions.clear();
+    for (const uint32_t row : layer.rows) {
       positions.push_back(positions_by_id.at(layer.segment->GetIds()[row]));
-    collector.AddPatchedRows(layer, input, input_rows, values, positions);
+    }
+    collector.AddInputRows(changes, input_rows, values, positions, &layer);
   }
   return absl::OkStatus();
 }
@@ -144,9 +146,11 @@ struct CollectedRows {
 };
 
 // Frees the stored layers and `vectors` on return, before the encoding needs its memory.
-absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const BuildInput& input,
-                                          uint32_t shard, const ShardUpdate& update,
-                                          PageBuffer vectors, const ManifestBuilder& builder) {
+absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const ChangeSet& changes,
+                                          uint32_t shard, PageBuffer vectors,
+                                          const ManifestBuilder& builder) {
+  const BuildInput& input = changes.input;
+  const ShardUpdate& update = changes.updates[shard];
   const internal::Manifest& manifest = builder.manifest;
   const internal::SegmentReference& reference = manifest.segments(shard);
   const std::vector<uint32_t>& input_rows = input.shard_rows[shard];
@@ -161,12 +165,7 @@ absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const BuildInput&
                             PageBuffer::Allocate((input_rows.size() + surviving.row_count) *
                                                  manifest.dimension() * sizeof(float)));
   RowCollector collector(std::move(buffer), manifest.dimension(), builder.quantizer.get());
-  if (update.keeps_fields) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        AddRowsWithKeptFields(stored, input, input_rows, ViewFloats(vectors), collector));
-  } else {
-    collector.AddInputRows(input, input_rows, ViewFloats(vectors));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(AddShardInput(stored, changes, shard, ViewFloats(vectors), collector));
   for (const LayerRows& layer : surviving.layers) collector.AddStoredRows(layer);
   return CollectedRows{std::move(collector),
                        manifest::UniteIds(surviving.deleted_ids, update.deleted_ids)};
@@ -175,7 +174,8 @@ absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const BuildInput&
 }  // namespace
 
 uint64_t CountReadRows(const internal::SegmentReference& segment, const ShardUpdate& update) {
-  const size_t first_layer = update.keeps_fields ? 0 : GetFirstMergedLayer(segment, update.merge);
+  const size_t first_layer =
+      update.patched_positions.empty() ? GetFirstMergedLayer(segment, update.merge) : 0;
   uint64_t row_count = first_layer == 0 ? segment.row_count() : 0;
   for (int index = std::max<int>(first_layer, 1) - 1; index < segment.changes().deltas_size();
        ++index) {
@@ -184,15 +184,22 @@ uint64_t CountReadRows(const internal::SegmentReference& segment, const ShardUpd
   return row_count;
 }
 
-absl::Status UpdateShard(store::Store& store, const BuildInput& input, uint32_t shard,
-                         const ShardUpdate& update, PageBuffer vectors, ManifestBuilder& builder) {
+absl::Status UpdateShard(store::Store& store, ChangeSet& changes, uint32_t shard,
+                         PageBuffer vectors, ManifestBuilder& builder) {
+  const ShardUpdate& update = changes.updates[shard];
   internal::SegmentReference& reference = *builder.manifest.mutable_segments(shard);
   const uint64_t live_row_count =
       manifest::GetLiveRowCount(reference) + update.added_count - update.deleted_ids.size();
   LOCKSTEP_ASSIGN_OR_RETURN(CollectedRows rows,
-                            CollectRows(store, input, shard, update, std::move(vectors), builder));
+                            CollectRows(store, changes, shard, std::move(vectors), builder));
   LOCKSTEP_ASSIGN_OR_RETURN(const EncodedSegment encoded,
                             std::move(rows.collector).EncodeRows(builder, shard));
+  const std::vector<uint64_t> ids = manifest::ListSortedIds(*encoded.segment);
+  const std::string digests = manifest::ComputeLayerDigests(*encoded.segment);
+  for (const uint32_t row : changes.input.shard_rows[shard]) {
+    changes.rows.written_digests.CopyRow(
+        row, digests, std::ranges::lower_bound(ids, changes.input.ids[row]) - ids.begin());
+  }
   if (update.merge.merges_base) {
     if (encoded.segment->GetRowCount() == live_row_count)
       return PutBaseSegment(store, encoded, builder);
@@ -202,14 +209,12 @@ absl::Status UpdateShard(store::Store& store, const BuildInput& input, uint32_t 
   }
   LOCKSTEP_ASSIGN_OR_RETURN(
       internal::DeltaReference delta,
-      PutDelta(store, encoded,
-               manifest::SubtractIds(rows.deleted_ids, manifest::ListSortedIds(*encoded.segment)),
-               builder));
-  internal::ShardChanges& changes = *reference.mutable_changes();
-  for (size_t count = 0; count < update.merge.merged_delta_count; ++count)
-    changes.mutable_deltas()->RemoveLast();
-  *changes.add_deltas() = std::move(delta);
-  changes.set_live_row_count(live_row_count);
+      PutDelta(store, encoded, manifest::SubtractIds(rows.deleted_ids, ids), builder));
+  auto& deltas = *reference.mutable_changes()->mutable_deltas();
+  deltas.erase(deltas.end() - static_cast<ptrdiff_t>(update.merge.merged_delta_count),
+               deltas.end());
+  deltas.Add(std::move(delta));
+  reference.mutable_changes()->set_live_row_count(live_row_count);
   return absl::OkStatus();
 }
 

@@ -23,53 +23,34 @@ struct InputId {
 struct StoredId {
   uint64_t id = 0;
   uint64_t check = 0;
-  uint16_t shard = 0;
+  std::optional<manifest::RowLocation> location;
 
-  auto operator<=>(const StoredId&) const = default;
+  bool operator<(const StoredId& other) const { return id < other.id; }
 };
 
-// Returns the indexes of the elements of `ids` whose hashes are in `hashes`. Both are ascending.
-std::vector<uint32_t> FindHashes(std::span<const uint64_t> ids, std::span<const uint64_t> hashes) {
-  std::vector<uint32_t> indexes;
-  auto next = hashes.begin();
-  for (uint32_t index = 0; index < ids.size(); ++index) {
-    const uint64_t hash = index::GetStringHash(ids[index]);
-    while (next != hashes.end() && *next < hash) ++next;
-    if (next != hashes.end() && *next == hash) indexes.push_back(index);
-  }
-  return indexes;
-}
-
-// Returns the live ids of a shard that have one of the ascending `hashes`.
+// Returns the live ids of `shard` that have one of `hashes`.
 absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
-                                                    const internal::SegmentReference& segment,
-                                                    uint16_t shard,
-                                                    std::span<const uint64_t> hashes) {
-  std::vector<StoredId> found;
-  absl::flat_hash_set<uint64_t> hidden_ids;
-  const auto search_layer = [&](const auto& layer, uint64_t deleted_id_count) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const std::vector<uint64_t> ids,
-        manifest::ReadIds(store, layer.ids(), layer.row_count() + deleted_id_count));
-    const size_t row_count = std::min<size_t>(layer.row_count(), ids.size());
-    std::vector<uint64_t> checks;
-    for (const uint32_t index : FindHashes(std::span(ids).first(row_count), hashes)) {
-      if (!hidden_ids.insert(ids[index]).second) continue;
-      if (checks.empty()) {
-        LOCKSTEP_ASSIGN_OR_RETURN(checks, manifest::ReadIds(store, layer.id_checks(), row_count));
-      }
-      found.push_back({ids[index], checks[index], shard});
-    }
-    const auto deleted_ids = std::span(ids).subspan(row_count);
-    for (const uint32_t index : FindHashes(deleted_ids, hashes))
-      hidden_ids.insert(deleted_ids[index]);
-    return absl::OkStatus();
+                                                    const internal::Manifest& base, uint32_t shard,
+                                                    const absl::flat_hash_set<uint64_t>& hashes) {
+  const internal::SegmentReference& segment = base.segments(static_cast<int>(shard));
+  std::vector<std::vector<uint64_t>> layer_checks(1 + segment.changes().deltas_size());
+  const auto read_checks = [&](const auto& layer) {
+    return manifest::ReadIds(store, layer.id_checks(), layer.row_count());
   };
-  const auto& deltas = segment.changes().deltas();
-  for (auto delta = deltas.rbegin(); delta != deltas.rend(); ++delta) {
-    LOCKSTEP_RETURN_IF_ERROR(search_layer(*delta, delta->deleted_id_count()));
-  }
-  LOCKSTEP_RETURN_IF_ERROR(search_layer(segment, 0));
+  std::vector<StoredId> found;
+  LOCKSTEP_RETURN_IF_ERROR(manifest::VisitLiveIds(
+      store, base, shard, [&](uint64_t id) { return hashes.contains(index::GetStringHash(id)); },
+      [&](uint64_t id, manifest::RowLocation location) -> absl::Status {
+        std::vector<uint64_t>& checks = layer_checks[location.layer];
+        if (checks.empty()) {
+          LOCKSTEP_ASSIGN_OR_RETURN(
+              checks, location.layer == 0
+                          ? read_checks(segment)
+                          : read_checks(segment.changes().deltas(location.layer - 1)));
+        }
+        found.push_back({id, checks[location.id_rank], location});
+        return absl::OkStatus();
+      }));
   return found;
 }
 
@@ -77,13 +58,11 @@ absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
 absl::StatusOr<std::vector<StoredId>> FindBaseIds(store::Store& store,
                                                   const internal::Manifest& base,
                                                   std::span<const InputId> inputs) {
-  std::vector<uint64_t> hashes(inputs.size());
-  std::ranges::transform(inputs, hashes.begin(),
-                         [](const InputId& input) { return input.digest.hash; });
+  absl::flat_hash_set<uint64_t> hashes(inputs.size());
+  for (const InputId& input : inputs) hashes.insert(input.digest.hash);
   std::vector<std::vector<StoredId>> shard_ids(base.segments_size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard],
-                              FindStoredIds(store, base.segments(shard), shard, hashes));
+    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard], FindStoredIds(store, base, shard, hashes));
     return absl::OkStatus();
   }));
   std::vector<StoredId> stored;
@@ -114,7 +93,7 @@ absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<StoredId> stored, FindBaseIds(store, base, inputs));
 
   ResolvedIds resolved = {.ids = std::vector<uint64_t>(inputs.size())};
-  resolved.base_shards.reserve(stored.size());
+  resolved.base_locations.reserve(stored.size());
   auto next_stored = stored.begin();
   // The ids of the current hash that are taken, by the base or by earlier inputs.
   std::vector<StoredId> taken;
@@ -124,7 +103,7 @@ absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal
     for (; next_stored != stored.end() && index::GetStringHash(next_stored->id) == hash;
          ++next_stored) {
       taken.push_back(*next_stored);
-      resolved.base_shards[next_stored->id] = next_stored->shard;
+      resolved.base_locations[next_stored->id] = next_stored->location;
     }
     uint64_t& id = resolved.ids[inputs[index].position];
     if (const auto same = std::ranges::find(taken, check, &StoredId::check); same != taken.end()) {

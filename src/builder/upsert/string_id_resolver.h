@@ -13,6 +13,7 @@
 #include "common/status.h"
 #include "index/segment/segment.h"
 #include "lockstep/internal/manifest.pb.h"
+#include "manifest/id_list.h"
 #include "store/store.h"
 
 namespace lockstep::builder {
@@ -25,7 +26,7 @@ struct ResolvedIds {
   // other string of the base or of the input has.
   std::vector<uint64_t> ids;
   // Includes those of `ids` that are live in the base.
-  absl::flat_hash_map<uint64_t, uint16_t> base_shards;
+  absl::flat_hash_map<uint64_t, std::optional<manifest::RowLocation>> base_locations;
 };
 
 // `base` has string ids.

@@ -5,9 +5,9 @@
 
 #include "builder/shard_builder.h"
 #include "builder/upsert/change_set.h"
-#include "builder/upsert/rotation_check.h"
+#include "builder/upsert/shard_update.h"
 #include "common/parallel.h"
-#include "manifest/id_list.h"
+#include "manifest/vector_comparison.h"
 
 namespace lockstep::builder {
 namespace {
@@ -17,7 +17,7 @@ constexpr size_t kMaxComparedRowCount = 512;
 // Compares the input with the base where the base's fingerprints have the same ids.
 absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
                         const BuildInput& input) {
-  if (input.vectors == nullptr || input.ids.size() < kMinRotationPairCount) return absl::OkStatus();
+  if (input.vectors == nullptr) return absl::OkStatus();
   std::vector<manifest::VectorsById> fingerprints(base.segments_size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(fingerprints.size(), [&](size_t index) -> absl::Status {
     const uint32_t shard = index;
@@ -42,7 +42,7 @@ absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
     const auto vector = index::MatrixView{values, base.dimension()}.GetRow(index);
     pairs[index].candidate.assign(vector.begin(), vector.end());
   }
-  if (!IsFromAnotherModel(pairs)) return absl::OkStatus();
+  if (!manifest::IsFromAnotherModel(pairs)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "{} is in another space than base \"{}\" (space \"{}\"): {} sampled items are as similar to "
       "one another as before, but their vectors are unrelated to their old ones; the vectors of a "
@@ -50,7 +50,8 @@ absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
       input.files.vectors, base.name(), base.space(), pairs.size()));
 }
 
-void ChooseMerges(const internal::Manifest& base, const MergePolicy& policy, ChangeSet& changes) {
+void ChooseMerges(const internal::Manifest& base, const UpsertOptions& options,
+                  ChangeSet& changes) {
   std::vector<ShardSizes> sizes;
   for (const internal::SegmentReference& segment : base.segments()) {
     const size_t shard = sizes.size();
@@ -62,15 +63,15 @@ void ChooseMerges(const internal::Manifest& base, const MergePolicy& policy, Cha
       shard_sizes.delta_sizes.push_back(delta.row_count() + delta.deleted_id_count());
     }
   }
-  const std::vector<ShardMerge> merges = PlanMerges(sizes, policy);
+  const std::vector<ShardMerge> merges = PlanMerges(sizes, options.max_merged_shard_count);
   for (uint32_t shard = 0; shard < merges.size(); ++shard) {
     changes.updates[shard].merge = merges[shard];
     if (merges[shard].merges_base) changes.summary.add_merged_shards(shard);
   }
 }
 
-absl::Status UpdateShards(store::Store& store, const ChangeSet& changes,
-                          uint64_t memory_limit_bytes, ManifestBuilder& builder) {
+absl::Status UpdateShards(store::Store& store, ChangeSet& changes, uint64_t memory_limit_bytes,
+                          ManifestBuilder& builder) {
   std::vector<ShardTask> tasks;
   for (uint32_t shard = 0; shard < changes.updates.size(); ++shard) {
     const ShardUpdate& update = changes.updates[shard];
@@ -83,8 +84,7 @@ absl::Status UpdateShards(store::Store& store, const ChangeSet& changes,
   std::ranges::stable_sort(tasks, std::greater(), &ShardTask::stored_row_count);
   return ProcessShards(changes.input, manifest::GetSchema(builder.manifest), tasks,
                        memory_limit_bytes, [&](uint32_t shard, PageBuffer vectors) {
-                         return UpdateShard(store, changes.input, shard, changes.updates[shard],
-                                            std::move(vectors), builder);
+                         return UpdateShard(store, changes, shard, std::move(vectors), builder);
                        });
 }
 
@@ -104,7 +104,7 @@ absl::Status ApplyChanges(store::Store& store, const BuildOptions& options,
                           const internal::Manifest& base, const UpsertOptions& upsert,
                           ChangeSet& changes, ManifestBuilder& builder) {
   if (!upsert.trust_space) LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base, changes.input));
-  ChooseMerges(base, upsert.merge_policy, changes);
+  ChooseMerges(base, upsert, changes);
   if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
   return UpdateShards(store, changes, options.memory_limit_bytes, builder);
 }
@@ -115,14 +115,13 @@ absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
                                                      const UpsertOptions& upsert) {
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      ChangeSet changes,
-      LoadChangeSet(store, base.manifest, builder, options.files, upsert.delete_ids_file));
+  LOCKSTEP_ASSIGN_OR_RETURN(ChangeSet changes, LoadChangeSet(store, base.manifest, builder, options,
+                                                             upsert.delete_ids_file));
   LOCKSTEP_RETURN_IF_ERROR(ApplyChanges(store, options, base.manifest, upsert, changes, builder));
   *builder.manifest.mutable_upsert() = changes.summary;
   LOCKSTEP_ASSIGN_OR_RETURN(
       *builder.manifest.mutable_upsert_history(),
-      manifest::ExtendUpsertHistory(store, base.manifest, builder.manifest, changes.changed_ids));
+      manifest::ExtendUpsertHistory(store, base.manifest, changes.summary, changes.rows));
   builder.manifest.mutable_upsert()->set_written_bytes(
       CountNewBytes(base.manifest, builder.manifest));
   return PublishVersion(store, builder);

@@ -2,11 +2,11 @@
 
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "builder/builder.h"
 #include "builder/upsert/change_set.h"
-#include "builder/upsert/merge_policy.h"
 #include "common/status.h"
 #include "manifest/manifest.h"
 #include "store/store.h"
@@ -18,7 +18,7 @@ struct UpsertOptions {
   std::string delete_ids_file;
   // Accepts vectors that appear to come from another model.
   bool trust_space = false;
-  MergePolicy merge_policy;
+  std::optional<uint32_t> max_merged_shard_count;
 };
 
 // Writes the deltas and the merged segments of `changes` to the store and to `builder`.

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "cluster/coordinator.h"
+#include "cluster/etcd/coordinator.h"
 #include "net/security.h"
 
 namespace lockstep::cluster {

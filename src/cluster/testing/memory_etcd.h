@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "cluster/coordinator.h"
+#include "cluster/etcd/coordinator.h"
 
 namespace lockstep::cluster {
 

@@ -84,9 +84,11 @@ LOCKSTEP_WRAP_UNREF(_ZN4absl7debian36Status15UnrefNonInlinedEm)
 
 // Nor can it see the atomics of these libraries, or the guards of their local static variables.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:libgrpc.so\n"
-         "race:libgpr.so\n"
-         "race:grpc::internal::\n"
+  // A pattern also matches the stack that created a thread, so the name of a gRPC library or of its
+  // dispatch code would exempt every handler. These match only memory that gRPC hands over itself.
+  return "race:grpc_core::Server::RegisteredCallAllocation\n"
+         "race:grpc::internal::CallOpClientRecvStatus::FinishOp\n"
+         "race_top:include/grpcpp/\n"
          // gRPC frees what this allocates on a thread of its own, after synchronizing internally.
          "race:grpc::Server::RegisterService\n"
          "race:peer_blob_reader.h\n"  // Shares the reference count of a channel with gRPC.

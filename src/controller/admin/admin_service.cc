@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "common/memory_headroom.h"
 #include "controller/admin/blocklist_confirmation.h"
 #include "controller/admin/validation.h"
 #include "controller/core/problems.h"
@@ -11,6 +12,7 @@
 #include "controller/core/versions.h"
 #include "manifest/column_schema.h"
 #include "manifest/names.h"
+#include "manifest/upsert_history.h"
 #include "net/port_probe.h"
 
 namespace lockstep::controller {
@@ -71,10 +73,14 @@ absl::Status AdminService::GetStatus(const rpc::BlockingCall&, const v1::GetStat
 absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
                                         const v1::StartRolloutRequest& request,
                                         v1::CommandResponse& response) {
-  const absl::StatusOr<uint64_t> rollout_id = AdmitRollout(call, request);
+  bool is_upsert = false;
+  const absl::StatusOr<uint64_t> rollout_id = AdmitRollout(call, request, is_upsert);
+  // The client repeats the call.
+  if (absl::IsUnavailable(rollout_id.status())) return rollout_id.status();
+  monitor_.GetCommandLog().RecordRollout(request.version(), is_upsert, rollout_id.status());
   if (rollout_id.ok()) {
     response.set_rollout_id(*rollout_id);
-  } else if (!absl::IsUnavailable(rollout_id.status())) {
+  } else {
     // The refusal is the outcome even if it cannot be recorded.
     const std::string version = manifest::ValidateName("version", request.version()).ok()
                                     ? request.version()
@@ -211,11 +217,10 @@ absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
     LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateStringId(string_id));
   }
   LOCKSTEP_RETURN_IF_ERROR(archive_.UpdateBlocklist(request));
-  const bool adds_ids = !request.added_ids().empty() || !request.added_string_ids().empty();
   const auto is_stopped = [](const std::string& address) {
     return IsConnectionRefused(address, kProbeTimeout);
   };
-  LOCKSTEP_ASSIGN_OR_RETURN(response, WaitForBlocklistConfirmation(leader_, adds_ids, is_stopped));
+  LOCKSTEP_ASSIGN_OR_RETURN(response, WaitForBlocklistConfirmation(leader_, request, is_stopped));
   return absl::OkStatus();
 }
 
@@ -237,6 +242,14 @@ absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
   mutex_.Unlock();
   LOCKSTEP_ASSIGN_OR_RETURN(response, archive_.ListReferences());
   for (const std::string& version : validating_versions) response.add_validating_versions(version);
+  // Read after the references, so that a log whose version has left them is among the earlier ones.
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  for (const internal::UpsertLogEntry& log : ListUpsertLogs(*state->snapshot.table)) {
+    const auto blobs = manifest::ListLogBlobs(store_, log.blob());
+    if (absl::IsDataLoss(blobs.status())) continue;
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(blobs.status()));
+    for (const internal::BlobReference& blob : *blobs) response.add_blob_digests(blob.digest());
+  }
   return absl::OkStatus();
 }
 
@@ -271,10 +284,13 @@ absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
 }
 
 absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& call,
-                                                    const v1::StartRolloutRequest& request) {
+                                                    const v1::StartRolloutRequest& request,
+                                                    bool& is_upsert) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   if (const internal::AppliedCommand* applied =
           FindAppliedCommand(*state->snapshot.table, request.header().request_id())) {
+    const v1::Rollout* rollout = FindRollout(*state, applied->rollout_id());
+    is_upsert = rollout != nullptr && rollout->upsert();
     return applied->rollout_id();
   }
   mutex_.Lock();
@@ -285,6 +301,7 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
     validating_versions_.erase(entry);
   };
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
+  is_upsert = candidate.version.upsert();
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, candidate));
   // From here on StartRollout compares the epoch, and tolerates upserts during the validation.
   v1::CommandHeader header = request.header();
@@ -300,6 +317,8 @@ absl::StatusOr<Candidate> AdminService::ReadCandidate(const std::string& version
   LOCKSTEP_RETURN_IF_ERROR(archive_.RecoverState());
   LOCKSTEP_RETURN_IF_ERROR(archive_.CheckOtherBlocklists());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  // Each call has its own thread, so the next validation may use another arena than this one.
+  const absl::Cleanup release_buffers = [] { ReleaseFreeMemory(); };
   return ValidateVersion(store_, *state->snapshot.table, version);
 }
 

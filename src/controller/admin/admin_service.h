@@ -85,8 +85,9 @@ class AdminService final {
   // Runs `release_hold` if the held version includes the upserts of the active one.
   absl::Status RunActivation(const v1::VersionRequest& request, const CommandFunction& release_hold,
                              v1::CommandResponse& response);
+  // Sets `is_upsert` once the version has been read.
   absl::StatusOr<uint64_t> AdmitRollout(const rpc::BlockingCall& call,
-                                        const v1::StartRolloutRequest& request);
+                                        const v1::StartRolloutRequest& request, bool& is_upsert);
   absl::StatusOr<Candidate> ReadCandidate(const std::string& version);
   absl::Status WaitForIdle(const rpc::BlockingCall& call, const Candidate& candidate);
 

@@ -5,9 +5,10 @@
 #include <ranges>
 #include <set>
 
-#include "cluster/blocklist.h"
+#include "cluster/blocklist/blocklist.h"
 #include "common/units.h"
 #include "controller/core/membership.h"
+#include "index/columns/string_ids.h"
 
 namespace lockstep::controller {
 namespace {
@@ -25,10 +26,22 @@ std::string FormatKeys(const AddressesByName& processes) {
   return FormatNames(std::vector<std::string>(names.begin(), names.end()));
 }
 
+// From 2^63 on, an integer is not the id of its decimal string, so only routers match the two.
+bool AddsStringIds(const v1::UpdateBlocklistRequest& request, const internal::RoutingTable& table) {
+  const auto has_string_ids = [](const internal::VersionEntry* version) {
+    return version->columns().id_type() == v1::ID_TYPE_STRING;
+  };
+  return !request.added_string_ids().empty() ||
+         (std::ranges::any_of(request.added_ids(), index::IsHashedId) &&
+          std::ranges::any_of(cluster::ListVersions(table), has_string_ids));
+}
+
 // The processes that have not confirmed a blocklist, as of the last snapshot. Not thread-safe.
 class Confirmations {
  public:
-  explicit Confirmations(const Snapshot& first) : table_number_(first.table->number()) {
+  Confirmations(const Snapshot& first, const v1::UpdateBlocklistRequest& request)
+      : table_number_(first.table->number()),
+        has_string_ids_(AddsStringIds(request, *first.table)) {
     for (const internal::KnownRouter& router : first.table->controller().routers()) {
       routers_[router.name()] = router.grpc_address();
     }
@@ -37,8 +50,6 @@ class Confirmations {
     for (const internal::NodeEntry& node : first.table->nodes()) {
       nodes_[node.name()] = node.grpc_address();
     }
-    const internal::BlocklistDelta& delta = first.table->blocklist_delta();
-    has_string_ids_ = delta.has_string_blob() || !delta.added_string_ids().empty();
   }
 
   void RecordSnapshot(const Snapshot& snapshot) {
@@ -46,8 +57,7 @@ class Confirmations {
     waiting_routers_.clear();
     for (const auto& [name, report] : snapshot.reports.routers) {
       if (report->table_number() >= table_number_ &&
-          (accepted_digests_.contains(report->blocklist_digest()) ||
-           cluster::AppliesBlocklist(*report, *snapshot.table))) {
+          accepted_digests_.contains(report->blocklist_digest())) {
         routers_.erase(name);
       } else {
         waiting_routers_[name] = report->grpc_address();
@@ -75,6 +85,11 @@ class Confirmations {
   // Those that hold a lease.
   const AddressesByName& GetWaitingRouters() const { return waiting_routers_; }
 
+  bool HaveLiveNodesConfirmed(const Snapshot& snapshot) const {
+    return std::ranges::none_of(snapshot.reports.nodes | std::views::keys,
+                                [&](const std::string& name) { return nodes_.contains(name); });
+  }
+
   // A router gets its hits from nodes, which omit the blocked integer ids but not the string ids.
   bool IsItemUnreachable() const {
     return routers_.empty() || (nodes_.empty() && !has_string_ids_);
@@ -87,7 +102,7 @@ class Confirmations {
 
  private:
   const uint64_t table_number_;
-  bool has_string_ids_ = false;
+  const bool has_string_ids_;
   std::set<std::string> accepted_digests_;
   AddressesByName routers_;
   AddressesByName nodes_;
@@ -96,9 +111,12 @@ class Confirmations {
 
 absl::Status WaitForRoutersWithoutLease(Leader& leader, Confirmations& confirmations,
                                         const StoppedProcessProbe& is_stopped) {
+  // A router that was shut down is unknown, but may have restarted without etcd. So the nodes get
+  // one interval even if every known router has confirmed.
   const auto is_unreachable = [&](const LeaderState& state) {
     confirmations.RecordSnapshot(state.snapshot);
-    return confirmations.IsItemUnreachable();
+    return confirmations.IsItemUnreachable() &&
+           confirmations.HaveLiveNodesConfirmed(state.snapshot);
   };
   for (int round = 0; round < kProbeRoundCount; ++round) {
     confirmations.RemoveStoppedProcesses(is_stopped);
@@ -115,11 +133,12 @@ absl::Status WaitForRoutersWithoutLease(Leader& leader, Confirmations& confirmat
 }  // namespace
 
 absl::StatusOr<v1::UpdateBlocklistResponse> WaitForBlocklistConfirmation(
-    Leader& leader, bool adds_ids, const StoppedProcessProbe& is_stopped) {
+    Leader& leader, const v1::UpdateBlocklistRequest& request,
+    const StoppedProcessProbe& is_stopped) {
   // A router that is missing from a snapshot after the write registers only with the new list.
   LOCKSTEP_RETURN_IF_ERROR(leader.RunStep());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer first, leader.GetState());
-  Confirmations confirmations(first->snapshot);
+  Confirmations confirmations(first->snapshot, request);
   const auto is_confirmed = [&](const LeaderState& state) {
     confirmations.RecordSnapshot(state.snapshot);
     return confirmations.GetWaitingRouters().empty();
@@ -131,7 +150,7 @@ absl::StatusOr<v1::UpdateBlocklistResponse> WaitForBlocklistConfirmation(
         "and repeat the command to wait again",
         FormatDuration(kConfirmationTimeout), FormatKeys(confirmations.GetWaitingRouters())));
   }
-  if (adds_ids) {
+  if (!request.added_ids().empty() || !request.added_string_ids().empty()) {
     LOCKSTEP_RETURN_IF_ERROR(WaitForRoutersWithoutLease(leader, confirmations, is_stopped));
   }
   v1::UpdateBlocklistResponse response;

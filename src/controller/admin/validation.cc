@@ -74,26 +74,27 @@ absl::Status GetTransientError(const absl::Status& status) {
   return MapStoreError(status);
 }
 
-absl::Status CheckUpserts(store::Store& store, const internal::VersionEntry& active,
+absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& table,
                           const internal::VersionEntry& version) {
+  const internal::VersionEntry& active = table.active();
+  const std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(table);
   const bool is_upsert_of_active =
       version.upsert() && version.base_manifest_digest() == active.manifest().digest();
-  if (!active.upsert_history().has_sample() || is_upsert_of_active ||
-      IsSameVersion(active, version)) {
+  if (logs.empty() || is_upsert_of_active || IsSameVersion(active, version)) {
     return absl::OkStatus();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference,
                             manifest::ReadManifestBlob(store, active.manifest()));
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest candidate,
                             manifest::ReadManifestBlob(store, version.manifest()));
-  return manifest::CheckIncludesUpserts(store, reference, candidate);
+  return manifest::CheckIncludesUpserts(store, logs, reference, candidate);
 }
 
 }  // namespace
 
 UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
                                     const internal::VersionEntry& version) {
-  absl::Status status = CheckUpserts(store, table.active(), version);
+  absl::Status status = CheckUpserts(store, table, version);
   if (absl::IsDataLoss(status)) {
     status = absl::FailedPreconditionError(
         fmt::format("version {} cannot be compared with the upserts of the active version: {}",
@@ -110,7 +111,9 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
   absl::Status content_check = VerifyChangedSegments(store, table, manifest);
-  if (content_check.ok()) content_check = manifest::ReadChangeSample(store, manifest).status();
+  if (const auto& history = manifest.upsert_history(); content_check.ok() && history.has_sample()) {
+    content_check = manifest::ListLogBlobs(store, history.sample()).status();
+  }
   if (content_check.ok()) content_check = CompareSpaces(store, table, manifest);
   LOCKSTEP_RETURN_IF_ERROR(GetTransientError(content_check));
   Candidate candidate{.version = MakeVersionEntry(manifest, stored->blob),

@@ -9,6 +9,7 @@
 #include "controller/core/failure_domains.h"
 #include "controller/core/format_check.h"
 #include "controller/core/membership.h"
+#include "controller/core/query_load.h"
 #include "controller/core/shard_loads.h"
 #include "controller/core/status.h"
 #include "controller/core/upserts.h"
@@ -16,6 +17,9 @@
 
 namespace lockstep::controller {
 namespace {
+
+// Below this rate, a step in a node's load builds no queue.
+constexpr double kMinGradualTrimQps = 1000;
 
 // Numbers the segments in the order of their first use.
 struct SegmentList {
@@ -25,11 +29,13 @@ struct SegmentList {
     return position->second;
   }
 
-  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role) {
+  // Without `marks_active`, the segments of the active version do not get `role`.
+  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role,
+                  bool marks_active = true) {
     uint32_t shard = 0;
     for (const internal::SegmentEntry& entry : version.segments()) {
       const SegmentIndex segment = FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(entry));
-      segments[segment].*role = true;
+      if (marks_active || !segments[segment].in_active) segments[segment].*role = true;
       if (segments[segment].shard_count == 0) {
         segments[segment].shard = shard;
         segments[segment].shard_count = version.segments_size();
@@ -68,11 +74,7 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
 // upsert without merged shards leaves the planner free to move replicas.
 void AddUpsertSegments(const internal::RoutingTable& table, SegmentList& list) {
   const auto add_unshared = [&](const internal::VersionEntry& version) {
-    for (const internal::SegmentEntry& entry : version.segments()) {
-      PlacementSegment& segment =
-          list.segments[list.FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(entry))];
-      if (!segment.in_active) segment.in_previous = true;
-    }
+    list.AddVersion(version, &PlacementSegment::in_previous, /*marks_active=*/false);
   };
   add_unshared(table.previous_upsert());
   if (!HasMergedShards(table)) return;
@@ -125,13 +127,10 @@ PlacementPolicy ChoosePolicy(const TableUpdate& update) {
   constexpr double kMaxGroupedQuerySeconds = 5e-3;
   constexpr uint32_t kSmallZoneNodeCount = 2;
   PlacementPolicy policy = update.options.placement;
-  if (policy.layout != Layout::kGrouped ||
-      std::cmp_less_equal(update.table.nodes_size(), kSmallZoneNodeCount * policy.replicas)) {
-    return policy;
-  }
-  if (EstimateCpuSecondsPerQuery(update.reports, update.table.active()) > kMaxGroupedQuerySeconds) {
-    policy.layout = Layout::kSpread;
-  }
+  policy.is_grouped &=
+      std::cmp_less_equal(update.table.nodes_size(), kSmallZoneNodeCount * policy.replicas) ||
+      EstimateCpuSecondsPerQuery(update.reports, update.table.active()) <= kMaxGroupedQuerySeconds;
+  policy.load = EstimateQueryLoad(update);
   return policy;
 }
 
@@ -167,12 +166,15 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
   const auto get_digest = [&](SegmentIndex segment) -> const std::string& {
     return placement.GetSegments()[segment].digest;
   };
+  // UpdateRoutability then withdraws the trimmed replicas, one node after another.
+  const bool is_gradual =
+      placement.HasNextVersion() && placement.GetPolicy().load.peak_qps >= kMinGradualTrimQps;
   for (internal::Assignment& assignment : *entry.mutable_assignments()) {
     const auto segment = std::ranges::find(unassigned, assignment.segment_digest(), get_digest);
     const bool kept = segment != unassigned.end();
     if (assignment.draining() == kept) {
       assignment.set_draining(!kept);
-      assignment.set_routable(false);
+      assignment.set_routable(is_gradual && !kept && assignment.routable());
       assignment.set_repair(false);
       assignment.set_table_number(table_number);
     }

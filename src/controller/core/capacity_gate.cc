@@ -4,6 +4,8 @@
 
 #include "common/median.h"
 #include "controller/core/membership.h"
+#include "controller/core/query_load.h"
+#include "controller/core/status.h"
 
 namespace lockstep::controller {
 namespace {
@@ -13,45 +15,39 @@ constexpr int kPeakHourCount = 24;
 constexpr double kPeakRecordingStep = 1.1;
 constexpr double kMinRecordedQps = 10;
 constexpr double kMaxUtilization = 0.9;
-// Nodes measure the cost with small batches and beside other work, which overstates it. The active
-// version did serve the peak, so only a version that is clearly more expensive can fail the gate.
+// The active version did serve the peak, whatever the estimate says, so only a version that is
+// clearly more expensive can fail the gate.
 constexpr double kMinCostRatio = 1.5;
 
-// Returns 0 if the node has not measured it.
-double GetCpuSecondsPerQuery(const internal::NodeReport& report,
-                             const internal::VersionEntry& version) {
+std::optional<QueryCost> FindQueryCost(const internal::NodeReport& report,
+                                       const internal::VersionEntry& version) {
   const internal::ManifestReport* manifest = FindManifestReport(report, version);
-  return manifest == nullptr ? 0
-                             : manifest->cpu_seconds_per_shard_query() * version.segments_size();
+  if (manifest == nullptr || manifest->cpu_seconds_per_shard_query() == 0) return std::nullopt;
+  const double fixed_seconds = manifest->cpu_seconds_per_sub_query();
+  const double shard_seconds =
+      manifest->cpu_seconds_per_shard_query() -
+      (fixed_seconds > 0 ? fixed_seconds / manifest->measured_shard_count() : 0);
+  return QueryCost{fixed_seconds + shard_seconds * version.segments_size(), fixed_seconds};
 }
 
-// One element for each node that has measured the next version.
-struct CostSamples {
-  std::vector<double> next_costs;
-  // The cost of the next version over that of the active one.
+// Returns the cost of `next` over that of the active version, for each node that has measured it.
+// A node's speed and load cancel in its own ratio, so only a node without the active version is
+// compared with the others.
+std::vector<double> ListCostRatios(const TableUpdate& update, const internal::VersionEntry& next) {
+  const internal::VersionEntry& active = update.table.active();
+  const std::optional<QueryCost> median_active_cost = EstimateQueryCost(update.reports, active);
   std::vector<double> ratios;
-};
-
-// A node measures its versions together, so its speed and its load cancel in its own ratio. Only a
-// node without the active version is compared with the others.
-CostSamples CollectCostSamples(const TableUpdate& update, const internal::VersionEntry& next) {
-  std::vector<double> active_costs;
-  active_costs.reserve(update.reports.nodes.size());
   for (const auto& [name, report] : update.reports.nodes) {
-    active_costs.push_back(GetCpuSecondsPerQuery(*report, update.table.active()));
+    const std::optional<QueryCost> cost = FindQueryCost(*report, next);
+    if (!cost) continue;
+    if (const double ratio = FindManifestReport(*report, next)->cost_ratio(); ratio > 0) {
+      ratios.push_back(ratio);
+    } else if (median_active_cost) {
+      ratios.push_back(cost->whole_seconds /
+                       FindQueryCost(*report, active).value_or(*median_active_cost).whole_seconds);
+    }
   }
-  std::erase(active_costs, 0);
-  if (active_costs.empty()) return {};
-  const double median_active_cost = ComputeMedian(std::move(active_costs));
-  CostSamples samples;
-  for (const auto& [name, report] : update.reports.nodes) {
-    const double next_cost = GetCpuSecondsPerQuery(*report, next);
-    if (next_cost == 0) continue;
-    const double active_cost = GetCpuSecondsPerQuery(*report, update.table.active());
-    samples.next_costs.push_back(next_cost);
-    samples.ratios.push_back(next_cost / (active_cost > 0 ? active_cost : median_active_cost));
-  }
-  return samples;
+  return ratios;
 }
 
 // Before the version can be activated, only a majority of all nodes decides, because the nodes that
@@ -79,32 +75,51 @@ void RecordPeakLoad(TableUpdate& update) {
   TrimOldest(peaks, kPeakHourCount + 1);
 }
 
-double GetPeakQps(const internal::ControllerState& state, int64_t wall_time_ms) {
-  double peak_qps = 0;
+internal::HourlyPeak GetPeakLoad(const internal::ControllerState& state, int64_t wall_time_ms) {
+  internal::HourlyPeak highest;
   for (const internal::HourlyPeak& peak : state.hourly_peaks()) {
     if (peak.hour() + kPeakHourCount >= wall_time_ms / kMillisecondsPerHour) {
-      peak_qps = std::max(peak_qps, peak.qps());
+      highest.set_qps(std::max(highest.qps(), peak.qps()));
+      highest.set_busy_thread_count(
+          std::max(highest.busy_thread_count(), peak.busy_thread_count()));
     }
   }
-  return peak_qps;
+  return highest;
+}
+
+std::optional<QueryCost> EstimateQueryCost(const Reports& reports,
+                                           const internal::VersionEntry& version) {
+  std::vector<double> whole_seconds;
+  std::vector<double> sub_query_seconds;
+  for (const auto& [name, report] : reports.nodes) {
+    if (const std::optional<QueryCost> cost = FindQueryCost(*report, version)) {
+      whole_seconds.push_back(cost->whole_seconds);
+      sub_query_seconds.push_back(cost->sub_query_seconds);
+    }
+  }
+  if (whole_seconds.empty()) return std::nullopt;
+  return QueryCost{ComputeMedian(std::move(whole_seconds)),
+                   ComputeMedian(std::move(sub_query_seconds))};
 }
 
 absl::Status CheckCapacity(const TableUpdate& update, const internal::VersionEntry& next) {
-  const CostSamples samples = CollectCostSamples(update, next);
-  if (!IsClearlyMoreExpensive(update, next, samples.ratios)) return absl::OkStatus();
-  const double next_cost = ComputeMedian(samples.next_costs);
-  uint32_t thread_count = 0;
-  for (const auto& [name, report] : update.reports.nodes) {
-    thread_count += report->search_thread_count();
-  }
-  const double peak_qps = GetPeakQps(update.GetState(), update.wall_time_ms);
-  if (peak_qps * next_cost <= thread_count * kMaxUtilization) return absl::OkStatus();
+  const std::vector<double> ratios = ListCostRatios(update, next);
+  if (!IsClearlyMoreExpensive(update, next, ratios)) return absl::OkStatus();
+  const double next_cost = EstimateCpuSecondsPerQuery(update.reports, next);
+  const double ratio = ComputeMedian(ratios);
+  const uint32_t thread_count = CountSearchThreads(update.reports);
+  const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
+  // The rest of the threads that the peak kept busy worked outside the index, and still will.
+  const double index_count = peak.qps() * next_cost;
+  const double needed_count =
+      (index_count + std::max(0.0, peak.busy_thread_count() - index_count / ratio)) /
+      kMaxUtilization;
+  if (needed_count <= thread_count) return absl::OkStatus();
   return absl::ResourceExhaustedError(fmt::format(
       "capacity gate: a query costs {:.2f} ms of CPU ({:.1f}x the active version), so the 24-hour "
       "peak of {:.0f} QPS needs {:.1f} search threads, and the nodes have {}; add nodes or use "
       "--force",
-      next_cost * 1e3, ComputeMedian(samples.ratios), peak_qps,
-      peak_qps * next_cost / kMaxUtilization, thread_count));
+      next_cost * 1e3, ratio, peak.qps(), needed_count, thread_count));
 }
 
 }  // namespace lockstep::controller

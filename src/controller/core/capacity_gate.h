@@ -2,6 +2,8 @@
 
 #pragma once
 
+#include <optional>
+
 #include "common/status.h"
 #include "controller/core/table_update.h"
 
@@ -10,7 +12,20 @@ namespace lockstep::controller {
 // Records the routers' total rate. The table changes only for a clearly higher hourly peak.
 void RecordPeakLoad(TableUpdate& update);
 
-double GetPeakQps(const internal::ControllerState& state, int64_t wall_time_ms);
+// Returns the maximum of each figure over the last 24 hours.
+internal::HourlyPeak GetPeakLoad(const internal::ControllerState& state, int64_t wall_time_ms);
+
+// CPU time in the index, without the network, the protocol and merging.
+struct QueryCost {
+  // Of one query, if one host searches all shards.
+  double whole_seconds = 0;
+  // What each further host of a query adds.
+  double sub_query_seconds = 0;
+};
+
+// Returns the medians over the nodes that have measured `version`, if there are any.
+std::optional<QueryCost> EstimateQueryCost(const Reports& reports,
+                                           const internal::VersionEntry& version);
 
 // Requires a next version. Passes while too few nodes have measured its cost.
 absl::Status CheckCapacity(const TableUpdate& update, const internal::VersionEntry& next);

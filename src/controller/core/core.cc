@@ -5,6 +5,7 @@
 #include "controller/core/capacity_gate.h"
 #include "controller/core/known_routers.h"
 #include "controller/core/membership.h"
+#include "controller/core/query_load.h"
 #include "controller/core/shard_loads.h"
 #include "controller/core/versions.h"
 
@@ -55,7 +56,7 @@ absl::StatusOr<Decision> Core::ApplyCommand(const Snapshot& snapshot,
 }
 
 TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
-  observations_.RecordSnapshot(*snapshot.table, snapshot.reports, snapshot.now);
+  observations_.RecordSnapshot(snapshot);
   TableUpdate update{*snapshot.table, snapshot.reports, observations_,
                      options_,        snapshot.now,     snapshot.wall_time_ms};
   update.table.set_number(update.table.number() + 1);
@@ -64,6 +65,7 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
   UpdateRoutability(update);
   if (!IsFrozen(update.table)) RemoveDrainedAssignments(update);
   RecordPeakLoad(update);
+  RecordBusyThreads(update);
   RecordShardLoads(update);
   return update;
 }

@@ -2,8 +2,8 @@
 
 #include <bit>
 
-#include "cluster/blocklist.h"
-#include "cluster/table_codec.h"
+#include "cluster/blocklist/blocklist.h"
+#include "cluster/etcd/table_codec.h"
 #include "common/digest.h"
 #include "common/testing/assertions.h"
 #include "controller/core/versions.h"
@@ -153,7 +153,7 @@ TEST_F(CoreTest, IgnoresNodeReportsFromBeforeAnAdoptedTable) {
 }
 
 TEST_F(CoreTest, RefusesAVersionWhoseTableEtcdWouldRefuse) {
-  EXPECT_THAT(cluster_.BeginRollout(MakeCandidate("v2", "b", MakeEvenSizes(4096))),
+  EXPECT_THAT(cluster_.BeginRollout(MakeCandidate("v2", "b", MakeEvenSizes(5000))),
               HasError(StatusCode::kResourceExhausted, "fewer --shards"));
 }
 

@@ -3,15 +3,13 @@
 #include <algorithm>
 
 #include "controller/core/membership.h"
-#include "manifest/format_version.h"
 
 namespace lockstep::controller {
 namespace {
 
 template <typename Report>
 bool CanRead(const Report& report, const internal::VersionEntry& version) {
-  return version.format_version() <=
-         std::max(report.max_format_version(), manifest::kFirstFormatVersion);
+  return version.format_version() <= report.max_format_version();
 }
 
 }  // namespace

@@ -6,6 +6,12 @@
 namespace lockstep::controller {
 namespace {
 
+// How long an export may be delayed. Every full rollout reads the logs of this period, and an item
+// that returns to a logged value within it needs an upsert.
+constexpr auto kUpsertLogRetention = std::chrono::days(7);
+// Bounds the table to 25 kB more, and suffices for hourly full rollouts.
+constexpr size_t kMaxUpsertLogCount = 256;
+
 std::string DescribeCatchUp(const std::string& version) {
   return fmt::format(
       "build the missing changes with `build --base {0} --upsert`, roll that version out with "
@@ -15,17 +21,41 @@ std::string DescribeCatchUp(const std::string& version) {
 
 }  // namespace
 
+std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTable& table) {
+  const auto& earlier = table.controller().earlier_upsert_logs();
+  std::vector<internal::UpsertLogEntry> logs(earlier.rbegin(), earlier.rend());
+  if (table.active().upsert_history().has_sample()) {
+    internal::UpsertLogEntry& log = *logs.emplace(logs.begin());
+    *log.mutable_blob() = table.active().upsert_history().sample();
+    log.set_space(table.active().space());
+  }
+  return logs;
+}
+
+void RetainUpsertLog(TableUpdate& update) {
+  std::vector<internal::UpsertLogEntry> logs;
+  for (internal::UpsertLogEntry& log : ListUpsertLogs(update.table)) {
+    if (log.end_time_ms() == 0) log.set_end_time_ms(update.wall_time_ms);
+    const bool is_repeated = !logs.empty() && log.blob().digest() == logs[0].blob().digest();
+    if (!is_repeated && logs.size() < kMaxUpsertLogCount &&
+        std::chrono::milliseconds(update.wall_time_ms - log.end_time_ms()) < kUpsertLogRetention) {
+      logs.push_back(std::move(log));
+    }
+  }
+  update.GetMutableState().mutable_earlier_upsert_logs()->Assign(logs.rbegin(), logs.rend());
+}
+
 bool MayReplaceUpserts(const internal::RoutingTable& table, const v1::Rollout& rollout) {
-  const internal::UpsertHistory& history = table.active().upsert_history();
-  return rollout.options().discard_upserts() || !history.has_sample() ||
-         history.SerializeAsString() == table.controller().included_upserts().SerializeAsString();
+  return rollout.options().discard_upserts() || ListUpsertLogs(table).empty() ||
+         (table.controller().has_included_upserts() &&
+          table.controller().included_upserts().SerializeAsString() ==
+              table.active().upsert_history().SerializeAsString());
 }
 
 void RecordUpsertComparison(TableUpdate& update, const UpsertComparison& comparison) {
   update.GetMutableState().clear_included_upserts();
-  if (comparison.status.ok() && comparison.history.has_sample()) {
+  if (comparison.status.ok())
     *update.GetMutableState().mutable_included_upserts() = comparison.history;
-  }
 }
 
 absl::Status CheckUpsertComparison(const UpsertComparison& comparison, const std::string& version) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "common/status.h"
 #include "controller/core/table_update.h"
@@ -19,6 +20,12 @@ struct UpsertComparison {
   // FAILED_PRECONDITION if the version lacks some of their changes.
   absl::Status status;
 };
+
+// Returns the log of the active version and those of its predecessors, newest first.
+std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTable& table);
+
+// Keeps the log of the active version, which a full rollout is about to replace.
+void RetainUpsertLog(TableUpdate& update);
 
 // Returns whether the version of the pending full rollout may replace the active one.
 bool MayReplaceUpserts(const internal::RoutingTable& table, const v1::Rollout& rollout);

@@ -10,9 +10,21 @@
 namespace lockstep::controller {
 namespace {
 
-bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment) {
-  const internal::ReplicaReport* replica = FindReplicaReport(report, assignment);
-  return replica != nullptr && replica->state() == internal::REPLICA_STATE_WARM;
+// A wave can take half of the copies out of service. Connections, hedge delays and admission limits
+// follow the load on the others only if it rises in several steps.
+constexpr Duration kWithdrawalPeriod = std::chrono::seconds(6);
+
+void WithdrawDrainingReplicas(TableUpdate& update) {
+  for (int index = 0; index < update.table.nodes_size(); ++index) {
+    const Duration delay = kWithdrawalPeriod * index / update.table.nodes_size();
+    for (auto& assignment : *update.table.mutable_nodes(index)->mutable_assignments()) {
+      if (assignment.draining() && assignment.routable() &&
+          update.observations.GetTableAge(assignment.table_number(), update.now) >= delay) {
+        assignment.set_routable(false);
+        assignment.set_table_number(update.table.number());
+      }
+    }
+  }
 }
 
 // Calls `visit` with each assignment on a live node and whether the replica is warm.
@@ -28,6 +40,11 @@ void VisitLiveAssignments(TableUpdate& update, const Visitor& visit) {
 }
 
 }  // namespace
+
+bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment) {
+  const internal::ReplicaReport* replica = FindReplicaReport(report, assignment);
+  return replica != nullptr && replica->state() == internal::REPLICA_STATE_WARM;
+}
 
 void UpdateNodes(TableUpdate& update) {
   auto& nodes = *update.table.mutable_nodes();
@@ -50,6 +67,7 @@ void UpdateNodes(TableUpdate& update) {
 }
 
 void UpdateRoutability(TableUpdate& update) {
+  if (!IsFrozen(update.table)) WithdrawDrainingReplicas(update);
   const ShardsByDigest active = IndexShards(update.table.active());
   const ShardsByDigest previous = IndexShards(update.table.previous());
   const ShardsByDigest previous_upsert = IndexShards(update.table.previous_upsert());
@@ -61,9 +79,11 @@ void UpdateRoutability(TableUpdate& update) {
            previous_upsert.contains(digest) || next_upsert.contains(digest);
   };
   bool wave_finished = true;
-  VisitLiveAssignments(update, [&](const internal::Assignment& assignment, bool warm) {
-    if (!warm && !is_in_use(assignment)) wave_finished = false;
-  });
+  if (!update.observations.FindLaggingNode(update.table, update.now)) {
+    VisitLiveAssignments(update, [&](const internal::Assignment& assignment, bool warm) {
+      if (!warm && !is_in_use(assignment)) wave_finished = false;
+    });
+  }
   VisitLiveAssignments(update, [&](internal::Assignment& assignment, bool warm) {
     const bool in_use = is_in_use(assignment);
     if (!warm && in_use && assignment.routable()) assignment.set_repair(true);
@@ -79,7 +99,7 @@ void RemoveDrainedAssignments(TableUpdate& update) {
     drained_number = std::min(drained_number, router->drained_table_number());
   }
   const auto is_drained = [&](const internal::Assignment& assignment) {
-    return assignment.draining() &&
+    return assignment.draining() && !assignment.routable() &&
            (assignment.table_number() <= drained_number ||
             update.observations.GetTableAge(assignment.table_number(), update.now) >=
                 update.options.drain_timeout);

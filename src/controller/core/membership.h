@@ -10,6 +10,8 @@
 
 namespace lockstep::controller {
 
+bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment);
+
 // Adds new nodes, copies changed addresses and limits, and marks the nodes without a lease.
 void UpdateNodes(TableUpdate& update);
 

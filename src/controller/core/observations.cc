@@ -1,6 +1,8 @@
 #include "controller/core/observations.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "controller/core/membership.h"
 
@@ -9,11 +11,23 @@ namespace {
 
 // Longer than any timeout that is compared with a table's age.
 constexpr Duration kTableTimeRetention = std::chrono::minutes(2);
+// Nodes with equal loads finish closer together than this.
+constexpr Duration kLagTimeout = std::chrono::seconds(10);
+constexpr double kFallbackHalfLifeSeconds = 10;
 
 }  // namespace
 
-void Observations::RecordSnapshot(const internal::RoutingTable& table, const Reports& reports,
-                                  TimePoint now) {
+void Observations::RecordSnapshot(const Snapshot& snapshot) {
+  const internal::RoutingTable& table = *snapshot.table;
+  const Reports& reports = snapshot.reports;
+  const TimePoint now = snapshot.now;
+  RecordLoadingNodes(snapshot);
+  double fallback_qps = 0;
+  for (const auto& [name, router] : reports.routers) fallback_qps += router->fallback_qps();
+  const double elapsed_seconds = ToSeconds(now - std::exchange(snapshot_time_, now));
+  fallback_qps_ = std::max(fallback_qps,
+                           fallback_qps_ * std::exp2(-elapsed_seconds / kFallbackHalfLifeSeconds));
+
   // After a wide outage the nodes return one by one, and the first must not receive the replicas of
   // the others.
   const bool node_returned = std::ranges::any_of(absent_since_, [&](const auto& entry) {
@@ -32,6 +46,26 @@ void Observations::RecordSnapshot(const internal::RoutingTable& table, const Rep
          now - std::next(table_times_.begin())->second > kTableTimeRetention) {
     table_times_.erase(table_times_.begin());
   }
+}
+
+void Observations::RecordLoadingNodes(const Snapshot& snapshot) {
+  std::vector<std::string> loading_names;
+  for (const internal::NodeEntry& node : snapshot.table->nodes()) {
+    const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
+    const auto is_loading = [&](const internal::Assignment& assignment) {
+      return !assignment.draining() && !IsReportedWarm(*report, assignment);
+    };
+    if (report != nullptr && std::ranges::any_of(node.assignments(), is_loading))
+      loading_names.push_back(node.name());
+  }
+  if (loading_names != loading_names_) lag_start_ = snapshot.now;
+  loading_names_ = std::move(loading_names);
+}
+
+std::optional<NodeIndex> Observations::FindLaggingNode(const internal::RoutingTable& table,
+                                                       TimePoint now) const {
+  if (loading_names_.size() != 1 || now - lag_start_ < kLagTimeout) return std::nullopt;
+  return cluster::FindNodeIndex(table, loading_names_.front());
 }
 
 Duration Observations::GetAbsence(const std::string& node_name, TimePoint now) const {

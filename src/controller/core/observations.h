@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "controller/core/snapshot.h"
 
@@ -11,16 +13,29 @@ namespace lockstep::controller {
 // timer again, which can only delay an action. Not thread-safe.
 class Observations {
  public:
-  void RecordSnapshot(const internal::RoutingTable& table, const Reports& reports, TimePoint now);
+  void RecordSnapshot(const Snapshot& snapshot);
 
   // Returns zero for a live node.
   Duration GetAbsence(const std::string& node_name, TimePoint now) const;
   // Returns how long ago the leader first saw a table with this number or a higher one.
   Duration GetTableAge(uint64_t table_number, TimePoint now) const;
+  // Returns the table's index of the node that has been the only one with unfinished loads for so
+  // long that no wave waits for it.
+  std::optional<NodeIndex> FindLaggingNode(const internal::RoutingTable& table,
+                                           TimePoint now) const;
+  // The routers' total rate on the previous version. It falls gradually, so a pause changes little.
+  double GetFallbackQps() const { return fallback_qps_; }
 
  private:
+  void RecordLoadingNodes(const Snapshot& snapshot);
+
   std::map<std::string, TimePoint> absent_since_;
   std::map<uint64_t, TimePoint> table_times_;
+  TimePoint snapshot_time_;
+  double fallback_qps_ = 0;
+  std::vector<std::string> loading_names_;
+  // When `loading_names_` last changed.
+  TimePoint lag_start_;
 };
 
 }  // namespace lockstep::controller

@@ -52,6 +52,20 @@ void AddQueryProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
     AddProblem(status, "no_routers", Severity::kCritical,
                "no router holds a lease, so queries probably get no answer");
   }
+  const std::vector<std::string> missing_nodes = ListMissingNodes(*snapshot.table);
+  std::vector<std::string> names;
+  for (const v1::RouterStatus& router : status.missing_routers()) {
+    // nodes_down names a server.
+    if (std::ranges::count(missing_nodes, router.name()) == 0) names.push_back(router.name());
+  }
+  if (!names.empty()) {
+    AddProblem(
+        status, "routers_down", Severity::kWarning,
+        fmt::format("{} of {} routers are down or cut off from etcd: {}; restart them or run "
+                    "remove-node",
+                    names.size(), status.routers_size() + status.missing_routers_size(),
+                    FormatNames(names)));
+  }
   const double total_qps =
       status.query_qps() + status.failed_qps() + status.wrong_space_qps() + status.rejected_qps();
   const auto format_rate = [&](double qps) {

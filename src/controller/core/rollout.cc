@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/blocklist.h"
+#include "cluster/blocklist/blocklist.h"
 #include "common/units.h"
 #include "controller/core/assignments.h"
 #include "controller/core/capacity_gate.h"
@@ -63,8 +63,7 @@ std::string DescribeFreeze(const internal::RoutingTable& table) {
 }
 
 // Returns what the planner waits for, or nothing if it has settled.
-std::string DescribePlan(const TableUpdate& update, const PlanResult& plan,
-                         const RolloutProgress& progress) {
+std::string DescribePlan(const TableUpdate& update, const PlanResult& plan) {
   if (IsFrozen(update.table)) return DescribeFreeze(update.table);
   if (plan.shortfall.replica_count > 0) {
     const std::vector<std::string> missing_nodes = ListMissingNodes(update.table);
@@ -74,14 +73,13 @@ std::string DescribePlan(const TableUpdate& update, const PlanResult& plan,
                        FormatNames(missing_nodes));
   }
   if (plan.settled) return "";
+  // Loads then wait for the memory of the draining replicas, which is no error.
+  if (IsUnloading(update)) return "replicas to drain";
   const std::string error = DescribeFirstReplica(
       update, [](const internal::NodeEntry& node, const internal::ReplicaReport& replica) {
         return replica.error().empty() ? ""
                                        : fmt::format(" ({}: {})", node.name(), replica.error());
       });
-  if (progress.warm_replica_count == progress.planned_replica_count && IsUnloading(update)) {
-    return "replicas to drain";
-  }
   return fmt::format("replicas to become warm{}", error);
 }
 
@@ -113,7 +111,8 @@ std::string DescribeUnpreparedRouters(const TableUpdate& update,
   for (const auto& [name, router] : update.reports.routers) {
     // An inherited blocklist must apply to the first query.
     const bool lacks_blocklist =
-        update.table.epoch() == 0 && !cluster::AppliesBlocklist(*router, update.table);
+        update.table.epoch() == 0 &&
+        router->blocklist_digest() != cluster::GetBlocklistDigest(update.table);
     if (lacks_blocklist ||
         std::ranges::count(router->prepared_manifest_digests(), version.manifest().digest()) == 0) {
       names.push_back(name);
@@ -217,8 +216,8 @@ void AdvanceUpsert(TableUpdate& update, const PlanResult& plan, RolloutProgress&
   progress.planned_replica_count = deltas.replica_count;
   // The waves belong to the full rollout while it stages a version.
   const bool needs_plan = !table.has_next() && (rollout->epoch() != 0 || HasMergedShards(table));
-  AdvancePhase(update, *rollout,
-               needs_plan ? DescribePlan(update, plan, {}) : DescribeFreeze(table), progress);
+  AdvancePhase(update, *rollout, needs_plan ? DescribePlan(update, plan) : DescribeFreeze(table),
+               progress);
 }
 
 }  // namespace
@@ -263,7 +262,9 @@ Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
   // A node that stays above its limit reports that it is waiting for memory.
   if (!IsFrozen(update.table)) EvictForDeltas(update.table, placement).IgnoreError();
   const PlanResult plan = planner.PlanNextWave(
-      placement, {.frozen = IsFrozen(update.table), .unloading = IsUnloading(update)});
+      placement, {.frozen = IsFrozen(update.table),
+                  .unloading = IsUnloading(update),
+                  .lagging_node = update.observations.FindLaggingNode(update.table, update.now)});
   WritePlacement(placement, update);
 
   if (plan.shortfall.replica_count > 0) EndUpsertRetention(update);
@@ -271,7 +272,7 @@ Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
   const uint64_t epoch = update.table.epoch();
   if (v1::Rollout* rollout = FindOpenRollout(update)) {
     CountProgress(placement, progress);
-    AdvancePhase(update, *rollout, DescribePlan(update, plan, progress), progress);
+    AdvancePhase(update, *rollout, DescribePlan(update, plan), progress);
   }
   // After an activation, `plan` is that of other versions.
   if (update.table.epoch() == epoch) AdvanceUpsert(update, plan, progress.upsert);

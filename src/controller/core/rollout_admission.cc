@@ -4,9 +4,11 @@
 
 #include "common/units.h"
 #include "controller/core/format_check.h"
+#include "controller/core/query_load.h"
 #include "controller/core/rollout.h"
 #include "controller/core/upserts.h"
 #include "controller/core/versions.h"
+#include "controller/planner/dry_run.h"
 #include "manifest/format_version.h"
 
 namespace lockstep::controller {
@@ -16,7 +18,6 @@ constexpr int kRolloutHistorySize = 32;
 // etcd's default request limit of 1.5 MiB, less the histories.
 constexpr uint64_t kMaxTableBytes = 1'500'000;
 // An assignment, or a segment of a version.
-constexpr uint64_t kPlainBytesPerEntry = 90;
 constexpr uint64_t kCompressedBytesPerEntry = 36;
 // 100 years, so that adding it to a time cannot overflow.
 constexpr uint64_t kMaxRetainMs = 100ULL * 366 * 24 * 3'600'000;
@@ -26,7 +27,10 @@ v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
   auto& rollouts = *update.GetMutableState().mutable_rollouts();
   const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
   if (rollouts.size() >= kRolloutHistorySize) {
-    rollouts.erase(std::ranges::find_if(rollouts, HasEnded));
+    // The status shows the last rollout of each kind.
+    rollouts.erase(std::ranges::find_if(rollouts, [&](const v1::Rollout& old) {
+      return HasEnded(old) && std::ranges::count(rollouts, old.upsert(), &v1::Rollout::upsert) > 1;
+    }));
   }
   update.GetMutableState().clear_refused_version();
   v1::Rollout& rollout = *rollouts.Add();
@@ -87,18 +91,13 @@ absl::Status CheckTableSize(const TableUpdate& update, const internal::VersionEn
   const uint64_t shard_count =
       std::max(version.segments_size(), update.table.active().segments_size());
   const uint64_t replicas = update.options.placement.replicas;
-  // A process that reads a later format also reads a compressed table.
-  const bool may_compress =
-      std::max(version.format_version(), update.table.active().format_version()) >
-      manifest::kFirstFormatVersion;
-  const uint64_t entry_bytes = may_compress ? kCompressedBytesPerEntry : kPlainBytesPerEntry;
-  const uint64_t node_bytes = update.table.nodes_size() * 2 * entry_bytes;
+  const uint64_t node_bytes = update.table.nodes_size() * 2 * kCompressedBytesPerEntry;
   uint64_t entry_count = (3 + (2 * replicas)) * shard_count;
   // An upsert is listed as the next, active and previous one and as a rollback target.
   for (const auto& segment : version.segments()) {
     if (version.upsert()) entry_count += 4 * (1 + segment.deltas_size());
   }
-  const uint64_t shard_bytes = entry_count * entry_bytes / shard_count;
+  const uint64_t shard_bytes = entry_count * kCompressedBytesPerEntry / shard_count;
   const uint64_t max_shard_count =
       (kMaxTableBytes - std::min(node_bytes, kMaxTableBytes)) / shard_bytes;
   if (shard_count <= max_shard_count) return absl::OkStatus();
@@ -110,7 +109,8 @@ absl::Status CheckTableSize(const TableUpdate& update, const internal::VersionEn
 
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.
 absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
-                                             const internal::VersionEntry& version, bool upsert) {
+                                             const internal::VersionEntry& version,
+                                             const v1::RolloutOptions& options, bool upsert) {
   LOCKSTEP_RETURN_IF_ERROR(CheckFormatSupport(update.reports, version));
   v1::RolloutPlan plan;
   if (!IsSameVersion(version, GetPreviousVersion(update.table, upsert)) &&
@@ -129,6 +129,8 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
       *update.table.mutable_next() = std::move(next);
     }
     LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(update));
+    if (!options.force())
+      LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, CountSearchThreads(update.reports)));
   }
   plan.set_version(version.name());
   plan.set_shard_count(version.segments_size());
@@ -174,7 +176,7 @@ absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& ve
 absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,
                                           const internal::VersionEntry& version,
                                           const v1::RolloutOptions& options, bool upsert) {
-  LOCKSTEP_RETURN_IF_ERROR(StageVersion(update, version, upsert).status());
+  LOCKSTEP_RETURN_IF_ERROR(StageVersion(update, version, options, upsert).status());
   if (v1::Rollout* superseded = FindOpenRollout(update, upsert)) {
     superseded->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
   }
@@ -230,7 +232,8 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate
   if (!IsSameVersion(candidate.version, update.table.active())) {
     LOCKSTEP_RETURN_IF_ERROR(CheckContent(update, candidate, options));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan, StageVersion(update, candidate.version, upsert));
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan,
+                            StageVersion(update, candidate.version, options, upsert));
   plan.mutable_content_checks()->Add(candidate.content_checks.begin(),
                                      candidate.content_checks.end());
   return plan;

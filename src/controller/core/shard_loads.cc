@@ -23,15 +23,18 @@ void RecordShardLoads(TableUpdate& update) {
   const internal::VersionEntry& active = update.table.active();
   if (active.cell_shards_hash() == 0) return;
   std::vector<float> loads(active.segments_size());
+  double qps = 0;
   for (const auto& [name, router] : update.reports.routers) {
     if (!AppliesTo(router->shard_loads(), active)) continue;
     std::ranges::transform(loads, router->shard_loads().loads(), loads.begin(), std::plus());
+    qps += router->query_qps();
   }
   const float mean = std::reduce(loads.begin(), loads.end()) / static_cast<float>(loads.size());
   if (!std::isfinite(mean) || mean < kMinMeanSearchesPerSecond) return;
-  for (float& load : loads) load /= mean;
-  const auto is_similar = [](float load, float recorded) {
-    return std::abs(load - recorded) < kMinChange * std::max(1.0F, recorded);
+  const float divisor = std::max(mean, static_cast<float>(qps));
+  for (float& load : loads) load /= divisor;
+  const auto is_similar = [&](float load, float recorded) {
+    return std::abs(load - recorded) < kMinChange * std::max(mean / divisor, recorded);
   };
   if (std::ranges::equal(loads, GetShardLoads(update.table), is_similar)) return;
   internal::ShardLoads& recorded = *update.GetMutableState().mutable_shard_loads();

@@ -11,7 +11,7 @@ namespace lockstep::controller {
 // Updates ControllerState.shard_loads if the reported loads are precise and differ much from them.
 void RecordShardLoads(TableUpdate& update);
 
-// Returns the loads of the active version's shards; none if they are unknown.
+// Returns the searches per query of the active version's shards; none if they are unknown.
 std::span<const float> GetShardLoads(const internal::RoutingTable& table);
 
 }  // namespace lockstep::controller

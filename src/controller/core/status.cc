@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/blocklist.h"
+#include "cluster/blocklist/blocklist.h"
 #include "common/median.h"
 #include "common/status.h"
 #include "controller/core/capacity_gate.h"
@@ -64,7 +64,8 @@ void DescribeUpsertVersions(const Snapshot& snapshot, v1::ClusterStatus& status)
 void DescribeRollouts(const internal::ControllerState& state, const Progress& progress,
                       v1::ClusterStatus& status) {
   for (const v1::Rollout& rollout : state.rollouts()) {
-    if (rollout.upsert()) *status.mutable_upsert_rollout() = DescribeRollout(rollout, progress);
+    *(rollout.upsert() ? status.mutable_upsert_rollout() : status.mutable_full_rollout()) =
+        DescribeRollout(rollout, progress);
     const v1::Rollout& shown = status.rollout();
     const bool is_latest_change = status.has_rollout() && !shown.upsert() &&
                                   (shown.phase() < v1::ROLLOUT_PHASE_ACTIVE ||
@@ -122,6 +123,8 @@ v1::NodeStatus DescribeNode(const internal::NodeEntry& node, const Reports& repo
   status.set_draining(node.draining());
   status.set_index_memory_limit_bytes(node.index_memory_limit_bytes());
   if (report != nullptr) {
+    // The table may still have the limit of an earlier report.
+    status.set_index_memory_limit_bytes(report->index_memory_limit_bytes());
     status.set_index_bytes(report->index_bytes());
     status.set_peak_index_bytes(report->peak_index_bytes());
     status.set_resident_set_bytes(report->resident_set_bytes());
@@ -139,7 +142,8 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     router.set_grpc_address(report->grpc_address());
     router.set_epoch_confirmed(report->table_number() >=
                                table.controller().activation_table_number());
-    router.set_blocklist_confirmed(cluster::AppliesBlocklist(*report, table));
+    router.set_blocklist_confirmed(report->blocklist_digest() ==
+                                   cluster::GetBlocklistDigest(table));
     router.set_query_qps(report->query_qps());
     router.set_fallback_qps(report->fallback_qps());
     router.set_p99_ms(report->p99_seconds() * 1e3);
@@ -151,6 +155,12 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     status.set_rejected_qps(status.rejected_qps() + report->rejected_qps());
     status.set_query_qps(status.query_qps() + report->query_qps());
     status.set_fallback_qps(status.fallback_qps() + report->fallback_qps());
+  }
+  for (const internal::KnownRouter& known : table.controller().routers()) {
+    if (snapshot.reports.routers.contains(known.name())) continue;
+    v1::RouterStatus& router = *status.add_missing_routers();
+    router.set_name(known.name());
+    router.set_grpc_address(known.grpc_address());
   }
 }
 
@@ -188,7 +198,7 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   DescribeRouters(snapshot, status);
   *status.mutable_history() = state.history();
   status.set_blocked_id_count(cluster::CountBlockedItems(table));
-  status.set_peak_qps(GetPeakQps(state, snapshot.wall_time_ms));
+  status.set_peak_qps(GetPeakLoad(state, snapshot.wall_time_ms).qps());
   status.set_cluster_id(table.cluster_id());
   status.set_table_number(table.number());
   status.set_replicas(options.placement.replicas);

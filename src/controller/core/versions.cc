@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/units.h"
+#include "controller/core/lost_upserts.h"
 #include "controller/core/membership.h"
 #include "index/columns/string_ids.h"
 #include "manifest/cell_shards.h"
@@ -129,6 +130,7 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
     table.set_upsert_count(table.upsert_count() + 1);
   } else {
     table.clear_next();
+    RetainUpsertLog(update);
     if (table.has_active()) {
       *state.mutable_rollback_target() = RecordHolders(table, table.active());
       *table.mutable_previous() = table.active();

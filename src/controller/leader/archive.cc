@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/record_log.h"
+#include "cluster/blocklist/record_log.h"
 #include "common/backoff.h"
 #include "controller/core/status.h"
 
@@ -14,11 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 200ms;
 // The store can be restored, or written by a deposed leader, without any event in etcd.
 constexpr Duration kReconcileInterval = 5s;
-
-bool NeedsWholeBlocklist(const Snapshot& snapshot) {
-  return cluster::HasIdChanges(snapshot.table->blocklist_delta()) &&
-         HasProcessWithoutDeltas(snapshot);
-}
 
 }  // namespace
 
@@ -130,8 +125,7 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
     absl::Status status = has_new_epoch(**state) ? SaveTable(table) : absl::OkStatus();
     if (status.ok()) saved_epoch = table.epoch();
     status.Update(RecoverState());
-    if (status.ok() &&
-        (scheduler_.GetTime() >= reconcile_time || NeedsWholeBlocklist((*state)->snapshot))) {
+    if (status.ok() && scheduler_.GetTime() >= reconcile_time) {
       status = ReconcileBlocklist().status();
       if (status.ok()) reconcile_time = scheduler_.GetTime() + kReconcileInterval;
     }

@@ -5,8 +5,7 @@
 #include <filesystem>
 #include <set>
 
-#include "cluster/record_log.h"
-#include "manifest/format_version.h"
+#include "cluster/blocklist/record_log.h"
 
 namespace lockstep::controller {
 namespace {
@@ -38,18 +37,12 @@ absl::Status RestoreBlob(store::Store& store, const std::string& digest,
 
 absl::StatusOr<std::shared_ptr<const BlockedItems>> BlocklistArchive::ReconcileList() {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  absl::StatusOr<ListPointer> list = ReconcileWith(*state);
-  if (list.ok() && cluster::HasIdChanges((*list)->record.delta()) &&
-      HasProcessWithoutDeltas(state->snapshot)) {
-    const LoadedList& current = **list;
-    list = WriteList(*state, current, current.items,
-                     MakeRecoveryHeader(current.record.sequence() + 1));
-  }
+  const absl::StatusOr<ListPointer> list = ReconcileWith(*state);
   LOCKSTEP_RETURN_IF_ERROR(ExplainLoss(list.status()));
   return std::shared_ptr<const BlockedItems>(*list, &(*list)->items);
 }
 
-absl::Status BlocklistArchive::UpdateList(const v1::UpdateBlocklistRequest& request) {
+absl::Status BlocklistArchive::UpdateList(v1::UpdateBlocklistRequest request) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
   if (FindAppliedCommand(table, request.header().request_id()) != nullptr) return absl::OkStatus();
@@ -65,6 +58,7 @@ absl::Status BlocklistArchive::UpdateList(const v1::UpdateBlocklistRequest& requ
     list = std::make_shared<const LoadedList>(record);
   }
   LOCKSTEP_RETURN_IF_ERROR(ExplainLoss(list.status()));
+  cluster::ExpandRemovals(request);
   BlockedItems items =
       cluster::ApplyBlocklistChanges(request.replace() ? BlockedItems() : (*list)->items, request);
   // The epoch was checked above. Once the record is in the store, the change cannot be refused.
@@ -181,8 +175,7 @@ absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::WriteList(
   // number rejects its write.
   LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state.term));
   cluster::EncodedBlocklist encoded =
-      cluster::EncodeBlocklist(items, previous.record, previous.base,
-                               !HasProcessWithoutDeltas(state.snapshot), max_inline_bytes_);
+      cluster::EncodeBlocklist(items, previous.record, previous.base, max_inline_bytes_);
   const bool removes_entries = !std::ranges::includes(items.ids, previous.items.ids) ||
                                !std::ranges::includes(items.string_ids, previous.items.string_ids);
   encoded.record.set_sequence(previous.record.sequence() + 1);
@@ -202,9 +195,7 @@ absl::Status BlocklistArchive::AppendRecord(const LeaderState& state,
                                             const internal::BlocklistRecord& record) {
   const absl::Status status =
       RecordLog::OpenBlocklistLog(store_, state.snapshot.table->cluster_id())
-          .AppendRecord(
-              record.sequence(), record,
-              record.has_delta() ? cluster::RecordFormat::kSecond : cluster::RecordFormat::kFirst);
+          .AppendRecord(record.sequence(), record);
   if (absl::IsAlreadyExists(status)) {
     return absl::UnavailableError("another controller has changed the blocklist");
   }
@@ -243,14 +234,6 @@ absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlockl
   std::erase_if(
       records, [](const auto& entry) { return cluster::GetBlocklistDigest(entry.second).empty(); });
   return records;
-}
-
-bool HasProcessWithoutDeltas(const Snapshot& snapshot) {
-  const auto is_first_release = [](const auto& entry) {
-    return entry.second->max_format_version() <= manifest::kFirstFormatVersion;
-  };
-  return std::ranges::any_of(snapshot.reports.nodes, is_first_release) ||
-         std::ranges::any_of(snapshot.reports.routers, is_first_release);
 }
 
 absl::Status MapStoreError(const absl::Status& status) {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/blocklist.h"
+#include "cluster/blocklist/blocklist.h"
 #include "controller/leader/leader.h"
 #include "store/store.h"
 
@@ -25,7 +25,7 @@ class BlocklistArchive {
   absl::StatusOr<std::shared_ptr<const cluster::BlockedItems>> ReconcileList();
 
   // Returns once the change is durable in the store and in etcd.
-  absl::Status UpdateList(const v1::UpdateBlocklistRequest& request);
+  absl::Status UpdateList(v1::UpdateBlocklistRequest request);
 
   // Starts the list of a new cluster with the entries of the other clusters in the store.
   absl::Status InheritLists();
@@ -63,9 +63,6 @@ class BlocklistArchive {
 // Returns, by cluster id, the current records that block any item, except that of `cluster_id`.
 absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlocklists(
     store::Store& store, const std::string& cluster_id);
-
-// Returns whether `snapshot` has a node or a router that ignores the delta of the blocklist.
-bool HasProcessWithoutDeltas(const Snapshot& snapshot);
 
 // Returns an error of the store as ABORTED if it is transient. To a client, UNAVAILABLE would mean
 // that this controller is not the leader.

@@ -1,7 +1,7 @@
 #include "controller/leader/election.h"
 
-#include "cluster/keys.h"
-#include "cluster/table_codec.h"
+#include "cluster/etcd/keys.h"
+#include "cluster/etcd/table_codec.h"
 #include "common/backoff.h"
 
 namespace lockstep::controller {
@@ -14,11 +14,13 @@ constexpr Duration kRenewalInterval = 500ms;
 
 }  // namespace
 
-Election::Election(cluster::Coordinator& coordinator, const EtcdMirror& mirror, std::string name)
+Election::Election(cluster::Coordinator& coordinator, const EtcdMirror& mirror, std::string name,
+                   Duration progress_timeout)
     : coordinator_(coordinator),
       scheduler_(coordinator.GetScheduler()),
       mirror_(mirror),
       name_(std::move(name)),
+      progress_timeout_(progress_timeout),
       task_(scheduler_.StartTask("election", std::bind_front(&Election::RunLoop, this))) {}
 
 bool Election::IsElected(const cluster::EtcdEntry& leader) const {
@@ -43,6 +45,7 @@ void Election::RunLoop(const std::stop_token& stop_token) {
 }
 
 absl::Status Election::MaintainLease() {
+  if (IsStalled()) return absl::UnavailableError("the leader's loop is stalled");
   const TimePoint start_time = scheduler_.GetTime();
   if (lease_id_ == 0) {
     LOCKSTEP_ASSIGN_OR_RETURN(lease_id_, coordinator_.GrantLease(kLeaseTimeToLive));

@@ -12,8 +12,15 @@ namespace lockstep::controller {
 // Thread-safe.
 class Election {
  public:
-  // `coordinator` and `mirror` must outlive the election.
-  Election(cluster::Coordinator& coordinator, const EtcdMirror& mirror, std::string name);
+  // `coordinator` and `mirror` must outlive the election. While RecordProgress has not been called
+  // for `progress_timeout`, the lease is not renewed, so that a standby replaces a hung leader.
+  Election(cluster::Coordinator& coordinator, const EtcdMirror& mirror, std::string name,
+           Duration progress_timeout);
+
+  void RecordProgress() { progress_time_ = scheduler_.GetTime(); }
+  bool IsStalled() const {
+    return scheduler_.GetTime() - progress_time_.load() > progress_timeout_;
+  }
 
   // Returns whether `leader`, the entry of the leader key, is under this controller's valid lease.
   bool IsElected(const cluster::EtcdEntry& leader) const;
@@ -29,6 +36,8 @@ class Election {
   TaskScheduler& scheduler_;
   const EtcdMirror& mirror_;
   const std::string name_;
+  const Duration progress_timeout_;
+  std::atomic<TimePoint> progress_time_{scheduler_.GetTime()};
   std::atomic<int64_t> lease_id_ = 0;
   std::atomic<TimePoint> lease_deadline_{TimePoint()};
   // Used by `task_` only.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/keys.h"
-#include "cluster/table_codec.h"
+#include "cluster/etcd/keys.h"
+#include "cluster/etcd/table_codec.h"
 
 namespace lockstep::controller {
 namespace {

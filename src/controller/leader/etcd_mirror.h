@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "cluster/coordinator.h"
+#include "cluster/etcd/coordinator.h"
 #include "controller/core/snapshot.h"
 
 namespace lockstep::controller {

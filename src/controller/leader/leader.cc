@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/keys.h"
-#include "cluster/table_codec.h"
+#include "cluster/etcd/keys.h"
+#include "cluster/etcd/table_codec.h"
 #include "common/digest.h"
 #include "common/metrics.h"
 #include "controller/leader/peer_tables.h"
@@ -38,13 +38,14 @@ absl::Status CheckClusterExists(const internal::RoutingTable& table) {
   return absl::UnavailableError("no node has joined the cluster yet");
 }
 
-Leader::Leader(cluster::Coordinator& coordinator, std::string name, const CoreOptions& options)
+Leader::Leader(cluster::Coordinator& coordinator, std::string name, const CoreOptions& options,
+               Duration step_timeout)
     : coordinator_(coordinator),
       scheduler_(coordinator.GetScheduler()),
       name_(std::move(name)),
       options_(options),
       mirror_(coordinator),
-      election_(coordinator, mirror_, name_),
+      election_(coordinator, mirror_, name_, step_timeout),
       task_(scheduler_.StartTask("leader", std::bind_front(&Leader::RunLoop, this))) {}
 
 absl::StatusOr<LeaderStatePointer> Leader::GetState() const {
@@ -139,6 +140,9 @@ absl::Status Leader::RunStep() {
 }
 
 absl::Status Leader::MakeStandbyError() const {
+  if (election_.IsStalled()) {
+    return absl::UnavailableError(fmt::format("controller {} hangs in a step; restart it", name_));
+  }
   // Without a quorum, the mirror keeps the last leader although that may be dead.
   if (!election_.HasLease()) {
     return absl::UnavailableError(fmt::format(
@@ -153,6 +157,7 @@ absl::Status Leader::MakeStandbyError() const {
 }
 
 absl::StatusOr<Leader::Step> Leader::BeginStep() {
+  election_.RecordProgress();
   LOCKSTEP_ASSIGN_OR_RETURN(EtcdView view, ReadLeaderView());
   LOCKSTEP_ASSIGN_OR_RETURN(const bool adopted, RecoverFromPeers(view));
   if (adopted) return BeginStep();

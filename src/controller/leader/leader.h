@@ -29,8 +29,13 @@ absl::Status CheckClusterExists(const internal::RoutingTable& table);
 // Thread-safe.
 class Leader {
  public:
-  // `coordinator` must outlive the leader. `name` identifies this controller.
-  Leader(cluster::Coordinator& coordinator, std::string name, const CoreOptions& options);
+  // Far above a decision for the largest cluster, and the timeouts of the calls in one step.
+  static constexpr Duration kStepTimeout = std::chrono::seconds(30);
+
+  // `coordinator` must outlive the leader. `name` identifies this controller. It does not lead
+  // while a decision or a command has lasted longer than `step_timeout`.
+  Leader(cluster::Coordinator& coordinator, std::string name, const CoreOptions& options,
+         Duration step_timeout = kStepTimeout);
 
   TaskScheduler& GetScheduler() const { return scheduler_; }
 

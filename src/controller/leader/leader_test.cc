@@ -4,9 +4,10 @@
 #include <deque>
 #include <thread>
 
-#include "cluster/blocklist_follower.h"
-#include "cluster/keys.h"
-#include "cluster/member.h"
+#include "absl/synchronization/notification.h"
+#include "cluster/blocklist/blocklist_follower.h"
+#include "cluster/etcd/keys.h"
+#include "cluster/membership/member.h"
 #include "cluster/testing/memory_coordinator.h"
 #include "common/testing/assertions.h"
 #include "controller/admin/blocklist_confirmation.h"
@@ -26,9 +27,9 @@ class StubServer {
   StubServer(cluster::MemoryEtcd& etcd, store::Store& store, std::string name)
       : name_(std::move(name)),
         follower_({GetThreadScheduler(), store,
-                   [&](const auto& blob, const auto&) { return store::ReadBlob(store, blob); }},
-                  cluster::BlocklistFollower::Role::kRouter,
-                  [this](std::shared_ptr<const cluster::Blocklist> blocklist) {
+                   [&](const auto& blob, const auto&) { return store::ReadBlob(store, blob); },
+                   [](const auto&) { return absl::UnavailableError("no peer"); }},
+                  [this](cluster::BlocklistPointer blocklist, bool /*is_verified*/) {
                     const absl::MutexLock lock(&mutex_);
                     blocklist_ = std::move(blocklist);
                   }),
@@ -59,7 +60,7 @@ class StubServer {
     router.set_table_number(table.number());
     router.set_drained_table_number(table.number());
     router.set_max_format_version(manifest::kMaxFormatVersion);
-    router.set_blocklist_digest(GetBlocklist()->digest);
+    router.set_blocklist_digest(GetBlocklist()->GetDigest());
     for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
       node.add_manifests()->set_manifest_digest(version->manifest().digest());
       router.add_prepared_manifest_digests(version->manifest().digest());
@@ -85,9 +86,10 @@ class StubServer {
 };
 
 struct TestController {
-  TestController(cluster::MemoryEtcd& etcd, store::Store& store, const std::string& name)
+  TestController(cluster::MemoryEtcd& etcd, store::Store& store, const std::string& name,
+                 Duration step_timeout = Leader::kStepTimeout)
       : coordinator(etcd, GetThreadScheduler()),
-        leader(coordinator, name, {}),
+        leader(coordinator, name, {}, step_timeout),
         archive(leader, store, {.max_inline_blocklist_bytes = 40}) {}
 
   cluster::MemoryCoordinator coordinator;
@@ -145,12 +147,12 @@ class LeaderThreadsTest : public ::testing::Test {
     request.add_added_ids(id);
     EXPECT_OK(CallLeader([&](TestController& controller) {
       LOCKSTEP_RETURN_IF_ERROR(controller.archive.UpdateBlocklist(request));
-      return WaitForBlocklistConfirmation(controller.leader, /*adds_ids=*/true,
+      return WaitForBlocklistConfirmation(controller.leader, request,
                                           [](const std::string&) { return false; })
           .status();
     }));
     for (const StubServer& server : servers_) {
-      EXPECT_THAT(server.GetBlocklist()->ids, testing::Contains(id));
+      EXPECT_THAT(server.GetBlocklist()->GetIds(), testing::Contains(id));
     }
   }
 
@@ -188,6 +190,32 @@ TEST_F(LeaderThreadsTest, ConcurrentCommandsSurviveChangesOfLeader) {
     return snapshot.table->epoch() == kRoundCount &&
            cluster::CountBlockedItems(*snapshot.table) == kRoundCount * kIdsPerRound;
   }));
+}
+
+TEST_F(LeaderThreadsTest, AStandbyReplacesALeaderThatHangsUntilItRecovers) {
+  Leader& first = controllers_.emplace_back(etcd_, *store_, "first", /*step_timeout=*/1s).leader;
+  absl::Notification has_entered_step;
+  absl::Notification may_leave_step;
+  std::jthread client([&] {
+    const auto hang = [&](TableUpdate&) {
+      has_entered_step.Notify();
+      may_leave_step.WaitForNotification();
+      return absl::OkStatus();
+    };
+    while (!first.InspectUpdate(hang).ok()) std::this_thread::sleep_for(5ms);
+  });
+  has_entered_step.WaitForNotification();
+  {
+    const TestController second(etcd_, *store_, "second");
+    const auto has_taken_over = [&] {
+      etcd_.ExpireLeases(Clock::now());
+      return second.leader.GetState().ok();
+    };
+    EXPECT_TRUE(WaitUntil(has_taken_over, 60s));
+    EXPECT_THAT(first.GetState(), HasError(absl::StatusCode::kUnavailable, "first hangs"));
+    may_leave_step.Notify();
+  }
+  EXPECT_TRUE(WaitUntil([&] { return first.RunStep().ok(); }, 60s));
 }
 
 }  // namespace

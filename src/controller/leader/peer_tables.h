@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator.h"
+#include "cluster/etcd/coordinator.h"
 #include "controller/core/snapshot.h"
 
 namespace lockstep::controller {

@@ -49,33 +49,36 @@ std::string FormatArguments(const google::protobuf::Message& request) {
 rpc::BlockingHandler CommandLog::WrapHandler(const std::string& method,
                                              rpc::BlockingHandler handler) {
   if (IsReadOnly(method)) return handler;
-  return [this, method, handler = std::move(handler)](const rpc::BlockingCall& call,
-                                                      const google::protobuf::Message& request,
-                                                      google::protobuf::Message& response) {
-    Call record = {method, call.peer_address, FormatArguments(request)};
-    if (const auto* rollout = dynamic_cast<const v1::StartRolloutRequest*>(&request)) {
-      record.version = EscapeControlCharacters(rollout->version().substr(0, kMaxLoggedStringBytes));
-    }
+  return [method, handler = std::move(handler)](const rpc::BlockingCall& call,
+                                                const google::protobuf::Message& request,
+                                                google::protobuf::Message& response) {
     const absl::Status status = handler(call, request, response);
-    RecordCall(record, status);
+    GetCounter("lockstep_controller_commands_total", "Admin commands, by method and status code.",
+               {{"method", method}, {"code", absl::StatusCodeToString(status.code())}})
+        .Increment();
+    spdlog::log(status.ok() ? spdlog::level::info : spdlog::level::warn,
+                "command {} from {}: {}: {}", method, call.peer_address, FormatArguments(request),
+                status.ToString());
     return status;
   };
 }
 
-void CommandLog::RecordCall(const Call& call, const absl::Status& status) {
-  const std::string code = absl::StatusCodeToString(status.code());
-  GetCounter("lockstep_controller_commands_total", "Admin commands, by method and status code.",
-             {{"method", call.method}, {"code", code}})
-      .Increment();
-  spdlog::log(status.ok() ? spdlog::level::info : spdlog::level::warn, "command {} from {}: {}: {}",
-              call.method, call.peer, call.arguments, status.ToString());
-  // After UNAVAILABLE the client repeats the call.
-  if (call.method != "StartRollout" || absl::IsUnavailable(status)) return;
+void CommandLog::RecordRollout(const std::string& version, bool is_upsert,
+                               const absl::Status& status) {
   const absl::MutexLock lock(&mutex_);
-  if (status.ok()) return refusals_.clear();
-  if (refusals_.size() == kMaxRefusalCount) refusals_.pop_front();
+  if (status.ok()) {
+    std::erase_if(refusals_, [&](const v1::RefusedRollout& refusal) {
+      return !is_upsert || refusal.upsert() || refusal.version() == version;
+    });
+    return;
+  }
+  if (refusals_.size() == kMaxRefusalCount) {
+    // The first maximum: the oldest upsert if there is one.
+    refusals_.erase(std::ranges::max_element(refusals_, {}, &v1::RefusedRollout::upsert));
+  }
   v1::RefusedRollout& refusal = refusals_.emplace_back();
-  refusal.set_version(call.version);
+  refusal.set_version(EscapeControlCharacters(version.substr(0, kMaxLoggedStringBytes)));
+  refusal.set_upsert(is_upsert);
   refusal.set_time_ms(absl::ToUnixMillis(absl::Now()));
   refusal.set_reason(EscapeControlCharacters({status.message().data(), status.message().size()}));
 }

@@ -16,24 +16,16 @@ namespace lockstep::controller {
 // rollouts. Thread-safe.
 class CommandLog {
  public:
-  // Returns a handler that also records its calls, unless `method` only reads. It must not outlive
-  // the log.
-  rpc::BlockingHandler WrapHandler(const std::string& method, rpc::BlockingHandler handler);
+  // Returns a handler that also records its calls, unless `method` only reads.
+  static rpc::BlockingHandler WrapHandler(const std::string& method, rpc::BlockingHandler handler);
 
-  struct Call {
-    std::string method;
-    std::string peer;
-    std::string arguments;
-    // Set for StartRollout.
-    std::string version;
-  };
-  void RecordCall(const Call& call, const absl::Status& status);
-
+  // `status` is the outcome of StartRollout.
+  void RecordRollout(const std::string& version, bool is_upsert, const absl::Status& status);
   void AddRefusedRollouts(v1::ClusterStatus& status) const;
 
  private:
   mutable absl::Mutex mutex_;
-  // Oldest first, since the last accepted rollout.
+  // As ClusterStatus.refused_rollouts.
   std::deque<v1::RefusedRollout> refusals_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "absl/strings/match.h"
-#include "cluster/keys.h"
+#include "cluster/blocklist/record_log.h"
+#include "cluster/etcd/keys.h"
 #include "common/process.h"
 #include "common/units.h"
 #include "controller/core/problems.h"
@@ -13,18 +14,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr const char* kProbeKey = "write-probe";
 // Followed by a controller's name: the URL of its status page.
 constexpr const char* kPageKeyPrefix = "/lockstep/pages/";
+// Outlasts a check that waits for an unreachable etcd member.
+constexpr std::chrono::seconds kPageLeaseTime = 15s;
 constexpr Duration kEtcdCheckInterval = 1s;
 constexpr Duration kFailedStoreCheckInterval = 2s;
 constexpr Duration kStoreWriteTimeout = 15s;
 
 }  // namespace
 
-DependencyMonitor::DependencyMonitor(const ServerOptions& server, store::Store& store,
-                                     Duration store_check_interval)
+DependencyMonitor::DependencyMonitor(const ServerOptions& server, const Leader& leader,
+                                     store::Store& store, Duration store_check_interval)
     : name_(server.name),
+      leader_(leader),
       store_(store),
       store_check_interval_(store_check_interval),
       etcd_(server.etcd_endpoints, server.security),
@@ -39,6 +42,15 @@ void DependencyMonitor::SetPageUrl(std::string url) {
 absl::StatusOr<LeaderPage> DependencyMonitor::GetLeaderPage() const {
   const absl::MutexLock lock(&mutex_);
   return leader_page_;
+}
+
+void DependencyMonitor::AddControllers(v1::ClusterStatus& status) const {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [name, url] : page_urls_) {
+    v1::ControllerPage& page = *status.add_controllers();
+    page.set_name(name);
+    page.set_url(url);
+  }
 }
 
 void DependencyMonitor::AddProblems(v1::ClusterStatus& status) const {
@@ -80,13 +92,29 @@ void DependencyMonitor::CheckStore(const std::stop_token& stop_token) {
       const absl::MutexLock lock(&mutex_);
       store_write_time_ = Clock::now();
     }
-    status = store_.PutObject(kProbeKey, "", store::PutMode::kReplace);
+    status = ProbeStore();
     const absl::MutexLock lock(&mutex_);
     if (store_status_.ok() && !status.ok()) spdlog::error("cannot write the store: {}", status);
     if (!store_status_.ok() && status.ok()) spdlog::info("the store can be written again");
     store_status_ = status;
     store_write_time_.reset();
   } while (SleepFor(status.ok() ? store_check_interval_ : kFailedStoreCheckInterval, stop_token));
+}
+
+// Each directory that a takedown writes has its own permissions.
+absl::Status DependencyMonitor::ProbeStore() {
+  std::vector prefixes = {std::string(store::kBlobPrefix)};
+  if (const auto state = leader_.GetState(); state.ok() && (*state)->snapshot.table->number() > 0) {
+    prefixes.push_back(
+        cluster::RecordLog::OpenBlocklistLog(store_, (*state)->snapshot.table->cluster_id())
+            .GetPrefix());
+  }
+  for (const std::string& prefix : prefixes) {
+    const std::string key = prefix + "write-probe";
+    LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(key, "", store::PutMode::kReplace));
+    store_.DeleteObject(key).IgnoreError();
+  }
+  return absl::OkStatus();
 }
 
 void DependencyMonitor::CheckEtcd(const std::stop_token& stop_token) {
@@ -102,24 +130,27 @@ void DependencyMonitor::CheckEtcd(const std::stop_token& stop_token) {
 }
 
 absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::EtcdListing listing, etcd_.ListPrefix(kPageKeyPrefix));
+  std::map<std::string, std::string> urls;
+  for (const cluster::EtcdEntry& entry : listing.entries) {
+    urls[entry.key.substr(std::strlen(kPageKeyPrefix))] = entry.value;
+  }
+  absl::ReleasableMutexLock lock(&mutex_);
+  page_urls_ = urls;
+  const std::string own_url = page_url_;
+  lock.Release();
+  // After a failure, the next check writes the key again.
+  if (!own_url.empty() && (urls[name_] != own_url || !etcd_.RenewLease(page_lease_id_).ok())) {
+    page_lease_id_ = etcd_.GrantLease(kPageLeaseTime).value_or(0);
+    if (page_lease_id_ != 0) {
+      etcd_.PutIf({}, {.key = kPageKeyPrefix + name_, .value = own_url, .lease_id = page_lease_id_})
+          .IgnoreError();
+    }
+  }
   const absl::StatusOr<cluster::EtcdEntry> leader = etcd_.ReadKey(cluster::kLeaderKey);
   if (absl::IsNotFound(leader.status())) return absl::UnavailableError("no controller is elected");
   LOCKSTEP_RETURN_IF_ERROR(leader.status());
-  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::EtcdListing pages, etcd_.ListPrefix(kPageKeyPrefix));
-  const auto find_url = [&](const std::string& name) {
-    const auto page =
-        std::ranges::find(pages.entries, kPageKeyPrefix + name, &cluster::EtcdEntry::key);
-    return page == pages.entries.end() ? "" : page->value;
-  };
-  absl::ReleasableMutexLock lock(&mutex_);
-  const std::string own_url = page_url_;
-  lock.Release();
-  // The key ends with the leader's lease. After a failure, the next check writes it again.
-  if (leader->value == name_ && find_url(name_) != own_url) {
-    etcd_.PutIf({}, {.key = kPageKeyPrefix + name_, .value = own_url, .lease_id = leader->lease_id})
-        .IgnoreError();
-  }
-  return LeaderPage{leader->value, find_url(leader->value)};
+  return LeaderPage{leader->value, urls[leader->value]};
 }
 
 }  // namespace lockstep::controller

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <thread>
@@ -7,6 +8,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/etcd/etcd_client.h"
+#include "controller/leader/leader.h"
 #include "lockstep/v1/admin.pb.h"
 #include "net/server_options.h"
 #include "status_page/status_page.h"
@@ -20,29 +22,36 @@ using status_page::LeaderPage;
 // on standbys too. Thread-safe.
 class DependencyMonitor {
  public:
-  // `store` must outlive the monitor.
-  DependencyMonitor(const ServerOptions& server, store::Store& store,
+  // `leader` and `store` must outlive the monitor.
+  DependencyMonitor(const ServerOptions& server, const Leader& leader, store::Store& store,
                     Duration store_check_interval);
 
-  // The URL is published in etcd, so that standbys can link to this controller's page.
+  // The URL is published in etcd, so that the other controllers can link to this controller's page.
   void SetPageUrl(std::string url);
   // Fails with UNAVAILABLE if etcd has no quorum or no controller is elected.
   absl::StatusOr<LeaderPage> GetLeaderPage() const;
 
+  void AddControllers(v1::ClusterStatus& status) const;
   void AddProblems(v1::ClusterStatus& status) const;
 
  private:
   void CheckStore(const std::stop_token& stop_token);
+  absl::Status ProbeStore();
   void CheckEtcd(const std::stop_token& stop_token);
   absl::StatusOr<LeaderPage> ExchangePages();
 
   const std::string name_;
+  const Leader& leader_;
   store::Store& store_;
   const Duration store_check_interval_;
   cluster::EtcdClient etcd_;
+  // Used by `etcd_thread_` only.
+  int64_t page_lease_id_ = 0;
 
   mutable absl::Mutex mutex_;
   std::string page_url_ ABSL_GUARDED_BY(mutex_);
+  // By controller name.
+  std::map<std::string, std::string> page_urls_ ABSL_GUARDED_BY(mutex_);
   absl::Status store_status_ ABSL_GUARDED_BY(mutex_);
   // Set while a write is in progress, which on a network file system may never return.
   std::optional<TimePoint> store_write_time_ ABSL_GUARDED_BY(mutex_);

@@ -46,12 +46,13 @@ Monitor::Monitor(const ServerOptions& server, const MonitorOptions& options, con
                  store::Store& store)
     : leader_(leader),
       store_(store),
-      dependencies_(server, store, options.store_check_interval),
+      dependencies_(server, leader, store, options.store_check_interval),
       client_(server.security),
       recall_(leader, client_, options.live_recall_cpu_share) {}
 
 void Monitor::AddToStatus(const internal::RoutingTable& table, v1::ClusterStatus& status) const {
   dependencies_.AddProblems(status);
+  dependencies_.AddControllers(status);
   recall_.AddToStatus(table, status);
   command_log_.AddRefusedRollouts(status);
 }

@@ -1,16 +1,20 @@
 #include "controller/planner/dry_run.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <numeric>
 
 #include "common/units.h"
+#include "controller/planner/capacity.h"
 #include "controller/planner/planner.h"
 
 namespace lockstep::controller {
 namespace {
 
 constexpr int kMaxStepCount = 200;
+// A wave that keeps this share of the present capacity is not what overloads the cluster.
+constexpr double kUnchangedShare = 0.9;
 
 class Prediction {
  public:
@@ -26,6 +30,8 @@ class Prediction {
       planned.set_final_index_bytes(placement.GetUsedBytes(node));
     }
     placement_ = FinishLoads(placement, std::move(nodes), placement.GetSegments());
+    plan_.set_peak_qps(placement.GetPolicy().load.peak_qps);
+    plan_.set_capacity_qps(PredictCapacity(placement_, &PlacementSegment::in_active));
   }
 
   const Placement& GetPlacement() const { return placement_; }
@@ -38,7 +44,7 @@ class Prediction {
       const PlanResult result = PlanNextWave(placement_, {});
       RecordWave(before);
       if (result.settled) return result.shortfall;
-      placement_ = FinishLoads(placement_, placement_.GetNodes(), placement_.GetSegments());
+      placement_ = FinishLoads(placement_);
     }
     return MeasureShortfall(placement_, placement_.GetPolicy().min_replicas);
   }
@@ -76,6 +82,7 @@ class Prediction {
     }
     if (wave_.loaded_replica_count() == 0) return;
     wave_.set_after_activation(!before.HasNextVersion());
+    wave_.set_capacity_qps(PredictCapacity(placement_, &PlacementSegment::in_active));
     *plan_.add_waves() = std::exchange(wave_, {});
   }
 
@@ -129,12 +136,9 @@ absl::StatusOr<v1::RolloutPlan> PredictOutcome(const Placement& placement,
   prediction.AdvanceVersions();
   prediction.RunWaves();
   // While nodes are missing, min_replicas is all that can be required.
-  const bool all_live = std::ranges::all_of(placement.GetNodes(), [](const PlacementNode& node) {
-    return node.health == NodeHealth::kLive;
-  });
   const Shortfall shortfall =
       MeasureShortfall(prediction.GetPlacement(), placement.GetTargetCount());
-  if (all_live && shortfall.replica_count > 0) {
+  if (placement.AreAllNodesLive() && shortfall.replica_count > 0) {
     return MakeRefusal(placement, shortfall,
                        fmt::format("hold replicas={} of each shard", placement.GetTargetCount()));
   }
@@ -150,6 +154,27 @@ absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
     return plan;
   }
   return PredictOutcome(placement, NodeHealth::kLive);
+}
+
+absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, double thread_count) {
+  const auto worst = std::ranges::min_element(plan.waves(), {}, &v1::PlannedWave::capacity_qps);
+  if (worst == plan.waves().end() ||
+      worst->capacity_qps() >= std::min(plan.peak_qps(), kUnchangedShare * plan.capacity_qps())) {
+    return absl::OkStatus();
+  }
+  uint64_t missing_bytes = 0;
+  for (const v1::PlannedNode& node : plan.nodes()) {
+    const uint64_t both_bytes = node.index_bytes() + node.final_index_bytes();
+    missing_bytes =
+        std::max(missing_bytes, both_bytes - std::min(both_bytes, node.index_memory_limit_bytes()));
+  }
+  return absl::ResourceExhaustedError(fmt::format(
+      "the rollout cannot carry the 24-hour peak of {:.0f} QPS with one node down: wave {} of its "
+      "best order carries {:.0f} QPS; add {:.0f} cores to the {:.0f} search threads, raise "
+      "--index-memory-limit by {} to hold both versions, or use --force",
+      plan.peak_qps(), worst - plan.waves().begin() + 1, worst->capacity_qps(),
+      std::ceil(thread_count * ((plan.peak_qps() / worst->capacity_qps()) - 1)), thread_count,
+      FormatSize(missing_bytes)));
 }
 
 }  // namespace lockstep::controller

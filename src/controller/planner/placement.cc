@@ -59,6 +59,15 @@ const Replica* Placement::FindReplica(SegmentIndex segment, NodeIndex node) cons
   return position == replicas_[segment].end() ? nullptr : &*position;
 }
 
+std::vector<NodeIndex> Placement::ListNodesByZone() const {
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (!nodes_[node].draining) nodes.push_back(node);
+  }
+  std::ranges::stable_sort(nodes, {}, [&](NodeIndex node) { return nodes_[node].zone; });
+  return nodes;
+}
+
 bool Placement::IsHeld(const Replica& replica) const {
   const PlacementNode& node = nodes_[replica.node];
   return !replica.leaving && !replica.extra && replica.status != ReplicaStatus::kFailed &&
@@ -89,10 +98,6 @@ uint32_t Placement::CountHeldInZone(SegmentIndex segment, uint32_t zone) const {
 uint32_t Placement::GetZoneCap(uint32_t replica_count) const {
   if (zone_caps_.empty()) return 0;
   return zone_caps_[std::clamp<size_t>(replica_count, 1, zone_caps_.size()) - 1];
-}
-
-bool Placement::SpreadsReplicas() const {
-  return zone_count_ == policy_.replicas && policy_.layout != Layout::kMirrored;
 }
 
 uint32_t Placement::GetProtectedCount(SegmentIndex segment, Priority priority) const {

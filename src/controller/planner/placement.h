@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -14,25 +15,34 @@ namespace lockstep::controller {
 using NodeIndex = uint32_t;
 using SegmentIndex = uint32_t;
 
-// How the shards of one node are distributed over the nodes of the other zones.
-enum class Layout : uint8_t {
-  // In groups that stay whole through a rollout (ShardGroups), where the cluster allows it, and
-  // otherwise like kSpread.
-  kGrouped,
-  // Over as many nodes as possible, so that they share the load of a failed node. Applies when
-  // there
-  // is one zone per replica; otherwise only kMirrored keeps the fan-out low.
-  kSpread,
-  // Over one node per zone. A hedge or a failover then needs one node, but a rationed rollout
-  // doubles the fan-out. Choose it only with memory for two whole versions
-  // (journal/replica-layout.md).
-  kMirrored,
+// The queries that a placement must carry. The times are CPU time, and always positive in sum.
+struct QueryLoad {
+  // Of the last 24 hours; 0 if its CPU time is unknown.
+  double peak_qps = 0;
+  // The rate that the previous version may still have to answer.
+  double previous_qps = 0;
+  // A query costs `search_seconds`, and `sub_query_seconds` for each of its nodes.
+  double search_seconds = 1e-3;
+  double sub_query_seconds = 0;
+  double threads_per_node = 1;
+  // That a query searches a given shard. Below 1 for shards of cells.
+  double shard_probability = 1;
+
+  // That a query needs a node. Too high if its shards are neighbours, which queries need together.
+  double GetNodeProbability(double shard_count) const {
+    return 1 - std::pow(1 - shard_probability, shard_count);
+  }
+  bool operator==(const QueryLoad&) const = default;
 };
 
 struct PlacementPolicy {
   uint32_t replicas = 3;
   uint32_t min_replicas = 2;
-  Layout layout = Layout::kGrouped;
+  // A node's shards form groups that stay whole through a rollout (ShardGroups), where the cluster
+  // allows it. Otherwise, given one zone per replica, they are spread over all nodes of the other
+  // zones, which share the load of a failed node.
+  bool is_grouped = true;
+  QueryLoad load;
 
   bool operator==(const PlacementPolicy&) const = default;
 };
@@ -69,8 +79,7 @@ struct PlacementSegment {
   bool in_next = false;
   // A merged shard of the next upsert. Its replicas load as repairs, and without a canary wave.
   bool is_urgent = false;
-  // For a shard of cells of the active version: its searches over those of the mean shard. 0 if
-  // they are unknown.
+  // For a shard of cells of the active version: its searches per query. 0 if they are unknown.
   float query_load = 0;
   // Nodes that probably have the segment in their disk cache.
   std::vector<NodeIndex> cached_nodes;
@@ -143,6 +152,12 @@ class Placement {
   bool IsEligible(NodeIndex node) const {
     return nodes_[node].health == NodeHealth::kLive && !nodes_[node].draining;
   }
+  bool AreAllNodesLive() const {
+    return std::ranges::all_of(nodes_,
+                               [](const auto& node) { return node.health == NodeHealth::kLive; });
+  }
+  // Without the draining ones. Missing nodes count, so that a failure changes no position.
+  std::vector<NodeIndex> ListNodesByZone() const;
   // A held replica counts towards the segment's replica count.
   bool IsHeld(const Replica& replica) const;
   // A held replica that can answer queries now.
@@ -170,7 +185,7 @@ class Placement {
   // The most replicas that one zone may have when a segment has `replica_count` of them.
   uint32_t GetZoneCap(uint32_t replica_count) const;
   // Returns whether nodes should share few segments rather than many.
-  bool SpreadsReplicas() const;
+  bool SpreadsReplicas() const { return zone_count_ == policy_.replicas; }
 
   // Returns how many replicas of `segment` have a claim of `priority` or higher.
   uint32_t GetProtectedCount(SegmentIndex segment, Priority priority) const;
@@ -193,8 +208,23 @@ class Placement {
   std::vector<uint64_t> goal_bytes_;
 };
 
-// Returns `placement` with other nodes and segments, and with every load finished.
+// Returns the segments that match, largest first, which packs best.
+template <typename Predicate>
+std::vector<SegmentIndex> SelectSegments(const Placement& placement, const Predicate& matches) {
+  std::vector<SegmentIndex> segments;
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    if (matches(segment)) segments.push_back(segment);
+  }
+  std::ranges::stable_sort(segments, std::greater(),
+                           [&](SegmentIndex segment) { return placement.GetSize(segment); });
+  return segments;
+}
+
+// Returns `placement` with every load finished, and optionally with other nodes and segments.
 Placement FinishLoads(const Placement& placement, std::vector<PlacementNode> nodes,
                       std::vector<PlacementSegment> segments);
+inline Placement FinishLoads(const Placement& placement) {
+  return FinishLoads(placement, placement.GetNodes(), placement.GetSegments());
+}
 
 }  // namespace lockstep::controller

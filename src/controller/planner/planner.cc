@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
+#include "controller/planner/capacity.h"
 #include "controller/planner/load_balance.h"
 #include "controller/planner/release.h"
 #include "controller/planner/solver.h"
@@ -15,18 +17,11 @@ namespace {
 // times segments) goes into this budget.
 constexpr uint64_t kAttemptBudget = 32'000;
 constexpr uint64_t kMaxAttemptCount = 24;
-
-// Returns the segments that match, largest first, which packs best.
-template <typename Predicate>
-std::vector<SegmentIndex> SelectSegments(const Placement& placement, const Predicate& matches) {
-  std::vector<SegmentIndex> segments;
-  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
-    if (matches(segment)) segments.push_back(segment);
-  }
-  std::ranges::stable_sort(segments, std::greater(),
-                           [&](SegmentIndex segment) { return placement.GetSize(segment); });
-  return segments;
-}
+// Replicas outside the groups delay the activation, so they must add this much capacity.
+constexpr double kMinCapacityGain = 1.2;
+// The previous version keeps capacity for this multiple of its rate, because its nodes also answer
+// the active version and load replicas.
+constexpr double kPreviousHeadroom = 4;
 
 std::vector<SegmentIndex> SelectGoalSegments(const Placement& placement) {
   return SelectSegments(placement, [&](SegmentIndex segment) { return placement.IsGoal(segment); });
@@ -52,10 +47,11 @@ bool NeedsRepair(const Placement& placement, SegmentIndex segment, Priority prio
   return count < placement.GetProtectedCount(segment, priority);
 }
 
-bool IsLoading(const Placement& placement) {
+bool IsLoading(const Placement& placement, std::optional<NodeIndex> ignored_node) {
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
     for (const Replica& replica : placement.GetReplicas(segment)) {
-      if (replica.status == ReplicaStatus::kLoading && placement.IsEligible(replica.node)) {
+      if (replica.status == ReplicaStatus::kLoading && placement.IsEligible(replica.node) &&
+          replica.node != ignored_node) {
         return true;
       }
     }
@@ -85,17 +81,20 @@ void RepairSegments(Placement& placement, Priority priority, bool frozen) {
   }
 }
 
-// Raises `segments` towards the target count. Returns whether all reached it.
+// Raises `segments` towards the target count. Returns whether all reached it, or every live node.
 bool PlaceExtras(Solver& solver, const std::vector<SegmentIndex>& segments, Priority priority,
                  SearchDepth depth) {
-  solver.PlaceOnPreferredNodes(segments, solver.GetTarget().GetTargetCount(), priority);
+  solver.PlaceOnPreferredNodes(segments, priority, /*only_groups=*/false);
+  const Placement& target = solver.GetTarget();
+  const auto eligible_count = std::ranges::count_if(
+      target.ListNodesByZone(), [&](NodeIndex node) { return target.IsEligible(node); });
   bool complete = true;
   for (const SegmentIndex segment : segments) {
-    while (solver.GetTarget().CountHeld(segment) < solver.GetTarget().GetTargetCount()) {
-      if (solver.PlaceReplica(segment, priority, depth)) continue;
-      complete = false;
-      break;
+    while (target.CountHeld(segment) < target.GetTargetCount() &&
+           solver.PlaceReplica(segment, priority, depth)) {
     }
+    complete &=
+        target.CountHeld(segment) >= std::min<uint32_t>(target.GetTargetCount(), eligible_count);
   }
   return complete;
 }
@@ -116,32 +115,63 @@ Shortfall PlaceStagedMinimum(Solver& solver, SearchDepth depth) {
   return shortfall;
 }
 
+// Skips the segments that lost a replica above min_replicas. Placing it on another node would be a
+// move, which keeps its source until the next wave, and that wave could undo it.
+void FillFreeMemory(Solver& solver, const Placement& placement,
+                    std::vector<SegmentIndex> segments) {
+  std::erase_if(segments, [&](SegmentIndex segment) {
+    return solver.GetTarget().CountHeld(segment) < placement.CountHeld(segment);
+  });
+  PlaceExtras(solver, segments, Priority::kOtherExtra, SearchDepth::kEvict);
+}
+
 struct StagingTarget {
   // Unset if there is a shortfall.
   std::optional<Placement> placement;
   Shortfall shortfall;
 };
 
-StagingTarget SolveStaging(const Placement& placement) {
-  std::vector<SegmentIndex> changed = SelectSegments(placement, [&](SegmentIndex segment) {
+// The activation moves all queries at once, so both versions must carry them.
+double PredictActivationCapacity(const Placement& placement) {
+  return std::min(PredictCapacity(placement, &PlacementSegment::in_active),
+                  PredictCapacity(placement, &PlacementSegment::in_next));
+}
+
+// Compares the orders by their groups alone, so that neither the progress of the rollout nor a
+// failure changes the choice.
+ShardGroups ChooseOrder(const Placement& placement) {
+  ShardGroups beside(placement, RolloutOrder::kBeside);
+  ShardGroups replace(placement, RolloutOrder::kReplace);
+  const std::optional<Placement> replaced = replace.PlaceGroups(placement);
+  if (!replaced) return beside;
+  const std::optional<Placement> shared = beside.PlaceGroups(placement);
+  return shared && PredictActivationCapacity(*shared) > PredictActivationCapacity(*replaced)
+             ? beside
+             : replace;
+}
+
+// Plans as if the loads in progress had finished, so that a lagging node changes no group.
+StagingTarget SolveStaging(const Placement& current) {
+  const Placement placement = FinishLoads(current);
+  const std::vector<SegmentIndex> changed = SelectSegments(placement, [&](SegmentIndex segment) {
     return placement.IsGoal(segment) && !placement.IsInUse(segment);
   });
-  const uint32_t min_replicas = placement.GetPolicy().min_replicas;
   if (Solver solver(placement);
       PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict) &&
       PlaceStagedMinimum(solver, SearchDepth::kEvict).replica_count == 0) {
     return {solver.GetTarget(), {}};
   }
-  if (Solver solver(placement); solver.HasGroups()) {
-    solver.PlaceOnPreferredNodes(changed, min_replicas, Priority::kStagedMinimum);
+  if (const ShardGroups groups = ChooseOrder(current); groups.PlaceGroups(placement)) {
+    Solver solver(placement, groups);
+    solver.PlaceOnPreferredNodes(changed, Priority::kStagedMinimum, /*only_groups=*/true);
     if (PlaceStagedMinimum(solver, SearchDepth::kRevise).replica_count == 0) {
       solver.RestoreEvictedReplicas();
-      // Replicas above min_replicas wait until all groups are complete. Otherwise the next solution
-      // would count one of them in place of the replica on the group's node.
-      if (MeasureShortfall(placement, min_replicas).replica_count == 0) {
-        PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict);
-      }
-      return {solver.GetTarget(), {}};
+      const Placement grouped = solver.GetTarget();
+      FillFreeMemory(solver, placement, changed);
+      const bool is_worth_loading =
+          PredictCapacity(FinishLoads(solver.GetTarget()), &PlacementSegment::in_next) >
+          kMinCapacityGain * PredictCapacity(FinishLoads(grouped), &PlacementSegment::in_next);
+      return {is_worth_loading ? solver.GetTarget() : grouped, {}};
     }
   }
   const uint64_t problem_size = placement.GetNodes().size() * placement.GetSegments().size();
@@ -150,16 +180,11 @@ StagingTarget SolveStaging(const Placement& placement) {
   std::optional<Shortfall> least;
   for (const SearchDepth depth : {SearchDepth::kRevise, SearchDepth::kMove}) {
     for (uint64_t seed = 0; seed < attempt_count; ++seed) {
-      Solver solver(placement, seed);
+      Solver solver(placement, ShardGroups(placement), seed);
       const Shortfall shortfall = PlaceStagedMinimum(solver, depth);
       if (shortfall.replica_count == 0) {
         solver.RestoreEvictedReplicas();
-        // Skips the segments that lost a replica above min_replicas. Placing it on another node
-        // would be a move, which keeps its source until the next wave, and that wave could undo it.
-        std::erase_if(changed, [&](SegmentIndex segment) {
-          return solver.GetTarget().CountHeld(segment) < placement.CountHeld(segment);
-        });
-        PlaceExtras(solver, changed, Priority::kOtherExtra, SearchDepth::kEvict);
+        FillFreeMemory(solver, placement, changed);
         return {solver.GetTarget(), {}};
       }
       if (!least || shortfall.size_bytes < least->size_bytes) least = shortfall;
@@ -200,9 +225,27 @@ Placement SolveRestoration(const Placement& placement, bool may_move) {
   return solver.GetTarget();
 }
 
-bool RestoreReplicaCount(Placement& placement, bool may_move) {
-  return StartWave(placement, SolveRestoration(placement, may_move), Priority::kActiveExtra,
-                   WaveScope::kAll) > 0;
+// Returns `placement` with as many nodes restored as the load of the previous version permits.
+Placement RestoreReplicaCount(const Placement& placement, bool may_move) {
+  const Placement target = SolveRestoration(placement, may_move);
+  const std::vector<NodeIndex> nodes = placement.ListNodesByZone();
+  const auto restore_nodes = [&](size_t node_count) {
+    Placement after = placement;
+    StartWave(after, target, Priority::kActiveExtra, WaveScope::kAll,
+              std::span(nodes).subspan(node_count));
+    return after;
+  };
+  const double previous_qps = placement.GetPolicy().load.previous_qps;
+  if (previous_qps == 0) return restore_nodes(nodes.size());
+  const double required_qps = std::min(kPreviousHeadroom * previous_qps,
+                                       PredictCapacity(placement, &PlacementSegment::in_previous));
+  const auto counts = std::views::iota(1, static_cast<int>(nodes.size()) + 1);
+  const auto excessive = std::ranges::partition_point(counts, [&](size_t count) {
+    return PredictCapacity(restore_nodes(count), &PlacementSegment::in_previous) >= required_qps;
+  });
+  Placement after = restore_nodes(excessive - counts.begin());
+  StartWave(after, target, Priority::kActiveExtra, WaveScope::kFreeMemory);
+  return after;
 }
 
 // A node that returns empty during a rollout would load replicas of the outgoing version that the
@@ -219,10 +262,9 @@ void CancelSupersededLoads(Placement& placement) {
         continue;
       }
       if (!target) {
-        const Placement loaded =
-            FinishLoads(placement, placement.GetNodes(), placement.GetSegments());
-        target = placement.HasNextVersion() ? SolveStaging(loaded).placement.value_or(loaded)
-                                            : SolveRestoration(loaded, /*may_move=*/false);
+        target = placement.HasNextVersion()
+                     ? SolveStaging(placement).placement.value_or(placement)
+                     : RestoreReplicaCount(FinishLoads(placement), /*may_move=*/false);
       }
       if (target->FindReplica(segment, replica.node) == nullptr) {
         placement.RemoveReplica(segment, replica.node);
@@ -254,22 +296,29 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
     RepairSegments(placement, priority, conditions.frozen);
   }
   if (conditions.frozen) return {};
-  if (IsLoading(placement)) {
+  if (IsLoading(placement, conditions.lagging_node)) {
     CancelSupersededLoads(placement);
     return {};
   }
   if (conditions.unloading || released) return {};
 
+  const bool is_lagging = IsLoading(placement, std::nullopt);
   Shortfall shortfall;
   if (placement.HasNextVersion()) {
     const StagingTarget target = SolveStaging(placement);
     if (target.placement && StartStagingWave(placement, *target.placement)) return {};
     shortfall = target.placement ? MeasureShortfall(placement, placement.GetPolicy().min_replicas)
                                  : target.shortfall;
+    if (is_lagging &&
+        (shortfall.replica_count > 0 || PredictCapacity(placement, &PlacementSegment::in_next) <
+                                            placement.GetPolicy().load.peak_qps)) {
+      return {};
+    }
   } else {
-    const bool may_move = MayMoveReplicas(placement);
+    const bool may_move = !is_lagging && MayMoveReplicas(placement);
     if (may_move) MarkZoneConflicts(placement);
-    if (RestoreReplicaCount(placement, may_move)) return {};
+    const Placement before = std::exchange(placement, RestoreReplicaCount(placement, may_move));
+    if (placement != before || is_lagging) return {};
     if (may_move && RebalanceNodes(placement)) return {};
     if (BalanceQueryLoad(placement)) return {};
   }
@@ -277,14 +326,13 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
 }
 
 PlanResult CachingPlanner::PlanNextWave(Placement& placement, const PlanConditions& conditions) {
-  if (!conditions.frozen && !conditions.unloading && placement == settled_placement_) {
-    return {.settled = true, .shortfall = shortfall_};
-  }
+  if (conditions == conditions_ && placement == placement_) return result_;
   Placement before = placement;
   const PlanResult result = controller::PlanNextWave(placement, conditions);
-  if (result.settled && placement == before) {
-    settled_placement_ = std::move(before);
-    shortfall_ = result.shortfall;
+  if (placement == before) {
+    placement_ = std::move(before);
+    conditions_ = conditions;
+    result_ = result;
   }
   return result;
 }

@@ -20,10 +20,15 @@ struct PlanConditions {
   bool frozen = false;
   // A live node still holds the memory of a removed replica.
   bool unloading = false;
+  // A node that has long been the only one that loads. No wave waits for it.
+  std::optional<NodeIndex> lagging_node;
+
+  bool operator==(const PlanConditions&) const = default;
 };
 
 struct PlanResult {
-  // No wave is in progress, and the planner has nothing to start.
+  // The planner has nothing to start, and no wave is in progress. The next version need not wait
+  // for the lagging node if it can carry the peak without it.
   bool settled = false;
   // What the next version lacks to reach min_replicas. Staging then waits and trims nothing.
   Shortfall shortfall;
@@ -40,8 +45,9 @@ class CachingPlanner {
   PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions);
 
  private:
-  std::optional<Placement> settled_placement_;
-  Shortfall shortfall_;
+  std::optional<Placement> placement_;
+  PlanConditions conditions_;
+  PlanResult result_;
 };
 
 // Returns what the goal version lacks to have `replica_count` held replicas of every segment.

@@ -74,7 +74,7 @@ TEST(PlannerTest, PlacesBalancedReplicasInDistinctZones) {
 }
 
 TEST(PlannerTest, SpreadsTheShardsOfANodeOverAllNodesOfTheOtherZones) {
-  TestCluster cluster(12, {.placement = {.layout = Layout::kSpread}});
+  TestCluster cluster(12, {.placement = {.is_grouped = false}});
   ASSERT_OK(cluster.CompleteRollout(MakeEvenVersion("v1")));
   EXPECT_EQ(MeasureFanOut(cluster), 4);
   std::map<std::string, int> shared_counts;

@@ -1,8 +1,9 @@
 #include "controller/planner/shard_groups.h"
 
 #include <algorithm>
+#include <tuple>
 
-#include "cluster/table.h"
+#include "manifest/shard_order.h"
 
 namespace lockstep::controller {
 namespace {
@@ -12,7 +13,7 @@ constexpr double kMaxSizeOverMean = 1.25;
 constexpr uint64_t kMinGroupShardCount = 2;
 constexpr double kMinConformingShare = 0.75;
 
-bool HasEvenShards(const Placement& placement, size_t node_count) {
+bool HasEvenShards(const Placement& placement, size_t node_count, uint64_t grouped_count) {
   uint64_t shard_count = 0;
   uint64_t total_bytes = 0;
   uint64_t max_bytes = 0;
@@ -22,27 +23,26 @@ bool HasEvenShards(const Placement& placement, size_t node_count) {
     total_bytes += placement.GetSize(segment);
     max_bytes = std::max(max_bytes, placement.GetSize(segment));
   }
-  return shard_count * placement.GetPolicy().min_replicas >= kMinGroupShardCount * node_count &&
+  return shard_count * grouped_count >= kMinGroupShardCount * node_count &&
          max_bytes * shard_count <= kMaxSizeOverMean * total_bytes;
 }
 
 // `nodes` is ordered by zone.
 std::vector<NodeIndex> ListPreferredNodes(const PlacementSegment& segment,
                                           const std::vector<NodeIndex>& nodes, uint64_t replicas,
-                                          uint64_t min_replicas) {
+                                          uint64_t grouped_count) {
   // A copy of the catalog is `length` long, and `point` is the middle of the shard in it.
   const uint64_t length = 2 * replicas * segment.shard_count;
   const uint64_t point =
-      ((2 * cluster::GetShardPosition(segment.shard, segment.shard_count)) + 1) * replicas;
+      ((2 * manifest::GetShardPosition(segment.shard, segment.shard_count)) + 1) * replicas;
   std::vector<NodeIndex> preferred;
   preferred.reserve(replicas);
-  for (uint64_t copy = 0; copy < min_replicas; ++copy) {
-    preferred.push_back(nodes[((copy * length) + point) * nodes.size() / (min_replicas * length)]);
+  for (uint64_t copy = 0; copy < grouped_count; ++copy) {
+    preferred.push_back(nodes[((copy * length) + point) * nodes.size() / (grouped_count * length)]);
   }
-  // Each of `replicas` sets of nodes, which are the zones if there is one per replica, divides the
-  // part of the catalog that its groups lack.
+  // Each set divides the part of the catalog that its groups lack.
   const uint64_t set_size = nodes.size() / replicas;
-  const uint64_t grouped_length = min_replicas * length / replicas;
+  const uint64_t grouped_length = grouped_count * length / replicas;
   for (uint64_t set = 0; set < replicas; ++set) {
     const uint64_t offset = (point + length - (set * grouped_length % length)) % length;
     if (offset < grouped_length) continue;
@@ -62,31 +62,31 @@ bool ObeysZoneRule(const Placement& placement, std::span<const NodeIndex> nodes)
 
 }  // namespace
 
-ShardGroups::ShardGroups(const Placement& placement)
-    : min_replicas_(placement.GetPolicy().min_replicas) {
+ShardGroups::ShardGroups(const Placement& placement, RolloutOrder order) {
   const PlacementPolicy& policy = placement.GetPolicy();
-  // Missing nodes count, so that a failure changes no group.
-  std::vector<NodeIndex> nodes;
-  for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
-    if (!placement.GetNodes()[node].draining) nodes.push_back(node);
-  }
-  if (policy.layout != Layout::kGrouped || nodes.empty() || nodes.size() % policy.replicas != 0 ||
-      !HasEvenShards(placement, nodes.size())) {
+  const std::vector<NodeIndex> nodes = placement.ListNodesByZone();
+  const bool holds_whole_copies = nodes.size() == policy.replicas;
+  // Half of a whole copy needs as few nodes per query as two thirds.
+  const uint32_t grouped_count =
+      std::max(policy.min_replicas,
+               holds_whole_copies ? (policy.replicas + 1) / 2 : 2 * policy.replicas / 3);
+  if (!policy.is_grouped || nodes.empty() || nodes.size() % policy.replicas != 0 ||
+      (!holds_whole_copies && !HasEvenShards(placement, nodes.size(), grouped_count)) ||
+      (order == RolloutOrder::kReplace && policy.replicas < 2 * policy.min_replicas)) {
     return;
   }
-  std::ranges::stable_sort(nodes, {},
-                           [&](NodeIndex node) { return placement.GetNodes()[node].zone; });
 
-  std::vector<std::vector<NodeIndex>> preferred_nodes(placement.GetSegments().size());
+  std::vector<SegmentNodes> segments(placement.GetSegments().size());
   size_t resident_count = 0;
   size_t conforming_count = 0;
-  for (SegmentIndex segment = 0; segment < preferred_nodes.size(); ++segment) {
+  for (SegmentIndex segment = 0; segment < segments.size(); ++segment) {
     const PlacementSegment& entry = placement.GetSegments()[segment];
     if (entry.shard_count == 0) continue;
-    std::vector<NodeIndex>& preferred = preferred_nodes[segment] =
-        ListPreferredNodes(entry, nodes, policy.replicas, min_replicas_);
+    segments[segment] = {ListPreferredNodes(entry, nodes, policy.replicas, grouped_count),
+                         grouped_count};
+    const std::span<const NodeIndex> preferred = segments[segment].preferred;
     if (!ObeysZoneRule(placement, preferred) ||
-        !ObeysZoneRule(placement, std::span(preferred).first(min_replicas_))) {
+        (!holds_whole_copies && !ObeysZoneRule(placement, preferred.first(grouped_count)))) {
       return;
     }
     if (!placement.IsGoal(segment) || !entry.in_active) continue;
@@ -95,17 +95,84 @@ ShardGroups::ShardGroups(const Placement& placement)
       conforming_count += std::ranges::count(preferred, replica.node);
     }
   }
-  if (conforming_count >= kMinConformingShare * resident_count) nodes_ = std::move(preferred_nodes);
+  if (conforming_count < kMinConformingShare * resident_count) return;
+  segments_ = std::move(segments);
+  if (order == RolloutOrder::kReplace) ReplaceCopies(placement, nodes);
+}
+
+std::optional<Placement> ShardGroups::PlaceGroups(const Placement& placement) const {
+  if (!IsEnabled()) return std::nullopt;
+  std::vector<PlacementNode> nodes = placement.GetNodes();
+  for (PlacementNode& node : nodes) node.health = NodeHealth::kLive;
+  Placement groups(placement.GetPolicy(), std::move(nodes), placement.GetSegments());
+  for (SegmentIndex segment = 0; segment < segments_.size(); ++segment) {
+    for (const NodeIndex node : GetGroupNodes(segment)) {
+      if (!groups.HasFreeBytes(node, groups.GetSize(segment))) return std::nullopt;
+      groups.AddReplica(segment, {node, ReplicaStatus::kWarm});
+    }
+  }
+  return groups;
+}
+
+void ShardGroups::ReplaceCopies(const Placement& placement, const std::vector<NodeIndex>& nodes) {
+  const uint32_t set_count = placement.GetPolicy().replicas;
+  std::vector<uint32_t> node_sets(placement.GetNodes().size());
+  for (size_t index = 0; index < nodes.size(); ++index)
+    node_sets[nodes[index]] = index * set_count / nodes.size();
+
+  std::vector<bool> lacks_next(set_count);
+  std::vector<bool> serves_active(set_count, true);
+  for (SegmentIndex segment = 0; segment < segments_.size(); ++segment) {
+    const PlacementSegment& entry = placement.GetSegments()[segment];
+    for (const NodeIndex node : segments_[segment].preferred) {
+      const Replica* replica = placement.FindReplica(segment, node);
+      if (entry.in_next && replica == nullptr) lacks_next[node_sets[node]] = true;
+      if (entry.in_active && (replica == nullptr || !placement.IsServing(*replica)))
+        serves_active[node_sets[node]] = false;
+    }
+  }
+  // Of each pair of sets, which keeps both versions in every zone: the one that is replaced
+  // already, or else the one that does not serve a whole copy, or else the first.
+  const auto is_replaced = [&](uint32_t set) {
+    const auto get_rank = [&](uint32_t other) {
+      return std::tuple<bool, bool, uint32_t>(lacks_next[other], serves_active[other], other);
+    };
+    return (set ^ 1U) == set_count || get_rank(set) < get_rank(set ^ 1U);
+  };
+
+  const auto form_groups = [&](uint64_t slice_count) {
+    for (SegmentIndex segment = 0; segment < segments_.size(); ++segment) {
+      const PlacementSegment& entry = placement.GetSegments()[segment];
+      const auto is_outside_group = [&](NodeIndex node) {
+        const uint32_t set = node_sets[node];
+        if (is_replaced(set) ? entry.in_next : entry.in_active) return false;
+        const uint64_t position = manifest::GetShardPosition(entry.shard, entry.shard_count);
+        return slice_count == 0 ||
+               position * slice_count / entry.shard_count != set / 2 % slice_count;
+      };
+      auto& [preferred, group_size] = segments_[segment];
+      std::ranges::stable_sort(preferred, {}, is_outside_group);
+      group_size = preferred.size() - std::ranges::count_if(preferred, is_outside_group);
+    }
+  };
+  // The largest slices that fit, of which half of the nodes can still hold a whole set.
+  for (uint64_t count = 2; nodes.size() == set_count && count <= set_count / 2; ++count) {
+    form_groups(count);
+    if (PlaceGroups(placement)) return;
+  }
+  form_groups(0);
 }
 
 std::span<const NodeIndex> ShardGroups::GetPreferredNodes(SegmentIndex segment) const {
-  return IsEnabled() ? nodes_[segment] : std::span<const NodeIndex>();
+  return IsEnabled() ? segments_[segment].preferred : std::span<const NodeIndex>();
+}
+
+std::span<const NodeIndex> ShardGroups::GetGroupNodes(SegmentIndex segment) const {
+  return GetPreferredNodes(segment).first(IsEnabled() ? segments_[segment].group_size : 0);
 }
 
 bool ShardGroups::IsGroupNode(SegmentIndex segment, NodeIndex node) const {
-  const std::span<const NodeIndex> nodes = GetPreferredNodes(segment);
-  return std::ranges::find(nodes, node) - nodes.begin() <
-         std::min<int64_t>(min_replicas_, std::ssize(nodes));
+  return std::ranges::count(GetGroupNodes(segment), node) > 0;
 }
 
 }  // namespace lockstep::controller

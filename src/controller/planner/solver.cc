@@ -4,6 +4,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <cmath>
 #include <tuple>
+#include <utility>
 
 namespace lockstep::controller {
 namespace {
@@ -24,9 +25,14 @@ void RoundLoads(std::vector<Rank>& ranks, uint64_t Rank::* load, uint64_t segmen
   }
 }
 
-// Returns the zones in which another replica of `segment` would exceed the cap.
+// Returns the zones in which another replica of `segment` would exceed the cap. Replicas up to
+// min_replicas must be in different zones, but the others need not wait for a missing zone.
 std::vector<uint32_t> ListFullZones(const Placement& placement, SegmentIndex segment) {
-  const uint32_t cap = placement.GetZoneCap(placement.CountHeld(segment) + 1);
+  const bool has_minimum = placement.CountTowardsMinimum(segment, [&](const Replica& replica) {
+    return placement.IsHeld(replica) && placement.IsEligible(replica.node);
+  }) >= placement.GetPolicy().min_replicas;
+  const uint32_t cap = placement.GetZoneCap(has_minimum ? placement.GetTargetCount()
+                                                        : placement.CountHeld(segment) + 1);
   std::vector<uint32_t> zones;
   for (const Replica& replica : placement.GetReplicas(segment)) {
     const uint32_t zone = placement.GetNodes()[replica.node].zone;
@@ -37,10 +43,10 @@ std::vector<uint32_t> ListFullZones(const Placement& placement, SegmentIndex seg
 
 }  // namespace
 
-Solver::Solver(const Placement& current, uint64_t seed)
+Solver::Solver(const Placement& current, ShardGroups groups, uint64_t seed)
     : current_(current),
       seed_(seed),
-      groups_(current),
+      groups_(std::move(groups)),
       target_(current),
       remaining_work_(kSearchWorkLimit) {}
 
@@ -56,22 +62,31 @@ bool Solver::PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth m
   return false;
 }
 
-void Solver::PlaceOnPreferredNodes(const std::vector<SegmentIndex>& segments,
-                                   uint32_t replica_count, Priority priority) {
+void Solver::PlaceOnPreferredNodes(const std::vector<SegmentIndex>& segments, Priority priority,
+                                   bool only_groups) {
   priority_ = priority;
-  const bool needs_group_node = replica_count <= target_.GetPolicy().min_replicas;
+  std::vector<std::vector<SegmentIndex>> node_segments(target_.GetNodes().size());
   for (const SegmentIndex segment : segments) {
     const std::vector<NodeIndex>& cached_nodes = target_.GetSegments()[segment].cached_nodes;
-    const auto add_replica = [&](NodeIndex node) {
-      changes_.clear();
-      return (!needs_group_node || groups_.IsGroupNode(segment, node)) &&
-             (cached_nodes.empty() || std::ranges::count(cached_nodes, node) > 0) &&
-             IsAllowed(segment, node) && AddWithEvictions(segment, node);
-    };
-    while (target_.CountHeld(segment) < replica_count &&
-           std::ranges::any_of(groups_.GetPreferredNodes(segment), add_replica)) {
+    for (const NodeIndex node :
+         only_groups ? groups_.GetGroupNodes(segment) : groups_.GetPreferredNodes(segment)) {
+      if (cached_nodes.empty() || std::ranges::count(cached_nodes, node) > 0)
+        node_segments[node].push_back(segment);
     }
   }
+  // Node by node, so that scarce memory goes to whole copies. The zone rule may need several
+  // passes, which end because each replica is added at most once.
+  keeps_groups_ = only_groups;
+  for (bool has_added = true; std::exchange(has_added, false);) {
+    for (const NodeIndex node : target_.ListNodesByZone()) {
+      has_added |= std::erase_if(node_segments[node], [&](SegmentIndex segment) {
+                     changes_.clear();
+                     return target_.CountHeld(segment) < target_.GetTargetCount() &&
+                            IsAllowed(segment, node) && AddWithEvictions(segment, node);
+                   }) > 0;
+    }
+  }
+  keeps_groups_ = false;
 }
 
 bool Solver::SearchNode(SegmentIndex segment, const std::optional<Displaced>& displaced) {
@@ -127,7 +142,8 @@ bool Solver::EvictUntilFits(NodeIndex node, SegmentIndex added_segment) {
   while (!target_.HasFreeBytes(node, 0)) {
     std::vector<SegmentIndex> eviction_candidates = target_.GetNodeSegments(node);
     std::erase_if(eviction_candidates, [&](SegmentIndex segment) {
-      return segment == added_segment || !target_.IsEvictable(segment, node, priority_);
+      return segment == added_segment || !target_.IsEvictable(segment, node, priority_) ||
+             (keeps_groups_ && groups_.IsGroupNode(segment, node));
     });
     if (eviction_candidates.empty()) return false;
     RemoveReplica(ChooseEviction(node, eviction_candidates), node);

@@ -24,19 +24,18 @@ enum class SearchDepth : uint8_t {
 class Solver {
  public:
   // `current` must outlive the solver. A nonzero `seed` perturbs the greedy choices.
-  explicit Solver(const Placement& current, uint64_t seed = 0);
+  Solver(const Placement& current, ShardGroups groups, uint64_t seed = 0);
+  explicit Solver(const Placement& current) : Solver(current, ShardGroups(current)) {}
 
   const Placement& GetTarget() const { return target_; }
 
   // Adds one replica of `segment`, with a claim of `priority`. Changes nothing if it fails.
   bool PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth max_depth);
 
-  // Adds replicas on the nodes that ShardGroups prefers, as far as evictions for `priority` make
-  // room, until each of `segments` has `replica_count` held ones. Up to min_replicas, it uses only
-  // the nodes of the segment's group.
-  void PlaceOnPreferredNodes(const std::vector<SegmentIndex>& segments, uint32_t replica_count,
-                             Priority priority);
-  bool HasGroups() const { return groups_.IsEnabled(); }
+  // Adds replicas of `segments` on the nodes that ShardGroups prefers, or only on those of their
+  // groups, as far as evictions for `priority` make room. A group does not evict another.
+  void PlaceOnPreferredNodes(const std::vector<SegmentIndex>& segments, Priority priority,
+                             bool only_groups);
 
   // Reverts the evictions that later choices made unnecessary.
   void RestoreEvictedReplicas();
@@ -107,6 +106,7 @@ class Solver {
   // The state of one PlaceReplica call.
   Priority priority_ = Priority::kOtherExtra;
   SearchDepth depth_ = SearchDepth::kEvict;
+  bool keeps_groups_ = false;
   std::vector<bool> visited_;
 };
 

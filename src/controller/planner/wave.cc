@@ -4,6 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "manifest/shard_order.h"
+
 namespace lockstep::controller {
 namespace {
 
@@ -16,7 +18,8 @@ struct Addition {
   std::optional<NodeIndex> source;
 };
 
-// Moves come first, because other additions wait for the memory that they free.
+// Moves come first, because other additions wait for the memory that they free. The others are in
+// the order of the groups, so that a wave that has memory for only some loads whole groups.
 std::vector<Addition> ListAdditions(const Placement& placement, const Placement& target) {
   std::vector<Addition> additions;
   for (SegmentIndex segment = 0; segment < target.GetSegments().size(); ++segment) {
@@ -25,19 +28,29 @@ std::vector<Addition> ListAdditions(const Placement& placement, const Placement&
       if (!replica.extra && target.FindReplica(segment, replica.node) == nullptr)
         sources.push_back(replica.node);
     }
+    const size_t first = additions.size();
     for (const Replica& replica : target.GetReplicas(segment)) {
-      if (placement.FindReplica(segment, replica.node) != nullptr) continue;
-      additions.push_back({segment, replica.node, std::nullopt});
-      if (sources.empty()) continue;
-      auto source = std::ranges::find(sources, target.GetNodes()[replica.node].zone,
-                                      [&](NodeIndex node) { return target.GetNodes()[node].zone; });
-      if (source == sources.end()) source = sources.begin();
-      additions.back().source = *source;
-      sources.erase(source);
+      if (placement.FindReplica(segment, replica.node) == nullptr)
+        additions.push_back({segment, replica.node, std::nullopt});
+    }
+    // Moves within a zone are paired first, or an addition could exceed the zone's cap.
+    for (const bool within_zone : {true, false}) {
+      for (Addition& addition : std::span(additions).subspan(first)) {
+        const auto source = std::ranges::find_if(sources, [&](NodeIndex node) {
+          return !within_zone ||
+                 target.GetNodes()[node].zone == target.GetNodes()[addition.node].zone;
+        });
+        if (addition.source || source == sources.end()) continue;
+        addition.source = *source;
+        sources.erase(source);
+      }
     }
   }
-  std::ranges::stable_partition(
-      additions, [](const Addition& addition) { return addition.source.has_value(); });
+  std::ranges::stable_sort(additions, {}, [&](const Addition& addition) {
+    const PlacementSegment& segment = target.GetSegments()[addition.segment];
+    return std::pair(!addition.source,
+                     manifest::GetShardPosition(segment.shard, segment.shard_count));
+  });
   return additions;
 }
 
@@ -64,8 +77,11 @@ bool FreeMemory(Placement& placement, const Placement& target, const Addition& a
 }  // namespace
 
 uint32_t StartWave(Placement& placement, const Placement& target, Priority priority,
-                   WaveScope scope) {
+                   WaveScope scope, std::span<const NodeIndex> skipped_nodes) {
   std::vector<Addition> additions = ListAdditions(placement, target);
+  std::erase_if(additions, [&](const Addition& addition) {
+    return std::ranges::count(skipped_nodes, addition.node) > 0;
+  });
   if (scope == WaveScope::kCanary) {
     std::erase_if(additions,
                   [&](const Addition& addition) { return placement.IsInUse(addition.segment); });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "controller/planner/placement.h"
 
@@ -18,8 +19,9 @@ enum class WaveScope : uint8_t {
 
 // Adds the replicas of `target` that are in `scope` and can start now, and returns their number. It
 // evicts only what they need and `priority` permits, and marks the sources of moves as leaving.
-// Whatever `target` is, no node exceeds its limit and no segment loses a protected replica.
+// It adds nothing to `skipped_nodes`. Whatever `target` is, no node exceeds its limit and no
+// segment loses a protected replica.
 uint32_t StartWave(Placement& placement, const Placement& target, Priority priority,
-                   WaveScope scope);
+                   WaveScope scope, std::span<const NodeIndex> skipped_nodes = {});
 
 }  // namespace lockstep::controller

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/core/membership.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -14,6 +15,7 @@ void UpdateRouterReport(const internal::RoutingTable& table, TestRouter& router)
   report.set_table_number(table.number());
   if (!router.has_pinned_queries) report.set_drained_table_number(table.number());
   report.set_query_qps(router.query_qps);
+  report.set_fallback_qps(router.fallback_qps);
   *report.mutable_shard_loads() = router.shard_loads;
   report.set_fallback_idle_seconds(router.fallback_idle_seconds);
   report.clear_prepared_manifest_digests();
@@ -63,7 +65,19 @@ void TestCluster::RunUntilStable() {
   for (int step = 0, unchanged_count = 0; unchanged_count < 2; ++step) {
     LOCKSTEP_CHECK(step < kMaxStepCount);
     unchanged_count = RunStep() ? 0 : unchanged_count + 1;
+    if (unchanged_count > 0 && CountWithdrawingNodes() > 0 && !IsFrozen(GetTable())) {
+      snapshot_.now += std::chrono::milliseconds(100);
+      unchanged_count = 0;
+    }
   }
+}
+
+size_t TestCluster::CountWithdrawingNodes() const {
+  return std::ranges::count_if(GetTable().nodes(), [](const internal::NodeEntry& node) {
+    return std::ranges::any_of(node.assignments(), [](const internal::Assignment& assignment) {
+      return assignment.draining() && assignment.routable();
+    });
+  });
 }
 
 void TestCluster::AdvanceTime(Duration duration) {
@@ -160,6 +174,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   report.set_table_number(GetTable().number());
   report.set_index_memory_limit_bytes(node.limit_bytes);
   report.set_search_thread_count(1);
+  report.set_busy_thread_count(node.busy_thread_count);
   report.set_max_format_version(node.max_format_version);
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
     internal::ManifestReport& manifest = *report.add_manifests();

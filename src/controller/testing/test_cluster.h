@@ -20,6 +20,7 @@ struct TestNode {
   // The node finishes no load.
   bool stalled = false;
   double idle_seconds = 1e9;
+  double busy_thread_count = 0;
   // By version name: multiplies TestCluster::cpu_seconds_per_shard_query. The default is 1.
   std::map<std::string, double> cost_factors;
   std::set<std::string> warm_digests;
@@ -36,6 +37,7 @@ struct TestRouter {
   // Queries stay pinned to the table of the last report.
   bool has_pinned_queries = false;
   double query_qps = 0;
+  double fallback_qps = 0;
   internal::ShardLoads shard_loads;
   double fallback_idle_seconds = 1e9;
   internal::RouterReport report;
@@ -58,6 +60,8 @@ class TestCluster {
   // Returns whether the table changed.
   bool RunStep();
   void RunUntilStable();
+  // Returns how many nodes still serve replicas that a wave has trimmed.
+  size_t CountWithdrawingNodes() const;
   void AdvanceTime(Duration duration);
   void ReplaceLeader() { core_ = Core(options_); }
 

@@ -1,11 +1,10 @@
 #include "index/columns/string_ids.h"
 
-#include <openssl/sha.h>
-
-#include <array>
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 #include <limits>
+
+#include "common/digest.h"
 
 namespace lockstep::index {
 
@@ -22,12 +21,7 @@ std::optional<uint64_t> ParsePlainId(std::string_view string_id) {
 
 StringIdDigest DigestStringId(std::string_view string_id) {
   if (const std::optional<uint64_t> number = ParsePlainId(string_id)) return {*number, 0};
-  // OpenSSL's EVP interface takes several times as long for a short input.
-  SHA256_CTX context;
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256_Init(&context);
-  SHA256_Update(&context, string_id.data(), string_id.size());
-  SHA256_Final(digest.data(), &context);
+  const auto digest = ComputeBinaryDigest(string_id);
   return {GetStringHash(boost::endian::load_little_u64(digest.data()) | uint64_t{1} << 63),
           boost::endian::load_little_u64(&digest[8])};
 }

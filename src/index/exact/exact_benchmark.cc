@@ -106,7 +106,7 @@ void MeasureKernel(benchmark::State& state) {
   const std::vector<int8_t> query_codes(query_count * kDimension, 37);
   const std::vector<int32_t> thresholds(query_count, std::numeric_limits<int32_t>::max());
   std::vector<TileMatch> matches(query_count);
-  const uint8_t* const tile = shard.segment->GetIndex<ExactIndex>().GetTileCodes(0);
+  const uint8_t* const tile = shard.segment->GetExactIndex().GetTileCodes(0);
   const TileScan scan = {.tile = tile,
                          .later_tile = tile,
                          .group_count = GetGroupCount(kDimension),

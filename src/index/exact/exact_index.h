@@ -10,7 +10,6 @@
 #include "index/exact/quantization.h"
 #include "index/segment/segment_builder.h"
 #include "index/segment/segment_file.h"
-#include "index/segment/segment_index.h"
 
 namespace lockstep::index {
 
@@ -18,7 +17,7 @@ namespace lockstep::index {
 EncodedIndex EncodeExactIndex(const SegmentInput& input, std::span<const uint32_t> rows_by_id);
 
 // Thread-safe.
-class ExactIndex final : public SegmentIndex {
+class ExactIndex {
  public:
   static absl::StatusOr<std::unique_ptr<ExactIndex>> Open(const SegmentFile& file);
 

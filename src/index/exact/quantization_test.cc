@@ -17,7 +17,7 @@ namespace {
 // Expects every row's score within its bounds, and returns the widths of the bounds by row.
 std::vector<double> ExpectValidBounds(const Segment& segment, std::span<const float> query,
                                       int max_code = 127) {
-  const auto& index = segment.GetIndex<ExactIndex>();
+  const auto& index = segment.GetExactIndex();
   const Metric metric = segment.GetSchema().metric;
   std::vector<int8_t> codes(query.size());
   const QueryBounds query_bounds = QuantizeQuery(metric, query, index.GetCenter(), max_code, codes);

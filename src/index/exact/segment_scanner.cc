@@ -15,7 +15,7 @@ constexpr double kProductLimit = 1 << 30;
 
 void SegmentScanner::ScanSegment(const Segment& segment, ScanExtent extent,
                                  std::span<const ScanQuery> queries) {
-  const auto& index = segment.GetIndex<ExactIndex>();
+  const auto& index = segment.GetExactIndex();
   const size_t stride = extent == ScanExtent::kSample ? kSampleStride : 1;
   const size_t end_tile = index.GetTileCount() / stride * stride;
   if (queries.empty() || end_tile == 0) return;
@@ -45,7 +45,7 @@ void SegmentScanner::QuantizeQueries(const Segment& segment, std::span<const Sca
   matches_.resize(std::max(matches_.size(), queries.size()));
   for (size_t i = 0; i < queries.size(); ++i) {
     query_bounds_[i] =
-        QuantizeQuery(schema.metric, queries[i].vector, segment.GetIndex<ExactIndex>().GetCenter(),
+        QuantizeQuery(schema.metric, queries[i].vector, segment.GetExactIndex().GetCenter(),
                       kernel_.max_query_code, std::span(query_codes_).subspan(i * code_count));
     score_thresholds_[i] = queries[i].candidates->GetThreshold();
   }
@@ -68,7 +68,7 @@ void SegmentScanner::AddCandidates(const Segment& segment, size_t tile, const Ti
   uint64_t row_mask = match.row_mask & (~uint64_t{0} >> (kTileRowCount - row_count));
   if (!query.passing_rows.empty()) row_mask &= query.passing_rows[tile];
   const ScoreBounds bounds = ComputeScoreBounds(query_bounds_[match.query_index],
-                                                segment.GetIndex<ExactIndex>().GetTileBounds(tile));
+                                                segment.GetExactIndex().GetTileBounds(tile));
   for (; row_mask != 0; row_mask &= row_mask - 1) {
     const size_t row = std::countr_zero(row_mask);
     const double product = bounds.scale * match.products[row];

@@ -26,6 +26,7 @@ class FilterMatcher {
   // are in ascending order.
   void StartFilter(const FilterIndex& index, const TagFilter* filter);
 
+  size_t GetRowCount() const { return index_->row_count; }
   // No more rows than this pass.
   size_t GetMaxPassingCount() const { return max_passing_count_; }
 

@@ -108,20 +108,6 @@ absl::StatusOr<TagIndex> TagIndex::Open(const SegmentFile& file) {
   return tags;
 }
 
-absl::StatusOr<std::vector<TagCount>> ParseTagCounts(std::string_view entries,
-                                                     std::string_view names) {
-  std::vector<TagCount> counts;
-  for (TagIndex::Entry entry{}; entries.size() >= sizeof(entry);
-       entries.remove_prefix(sizeof(entry))) {
-    entries.copy(reinterpret_cast<char*>(&entry), sizeof(entry));
-    if (!IsRangeInside(entry.name_offset, entry.name_size, names.size())) {
-      return MakeDataLoss("the name of tag {} ends after its section", counts.size());
-    }
-    counts.push_back({names.substr(entry.name_offset, entry.name_size), entry.row_count});
-  }
-  return counts;
-}
-
 absl::Status TagIndex::ValidateEntry(size_t index) const {
   const Entry& entry = entries_[index];
   if (!IsRangeInside(entry.name_offset, entry.name_size, names_.size())) {

@@ -50,15 +50,6 @@ struct TaggedRows {
   }
 };
 
-struct TagCount {
-  std::string_view name;
-  uint32_t row_count = 0;
-};
-
-// Parses the content of the sections kTagEntries and kTagNames. The result points into `names`.
-absl::StatusOr<std::vector<TagCount>> ParseTagCounts(std::string_view entries,
-                                                     std::string_view names);
-
 // A view of the tag sections of a segment. Thread-safe.
 class TagIndex {
  public:

@@ -72,7 +72,7 @@ void CellAssigner::AssignBatch(std::span<const float> points, std::span<uint32_t
       cells[i] = 0;
     }
   });
-  const ChunkKernel multiply_chunk = GetByteChunkKernel(GetInstructionSet());
+  const ChunkKernel multiply_chunk = GetChunkKernel(GetInstructionSet());
   CallVectorized(GetInstructionSet(), [&] {
     alignas(64) std::array<int32_t, kChunkCellCount> products;
     for (size_t first = 0; first < scales_.size(); first += kChunkCellCount) {

@@ -32,8 +32,6 @@ using ChunkKernel = void (*)(const uint8_t* chunk, std::span<const int8_t> facto
                              int32_t initial_sum, int32_t* sums);
 
 // For one value below 128 per byte.
-ChunkKernel GetByteChunkKernel(InstructionSet instruction_set);
-// For two 4-bit values per byte, arranged as in format1/row_code.h.
-ChunkKernel GetNibbleChunkKernel(InstructionSet instruction_set);
+ChunkKernel GetChunkKernel(InstructionSet instruction_set);
 
 }  // namespace lockstep::index

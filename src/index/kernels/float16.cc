@@ -1,6 +1,7 @@
 #include "index/kernels/float16.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "index/kernels/instruction_set.h"
 
@@ -23,6 +24,18 @@ void RoundToFloat16(std::span<float> values) {
   CallVectorized(GetInstructionSet(), [=] {
     for (float& value : values) value = static_cast<Float16>(value);
   });
+}
+
+float GetMaxMagnitude(std::span<const float> values) {
+  float magnitude = 0;
+  for (const float value : values) magnitude = std::max(magnitude, std::abs(value));
+  return magnitude;
+}
+
+void ScaleIntoFloat16Range(std::span<float> vector) {
+  const float magnitude = GetMaxMagnitude(vector);
+  if (magnitude == 0 || (magnitude >= kMinNormalFloat16 && magnitude <= kMaxFloat16)) return;
+  for (float& value : vector) value = std::scalbn(value, -std::ilogb(magnitude));
 }
 
 bool FitsFloat16(std::span<const float> values) {

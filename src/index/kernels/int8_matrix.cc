@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "index/kernels/instruction_set.h"
+
 namespace lockstep::index {
 
 float RoundToCodes(std::span<const float> values, int max_code, int8_t* codes) {
@@ -27,8 +29,10 @@ Int8Matrix Int8Matrix::RoundRows(MatrixView rows, int max_code) {
 }
 
 void Int8Matrix::DecodeRow(size_t row, std::span<float> values) const {
-  std::ranges::transform(GetCodes(row), values.begin(),
-                         [scale = scales[row]](int8_t code) { return code * scale; });
+  CallVectorized(GetInstructionSet(), [&] {
+    std::ranges::transform(GetCodes(row), values.begin(),
+                           [scale = scales[row]](int8_t code) { return code * scale; });
+  });
 }
 
 }  // namespace lockstep::index

@@ -23,27 +23,20 @@ class IvfKernelTest : public ::testing::TestWithParam<InstructionSet> {};
 TEST_P(IvfKernelTest, ChunkProductsAreExactAtExtremeValues) {
   for (const uint32_t rank : kRanks) {
     TableMemory<uint8_t> bytes(kChunkCellCount * rank);
-    TableMemory<uint8_t> nibbles(kChunkCellCount * rank / 2);
     std::vector<int8_t> factors(rank);
     for (size_t i = 0; i < rank; ++i)
       factors[i] = i < 8 ? -127 : static_cast<int8_t>(i * 37 % 255 - 127);
     std::vector<int32_t> byte_sums(kChunkCellCount, 3);
-    std::vector<int32_t> nibble_sums(kChunkCellCount, 3);
     for (size_t cell = 0; cell < kChunkCellCount; ++cell) {
       for (size_t i = 0; i < rank; ++i) {
         const int value = 127 - cell * i % 128;
         bytes.GetData()[GetChunkedOffset(cell, i, rank)] = value;
-        nibbles.GetData()[GetChunkedOffset(cell, i % (rank / 2), rank / 2)] |=
-            (value % 16) << (i < rank / 2 ? 0 : 4);
         byte_sums[cell] += value * factors[i];
-        nibble_sums[cell] += value % 16 * factors[i];
       }
     }
     std::vector<int32_t> sums(kChunkCellCount);
-    GetByteChunkKernel(GetParam())(bytes.GetData(), factors, 3, sums.data());
+    GetChunkKernel(GetParam())(bytes.GetData(), factors, 3, sums.data());
     EXPECT_EQ(sums, byte_sums);
-    GetNibbleChunkKernel(GetParam())(nibbles.GetData(), factors, 3, sums.data());
-    EXPECT_EQ(sums, nibble_sums);
   }
 }
 

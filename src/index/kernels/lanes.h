@@ -31,6 +31,13 @@ template <typename Value>
   return __builtin_bit_cast(uint16_t, __builtin_convertvector(comparison, Booleans));
 }
 
+// NaN becomes `minimum`.
+[[gnu::always_inline]] inline Floats ClampLanes(const Floats& values, float minimum,
+                                                float maximum) {
+  const Floats raised = values > minimum ? values : minimum;
+  return raised < maximum ? raised : maximum;
+}
+
 // Adds the lanes pairwise.
 [[gnu::always_inline]] inline float SumLanes(const Floats& values) {
   const auto four = (values.lo + values.hi).lo + (values.lo + values.hi).hi;

@@ -152,7 +152,10 @@ double ComputeNorm(std::span<const float> vector) {
 double NormalizeVector(std::span<const float> vector, std::span<float> output) {
   const double norm = ComputeNorm(vector);
   const double factor = norm == 0 ? 0 : 1 / norm;
-  for (size_t i = 0; i < vector.size(); ++i) output[i] = static_cast<float>(vector[i] * factor);
+  CallVectorized(GetInstructionSet(), [=] {
+#pragma clang loop vectorize(assume_safety)
+    for (size_t i = 0; i < vector.size(); ++i) output[i] = static_cast<float>(vector[i] * factor);
+  });
   return norm;
 }
 

@@ -58,33 +58,6 @@ LOCKSTEP_TARGET_AVX512 size_t SelectAvx512(std::span<const SortKey> keys, SortKe
          SelectPortable(keys.subspan(first), threshold, first_index + first, indexes + count);
 }
 
-size_t CompactPortable(std::span<SortKey> keys, SortKey threshold, int32_t* first, int32_t* second,
-                       size_t begin, size_t count) {
-  for (size_t i = begin; i < keys.size(); ++i) {
-    const SortKey key = keys[count] = keys[i];
-    first[count] = first[i];
-    second[count] = second[i];
-    count += key >= threshold ? 1 : 0;
-  }
-  return count;
-}
-
-LOCKSTEP_TARGET_AVX512 size_t CompactAvx512(std::span<SortKey> keys, SortKey threshold,
-                                            int32_t* first, int32_t* second) {
-  size_t count = 0;
-  size_t i = 0;
-  for (; i + 16 <= keys.size(); i += 16) {
-    const __mmask16 mask =
-        _mm512_cmpge_epi32_mask(_mm512_loadu_si512(&keys[i]), _mm512_set1_epi32(threshold));
-    for (int32_t* const array : {keys.data(), first, second}) {
-      const __m512i lanes = _mm512_loadu_si512(array + i);
-      _mm512_storeu_si512(array + count, _mm512_mask_compress_epi32(lanes, mask, lanes));
-    }
-    count += std::popcount(mask);
-  }
-  return CompactPortable(keys, threshold, first, second, i, count);
-}
-
 [[gnu::always_inline]] inline uint32_t CountReachingKeys(std::span<const SortKey> keys,
                                                          SortKey threshold) {
   uint32_t count = 0;
@@ -98,17 +71,10 @@ size_t CountKeys(InstructionSet instruction_set, std::span<const SortKey> keys, 
   return CallVectorized(instruction_set, [=] { return CountReachingKeys(keys, threshold); });
 }
 
-size_t CompactByKey(InstructionSet instruction_set, std::span<SortKey> keys, SortKey threshold,
-                    int32_t* first, int32_t* second) {
-  if (instruction_set == InstructionSet::kAvx512)
-    return CompactAvx512(keys, threshold, first, second);
-  return CompactPortable(keys, threshold, first, second, 0, 0);
-}
-
 SortKey FindThreshold(InstructionSet instruction_set, std::span<const SortKey> keys, size_t count,
                       size_t slack, SortKey min_threshold) {
   return CallVectorized(instruction_set, [=] {
-    SortKey minimum = std::numeric_limits<SortKey>::max();
+    SortKey minimum = kHighestKey;
     SortKey maximum = kLowestKey;
     for (const SortKey key : keys) {
       minimum = std::min(minimum, key);

@@ -16,6 +16,7 @@ namespace lockstep::index {
 // ordered, and their reductions vectorize.
 using SortKey = int32_t;
 inline constexpr SortKey kLowestKey = std::numeric_limits<SortKey>::min();
+inline constexpr SortKey kHighestKey = std::numeric_limits<SortKey>::max();
 
 inline SortKey EncodeSortKey(float value) {
   const auto bits = std::bit_cast<int32_t>(value);
@@ -32,11 +33,6 @@ SortKey FindThreshold(InstructionSet instruction_set, std::span<const SortKey> k
                       size_t slack, SortKey min_threshold = kLowestKey);
 
 size_t CountKeys(InstructionSet instruction_set, std::span<const SortKey> keys, SortKey threshold);
-
-// Removes the `keys` below `threshold`, and the elements of `first` and `second` at their indexes.
-// Returns the number left. The order stays.
-size_t CompactByKey(InstructionSet instruction_set, std::span<SortKey> keys, SortKey threshold,
-                    int32_t* first, int32_t* second);
 
 inline constexpr size_t kSelectionPadding = 16;
 

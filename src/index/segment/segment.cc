@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "index/exact/exact_index.h"
-#include "index/ivf/format/ivf_index.h"
-#include "index/ivf/format1/ivf_index.h"
 #include "index/kernels/float16.h"
 
 namespace lockstep::index {
@@ -23,19 +21,18 @@ absl::Status ValidateIdLookup(std::span<const uint32_t> rows_by_id, std::span<co
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::unique_ptr<const SegmentIndex>> OpenIndex(const SegmentFile& file) {
-  if (file.GetProperties().schema.type == IndexType::kExact) return ExactIndex::Open(file);
-  if (file.HasSection(SectionKind::kIvfQuantizer)) return format1::IvfIndex::Open(file);
-  return IvfIndex::Open(file);
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte> bytes) {
   LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file, SegmentFile::Parse(bytes));
   LOCKSTEP_ASSIGN_OR_RETURN(std::unique_ptr<Segment> segment, OpenRows(file));
   segment->size_bytes_ = bytes.size();
-  LOCKSTEP_ASSIGN_OR_RETURN(segment->index_, OpenIndex(file));
+  if (segment->GetSchema().type == IndexType::kExact) {
+    LOCKSTEP_ASSIGN_OR_RETURN(segment->exact_index_, ExactIndex::Open(file));
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(ListDirectory lists, ListDirectory::Open(file));
+    segment->lists_ = std::make_shared<ListDirectory>(std::move(lists));
+  }
   return segment;
 }
 

@@ -1,22 +1,24 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
-#include <typeinfo>
 #include <vector>
 
 #include "common/status.h"
 #include "index/columns/string_ids.h"
 #include "index/filter/bitmap.h"
 #include "index/filter/filter_index.h"
+#include "index/ivf/format/list_directory.h"
 #include "index/segment/segment_file.h"
-#include "index/segment/segment_index.h"
 #include "index/types.h"
 
 namespace lockstep::index {
+
+class ExactIndex;
 
 // An immutable view of a segment file: one shard's items and their index. Thread-safe.
 class Segment {
@@ -47,6 +49,13 @@ class Segment {
   std::span<const std::byte> GetVectorBytes(size_t row) const {
     return {vectors_.data() + row * vector_size_bytes_, vector_size_bytes_};
   }
+  void PrefetchVector(size_t row) const {
+    // The hardware prefetcher takes over for the rest of a longer vector.
+    const size_t size_bytes = std::min<size_t>(vector_size_bytes_, 1024);
+    const std::byte* const bytes = GetVectorBytes(row).data();
+    for (size_t i = 0; i < size_bytes; i += 64) __builtin_prefetch(bytes + i, 0, 0);
+    if (size_bytes % 64 != 0) __builtin_prefetch(bytes + size_bytes - 1, 0, 0);
+  }
   std::optional<size_t> FindRow(uint64_t id) const;
   // All rows, in ascending order of id.
   std::span<const uint32_t> GetRowsById() const { return rows_by_id_; }
@@ -58,16 +67,11 @@ class Segment {
   std::span<const uint64_t> GetDeletedRows() const { return deleted_rows_; }
   bool IsDeleted(size_t row) const { return !deleted_rows_.empty() && HasBit(deleted_rows_, row); }
 
-  // `Index` is the view class of an index type and format.
-  template <typename Index>
-  bool HasIndex() const {
-    const SegmentIndex& index = *index_;
-    return typeid(index) == typeid(Index);
-  }
-  template <typename Index>
-  const Index& GetIndex() const {
-    return static_cast<const Index&>(*index_);
-  }
+  // Each needs the index type that it belongs to: `exact`, and `ivf`.
+  const ExactIndex& GetExactIndex() const { return *exact_index_; }
+  const ListDirectory& GetLists() const { return *lists_; }
+  // False for `exact`, and for a segment from OpenRows.
+  bool HasLists() const { return lists_ != nullptr; }
 
  private:
   Segment() = default;
@@ -80,7 +84,8 @@ class Segment {
   std::span<const uint32_t> rows_by_id_;
   FilterIndex filter_index_;
   StringIdList string_ids_;
-  std::shared_ptr<const SegmentIndex> index_;
+  std::shared_ptr<const ExactIndex> exact_index_;
+  std::shared_ptr<const ListDirectory> lists_;
   std::vector<uint64_t> deleted_rows_;
 };
 

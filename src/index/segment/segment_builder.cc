@@ -7,11 +7,10 @@
 
 #include "index/columns/segment_columns.h"
 #include "index/exact/exact_index.h"
+#include "index/ivf/format/ivf_index.h"
 #include "index/kernels/score.h"
-#include "index/quantizer.h"
 #include "index/segment/partial_segment.h"
 #include "index/segment/segment_file.h"
-#include "index/segment/segment_index.h"
 
 namespace lockstep::index {
 namespace {
@@ -60,7 +59,7 @@ absl::StatusOr<EncodedIndex> EncodeIndex(const SegmentInput& input,
                                          std::span<const uint32_t> rows_by_id) {
   if (input.schema.type == IndexType::kExact) return EncodeExactIndex(input, rows_by_id);
   LOCKSTEP_RETURN_IF_ERROR(CheckQuantizer(input.quantizer, input.schema));
-  return input.quantizer->EncodeIndex(input, rows_by_id);
+  return EncodeIvfIndex(input, rows_by_id);
 }
 
 std::vector<Section> EncodeIds(std::span<const uint64_t> input_ids,

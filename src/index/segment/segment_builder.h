@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "common/page_buffer.h"
 #include "common/status.h"
 #include "index/columns/columns.h"
 #include "index/filter/tag_index.h"
+#include "index/segment/segment_file.h"
 #include "index/types.h"
 
 namespace lockstep::index {
@@ -32,6 +34,13 @@ struct SegmentInput {
   // Empty, or by row: the cell that `quantizer` gave the same vector before, or kUnknownCell. It
   // saves the search for the cell, which is most of the time.
   std::span<const uint32_t> known_cells;
+};
+
+// An index type's part of a segment that is being built.
+struct EncodedIndex {
+  // Row i of the segment is row `input_rows[i]` of the builder's input: a permutation.
+  std::vector<uint32_t> input_rows;
+  std::vector<Section> sections;
 };
 
 // Returns the bytes of a segment file, which do not depend on the order of the input rows.

@@ -196,30 +196,6 @@ void UpdateChecksums(std::span<std::byte> bytes) {
   reinterpret_cast<Header*>(bytes.data())->checksum = ComputeHeaderChecksum(bytes);
 }
 
-absl::StatusOr<std::string> ReadSection(const RangeReader& read_range, SectionKind kind) {
-  constexpr size_t kMaxSectionCount = 126;
-  LOCKSTEP_ASSIGN_OR_RETURN(std::string start, read_range(0, GetTableEnd(kMaxSectionCount)));
-  start.resize(GetTableEnd(kMaxSectionCount));
-  const std::span<const std::byte> bytes = std::as_bytes(std::span(start));
-  if (GetHeader(bytes).section_count > kMaxSectionCount ||
-      GetHeader(bytes).checksum != ComputeHeaderChecksum(bytes)) {
-    return MakeDataLoss("the checksum of the segment header does not match");
-  }
-  for (const TableEntry& entry : GetTable(bytes)) {
-    if (entry.kind != kind) continue;
-    if (entry.size_bytes == 0) return std::string();
-    LOCKSTEP_ASSIGN_OR_RETURN(std::string section,
-                              read_range(entry.offset, AlignSize(entry.size_bytes)));
-    if (section.size() < entry.size_bytes ||
-        XXH3_64bits(section.data(), section.size()) != entry.checksum) {
-      break;
-    }
-    section.resize(entry.size_bytes);
-    return section;
-  }
-  return MakeDataLoss("section {} is missing or corrupt", static_cast<uint32_t>(kind));
-}
-
 absl::StatusOr<SegmentFile> SegmentFile::Parse(std::span<const std::byte> bytes) {
   if (reinterpret_cast<uintptr_t>(bytes.data()) % kSectionAlignment != 0) {
     return absl::InvalidArgumentError(

@@ -1,5 +1,5 @@
 // The container of a segment: a header, a section table, and checksummed, aligned sections.
-// docs/segment-format.md gives the layout.
+// docs/formats.md gives the layout.
 
 #pragma once
 
@@ -36,19 +36,14 @@ enum class SectionKind : uint32_t {
   kExactCenter = 16,
   kExactTileBounds = 17,
   kExactCodes = 18,
-  // Of format 1.
-  kIvfQuantizer = 32,
-  kIvfListOffsets = 33,
-  kIvfRowCells = 34,
-  kIvfCodes = 35,
-  // Of format 2.
-  kIvfCodeFormat = 40,
+  // Formats 1 and 2 also have sections with codes, 33 to 35 and 42 to 44, which are not read.
+  kFormat1QuantizerHash = 32,
+  kIvfQuantizerHash = 40,
   kIvfLists = 41,
-  kIvfListBuckets = 42,
-  kIvfCodeBlocks = 43,
-  kIvfFineCodes = 44,
   // Only in MergedLists.
   kIvfRowSources = 45,
+  kIvfCodeBlocks = 46,
+  kIvfFineCodes = 47,
   // From here on, each attribute has 8 kinds.
   kFirstAttribute = 256,
 };
@@ -100,15 +95,8 @@ class SegmentFileWriter {
 // Recomputes every checksum that the section table of `bytes` locates inside `bytes`.
 void UpdateChecksums(std::span<std::byte> bytes);
 
-// Returns the bytes of a file from `offset` on, fewer than `size_bytes` at its end.
-using RangeReader =
-    std::function<absl::StatusOr<std::string>(uint64_t offset, uint64_t size_bytes)>;
-
 // Fills all of `output` with the bytes of a file from `offset` on.
 using RangeFiller = std::function<absl::Status(uint64_t offset, std::span<std::byte> output)>;
-
-// Reads and verifies one section of a file that is not in memory.
-absl::StatusOr<std::string> ReadSection(const RangeReader& read_range, SectionKind kind);
 
 // Returns the error for a damaged segment.
 template <typename... Arguments>

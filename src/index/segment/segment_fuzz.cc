@@ -69,17 +69,6 @@ void UseSegment(const Segment* segment) {
   }
 }
 
-// The content gate reads these two sections without the rest of the file.
-void ReadTagDictionary(std::span<const std::byte> bytes) {
-  const std::string_view file(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  const auto read_range = [&](uint64_t offset, uint64_t size_bytes) {
-    return std::string(file.substr(std::min(offset, file.size()), size_bytes));
-  };
-  const auto entries = ReadSection(read_range, SectionKind::kTagEntries);
-  const auto names = ReadSection(read_range, SectionKind::kTagNames);
-  if (entries.ok() && names.ok()) ParseTagCounts(*entries, *names).IgnoreError();
-}
-
 void FuzzSegment(FuzzedDataProvider& input) {
   static const std::vector<TestSegment> originals = BuildOriginals();
   const std::span<const std::byte> original =
@@ -96,7 +85,6 @@ void FuzzSegment(FuzzedDataProvider& input) {
     bytes[offset] = std::byte{input.ConsumeIntegral<uint8_t>()};
   }
   UpdateChecksums(bytes);
-  ReadTagDictionary(bytes);
   const auto segment = Segment::Open(bytes);
   LOCKSTEP_CHECK(segment.ok() || absl::IsDataLoss(segment.status()));
   if (segment.ok()) UseSegment(segment->get());

@@ -60,7 +60,7 @@ TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> item
                                               shard, version.quantizer.get()));
     version.segments.push_back(version.shards.back().segment.get());
   }
-  version.merged_lists = {GetValue(MergedLists::Merge(version.segments))};
+  version.merged_lists = {GetValue(MergedLists::Merge(version.segments, version.quantizer.get()))};
   version.calibration = GetValue(CalibrateIndex({.quantizer = version.quantizer.get(),
                                                  .segments = version.segments,
                                                  .item_segment_count = shard_count,

@@ -8,6 +8,9 @@
 
 namespace lockstep::rpc {
 
+// Marks an attempt after a failed one. gRPC libraries reserve their own header for their retries.
+inline constexpr std::string_view kRetryHeader = "lockstep-retry";
+
 inline std::string_view ToText(const uint8_t* data, size_t size) {
   return {reinterpret_cast<const char*>(data), size};
 }

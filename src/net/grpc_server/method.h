@@ -63,6 +63,8 @@ struct Request {
   TimePoint arrival_time;
   TimePoint deadline;
   std::string_view traceparent;
+  // An earlier attempt of the same call has failed.
+  bool is_retry = false;
 };
 
 // For a request that is not large. Fails with INVALID_ARGUMENT or RESOURCE_EXHAUSTED.

@@ -52,6 +52,7 @@ class Session final : public ProtocolSession, public std::enable_shared_from_thi
     const Method* method = nullptr;
     TimePoint deadline = TimePoint::max();
     std::string traceparent;
+    bool is_retry = false;
     Encoding encoding = Encoding::kIdentity;
     bool accepts_input = true;
     bool has_sent_headers = false;
@@ -71,7 +72,6 @@ class Session final : public ProtocolSession, public std::enable_shared_from_thi
     std::shared_ptr<std::atomic<bool>> is_closed;
   };
 
-  // In session_input.cc.
   void ReceiveHeader(Stream& stream, std::string_view name, std::string_view value);
   void FinishHeaders(int32_t stream_id, Stream& stream);
   absl::Status ReceiveData(int32_t stream_id, Stream& stream, std::string_view chunk);

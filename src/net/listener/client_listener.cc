@@ -83,6 +83,7 @@ class AsioClientListener final : public ClientListener {
           std::min<size_t>(kDefaultMaxConnectionCount, sysconf(_SC_OPEN_MAX) / 4);
     }
     max_count_per_loop_ = std::max<size_t>(1, options.max_connection_count / options.loops.size());
+    accepts_connections_ = std::move(options.accepts_connections);
     for (ListenerLoop& loop : options.loops) groups_.emplace_back(std::move(loop));
     acceptor_->StartAccepting({.choose_context = [this]() -> auto& { return ChooseContext(); },
                                .on_socket = [this](tcp::socket socket) { AdoptSocket(socket); }});
@@ -91,16 +92,20 @@ class AsioClientListener final : public ClientListener {
 
   uint16_t GetPort() const override { return acceptor_->GetPort(); }
 
-  void DrainCalls(TimePoint deadline) override {
+  void DrainConnections() override {
     // Posting from the acceptor's thread orders each drain after the last connection's start.
     asio::post(*groups_.front().loop.context, [this] {
-      acceptor_->ClosePort();
       for (LoopConnections& group : groups_) {
         asio::post(*group.loop.context, [&group] {
           for (const auto& connection : group.connections) connection->DrainCalls();
         });
       }
     });
+  }
+
+  void DrainCalls(TimePoint deadline) override {
+    asio::post(*groups_.front().loop.context, [this] { acceptor_->ClosePort(); });
+    DrainConnections();
     do {
       std::this_thread::sleep_for(kPollInterval);
     } while (std::ranges::any_of(groups_, &LoopConnections::GetConnectionCount) &&
@@ -114,6 +119,7 @@ class AsioClientListener final : public ClientListener {
   }
 
   void AdoptSocket(tcp::socket& socket) {
+    if (accepts_connections_ && !accepts_connections_()) return;
     ++chosen_group_->connection_count;
     asio::post(*chosen_group_->loop.context,
                [this, group = chosen_group_, socket = std::move(socket)]() mutable {
@@ -123,6 +129,7 @@ class AsioClientListener final : public ClientListener {
 
   std::shared_ptr<asio::ssl::context> tls_context_;
   std::unique_ptr<Acceptor> acceptor_;
+  std::function<bool()> accepts_connections_;
   size_t max_count_per_loop_ = 0;
   std::list<LoopConnections> groups_;
   LoopConnections* chosen_group_ = nullptr;

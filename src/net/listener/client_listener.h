@@ -29,6 +29,8 @@ struct ListenerOptions {
   std::vector<ListenerLoop> loops;
   // 0 selects 8,192, or a quarter of the descriptor limit if that is less.
   size_t max_connection_count = 0;
+  // If set, a new connection is closed at once unless this returns true. Runs on the first loop.
+  std::function<bool()> accepts_connections;
 };
 
 // A port for clients. It gives each connection to the loop that has the fewest. At the connection
@@ -40,6 +42,8 @@ class ClientListener {
   virtual ~ClientListener() = default;
 
   virtual uint16_t GetPort() const = 0;
+  // Tells the clients to leave. Their calls in flight finish. Does not block.
+  virtual void DrainConnections() = 0;
   // Closes the port, tells the clients to leave, and waits until `deadline` for their calls.
   virtual void DrainCalls(TimePoint deadline) = 0;
 };

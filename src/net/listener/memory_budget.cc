@@ -8,7 +8,7 @@
 namespace lockstep {
 
 MemoryBudget& MemoryBudget::GetProcessBudget() {
-  static MemoryBudget budget(std::min<size_t>(512 << 20, GetAvailableMemoryBytes() / 4));
+  static MemoryBudget budget(std::min<size_t>(512 << 20, GetAvailableMemoryBytes() / 10));
   return budget;
 }
 

@@ -14,7 +14,7 @@ class MemoryBudget {
  public:
   explicit MemoryBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
-  // The budget of all listeners: 512 MiB, or a quarter of the process's memory if that is less.
+  // The budget of all listeners: at most 512 MiB, and half of what the default index limit leaves.
   static MemoryBudget& GetProcessBudget();
 
   size_t GetUsedBytes() const { return used_bytes_; }

@@ -1,6 +1,6 @@
 #include "node/core/disk_retention.h"
 
-#include "cluster/blocklist.h"
+#include "cluster/blocklist/blocklist.h"
 #include "cluster/table.h"
 
 namespace lockstep::node {

@@ -1,15 +1,18 @@
 #include "node/core/merge_planner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <string_view>
 
 #include "cluster/table.h"
+#include "manifest/shard_order.h"
 
 namespace lockstep::node {
 namespace {
 
-// Bounds the time of one merge, and the memory that replacing its result takes.
-constexpr uint64_t kMaxGroupRowCount = 8'000'000;
+// Bounds the time of one merge, and the memory that replacing its result takes. Each further group
+// costs a search a lookup and a partial block per probed cell.
+constexpr uint64_t kMaxGroupRowCount = 16'000'000;
 // The limit of index::MergedLists.
 constexpr uint64_t kMaxGroupSegmentCount = 256;
 
@@ -34,6 +37,15 @@ void EraseUnlessWarm(const Reconciler& reconciler, MergeGroup& group) {
   });
 }
 
+// Returns whether only the next version lists the segment, so that no query searches it yet.
+bool IsStaged(const internal::RoutingTable& table, const std::string& digest) {
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    if (std::ranges::count(version->segments(), digest, &internal::SegmentEntry::digest) > 0)
+      return version == &table.next();
+  }
+  return false;
+}
+
 }  // namespace
 
 std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
@@ -48,8 +60,10 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
   std::vector<MergeGroup> groups;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     const uint64_t shard_count = version->segments_size();
-    const uint64_t max_size = std::clamp<uint64_t>(
-        kMaxGroupRowCount * shard_count / (version->item_count() + 1), 1, kMaxGroupSegmentCount);
+    // Shards of cells share no lists, and a query names only some of them.
+    const uint64_t max_size =
+        std::clamp<uint64_t>(kMaxGroupRowCount * shard_count / (version->item_count() + 1), 1,
+                             version->cell_shards_hash() != 0 ? 1 : kMaxGroupSegmentCount);
     std::vector<MergeGroup> parts((shard_count + max_size - 1) / max_size);
     std::vector<MergeGroup> delta_parts;
     for (uint64_t shard = 0; shard < shard_count; ++shard) {
@@ -57,7 +71,7 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
       if (!assignments.contains(segment.digest())) continue;
       add_segment(
           segment.digest(), segment.merged_size_bytes(),
-          parts[cluster::GetShardPosition(shard, shard_count) * parts.size() / shard_count]);
+          parts[manifest::GetShardPosition(shard, shard_count) * parts.size() / shard_count]);
       MergeGroup& deltas = delta_parts.emplace_back();
       for (int index = 0; index < segment.delta_merged_size_bytes_size(); ++index) {
         add_segment(segment.deltas(index).digest(), segment.delta_merged_size_bytes(index), deltas);
@@ -66,59 +80,104 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
     AppendGroups(std::move(parts), max_size, groups);
     AppendGroups(std::move(delta_parts), kMaxGroupSegmentCount, groups);
   }
-  std::erase_if(groups, [](const MergeGroup& group) { return group.size() < 2; });
+  std::erase_if(groups, [](const MergeGroup& group) { return group.empty(); });
   return groups;
 }
 
-MergePlanner::Actions MergePlanner::PlanMerges(const std::vector<MergeGroup>& groups,
-                                               Reconciler& reconciler, TimePoint now) {
-  for (Lists& lists : lists_) EraseUnlessWarm(reconciler, lists.live_segments);
+MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& table,
+                                               const std::string& node_name, Reconciler& reconciler,
+                                               TimePoint now) {
+  for (Lists& lists : lists_) {
+    EraseUnlessWarm(reconciler, lists.live_segments);
+    lists.matches_group = false;
+  }
   if (running_merge_) EraseUnlessWarm(reconciler, running_merge_->live_segments);
 
-  std::vector<MergeGroup> merged;
-  std::optional<MergeGroup> next;
+  std::vector<MergeGroup> pending_groups;
   awaiting_digests_.clear();
-  for (MergeGroup group : groups) {
+  for (MergeGroup& group : ListMergeGroups(table, node_name)) {
     const bool is_loading = std::ranges::any_of(
         group, [&](const auto& segment) { return reconciler.IsExpectedWarm(segment.first); });
     EraseUnlessWarm(reconciler, group);
-    if (std::ranges::any_of(lists_, [&](const Lists& lists) { return lists.Matches(group); })) {
-      merged.push_back(group);
-    } else if (is_loading || group.size() > 1) {
+    const auto match = std::ranges::find_if(lists_, [&](const Lists& lists) {
+      return lists.segment_count == group.size() && lists.live_segments == group;
+    });
+    if (match != lists_.end()) {
+      match->matches_group = true;
+    } else if (!group.empty()) {
       for (const auto& [digest, size_bytes] : group) awaiting_digests_.insert(digest);
-      if (!is_loading && !next) next = std::move(group);
+      if (!is_loading) pending_groups.push_back(std::move(group));
     }
   }
 
   Actions actions;
-  bool needs_memory = reconciler.IsBlockedByMergedLists();
-  if (next && !running_merge_ && now >= retry_time_ && !needs_memory) {
-    needs_memory = !reconciler.ReserveMergedBytes(SumBytes(*next));
-    if (!needs_memory) {
-      actions.merge = {++merge_count_, *next, SumBytes(*next)};
-      running_merge_ = {merge_count_, next->size(), *next};
-    }
+  DropSupersededLists(actions);
+  if (now < retry_time_) {
+    awaiting_digests_.clear();
+    pending_groups.clear();
   }
-  DropStaleLists(merged, needs_memory || awaiting_digests_.empty(), actions);
-  if (now < retry_time_) awaiting_digests_.clear();
+  if (running_merge_ || StartMerge(pending_groups, reconciler, actions) ||
+      IsReleasingMemory(reconciler)) {
+    return actions;
+  }
+  const auto lacks_memory = [&] {
+    return !pending_groups.empty() || reconciler.IsBlockedByMergedLists();
+  };
+  const auto get_staged_bytes = [&](const Lists& lists) {
+    return IsStaged(table, lists.live_segments.begin()->first) ? lists.size_bytes : 0;
+  };
+  if (!lacks_memory() || DropLargestLists(get_staged_bytes, actions)) return actions;
+
+  for (MergeGroup& group : pending_groups) {
+    std::erase_if(group, [&](const auto& segment) { return !IsAwaitingMerge(segment.first); });
+  }
+  std::erase(pending_groups, MergeGroup());
+  if (lacks_memory() && !StartMerge(pending_groups, reconciler, actions)) {
+    DropLargestLists(
+        [](const Lists& lists) { return lists.size_bytes - SumBytes(lists.live_segments); },
+        actions);
+  }
   return actions;
 }
 
-void MergePlanner::DropStaleLists(const std::vector<MergeGroup>& targets, bool drop_all,
-                                  Actions& actions) {
-  const auto is_unmerged = [&](const auto& segment) {
-    return std::ranges::none_of(
-        targets, [&](const MergeGroup& target) { return target.contains(segment.first); });
-  };
-  std::erase_if(lists_, [&](const Lists& lists) {
-    if (std::ranges::any_of(targets, [&](const auto& target) { return lists.Matches(target); })) {
-      return false;
-    }
-    const size_t useful_count = std::ranges::count_if(lists.live_segments, is_unmerged);
-    if (!drop_all && 2 * useful_count >= lists.segment_count) return false;
-    actions.dropped_ids.push_back(lists.id);
+void MergePlanner::DropSupersededLists(Actions& actions) {
+  for (Lists& lists : lists_ | std::views::reverse) {
+    if (lists.matches_group) continue;
+    std::erase_if(lists.live_segments,
+                  [&](const auto& segment) { return awaiting_digests_.erase(segment.first) == 0; });
+    if (lists.live_segments.empty()) actions.dropped_ids.push_back(lists.id);
+  }
+  std::erase_if(lists_, [](const Lists& lists) { return lists.live_segments.empty(); });
+}
+
+bool MergePlanner::StartMerge(const std::vector<MergeGroup>& groups, Reconciler& reconciler,
+                              Actions& actions) {
+  for (const MergeGroup& group : groups) {
+    const uint64_t size_bytes = SumBytes(group);
+    if (!reconciler.ReserveMergedBytes(size_bytes)) continue;
+    actions.merge = {++merge_count_, group, size_bytes};
+    running_merge_ = {merge_count_, group.size(), size_bytes, group};
     return true;
-  });
+  }
+  return false;
+}
+
+bool MergePlanner::IsReleasingMemory(const Reconciler& reconciler) const {
+  uint64_t size_bytes = 0;
+  for (const Lists& lists : lists_) size_bytes += lists.size_bytes;
+  return reconciler.GetMergedBytes() > size_bytes || reconciler.IsUnloading();
+}
+
+bool MergePlanner::DropLargestLists(absl::FunctionRef<uint64_t(const Lists&)> get_bytes,
+                                    Actions& actions) {
+  const auto get_rank = [&](const Lists& lists) {
+    return lists.matches_group ? 0 : get_bytes(lists);
+  };
+  const auto dropped = std::ranges::max_element(lists_, {}, get_rank);
+  if (dropped == lists_.end() || get_rank(*dropped) == 0) return false;
+  actions.dropped_ids.push_back(dropped->id);
+  lists_.erase(dropped);
+  return true;
 }
 
 void MergePlanner::FinishMerge(bool succeeded, TimePoint now) {

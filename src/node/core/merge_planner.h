@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "common/time.h"
 #include "lockstep/internal/table.pb.h"
 #include "node/core/reconciler.h"
@@ -16,16 +17,20 @@ namespace lockstep::node {
 // The segments of one index::MergedLists: by digest, the bytes that each adds.
 using MergeGroup = std::map<std::string, uint64_t>;
 
-// Divides the segments and deltas that are assigned to the node into groups of at least two. Each
-// belongs to the first version that lists it, in the order of ListVersions. A group has about 8
+// Divides the segments and deltas that are assigned to the node into groups. Each
+// belongs to the first version that lists it, in the order of ListVersions. A group has about 16
 // million rows at most, and ends where the controller's shard groups do, so that a rollout evicts
 // whole groups.
 std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
                                         const std::string& node_name);
 
 // Decides which merged lists a node builds and drops. A group is merged once none of its segments
-// is still loading, one group at a time. The lists that it replaces stay in use meanwhile, if the
-// memory limit has room for both.
+// is still loading, one group at a time. The lists that it replaces stay in use meanwhile, because
+// a segment without lists is several times slower. If the memory limit has no room for both, and no
+// memory is being released, the planner takes the first possible step of these:
+//  1. Drop outdated lists of the next version, which no query searches.
+//  2. Merge only the segments without lists. The whole group is merged once there is room.
+//  3. Drop the lists with the most bytes of segments that they no longer serve.
 //
 // No I/O, no clock. Not thread-safe.
 class MergePlanner {
@@ -45,10 +50,11 @@ class MergePlanner {
   };
 
   // Call after every reconciliation.
-  Actions PlanMerges(const std::vector<MergeGroup>& groups, Reconciler& reconciler, TimePoint now);
+  Actions PlanMerges(const internal::RoutingTable& table, const std::string& node_name,
+                     Reconciler& reconciler, TimePoint now);
   void FinishMerge(bool succeeded, TimePoint now);
 
-  // Returns whether the last plan expects to merge the segment.
+  // Returns whether the segment has no lists, and the last plan expects to merge it.
   bool IsAwaitingMerge(const std::string& digest) const {
     return awaiting_digests_.contains(digest);
   }
@@ -57,18 +63,25 @@ class MergePlanner {
   struct Lists {
     uint64_t id = 0;
     size_t segment_count = 0;
-    // The segments that have been warm ever since the merge started.
+    uint64_t size_bytes = 0;
+    // The segments that have been warm ever since the merge started, and are not superseded.
     MergeGroup live_segments;
-
-    bool Matches(const MergeGroup& group) const {
-      return segment_count == group.size() && live_segments == group;
-    }
+    // Whether the lists hold exactly the warm segments of a group.
+    bool matches_group = false;
   };
 
-  // Drops the lists that match none of `targets`: all of them, or those that `targets` has
-  // superseded or whose segments are mostly gone.
-  void DropStaleLists(const std::vector<MergeGroup>& targets, bool drop_all, Actions& actions);
+  // Leaves each of `awaiting_digests_` to the newest lists that have it, and removes it from that
+  // set. Drops the lists that then serve no segment.
+  void DropSupersededLists(Actions& actions);
+  // Starts the first of `groups` that fits under the limit. Returns false if none does.
+  bool StartMerge(const std::vector<MergeGroup>& groups, Reconciler& reconciler, Actions& actions);
+  // Requires that no merge is running.
+  bool IsReleasingMemory(const Reconciler& reconciler) const;
+  // Of the lists that match no group, drops that with the highest `get_bytes`. Returns false if
+  // that is 0 for all.
+  bool DropLargestLists(absl::FunctionRef<uint64_t(const Lists&)> get_bytes, Actions& actions);
 
+  // Oldest first.
   std::vector<Lists> lists_;
   std::optional<Lists> running_merge_;
   uint64_t merge_count_ = 0;

@@ -1,7 +1,7 @@
 #include "node/core/merge_planner.h"
 
-#include "cluster/table.h"
 #include "common/testing/assertions.h"
+#include "manifest/shard_order.h"
 #include "node/testing/test_table.h"
 
 namespace lockstep::node {
@@ -12,10 +12,13 @@ using testing::IsEmpty;
 using testing::Key;
 using testing::SizeIs;
 
-internal::VersionEntry MakeMergeableVersion(const std::string& name, size_t shard_count) {
-  internal::VersionEntry version = MakeVersionEntry(name, std::vector<uint64_t>(shard_count, 90));
+// Each segment takes 100 index bytes.
+internal::VersionEntry MakeMergeableVersion(const std::string& name, size_t shard_count,
+                                            uint64_t merged_bytes = 10) {
+  internal::VersionEntry version =
+      MakeVersionEntry(name, std::vector<uint64_t>(shard_count, 100 - merged_bytes));
   for (internal::SegmentEntry& segment : *version.mutable_segments()) {
-    segment.set_merged_size_bytes(10);
+    segment.set_merged_size_bytes(merged_bytes);
   }
   return version;
 }
@@ -23,11 +26,11 @@ internal::VersionEntry MakeMergeableVersion(const std::string& name, size_t shar
 TEST(MergeGroupsTest, LargeVersionsAreDividedAtTheBoundariesOfShardGroups) {
   internal::RoutingTable table;
   *table.mutable_active() = MakeMergeableVersion("a", 48);
-  table.mutable_active()->set_item_count(45'000'000);
+  table.mutable_active()->set_item_count(90'000'000);
   const auto list_groups = [&](const auto& is_assigned) {
     std::vector<std::string> digests;
     for (int shard = 0; shard < 48; ++shard) {
-      if (is_assigned(cluster::GetShardPosition(shard, 48)))
+      if (is_assigned(manifest::GetShardPosition(shard, 48)))
         digests.push_back(fmt::format("a{}", shard));
     }
     AssignSegments(table, digests);
@@ -66,7 +69,12 @@ class MergePlannerTest : public testing::Test {
     internal::NodeReport report;
     reconciler_.FillReport(report);
     EXPECT_LE(report.peak_index_bytes(), 400);
-    return planner_.PlanMerges(ListMergeGroups(table_, kTestNodeName), reconciler_, now_);
+    return planner_.PlanMerges(table_, kTestNodeName, reconciler_, now_);
+  }
+
+  MergePlanner::Actions RunStepWithoutRelease() {
+    reconciler_.ReconcileReplicas(table_, now_);
+    return planner_.PlanMerges(table_, kTestNodeName, reconciler_, now_);
   }
 
   void SetWarm(const std::vector<std::string>& digests) {
@@ -111,10 +119,12 @@ TEST_F(MergePlannerTest, KeepsTheOldListsUntilTheNewOnesExist) {
   EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
 }
 
-TEST_F(MergePlannerTest, DropsTheOldListsFirstWhenALoadNeedsTheirMemory) {
+TEST_F(MergePlannerTest, ALoadThatNeedsTheMemoryOfTheOldListsWaitsForTheNewOnes) {
   LoadAndMerge({"a0", "a1", "a2", "a3"});
   AssignSegments(table_, {"a0", "a1", "a2", "b0"});
-  ASSERT_TRUE(RunStep().merge);
+  EXPECT_THAT(RunStep().merge.value().segments, SizeIs(3));
+  EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
+  planner_.FinishMerge(true, now_);
   EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
   EXPECT_FALSE(reconciler_.IsExpectedWarm("b0"));
   reconciler_.ReleaseMergedBytes(40);
@@ -122,14 +132,66 @@ TEST_F(MergePlannerTest, DropsTheOldListsFirstWhenALoadNeedsTheirMemory) {
   EXPECT_TRUE(reconciler_.IsExpectedWarm("b0"));
 }
 
+TEST_F(MergePlannerTest, TheMergeOfATrimmedGroupGetsTheReleasedMemoryBeforeLoads) {
+  LoadAndMerge({"a0", "a1", "a2", "a3"});
+  AssignSegments(table_, {"a0", "a1", "b0", "b1"});
+  EXPECT_THAT(RunStepWithoutRelease().dropped_ids, IsEmpty());
+  reconciler_.ReleaseReplica("a2", absl::OkStatus(), now_);
+  EXPECT_THAT(RunStepWithoutRelease().merge.value().segments, SizeIs(2));
+}
+
+TEST_F(MergePlannerTest, AFullNodeMergesAddedSegmentsApartUntilTheWholeGroupFits) {
+  LoadAndMerge({"a0", "a1"});
+  AssignSegments(table_, {"a0", "a1", "a2", "b0"});
+  RunStep();
+  SetWarm({"a2"});
+  const MergePlanner::Actions actions = RunStep();
+  EXPECT_THAT(actions.dropped_ids, IsEmpty());
+  EXPECT_THAT(actions.merge.value().segments, ElementsAre(Key("a2")));
+  planner_.FinishMerge(true, now_);
+  EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
+  EXPECT_FALSE(planner_.IsAwaitingMerge("a2"));
+
+  AssignSegments(table_, {"a0", "a1", "a2"});
+  EXPECT_THAT(RunStep().merge.value().segments, SizeIs(3));
+  planner_.FinishMerge(true, now_);
+  EXPECT_THAT(RunStep().dropped_ids, ElementsAre(2, 1));
+}
+
+TEST_F(MergePlannerTest, AFullNodeDropsListsOfTheNextVersionToMergeItWhole) {
+  LoadAndMerge({"b0", "b1"});
+  AssignSegments(table_, {"b0", "b1", "b2", "b3"});
+  RunStep();
+  SetWarm({"b2", "b3"});
+  EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
+  reconciler_.ReleaseMergedBytes(20);
+  EXPECT_THAT(RunStep().merge.value().segments, SizeIs(4));
+}
+
 TEST_F(MergePlannerTest, ASegmentThatIsLoadedAgainIsMergedAgain) {
   LoadAndMerge({"a0", "a1"});
   AssignSegments(table_, {"a0"});
+  EXPECT_THAT(RunStep().merge.value().segments, ElementsAre(Key("a0")));
+  planner_.FinishMerge(true, now_);
   EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
   AssignSegments(table_, {"a0", "a1"});
   RunStep();
   SetWarm({"a1"});
   EXPECT_TRUE(RunStep().merge);
+}
+
+TEST_F(MergePlannerTest, DropsListsInUseOnlyIfASegmentCannotBeMergedOtherwise) {
+  // The 40 bytes that unloading a segment frees are too few for the lists of the other three.
+  *table_.mutable_active() = MakeMergeableVersion("a", 4, /*merged_bytes=*/60);
+  *table_.mutable_next() = MakeMergeableVersion("b", 4, /*merged_bytes=*/60);
+  LoadAndMerge({"a0", "a1", "a2", "a3"});
+  AssignSegments(table_, {"a0", "a1", "a2", "b0"});
+  EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
+  EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
+  SetWarm({"b0"});
+  EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
+  reconciler_.ReleaseMergedBytes(240);
+  EXPECT_THAT(RunStep().merge.value().segments, SizeIs(3));
 }
 
 }  // namespace

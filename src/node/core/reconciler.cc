@@ -97,6 +97,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     return !replicas_[candidate.segment.digest()].backoff;
   });
   is_blocked_by_merged_lists_ = false;
+  const uint64_t deferred_bytes = std::exchange(deferred_merged_bytes_, 0);
   std::vector<LoadAction> loads;
   for (LoadAction& candidate : candidates) {
     Entry& replica = replicas_[candidate.segment.digest()];
@@ -114,6 +115,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
       continue;
     }
     if (!replica.backoff) replica.error.clear();
+    if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes_) continue;
     replica.reserved_bytes = size_bytes;
     replica.merged_share_bytes = merged_bytes;
     reserved_bytes_ += size_bytes;
@@ -159,10 +161,10 @@ void Reconciler::ReleaseReplica(const std::string& digest, const absl::Status& c
 
 void Reconciler::SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now) {
   // A fetch has not written its memory yet, so its bytes are still part of the headroom.
-  uint64_t capacity_bytes = headroom_bytes;
+  uint64_t capacity_bytes = headroom_bytes + CountIndexBytes();
   for (const auto& [digest, replica] : replicas_) {
-    if (replica.state == internal::REPLICA_STATE_FETCHING) continue;
-    capacity_bytes += replica.reserved_bytes.value_or(0);
+    if (replica.state != internal::REPLICA_STATE_FETCHING) continue;
+    capacity_bytes -= replica.reserved_bytes.value_or(0);
   }
   if (std::exchange(has_failed_allocation_, false) || capacity_bytes >= configured_limit_bytes_ ||
       capacity_bytes > kMinLimitGrowth * limit_bytes_) {
@@ -180,10 +182,19 @@ uint64_t Reconciler::CountIndexBytes(uint64_t added_bytes, uint64_t added_share_
 }
 
 bool Reconciler::ReserveMergedBytes(uint64_t size_bytes) {
-  if (CountIndexBytes(0, 0, size_bytes) > std::max(limit_bytes_, reserved_bytes_)) return false;
+  if (CountIndexBytes(0, 0, size_bytes) > std::max(limit_bytes_, reserved_bytes_)) {
+    if (IsUnloading()) deferred_merged_bytes_ = std::max(deferred_merged_bytes_, size_bytes);
+    return false;
+  }
   merged_bytes_ += size_bytes;
   peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes());
   return true;
+}
+
+bool Reconciler::IsUnloading() const {
+  return std::ranges::any_of(replicas_, [](const auto& item) {
+    return item.second.state == internal::REPLICA_STATE_UNLOADING;
+  });
 }
 
 bool Reconciler::IsExpectedWarm(const std::string& digest) const {
@@ -244,7 +255,7 @@ void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_cluster_id(cluster_id_);
   report.set_table_number(table_number_);
   report.set_max_format_version(manifest::kMaxFormatVersion);
-  report.set_index_memory_limit_bytes(limit_bytes_);
+  report.set_index_memory_limit_bytes(std::max(limit_bytes_, CountIndexBytes()));
   report.set_index_bytes(CountIndexBytes());
   report.set_peak_index_bytes(peak_index_bytes_);
   report.clear_replicas();

@@ -50,19 +50,23 @@ class Reconciler {
   // transient, and the load is repeated with exponential backoff.
   void ReleaseReplica(const std::string& digest, const absl::Status& cause, TimePoint now);
 
-  // After a load ends with RESOURCE_EXHAUSTED, the limit that applies and is reported falls to what
-  // the process can hold, so that the controller plans with it. It rises again with the headroom,
-  // which the caller measures whenever NeedsMemoryHeadroom returns true.
+  // After a load ends with RESOURCE_EXHAUSTED, the limit for new reservations falls to what the
+  // process can hold. Running fetches keep theirs until they fail or fit, so the reported limit,
+  // with which the controller plans, follows as those are released. It rises again with the
+  // headroom, which the caller measures whenever NeedsMemoryHeadroom returns true.
   bool NeedsMemoryHeadroom(TimePoint now) const { return now >= headroom_time_; }
   void SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now);
 
   // Merged lists use the shares that the replicas have reserved, and beyond those any free bytes.
-  // Returns false if neither suffices.
+  // Returns false if neither suffices. If replicas are unloading, the loads of the next
+  // reconciliation then leave `size_bytes` free for another attempt.
   bool ReserveMergedBytes(uint64_t size_bytes);
   void ReleaseMergedBytes(uint64_t size_bytes) { merged_bytes_ -= size_bytes; }
+  uint64_t GetMergedBytes() const { return merged_bytes_; }
   // Returns whether a load waits only because merged lists exceed the shares.
   bool IsBlockedByMergedLists() const { return is_blocked_by_merged_lists_; }
 
+  bool IsUnloading() const;
   // Returns whether the replica is loading or queued, without an error so far.
   bool IsExpectedWarm(const std::string& digest) const;
   // UNSPECIFIED for an unknown replica.
@@ -111,6 +115,8 @@ class Reconciler {
   uint64_t merged_share_bytes_ = 0;
   // Of the merged lists that exist or are being built.
   uint64_t merged_bytes_ = 0;
+  // Of the largest ReserveMergedBytes call that waits for unloading replicas.
+  uint64_t deferred_merged_bytes_ = 0;
   bool is_blocked_by_merged_lists_ = false;
   uint64_t peak_index_bytes_ = 0;
   std::string cluster_id_;

@@ -158,6 +158,24 @@ TEST_F(ReconcilerTest, FailedAllocationLowersTheLimitUntilMemoryIsFree) {
   EXPECT_FALSE(reconciler_.NeedsMemoryHeadroom(now_ + 1h));
 }
 
+TEST_F(ReconcilerTest, LoweredLimitCoversRunningFetchesAndMergedLists) {
+  LoadAll({"a0"});
+  ASSERT_TRUE(reconciler_.ReserveMergedBytes(10));
+  *table_.mutable_next() = MakeVersionEntry("c", {60, 60});
+  AssignSegments(table_, {"a0", "c0", "c1"});
+  ASSERT_THAT(StartLoads(), ElementsAre("c0", "c1"));
+  reconciler_.ReleaseReplica("c0", absl::ResourceExhaustedError("out of memory"), now_);
+  reconciler_.SetMemoryHeadroom(5, now_);
+  EXPECT_EQ(GetReport().index_bytes(), 170);
+  EXPECT_EQ(GetReport().index_memory_limit_bytes(), 170);
+
+  reconciler_.ReleaseReplica("c1", absl::ResourceExhaustedError("out of memory"), now_);
+  now_ += 1s;
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  EXPECT_EQ(GetReport().index_bytes(), 110);
+  EXPECT_EQ(GetReport().index_memory_limit_bytes(), 115);
+}
+
 TEST_F(ReconcilerTest, ContentErrorFailsUntilReassignmentOrRetry) {
   AssignSegments(table_, {"b0"});
   StartLoads();

@@ -1,14 +1,17 @@
 #include "node/replicas/list_merger.h"
 
+#include <oneapi/tbb/task_arena.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "cluster/table.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "common/units.h"
 #include "index/merged_lists.h"
+#include "manifest/shard_order.h"
 
 namespace lockstep::node {
 namespace {
@@ -23,13 +26,26 @@ absl::StatusOr<std::unique_ptr<index::MergedLists>> MergeReplicas(
   try {
     std::vector<const index::Segment*> segments(replicas.size());
     std::ranges::transform(replicas, segments.begin(), &Replica::segment);
-    if (!std::ranges::all_of(
-            segments, [](auto* segment) { return index::MergedLists::CanMerge(*segment); })) {
-      return absl::DataLossError("a segment with merged_size_bytes has no lists to merge");
-    }
-    return index::MergedLists::Merge(segments, allocate_zeros);
+    // The threads of oneTBB would not have this one's low priority.
+    return tbb::task_arena(1).execute([&] {
+      return index::MergedLists::Merge(segments, replicas.front()->quantizer.get(), allocate_zeros);
+    });
   } catch (const std::bad_alloc&) {
     return absl::ResourceExhaustedError("out of memory: an allocation failed");
+  }
+}
+
+// A sub-query names consecutive positions, whose rows are then adjacent in each merged list.
+void SortByPosition(const internal::RoutingTable& table, const MergeGroup& group,
+                    std::vector<std::shared_ptr<const Replica>>& replicas) {
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    if (std::ranges::none_of(version->segments(),
+                             [&](const auto& segment) { return group.contains(segment.digest()); }))
+      continue;
+    std::ranges::sort(replicas, {}, [&](const auto& replica) {
+      return manifest::GetShardPosition(replica->segment->GetShard(), version->segments_size());
+    });
+    return;
   }
 }
 
@@ -50,13 +66,14 @@ void ListMerger::RunStep(const internal::RoutingTable& table, const ReplicaMap& 
                          TimePoint now) {
   const std::string& node_name = environment_.node_name;
   MergePlanner::Actions actions =
-      planner_.PlanMerges(ListMergeGroups(table, node_name), environment_.reconciler, now);
+      planner_.PlanMerges(table, node_name, environment_.reconciler, now);
   for (const uint64_t id : actions.dropped_ids) lists_.erase(id);
   if (actions.merge) {
     std::vector<std::shared_ptr<const Replica>> replicas;
     for (const auto& [digest, size_bytes] : actions.merge->segments) {
       replicas.push_back(warm_replicas.at(digest));
     }
+    SortByPosition(table, actions.merge->segments, replicas);
     boost::asio::post(worker_, std::bind_front(&ListMerger::RunMerge, this,
                                                *std::move(actions.merge), std::move(replicas)));
   }

@@ -18,8 +18,9 @@ namespace lockstep::node {
 // Not thread-safe: the owner's lock covers every call but WaitForMerge.
 class ListMerger {
  public:
-  // After this long, a replica serves from its own lists although its group is not merged.
-  static constexpr Duration kMaxHoldTime = std::chrono::seconds(30);
+  // After this long, a replica serves without codes, several times slower. Merging 45 million rows
+  // takes about 15 seconds of an idle core.
+  static constexpr Duration kMaxHoldTime = std::chrono::minutes(2);
 
   // The referenced objects outlive the merger and its lists.
   struct Environment {

@@ -8,6 +8,13 @@
 #include "common/process.h"
 
 namespace lockstep::node {
+namespace {
+
+// MADV_FREE takes 40 us per huge page on a virtual machine, during which it locks the address space
+// and interrupts every core of the process. This pause limits that to a tenth of the time.
+constexpr Duration kRecycleInterval = std::chrono::microseconds(400);
+
+}  // namespace
 
 PagePool::PagePool(uint64_t release_bytes_per_second)
     : release_thread_(
@@ -31,11 +38,15 @@ absl::StatusOr<PageBuffer> PagePool::AllocateBuffer(size_t size_bytes) {
 }
 
 void PagePool::RecycleBuffer(PageBuffer buffer) {
-  madvise(buffer.GetBytes().data(), buffer.GetBytes().size(), MADV_FREE);
-  const absl::MutexLock lock(&mutex_);
-  while (buffer.GetBytes().size() >= kHugePageBytes) pages_.push_back(buffer.TakeFirstHugePage());
-  spare_gauge_.Set(pages_.size() * kHugePageBytes);
-  pages_available_.NotifyAll();
+  while (buffer.GetBytes().size() >= kHugePageBytes) {
+    PageBuffer page = buffer.TakeFirstHugePage();
+    madvise(page.GetBytes().data(), kHugePageBytes, MADV_FREE);
+    std::this_thread::sleep_for(kRecycleInterval);
+    const absl::MutexLock lock(&mutex_);
+    pages_.push_back(std::move(page));
+    spare_gauge_.Set(pages_.size() * kHugePageBytes);
+    pages_available_.NotifyAll();
+  }
 }
 
 uint64_t PagePool::GetSpareBytes() const {

@@ -27,7 +27,6 @@ internal::ManifestReport ReportManifest(const LoadedVersion& version,
                                         const internal::RoutingTable& table, TimePoint now) {
   internal::ManifestReport report;
   report.set_manifest_digest(version.digest);
-  report.set_cpu_seconds_per_shard_query(version.cpu_seconds_per_shard_query);
   if (version.digest == table.previous().manifest().digest()) {
     const Duration idle_time =
         std::clamp(now - version.last_use_time.load(), Duration(), kMaxReportedIdleTime);
@@ -57,12 +56,12 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                    .page_pool = page_pool_,
                    .pacer = pacer,
                    .faults = faults,
-                   .catalog = catalog,
                    .get_table = [this] { return GetTable(); }},
       reconciler_(options.node_name, options.index_memory_limit_bytes,
                   std::clamp(options.thread_count, kMinFetchConcurrency, kMaxFetchConcurrency)),
       list_merger_({options.node_name, reconciler_, page_pool_, unmapper_,
                     std::bind_front(&ReplicaManager::ApplyChange, this)}),
+      cost_monitor_(faults, [this] { ApplyChange([] {}); }),
       cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {
   boost::asio::post(unmapper_, [] {
     SetThreadName("unmap");
@@ -72,6 +71,7 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
 
 ReplicaManager::~ReplicaManager() {
   catalog_.PublishCatalog(std::make_shared<Catalog>());
+  cost_monitor_.CancelMeasurement();
   list_merger_.WaitForMerge();
   {
     const absl::MutexLock lock(&mutex_);
@@ -104,22 +104,9 @@ void ReplicaManager::ScheduleNextVersion() {
       Clock::now() + environment_.pacer.GetStartDelay(node_index, table_->nodes_size());
 }
 
-bool ReplicaManager::WaitForStartTime(const internal::BlobReference& manifest,
-                                      const std::stop_token& stop_token,
-                                      const internal::RoutingTable* expected_table) {
+Duration ReplicaManager::GetStartDelay(const internal::BlobReference& manifest) const {
   const absl::MutexLock lock(&mutex_);
-  const auto is_cancelled = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
-    return stop_token.stop_requested() ||
-           (expected_table != nullptr && expected_table != table_.get());
-  };
-  const auto may_start = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
-    return manifest.digest() != next_manifest_digest_ || Clock::now() >= next_start_time_;
-  };
-  const TimePoint deadline = next_start_time_;
-  table_condition_.WaitUntil(
-      mutex_, stop_token, deadline,
-      [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return may_start() || is_cancelled(); });
-  return may_start() || !is_cancelled();
+  return manifest.digest() == next_manifest_digest_ ? next_start_time_ - Clock::now() : Duration();
 }
 
 cluster::TablePointer ReplicaManager::GetTable() const {
@@ -144,10 +131,12 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
   for (internal::ManifestReport& manifest : *step.report.mutable_manifests()) {
     shard_joiner_.FillReport(manifest);
   }
-  const absl::MutexLock lock(&mutex_);
+  absl::ReleasableMutexLock lock(&mutex_);
   for (ServedVersion& version : step.catalog.versions) list_merger_.AttachLists(version);
   catalog_.PublishCatalog(std::make_shared<const Catalog>(std::move(step.catalog)));
   caught_up_ = caught_up_ || step.has_caught_up;
+  lock.Release();
+  cost_monitor_.AmendReport(*step.table, catalog_.GetCatalog(), step.report);
   return std::move(step.report);
 }
 
@@ -184,7 +173,8 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
   const auto versions = versions_.RetainVersions(*table_, now);
   list_merger_.RunStep(*table_, warm_replicas_, now);
 
-  Step step = {.versions = versions,
+  Step step = {.table = table_,
+               .versions = versions,
                .warm_replicas = warm_replicas_,
                .catalog = {.blocklist = blocklist_, .table_number = table_->number()}};
   internal::NodeReport& report = step.report;
@@ -195,7 +185,7 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
         ReportManifest(*version, *table_, now);
     manifest.set_delta_error(reconciler_.FindDeltaError(version->manifest));
   }
-  if (blocklist_ != nullptr) report.set_blocklist_digest(blocklist_->digest);
+  if (blocklist_ != nullptr) report.set_blocklist_digest(blocklist_->GetDigest());
   report.set_fetched_segment_count(fetched_segment_count_);
   step.has_caught_up = blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_) &&
                        !list_merger_.IsAwaitingMerge(table_->active());
@@ -213,22 +203,14 @@ void ReplicaManager::RunStagingThread(const LoadAction& action, const std::stop_
   SetThreadName("staging");
   LowerThreadPriority();
   const std::string& digest = action.segment.digest();
-  const auto on_loading = [&](bool fetched) {
-    GetCounter("lockstep_node_segment_reads_total", "Verified segments by their source.",
-               {{"source", fetched ? "remote" : "disk_cache"}})
-        .Increment();
+  const auto on_state = [&](internal::ReplicaState state, bool is_fetched) {
     ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-      reconciler_.SetState(digest, internal::REPLICA_STATE_LOADING);
-      fetched_segment_count_ += fetched;
+      reconciler_.SetState(digest, state);
+      fetched_segment_count_ += is_fetched;
     });
   };
-  const auto on_warming = [&] {
-    ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-      reconciler_.SetState(digest, internal::REPLICA_STATE_WARMING);
-    });
-  };
-  auto staged = WaitForStartTime(action.manifest, stop_token)
-                    ? StageReplica(environment_, action, {on_loading, on_warming}, stop_token)
+  auto staged = SleepFor(GetStartDelay(action.manifest), stop_token)
+                    ? StageReplica(environment_, action, on_state, stop_token)
                     : absl::CancelledError("the load was cancelled before its start");
   const absl::Status status = AddContext(staged.status(), DescribeLoad(action));
   if (status.ok()) {
@@ -271,7 +253,7 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
   Backoff backoff(250ms, 1s);
   while (!stop_token.stop_requested()) {
     const cluster::TablePointer table = GetTable();
-    const bool loaded = LoadAssignedVersions(*table, retention, stop_token);
+    const bool loaded = LoadAssignedVersions(*table, retention);
     // The blobs of a manifest that is not loaded are unknown, and may be the only reachable copies.
     if (const auto retained = retention.ListRetainedBlobs(*table);
         retained && loaded && table == GetTable()) {
@@ -287,11 +269,10 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
 
 // A refresh may need its manifest on a node that loads none of its segments.
 bool ReplicaManager::LoadAssignedVersions(const internal::RoutingTable& table,
-                                          DiskRetention& retention,
-                                          const std::stop_token& stop_token) {
+                                          DiskRetention& retention) {
   bool loaded = true;
   for (const internal::VersionEntry* entry : ListAssignedVersions(table, environment_.node_name)) {
-    if (!WaitForStartTime(entry->manifest(), stop_token, &table)) return false;
+    if (GetStartDelay(entry->manifest()) > Duration()) return false;
     const bool known = versions_.FindVersion(entry->manifest().digest()) != nullptr;
     const auto version = versions_.LoadVersion(entry->manifest(), table);
     if (version.ok()) {

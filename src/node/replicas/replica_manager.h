@@ -7,6 +7,7 @@
 
 #include "common/stoppable_condition.h"
 #include "node/core/disk_retention.h"
+#include "node/replicas/cost_monitor.h"
 #include "node/replicas/list_merger.h"
 #include "node/replicas/replica_stager.h"
 #include "node/shard_joiner.h"
@@ -22,8 +23,9 @@ struct ReplicaManagerOptions {
 };
 
 // Carries out the Reconciler's decisions. Low-priority threads do the work: one per replica that is
-// being staged, one that merges lists, one that unmaps memory, and one that loads manifests and
-// trims the disk cache. Thread-safe, except that RunStep calls must not overlap.
+// being staged, one that merges lists, one that measures costs, one that unmaps memory, and one
+// that loads manifests and trims the disk cache. Thread-safe, except that RunStep calls must not
+// overlap.
 class ReplicaManager {
  public:
   // The referenced objects outlive the manager.
@@ -48,6 +50,7 @@ class ReplicaManager {
  private:
   // The state after one reconciliation. The catalog and the report lack the result of JoinVersions.
   struct Step {
+    cluster::TablePointer table;
     std::vector<std::shared_ptr<const LoadedVersion>> versions;
     ReplicaMap warm_replicas;
     Catalog catalog;
@@ -66,13 +69,10 @@ class ReplicaManager {
                                               std::unique_ptr<OwnedReplica> owned);
   void RunCacheThread(const std::stop_token& stop_token);
   // Returns whether all manifests that the node needs are loaded.
-  bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention,
-                            const std::stop_token& stop_token);
+  bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention);
   void ScheduleNextVersion() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Delays only the next version. Returns false if a stop request ends the wait, or the replacement
-  // of `expected_table`.
-  bool WaitForStartTime(const internal::BlobReference& manifest, const std::stop_token& stop_token,
-                        const internal::RoutingTable* expected_table = nullptr);
+  // Returns the rest of the wait before the first load, which only the next version has.
+  Duration GetStartDelay(const internal::BlobReference& manifest) const;
 
   PagePool page_pool_;
   CatalogHolder& catalog_;
@@ -99,6 +99,8 @@ class ReplicaManager {
   ShardJoiner shard_joiner_;
   boost::asio::thread_pool unmapper_{1};
   ListMerger list_merger_;
+  // Used by RunStep only.
+  CostMonitor cost_monitor_;
   std::jthread cache_thread_;
 };
 

@@ -23,6 +23,7 @@ class ReplicaManagerTest : public testing::Test {
         ReplicaManagerOptions{
             .node_name = kTestNodeName, .index_memory_limit_bytes = 1 << 30, .warm_up = warm_up},
         blob_cache_, pacer_, faults_, catalog_);
+    manager_->SetBlocklist(std::make_shared<cluster::Blocklist>());
   }
 
   void AssignShards(const internal::VersionEntry& version, const std::vector<int>& shards) {
@@ -89,6 +90,22 @@ TEST_F(ReplicaManagerTest, WarmReplicasEnterTheCatalog) {
   EXPECT_GT(report_.manifests(0).cpu_seconds_per_shard_query(), 0);
 }
 
+TEST_F(ReplicaManagerTest, StagedVersionIsComparedWithTheActiveOneBeforeItIsReportedWarm) {
+  *table_.mutable_active() = TestVersion("a", {20, 30, 0}).PublishTo(*store_);
+  *table_.mutable_next() = TestVersion("b", {20'000, 30'000}, 16, 2).PublishTo(*store_);
+  StartManager();
+  AssignShards(table_.active(), {1});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  AssignSegments(table_,
+                 {table_.active().segments(1).digest(), table_.next().segments(1).digest()});
+  manager_->SetTable(std::make_shared<internal::RoutingTable>(table_));
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_EQ(report_.manifests(0).cost_ratio(), 0);
+  // It has 1,000 times the rows, but most of a small search's time goes to its hits.
+  EXPECT_GT(report_.manifests(1).cost_ratio(), 3);
+  EXPECT_DOUBLE_EQ(report_.manifests(1).measured_shard_count(), 1.2);
+}
+
 TEST_F(ReplicaManagerTest, StartDelayAppliesOnlyToTheNextVersion) {
   pacer_.ObserveQueries({.answered_count = 1}, Clock::now());
   // The preceding nodes are suspect, so that no blob is requested from them.
@@ -136,7 +153,6 @@ TEST_F(ReplicaManagerTest, RefreshReusesResidentSegmentsAndItsBaseKeepsAnswering
 TEST_F(ReplicaManagerTest, SubQueryResetsTheIdleTimeOfThePreviousVersion) {
   *table_.mutable_previous() = version_.PublishTo(*store_);
   StartManager();
-  manager_->SetBlocklist(std::make_shared<cluster::Blocklist>());
   AssignShards(table_.previous(), {0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   catalog_.GetCatalog()->versions[0].loaded->last_use_time = Clock::now() - 100s;
@@ -210,12 +226,6 @@ TEST_F(ReplicaManagerTest, SoleReplicaOfTheActiveVersionIsAdmittedCold) {
   AssignShards(table_.active(), {0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_GE(Clock::now() - start_time, 100ms);
-}
-
-TEST_F(ReplicaManagerTest, DisabledGateAdmitsAColdReplica) {
-  MakeReplicasCold();
-  StageShards({0}, {.gate_enabled = false});
-  EXPECT_TRUE(WaitForState(REPLICA_STATE_WARM));
 }
 
 TEST_F(ReplicaManagerTest, RemovedAssignmentCancelsTheWarmUp) {

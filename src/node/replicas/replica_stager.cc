@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <future>
 #include <system_error>
 
 #include "absl/random/random.h"
@@ -19,6 +20,8 @@ namespace {
 
 // Bounds the CPU time that a replica uses while it stays cold on an idle node.
 constexpr Duration kColdRoundPause = std::chrono::milliseconds(20);
+// Interference can fail a few windows of a warm replica. One that needs more rounds is cold.
+constexpr size_t kUnpausedRoundCount = 16;
 // Memory is used as it is written, so other loads and processes can take the headroom during a
 // fetch.
 constexpr uint64_t kHeadroomCheckIntervalBytes = 8 << 20;
@@ -46,12 +49,42 @@ class ReplicaStager {
                 std::stop_token stop_token)
       : environment_(environment), action_(action), stop_token_(std::move(stop_token)) {}
 
-  // For the calling thread, which must end with the load.
-  void ChoosePriority() {
-    has_idle_priority_ = environment_.pacer.ShouldUseIdlePriority(action_.repair, Clock::now());
-    if (has_idle_priority_) SetIdleThreadPriority();
+  absl::StatusOr<std::unique_ptr<OwnedReplica>> RunSteps(const StateCallback& on_state) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto version, environment_.versions.LoadVersion(
+                                                      action_.manifest, *environment_.get_table()));
+    LOCKSTEP_ASSIGN_OR_RETURN(cluster::LoadedBlob blob, FetchSegment(*version));
+    GetCounter("lockstep_node_segment_reads_total", "Verified segments by their source.",
+               {{"source", blob.fetched ? "remote" : "disk_cache"}})
+        .Increment();
+    on_state(internal::REPLICA_STATE_LOADING, blob.fetched);
+    auto owned = std::make_unique<OwnedReplica>();
+    owned->buffer = std::move(blob.buffer);
+    owned->offer = std::move(blob.offer);
+    manifest::ParsedDelta content{.segment_bytes = owned->buffer.GetBytes()};
+    if (action_.delta_index) {
+      LOCKSTEP_ASSIGN_OR_RETURN(content, manifest::ParseDelta(owned->buffer.GetBytes()));
+    } else {
+      *content.trailer.mutable_answers() = version->samples.segment_answers(action_.shard);
+    }
+    auto segment = index::Segment::Open(content.segment_bytes);
+    if (!segment.ok()) return absl::DataLossError(segment.status().message());
+    owned->segment = *std::move(segment);
+    LOCKSTEP_RETURN_IF_ERROR(
+        CheckSegmentMatches(*owned->segment, *version, action_.shard, action_.delta_index));
+    const auto& deleted_ids = content.trailer.deleted_ids();
+    owned->replica.deleted_ids.assign(deleted_ids.begin(), deleted_ids.end());
+    owned->replica.bytes = owned->buffer.GetBytes();
+    owned->replica.segment = owned->segment.get();
+    owned->replica.quantizer = version->quantizer;
+    owned->replica.load_time = Clock::now();
+    LOCKSTEP_RETURN_IF_ERROR(
+        CheckExpectedAnswers(*version, owned->replica, content.trailer.answers()));
+    on_state(internal::REPLICA_STATE_WARMING, false);
+    LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(*version, owned->replica));
+    return owned;
   }
 
+ private:
   absl::StatusOr<cluster::LoadedBlob> FetchSegment(const LoadedVersion& version) {
     const internal::BlobReference* blob = FindBlob(version.manifest, action_);
     if (blob == nullptr || blob->digest() != action_.segment.digest() ||
@@ -64,44 +97,35 @@ class ReplicaStager {
     SegmentSources sources =
         ChooseSegmentSources(*table, environment_.node_name, GetAssignedDigest(version),
                              action_.shard, absl::BitGen()());
-    return environment_.blob_cache.LoadBlob(
-        {.blob = *blob,
-         .peer_addresses = std::move(sources.peer_addresses),
-         .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); },
-         .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool),
-         .release_buffer = std::bind_front(&PagePool::RecycleBuffer, &environment_.page_pool),
-         .store_delay = sources.store_delay,
-         .complete_peer_count = sources.serving_peer_count,
-         .adds_store_to_peers = is_awaited,
-         .offers_memory = true});
+    const cluster::BlobRequest request = {
+        .blob = *blob,
+        .peer_addresses = std::move(sources.peer_addresses),
+        .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); },
+        .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool),
+        .release_buffer = std::bind_front(&PagePool::RecycleBuffer, &environment_.page_pool),
+        .store_delay = sources.store_delay,
+        .complete_peer_count = sources.serving_peer_count,
+        .adds_store_to_peers = is_awaited,
+        .offers_memory = true};
+    has_idle_priority_ = !action_.repair && environment_.pacer.ShouldUseIdlePriority(Clock::now());
+    if (has_idle_priority_) {
+      // A thread cannot raise its priority again, so this one stays in reserve for a starved fetch.
+      auto blob = std::async(std::launch::async, [&] {
+                    SetIdleThreadPriority();
+                    return environment_.blob_cache.LoadBlob(request);
+                  }).get();
+      if (!absl::IsAborted(blob.status())) return blob;
+      has_idle_priority_ = false;
+    }
+    return environment_.blob_cache.LoadBlob(request);
   }
 
-  // Runs the canary and the warm gate, and measures the replica's cost.
-  absl::Status AdmitReplica(const LoadedVersion& version, const Replica& replica,
-                            const internal::SegmentAnswers& answers,
-                            const StagingEvents& events) const {
-    ReplicaProbe probe(version, replica, environment_.faults);
-    LOCKSTEP_RETURN_IF_ERROR(probe.CheckExpectedAnswers(answers));
-    events.on_warming();
-    if (environment_.warm_up.gate_enabled) LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(version, probe));
-    if (action_.delta_index) return absl::OkStatus();
-    const Duration start_cpu_time = GetThreadCpuTime();
-    probe.MeasureQueryCosts(*environment_.catalog.GetCatalog());
-    return PaceWarmUp(start_cpu_time);
-  }
-
- private:
   // A delta is part of the assignment of its base segment.
   const std::string& GetAssignedDigest(const LoadedVersion& version) const {
     return version.manifest.segments(action_.shard).blob().digest();
   }
 
   absl::Status PauseThread(Duration pause) const {
-    // A thread cannot raise its priority again, so the load is retried on a new one.
-    if (has_idle_priority_ && environment_.pacer.DetectStarvation(
-                                  GetThreadCpuTime(), GetThreadRunQueueTime(), Clock::now())) {
-      return absl::UnavailableError("no core is idle, so the load restarts at a higher priority");
-    }
     return SleepFor(pause, stop_token_) ? absl::OkStatus()
                                         : absl::CancelledError("the load was cancelled");
   }
@@ -112,54 +136,58 @@ class ReplicaStager {
     if (fetched_bytes % kHeadroomCheckIntervalBytes < chunk_bytes) {
       LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(chunk_bytes));
     }
+    if (has_idle_priority_ && environment_.pacer.DetectStarvation(
+                                  GetThreadCpuTime(), GetThreadRunQueueTime(), Clock::now())) {
+      return absl::AbortedError("no core is idle");
+    }
     thread_local Duration charged_cpu_time{};
-    const TimePoint now = Clock::now();
-    const Duration cpu_time = GetThreadCpuTime();
-    const Duration uncharged_cpu_time = cpu_time - std::exchange(charged_cpu_time, cpu_time);
-    StagingPacer& pacer = environment_.pacer;
-    return PauseThread(std::max(pacer.ChargeBytes(chunk_bytes, action_.repair, now),
-                                pacer.ChargeLoadCpuTime(uncharged_cpu_time, action_.repair, now)));
+    return PauseThread(
+        std::max(environment_.pacer.ChargeWork(StagingPacer::kLoadBytes, chunk_bytes, Clock::now()),
+                 ChargeCpuTime(StagingPacer::kLoadCpuSeconds, charged_cpu_time)));
   }
 
-  // Charges the thread's CPU time since `start_cpu_time`.
-  absl::Status PaceWarmUp(Duration start_cpu_time, Duration min_pause = {}) const {
-    const Duration cpu_time = GetThreadCpuTime() - start_cpu_time;
-    return PauseThread(std::max(
-        min_pause, environment_.pacer.ChargeWarmUp(cpu_time, action_.repair, Clock::now())));
+  // Charges the thread's CPU time beyond `charged_cpu_time`, and advances that. A repair is exempt.
+  Duration ChargeCpuTime(StagingPacer::Resource resource, Duration& charged_cpu_time) const {
+    const Duration start_cpu_time = std::exchange(charged_cpu_time, GetThreadCpuTime());
+    if (action_.repair) return {};
+    return environment_.pacer.ChargeWork(resource, ToSeconds(charged_cpu_time - start_cpu_time),
+                                         Clock::now());
   }
 
-  absl::Status WaitUntilWarm(const LoadedVersion& version, ReplicaProbe& probe) const {
+  absl::Status WaitUntilWarm(const LoadedVersion& version, const Replica& replica) const {
     const WarmUpOptions& options = environment_.warm_up;
     const TimePoint start_time = Clock::now();
+    Duration charged_cpu_time = GetThreadCpuTime();
     WarmGate gate;
     for (size_t round_count = 1;; ++round_count) {
-      const Duration start_cpu_time = GetThreadCpuTime();
-      gate.AddRound(probe.MeasureRound(*environment_.catalog.GetCatalog()));
+      gate.AddRound(MeasureWarmRound(replica, environment_.faults));
       const Duration elapsed = Clock::now() - start_time;
       if (gate.IsWarm()) {
         CountGateOutcome("passed");
-        spdlog::info("{} is warm after {} rounds in {:.3f} s: {}", DescribeLoad(action_),
-                     round_count, ToSeconds(elapsed), gate.DescribeRatios());
+        spdlog::info("{} is warm after {} rounds in {:.3f} s", DescribeLoad(action_), round_count,
+                     ToSeconds(elapsed));
         return absl::OkStatus();
       }
+      const std::string cost =
+          fmt::format("the reference scan costs {:.2f}x its warm cost", gate.GetScanRatio());
       if (elapsed >= std::min(options.sole_replica_timeout, options.timeout) &&
           IsSoleReplica(*environment_.get_table(), environment_.node_name,
                         GetAssignedDigest(version))) {
         CountGateOutcome("admitted_cold");
         spdlog::warn("{} is admitted cold as the only replica of its shard: {}",
-                     DescribeLoad(action_), gate.DescribeRatios());
+                     DescribeLoad(action_), cost);
         return absl::OkStatus();
       }
       // The round count keeps a pause of this process from failing a replica that was not measured.
-      const bool settled = round_count > WarmGate::kSettlingRoundCount;
-      if (elapsed >= options.timeout && settled) {
+      if (round_count <= kUnpausedRoundCount) continue;
+      if (elapsed >= options.timeout) {
         CountGateOutcome("timed_out");
         return absl::DataLossError(fmt::format("the warm gate did not pass within {}: {}",
-                                               FormatDuration(options.timeout),
-                                               gate.DescribeRatios()));
+                                               FormatDuration(options.timeout), cost));
       }
-      if (settled && gate.GetScanRatio() > WarmGate::kMaxCostRatio) probe.ReplaySamples();
-      LOCKSTEP_RETURN_IF_ERROR(PaceWarmUp(start_cpu_time, settled ? kColdRoundPause : Duration()));
+      ReplaySamples(version, replica, environment_.faults);
+      LOCKSTEP_RETURN_IF_ERROR(PauseThread(std::max(
+          kColdRoundPause, ChargeCpuTime(StagingPacer::kWarmUpCpuSeconds, charged_cpu_time))));
     }
   }
 
@@ -170,49 +198,14 @@ class ReplicaStager {
   std::atomic<uint64_t> fetched_bytes_ = 0;
 };
 
-absl::StatusOr<std::unique_ptr<OwnedReplica>> RunStagingSteps(const ReplicaEnvironment& environment,
-                                                              const LoadAction& action,
-                                                              const StagingEvents& events,
-                                                              const std::stop_token& stop_token) {
-  ReplicaStager stager(environment, action, stop_token);
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto version, environment.versions.LoadVersion(
-                                                    action.manifest, *environment.get_table()));
-  // After LoadVersion, whose lock a repair may wait for.
-  stager.ChoosePriority();
-  LOCKSTEP_ASSIGN_OR_RETURN(cluster::LoadedBlob blob, stager.FetchSegment(*version));
-  events.on_loading(blob.fetched);
-  auto owned = std::make_unique<OwnedReplica>();
-  owned->buffer = std::move(blob.buffer);
-  owned->offer = std::move(blob.offer);
-  manifest::ParsedDelta content{.segment_bytes = owned->buffer.GetBytes()};
-  if (action.delta_index) {
-    LOCKSTEP_ASSIGN_OR_RETURN(content, manifest::ParseDelta(owned->buffer.GetBytes()));
-  } else {
-    *content.trailer.mutable_answers() = version->samples.segment_answers(action.shard);
-  }
-  auto segment = index::Segment::Open(content.segment_bytes);
-  if (!segment.ok()) return absl::DataLossError(segment.status().message());
-  owned->segment = *std::move(segment);
-  LOCKSTEP_RETURN_IF_ERROR(
-      CheckSegmentMatches(*owned->segment, *version, action.shard, action.delta_index));
-  const auto& deleted_ids = content.trailer.deleted_ids();
-  owned->replica.deleted_ids.assign(deleted_ids.begin(), deleted_ids.end());
-  owned->replica.bytes = owned->buffer.GetBytes();
-  owned->replica.segment = owned->segment.get();
-  owned->replica.load_time = Clock::now();
-  LOCKSTEP_RETURN_IF_ERROR(
-      stager.AdmitReplica(*version, owned->replica, content.trailer.answers(), events));
-  return owned;
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
                                                            const LoadAction& action,
-                                                           const StagingEvents& events,
+                                                           const StateCallback& on_state,
                                                            const std::stop_token& stop_token) {
   try {
-    return RunStagingSteps(environment, action, events, stop_token);
+    return ReplicaStager(environment, action, stop_token).RunSteps(on_state);
   } catch (const std::bad_alloc&) {
     return absl::ResourceExhaustedError("out of memory: an allocation failed");
   } catch (const std::system_error& error) {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <stop_token>
 
-#include "cluster/blob_cache.h"
+#include "cluster/blobs/blob_cache.h"
 #include "node/catalog.h"
 #include "node/core/reconciler.h"
 #include "node/fault_injector.h"
@@ -16,9 +16,6 @@
 namespace lockstep::node {
 
 struct WarmUpOptions {
-  // Off, a replica serves as soon as it is verified, even if it is several times slower. Turn it
-  // off only to measure what the gate prevents: journal/warm-gate.md.
-  bool gate_enabled = true;
   // A replica that is not warm after this long fails.
   Duration timeout = std::chrono::minutes(5);
   // After this long a cold replica is admitted if its shard of the active version has no other.
@@ -34,15 +31,12 @@ struct ReplicaEnvironment {
   PagePool& page_pool;
   StagingPacer& pacer;
   const FaultInjector& faults;
-  const CatalogHolder& catalog;
   std::function<cluster::TablePointer()> get_table;
 };
 
-struct StagingEvents {
-  // The segment is in memory and matches its digest. `fetched` is false for a disk cache hit.
-  std::function<void(bool fetched)> on_loading;
-  std::function<void()> on_warming;
-};
+// Called with LOADING once the segment is in memory and matches its digest, and then with WARMING.
+// `is_fetched` is true only in the first call, unless the segment came from the disk cache.
+using StateCallback = std::function<void(internal::ReplicaState state, bool is_fetched)>;
 
 // A replica with the memory that it views.
 struct OwnedReplica {
@@ -56,7 +50,7 @@ struct OwnedReplica {
 // the content is at fault, and RESOURCE_EXHAUSTED that the process is out of memory.
 absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
                                                            const LoadAction& action,
-                                                           const StagingEvents& events,
+                                                           const StateCallback& on_state,
                                                            const std::stop_token& stop_token);
 
 }  // namespace lockstep::node

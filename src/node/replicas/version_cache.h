@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
-#include "cluster/blob_cache.h"
+#include "cluster/blobs/blob_cache.h"
 #include "node/catalog.h"
 
 namespace lockstep::node {

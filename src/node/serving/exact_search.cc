@@ -43,14 +43,11 @@ absl::Status CheckOutcome(const SearchTask& task) {
 // Routers, not nodes, remove the blocked string ids from an answer. The result has their hashes
 // among its ids; it is null if there are none.
 std::shared_ptr<const cluster::Blocklist> AddStringIdHashes(const cluster::Blocklist* blocklist) {
-  if (blocklist == nullptr || blocklist->string_ids.empty()) return nullptr;
-  auto extended = std::make_shared<cluster::Blocklist>();
-  extended->ids = blocklist->ids;
-  for (const std::string& id : blocklist->string_ids)
-    extended->ids.push_back(index::HashStringId(id));
-  std::ranges::sort(extended->ids);
-  extended->id_set.emplace(extended->ids);
-  return extended;
+  if (blocklist == nullptr || blocklist->GetStringIds().empty()) return nullptr;
+  std::vector ids(blocklist->GetIds().begin(), blocklist->GetIds().end());
+  for (const std::string& id : blocklist->GetStringIds()) ids.push_back(index::HashStringId(id));
+  std::ranges::sort(ids);
+  return std::make_shared<cluster::Blocklist>(cluster::BlockedItems{std::move(ids)});
 }
 
 // Adds the hits or the item vector that `shard` has for each query to the query's reply.

@@ -15,14 +15,27 @@ namespace {
 
 namespace asio = boost::asio;
 
+// The most search time that a loop keeps for itself.
+constexpr Duration kInlineTimeSlice = std::chrono::milliseconds(2);
 constexpr Duration kMinSearchTime = std::chrono::microseconds(20);
 constexpr size_t kMaxFreeTaskCount = 256;
 // Larger messages are not kept for reuse, so that one of them does not hold its memory for ever.
 constexpr size_t kMaxReusedFrameBytes = 256 << 10;
 
+prometheus::Counter& GetDemotedCounter() {
+  static prometheus::Counter& counter = GetCounter(
+      "lockstep_node_demoted_sub_queries_total", "Costly sub-queries that continued as bulk work.");
+  return counter;
+}
+
 prometheus::Counter& GetClosedCounter(const std::string& cause) {
   return GetCounter("lockstep_node_connections_closed_total", "Router connections that ended.",
                     {{"cause", cause}});
+}
+
+bool HasScanBudget(const SearchTask& task) {
+  return task.version != nullptr && !task.query.is_bulk() && !task.query.has_lookup_id() &&
+         !task.version->loaded->GetSearchTraits().scans_all_rows;
 }
 
 // Two bytes on the wire become a whole SubQuery in memory, so fields are counted before parsing.
@@ -47,13 +60,14 @@ QueryLoop::QueryLoop(uint32_t loop_index, asio::io_context* shared_context,
       own_context_(shared_context == nullptr ? std::make_unique<asio::io_context>(1) : nullptr),
       context_(shared_context == nullptr ? *own_context_ : *shared_context),
       searcher_(dependencies_.faults) {
+  GetDemotedCounter();  // Exports the counter before its first increment.
   if (own_context_ != nullptr) thread_ = std::jthread([this] { RunOwnThread(); });
 }
 
 void QueryLoop::RunOwnThread() {
   SetThreadName("query");
   const auto work_guard = asio::make_work_guard(context_);
-  while (context_.run_one() > 0) {
+  while (HasPendingSearches() ? !context_.stopped() : context_.run_one() > 0) {
     RunReadyHandlers(context_);
     if (HasPendingSearches()) RunPendingSearches();
   }
@@ -68,7 +82,8 @@ void QueryLoop::AdoptSocket(asio::ip::tcp::socket socket) {
 void QueryLoop::DeliverTasks(std::vector<TaskPointer> tasks) {
   asio::post(context_, [this, tasks = std::move(tasks)]() mutable {
     const TimePoint now = Clock::now();
-    for (TaskPointer& task : tasks) FinishTask(std::move(task), now);
+    for (TaskPointer& task : tasks) ConcludeSearch(std::move(task), now);
+    SubmitToPool(now);
   });
 }
 
@@ -169,36 +184,27 @@ void QueryLoop::StartTask(uint64_t session_id, RouterSession& session, internal:
   task->session_id = session_id;
   task->reply_group = 0;
   task->queue_time = task->search_time = task->search_time_share = {};
-  if (!on_relay_) task->query.set_is_relayed(false);
   PrepareTask(*task, catalog, now);
-  task->is_short = !task->IsFinished() && !task->query.is_relayed() && IsShortSearch(*task);
+  task->max_scanned_row_count =
+      HasScanBudget(*task) ? dependencies_.scan_budget.GetRowCount(task->query.shards_size())
+                           : UINT64_MAX;
+  task->is_short = !task->IsFinished() && IsShortSearch(*task);
   if (task->IsFinished()) return FinishTask(std::move(task), now);
   session.AddTask(*task);
-  if (task->query.is_relayed()) return RelayTask(std::move(task));
-  (task->is_short ? short_tasks_ : pool_tasks_).push_back(std::move(task));
-}
-
-void QueryLoop::RelayTask(TaskPointer task) {
-  const SearchTask& relayed = *task;
-  on_relay_(relayed.query, relayed.version->loaded->manifest,
-            [this, owner = std::make_shared<TaskPointer>(std::move(task))](
-                absl::StatusOr<index::SearchResult> result) {
-              const TimePoint now = Clock::now();
-              SearchTask& task = **owner;
-              task.search_time = now - task.receive_time;
-              if (result.ok()) {
-                MergeResult(std::move(result), task);
-              } else {
-                // The router then asks the replicas itself.
-                task.code = internal::SUB_REPLY_CODE_NOT_RESIDENT;
-              }
-              FinishTask(std::move(*owner), now);
-            });
+  if (!task->is_short) return pool_tasks_.push_back(std::move(task));
+  // A peer's query has a round trip to pay on top, so its search precedes the local ones.
+  auto position = short_tasks_.end();
+  if (session_id != kLocalSessionId) {
+    position = std::ranges::partition_point(short_tasks_, [](const TaskPointer& other) {
+      return other->session_id != kLocalSessionId;
+    });
+  }
+  short_tasks_.insert(position, std::move(task));
 }
 
 size_t QueryLoop::ChooseInlineCount() const {
   const size_t fitting_count =
-      dependencies_.inline_time_slice / std::max<Duration>(short_search_time_, kMinSearchTime);
+      kInlineTimeSlice / std::max<Duration>(short_search_time_, kMinSearchTime);
   if (short_tasks_.size() <= fitting_count) return short_tasks_.size();
   // With a backlog in the pool, no core is idle, and its batches are the larger ones.
   return dependencies_.pool.HasBacklog() ? 0 : fitting_count;
@@ -213,33 +219,26 @@ void QueryLoop::RunPendingSearches() {
   // What cannot finish within the slice goes to the pool first, where idle cores can start on it.
   const auto inline_end = short_tasks_.begin() + ChooseInlineCount();
   std::move(inline_end, short_tasks_.end(), std::back_inserter(pool_tasks_));
+  short_tasks_.erase(inline_end, short_tasks_.end());
   SubmitToPool(now);
-  for (auto first = short_tasks_.begin(); first != inline_end;) {
-    const LoadedVersion* version = (*first)->version->loaded.get();
-    const auto last = std::partition(first, inline_end, [&](const TaskPointer& task) {
-      return task->version->loaded.get() == version;
-    });
-    SearchInline({first, last});
-    first = last;
-  }
-  short_tasks_.clear();
+  if (short_tasks_.empty()) return;
+  // One router's replies leave before the next router's searches start.
+  const SearchTask& first = *short_tasks_.front();
+  const auto batch_end = std::ranges::find_if(short_tasks_, [&](const TaskPointer& task) {
+    return task->session_id != first.session_id || task->version->loaded != first.version->loaded;
+  });
+  SearchInline({short_tasks_.begin(), batch_end});
+  short_tasks_.erase(short_tasks_.begin(), batch_end);
 }
 
 void QueryLoop::SearchInline(std::span<TaskPointer> tasks) {
   const TimePoint start_time = Clock::now();
-  auto results = searcher_.SearchTasks(tasks, {}, /*is_inline=*/true);
+  auto results = searcher_.SearchTasks(tasks);
   const TimePoint now = Clock::now();
   RecordSearchTimes(tasks, start_time, now);
   for (size_t i = 0; i < tasks.size(); ++i) {
-    if (absl::IsResourceExhausted(results[i].status())) {
-      tasks[i]->is_short = false;
-      if (const auto found = sessions_.find(tasks[i]->session_id); found != sessions_.end())
-        found->second->LeaveReplyGroup(std::exchange(tasks[i]->reply_group, 0));
-      pool_tasks_.push_back(std::move(tasks[i]));
-      continue;
-    }
     MergeResult(std::move(results[i]), *tasks[i]);
-    FinishTask(std::move(tasks[i]), now);
+    ConcludeSearch(std::move(tasks[i]), now);
   }
   SubmitToPool(now);
 }
@@ -249,6 +248,22 @@ void QueryLoop::SubmitToPool(TimePoint now) {
   dependencies_.pool.SubmitTasks(pool_tasks_, now);
   for (TaskPointer& refused_task : pool_tasks_) FinishTask(std::move(refused_task), now);
   pool_tasks_.clear();
+}
+
+void QueryLoop::ConcludeSearch(TaskPointer task, TimePoint now) {
+  if (task->code == internal::SUB_REPLY_CODE_OK && HasScanBudget(*task)) {
+    dependencies_.scan_budget.RecordSearch(task->result.GetCost(), task->query.shards_size());
+  }
+  if (task->IsFinished()) return FinishTask(std::move(task), now);
+  GetDemotedCounter().Increment();
+  dependencies_.scan_budget.RecordExcess();
+  task->query.set_is_bulk(true);
+  task->is_short = false;
+  task->max_scanned_row_count = UINT64_MAX;
+  if (const auto found = sessions_.find(task->session_id); found != sessions_.end()) {
+    found->second->DemoteTask(*task);
+  }
+  pool_tasks_.push_back(std::move(task));
 }
 
 void QueryLoop::FinishTask(TaskPointer task, TimePoint now) {
@@ -262,6 +277,7 @@ void QueryLoop::FinishTask(TaskPointer task, TimePoint now) {
   if (const auto found = sessions_.find(task->session_id); found != sessions_.end()) {
     found->second->FinishTask(*task, dependencies_.faults.DrawReplyDelay());
   }
+  task->paused_search.reset();
   task->catalog.reset();
   const bool reusable = !task->query.has_filter() && task->query.exclude_ids().empty();
   if (reusable && free_tasks_.size() < kMaxFreeTaskCount) free_tasks_.push_back(std::move(task));

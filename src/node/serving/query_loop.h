@@ -10,6 +10,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "cluster/local_node.h"
 #include "node/catalog.h"
+#include "node/core/scan_budget.h"
 #include "node/serving/query_statistics.h"
 #include "node/serving/router_session.h"
 #include "node/serving/search_pool.h"
@@ -21,10 +22,7 @@ namespace lockstep::node {
 using NewerTableCallback =
     std::function<void(uint64_t table_number, const std::string& peer_address)>;
 
-// The longest that a loop expects to search before it reads and writes its connections again.
-inline constexpr Duration kDefaultInlineTimeSlice = std::chrono::milliseconds(2);
-
-// The sub-queries of one event loop. It searches the short ones that are waiting as one batch on
+// The sub-queries of one event loop. It searches the short ones, a router's at a time, on
 // the loop's own thread, which saves two thread wake-ups, and passes the rest to the search pool.
 //
 // The public methods are thread-safe, except those of LocalNode.
@@ -38,9 +36,9 @@ class QueryLoop final : public cluster::LocalNode {
     const FaultInjector& faults;
     QueryStatistics& statistics;
     SearchPool& pool;
+    ScanBudget& scan_budget;
     frames::ConnectionOptions connection_options;
     NewerTableCallback on_newer_table;
-    Duration inline_time_slice;
   };
 
   // Starts a thread of its own if `shared_context` is null. Otherwise the owner of that context
@@ -60,7 +58,6 @@ class QueryLoop final : public cluster::LocalNode {
   // Joins the loop's own thread, if it has one. Tasks that are delivered afterwards are discarded.
   void StopThread();
 
-  void SetRelayHandler(RelayHandler on_relay) override { on_relay_ = std::move(on_relay); }
   void ConnectRouter(ReplyHandler on_reply) override;
   void SubmitFrame(const internal::RequestFrame& frame) override;
   bool HasPendingSearches() const override { return !short_tasks_.empty() || !pool_tasks_.empty(); }
@@ -78,11 +75,12 @@ class QueryLoop final : public cluster::LocalNode {
   void HandleFrame(uint64_t session_id, internal::RequestFrame& frame);
   void StartTask(uint64_t session_id, RouterSession& session, internal::SubQuery& query,
                  const std::shared_ptr<const Catalog>& catalog, TimePoint now);
-  void RelayTask(TaskPointer task);
   // Returns how many of `short_tasks_` to search on this thread.
   size_t ChooseInlineCount() const;
   void SearchInline(std::span<TaskPointer> tasks);
   void SubmitToPool(TimePoint now);
+  // Finishes a task after its search, or continues it as bulk work.
+  void ConcludeSearch(TaskPointer task, TimePoint now);
   void FinishTask(TaskPointer task, TimePoint now);
 
   const uint32_t loop_index_;
@@ -93,11 +91,10 @@ class QueryLoop final : public cluster::LocalNode {
 
   // Used by the loop's thread only.
   TaskSearcher searcher_;
-  // Null unless the node is part of a server.
-  RelayHandler on_relay_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<RouterSession>> sessions_;
   uint64_t last_session_id_ = kLocalSessionId;
   internal::RequestFrame request_frame_;
+  // Those of peers come first.
   std::vector<TaskPointer> short_tasks_;
   std::vector<TaskPointer> pool_tasks_;
   // Finished tasks whose buffers the next sub-queries reuse.

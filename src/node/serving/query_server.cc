@@ -31,9 +31,9 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
       .faults = faults,
       .statistics = statistics,
       .pool = *server->pool_,
+      .scan_budget = server->scan_budget_,
       .connection_options = {.tls_context = tls_context, .silence_timeout = kSilenceTimeout},
-      .on_newer_table = options.on_newer_table,
-      .inline_time_slice = options.inline_time_slice};
+      .on_newer_table = options.on_newer_table};
   std::vector<asio::io_context*> contexts = options.shared_contexts;
   if (contexts.empty()) contexts.resize(options.thread_count);
   for (uint32_t i = 0; i < contexts.size(); ++i) {
@@ -76,6 +76,8 @@ void QueryServer::StartAccepting() {
 }
 
 void QueryServer::RouteFinishedTasks(std::vector<TaskPointer> tasks) {
+  // Bulk work only fills idle time.
+  if (!tasks.empty() && !tasks.front()->query.is_bulk()) statistics_.RecordThreadTime(Clock::now());
   std::vector<std::vector<TaskPointer>> tasks_by_loop(loops_.size());
   for (TaskPointer& task : tasks) tasks_by_loop[task->loop_index].push_back(std::move(task));
   for (size_t i = 0; i < loops_.size(); ++i) {

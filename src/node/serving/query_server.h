@@ -16,7 +16,6 @@ struct QueryServerOptions {
   Address address;
   Security security;
   uint32_t thread_count = 1;
-  Duration inline_time_slice = kDefaultInlineTimeSlice;
   NewerTableCallback on_newer_table;
   // The event loops of this process's router, which stop before the server is destroyed. If there
   // are none, the server starts `thread_count` loops.
@@ -54,6 +53,7 @@ class QueryServer {
 
   QueryStatistics& statistics_;
   uint16_t port_ = 0;
+  ScanBudget scan_budget_;
   std::vector<std::unique_ptr<QueryLoop>> loops_;
   std::optional<SearchPool> pool_;
   std::unique_ptr<Acceptor> acceptor_;

@@ -1,7 +1,14 @@
 #include "node/serving/query_statistics.h"
 
+#include <utility>
+
+#include "common/process.h"
+
 namespace lockstep::node {
 namespace {
+
+// Reading a thread's CPU time is a system call.
+constexpr Duration kThreadTimeInterval = std::chrono::milliseconds(20);
 
 prometheus::Counter& GetOutcomeCounter(const std::string& outcome) {
   return GetCounter("lockstep_node_sub_queries_total", "Sub-queries by outcome.",
@@ -25,6 +32,7 @@ QueryStatistics::QueryStatistics()
 
 void QueryStatistics::RecordFinished(const SearchTask& task, TimePoint now) {
   ++finished_count_;
+  RecordThreadTime(now);
   const bool dropped = task.code == internal::SUB_REPLY_CODE_DEADLINE_EXCEEDED && task.cancelled;
   (dropped ? cancelled_counter_ : *outcome_counters_[task.code]).Increment();
   if (task.code != internal::SUB_REPLY_CODE_OK) return;
@@ -35,11 +43,21 @@ void QueryStatistics::RecordFinished(const SearchTask& task, TimePoint now) {
   latency_histogram_.Observe(ToSeconds(latency));
 }
 
+void QueryStatistics::RecordThreadTime(TimePoint now) {
+  thread_local TimePoint next_time;
+  thread_local Duration cpu_time = GetThreadCpuTime();
+  if (now < next_time) return;
+  next_time = now + kThreadTimeInterval;
+  const Duration previous = std::exchange(cpu_time, GetThreadCpuTime());
+  cpu_time_ += (cpu_time - previous).count();
+}
+
 QueryTotals QueryStatistics::GetTotals() const {
   return {.received_count = received_count_,
           .finished_count = finished_count_,
           .answered_count = answered_count_,
-          .latency_sum = Duration(latency_sum_)};
+          .latency_sum = Duration(latency_sum_),
+          .cpu_time = Duration(cpu_time_)};
 }
 
 }  // namespace lockstep::node

@@ -15,6 +15,8 @@ struct QueryTotals {
   uint64_t answered_count = 0;
   // From receipt to the end of the search, over the answered sub-queries.
   Duration latency_sum{};
+  // Of the threads that have called RecordThreadTime.
+  Duration cpu_time{};
 };
 
 // Counts sub-queries, for the metrics and for the decisions that depend on load. Thread-safe.
@@ -24,6 +26,8 @@ class QueryStatistics {
 
   void RecordReceived(size_t query_count) { received_count_ += query_count; }
   void RecordFinished(const SearchTask& task, TimePoint now);
+  // Adds the calling thread's CPU time since its last call. RecordFinished calls it too.
+  void RecordThreadTime(TimePoint now);
   QueryTotals GetTotals() const;
 
  private:
@@ -31,6 +35,7 @@ class QueryStatistics {
   std::atomic<uint64_t> finished_count_ = 0;
   std::atomic<uint64_t> answered_count_ = 0;
   std::atomic<Duration::rep> latency_sum_ = 0;
+  std::atomic<Duration::rep> cpu_time_ = 0;
   std::array<prometheus::Counter*, internal::SubReplyCode_ARRAYSIZE> outcome_counters_{};
   prometheus::Counter& cancelled_counter_;
   prometheus::Counter& shard_counter_;

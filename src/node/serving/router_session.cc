@@ -27,6 +27,11 @@ void RouterSession::AddTask(SearchTask& task) {
   ++unfinished_counts_by_group_[task.reply_group];
 }
 
+void RouterSession::DemoteTask(SearchTask& task) {
+  reply_frame_.add_demoted_request_ids(task.query.request_id());
+  LeaveReplyGroup(std::exchange(task.reply_group, 0));
+}
+
 void RouterSession::CancelTask(uint64_t request_id) {
   const auto found = unfinished_tasks_.find(request_id);
   if (found != unfinished_tasks_.end()) found->second->cancelled = true;
@@ -52,7 +57,9 @@ void RouterSession::LeaveReplyGroup(uint64_t reply_group) {
     if (--group->second > 0) return;
     unfinished_counts_by_group_.erase(group);
   }
-  if (!reply_frame_.replies().empty()) RequestFlush();
+  if (!reply_frame_.replies().empty() || !reply_frame_.demoted_request_ids().empty()) {
+    RequestFlush();
+  }
 }
 
 void RouterSession::SendDelayedReply(const SearchTask& task, Duration delay) {

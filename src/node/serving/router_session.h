@@ -35,8 +35,8 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   // The short searches of a request frame form a reply group, even if some of them run in the pool:
   // a packet costs more than the wait for the last of them.
   void AddTask(SearchTask& task);
-  // The other replies of the group no longer wait for one of its tasks.
-  void LeaveReplyGroup(uint64_t reply_group);
+  // Tells the router that the task continues as bulk work. Its reply group no longer waits for it.
+  void DemoteTask(SearchTask& task);
   void CancelTask(uint64_t request_id);
   // Replies after `injected_delay`, unless the task was cancelled. It need not have been added.
   void FinishTask(const SearchTask& task, Duration injected_delay);
@@ -51,6 +51,7 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   std::string peer_address;
 
  private:
+  void LeaveReplyGroup(uint64_t reply_group);
   void SendDelayedReply(const SearchTask& task, Duration delay);
 
   boost::asio::io_context& context_;

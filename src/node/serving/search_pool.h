@@ -23,7 +23,7 @@ namespace lockstep::node {
 // Thread-safe.
 class SearchPool {
  public:
-  // Receives finished tasks, on a pool thread.
+  // Receives finished tasks, and those that stopped at their scan budget, on a pool thread.
   using Callback = std::function<void(std::vector<TaskPointer>)>;
 
   SearchPool(size_t thread_count, const FaultInjector& faults, const Callback& on_finished);

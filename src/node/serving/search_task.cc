@@ -16,7 +16,7 @@ constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
 // About 200 microseconds at the memory bandwidth of one core.
 constexpr uint64_t kShortScanBytes = 2 << 20;
 // About 3 ms.
-constexpr uint64_t kShortIvfScanValues = 128 << 20;
+constexpr uint64_t kShortIvfRowCount = 1'000'000;
 constexpr uint32_t kShortSearchLimit = 1000;
 constexpr Duration kUseTimeResolution = std::chrono::milliseconds(10);
 
@@ -47,23 +47,14 @@ bool IsSearchValid(const internal::SubQuery& query, const index::Schema& schema)
          !std::isnan(query.minimum_score()) && std::ranges::is_sorted(query.exclude_ids());
 }
 
-// A relay returns only ids and scores.
-bool CanRelay(const internal::SubQuery& query, const LoadedVersion& version) {
-  return !query.has_lookup_id() && !query.has_attribute_query() &&
-         version.manifest.columns().id_type() != v1::ID_TYPE_STRING;
-}
-
 internal::SubReplyCode ClassifyTask(const SearchTask& task) {
   const internal::SubQuery& query = task.query;
   if (task.version == nullptr) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
   if (!AreShardsValid(MakeSpan(query.shards()), task.version->replicas.size())) {
     return internal::SUB_REPLY_CODE_INVALID;
   }
-  if (query.is_relayed() && !CanRelay(query, *task.version->loaded))
-    return internal::SUB_REPLY_CODE_INVALID;
   for (const uint32_t shard : query.shards()) {
-    if (!query.is_relayed() && !IsResident(task.version, shard))
-      return internal::SUB_REPLY_CODE_NOT_RESIDENT;
+    if (!IsResident(task.version, shard)) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
   }
   if (query.has_lookup_id()) return internal::SUB_REPLY_CODE_OK;
   return IsSearchValid(query, task.version->loaded->schema) ? internal::SUB_REPLY_CODE_UNSPECIFIED
@@ -125,15 +116,21 @@ void FillHits(const index::SearchResult& result, internal::SubReply& reply) {
 index::SearchQuery MakeSearchQuery(const SearchTask& task,
                                    std::span<const index::Segment* const> segments) {
   const internal::SubQuery& query = task.query;
+  const cluster::Blocklist& blocklist = task.catalog->blocklist->SelectForQuery(query);
   index::SearchQuery search{.segments = segments,
                             .vector = MakeSpan(query.vector()),
                             .plan = query.plan(),
                             .limit = query.limit(),
                             .filter = query.has_filter() ? &task.filter : nullptr,
                             .exclude_ids = MakeSpan(query.exclude_ids()),
-                            .blocked_ids = task.catalog->blocklist->ids};
-  if (const auto& id_set = task.catalog->blocklist->id_set) search.blocked_id_set = &*id_set;
+                            .blocked_ids = blocklist.GetIds()};
+  search.blocked_id_set = blocklist.GetIdSet();
+  search.max_scanned_row_count = task.max_scanned_row_count;
   search.is_brute_force = task.is_brute_force;
+  if (const auto& attributes = query.attribute_query(); attributes.returned_attributes_size() > 0) {
+    search.max_group_count = attributes.max_group_count();
+    search.group_attribute = attributes.returned_attributes(0);
+  }
   if (query.has_minimum_score()) search.minimum_score = query.minimum_score();
   return search;
 }
@@ -148,6 +145,7 @@ void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimeP
                              : std::chrono::microseconds(query.timeout_microseconds()));
   task.cancelled.store(false, std::memory_order_relaxed);
   task.result = {};
+  task.paused_search = nullptr;
   task.catalog = std::move(catalog);
   task.version =
       task.catalog->blocklist ? task.catalog->FindVersion(query.manifest_digest()) : nullptr;
@@ -155,6 +153,9 @@ void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimeP
   task.code = ClassifyTask(task);
   if (!query.has_filter()) return;
   task.filter = cluster::MakeIndexFilter(query.filter(), query.attribute_query());
+  if (task.version != nullptr && !task.version->loaded->samples.tags_keep_selectors()) {
+    cluster::MatchStrippedTags(task.filter);
+  }
 }
 
 bool FinishIfAbandoned(SearchTask& task, TimePoint now) {
@@ -174,12 +175,13 @@ uint64_t CountScanBytes(const SearchTask& task) {
 bool IsShortSearch(const SearchTask& task) {
   const LoadedVersion& version = *task.version->loaded;
   if (task.query.is_bulk() || task.query.limit() > kShortSearchLimit) return false;
-  // A search of unknown cost that proves to be long gives up, and is repeated in the pool.
-  if (!version.GetSearchTraits().scans_all_rows) return true;
+  if (!version.GetSearchTraits().scans_all_rows)
+    return task.max_scanned_row_count <= kShortIvfRowCount;
   return CountScanBytes(task) <= kShortScanBytes;
 }
 
 void MergeResult(absl::StatusOr<index::SearchResult> result, SearchTask& task) {
+  if (absl::IsResourceExhausted(result.status())) return;
   if (!result.ok() || task.code == internal::SUB_REPLY_CODE_INVALID) {
     task.code = internal::SUB_REPLY_CODE_INVALID;
     return;
@@ -208,18 +210,15 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   reply.set_manifest_digest(task.version->loaded->digest);
   *reply.mutable_shards() = task.query.shards();
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
-  // The nodes behind a relay may have applied another blocklist.
-  if (!task.query.is_relayed()) {
-    reply.set_blocklist_fingerprint(
-        cluster::GetBlocklistFingerprint(task.catalog->blocklist->digest));
-  }
+  reply.set_blocklist_fingerprint(cluster::GetBlocklistFingerprint(
+      task.catalog->blocklist->SelectForQuery(task.query).GetDigest()));
   reply.set_applied_tag_groups(!task.query.filter().any_of_groups().empty());
   FillHits(task.result, reply);
   FillHitValues(task, reply);
 }
 
 std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
-    std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask, bool is_inline) {
+    std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask) {
   size_t shard_count = 0;
   for (const TaskPointer& task : tasks) shard_count += task->query.shards_size();
   segments_.clear();
@@ -240,8 +239,7 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
     }
     queries_.push_back(MakeSearchQuery(*task, std::span(segments_).subspan(first_index)));
     queries_.back().merged_lists = task->version->merged_lists;
-    if (is_inline)
-      queries_.back().max_scanned_row_count = kShortIvfScanValues / task->query.vector_size();
+    if (shard_mask.empty()) queries_.back().paused_search = &task->paused_search;
   }
   const SlowdownScope slowdown(faults_.GetNodeSlowdown() * cold_slowdown_sum /
                                std::max<size_t>(1, segments_.size()));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <limits>
 #include <memory>
 #include <span>
 #include <vector>
@@ -24,6 +25,8 @@ struct SearchTask {
   // Tasks with the same nonzero group send their replies together.
   uint64_t reply_group = 0;
   std::atomic<bool> cancelled = false;
+  // An `ivf` search that reaches this stops, and leaves the task unfinished.
+  uint64_t max_scanned_row_count = std::numeric_limits<uint64_t>::max();
   // The result of IsShortSearch.
   bool is_short = false;
   // The wait for the search, the duration of its batch, and that duration per task.
@@ -42,6 +45,8 @@ struct SearchTask {
   // UNSPECIFIED until the outcome is known.
   internal::SubReplyCode code = internal::SUB_REPLY_CODE_UNSPECIFIED;
   index::SearchResult result;
+  // The state of a search that has exceeded its limit. It refers to the members above.
+  std::shared_ptr<index::IvfSearch> paused_search;
 
   bool IsFinished() const { return code != internal::SUB_REPLY_CODE_UNSPECIFIED; }
 };
@@ -58,7 +63,7 @@ bool FinishIfAbandoned(SearchTask& task, TimePoint now);
 // The rows of the task's segments times their dimension: the bytes that an exact scan reads.
 uint64_t CountScanBytes(const SearchTask& task);
 
-// Returns whether the search is expected to take well under a millisecond, and is not bulk work.
+// Returns whether the search takes a few milliseconds at most, and is not bulk work.
 bool IsShortSearch(const SearchTask& task);
 
 // Sets the times of the tasks of one batch.
@@ -70,7 +75,8 @@ inline void RecordSearchTimes(std::span<const TaskPointer> tasks, TimePoint star
   }
 }
 
-// Adds the result for some of the task's shards to those of the others, and finishes the task.
+// Adds the result for some of the task's shards to those of the others, and finishes the task,
+// unless the search has stopped at `max_scanned_row_count`.
 void MergeResult(absl::StatusOr<index::SearchResult> result, SearchTask& task);
 
 // `task` is finished and `reply` is clear.
@@ -82,11 +88,9 @@ class TaskSearcher {
   explicit TaskSearcher(const FaultInjector& faults) : faults_(faults) {}
 
   // Returns one result per task. All tasks are of one manifest. Unless `shard_mask` is empty, only
-  // the shards at which it is true are searched. If `is_inline`, an ivf search that would delay an
-  // event loop for long fails with RESOURCE_EXHAUSTED.
+  // the shards at which it is true are searched.
   std::vector<absl::StatusOr<index::SearchResult>> SearchTasks(
-      std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask = {},
-      bool is_inline = false);
+      std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask = {});
 
  private:
   const FaultInjector& faults_;

@@ -18,7 +18,7 @@ constexpr uint32_t kAnswerK = 5;
 TestVersion::TestVersion(const std::string& name, const std::vector<size_t>& row_counts,
                          uint32_t dimension, uint64_t seed)
     : schema_{.dimension = dimension}, digest_(ComputeDigest(name)) {
-  manifest.set_format_version(manifest::kFirstFormatVersion);
+  manifest.set_format_version(manifest::kMinWrittenFormatVersion);
   manifest.set_name(name);
   manifest.set_space(name);
   manifest.set_metric("dot");
@@ -78,7 +78,7 @@ std::shared_ptr<const Catalog> TestVersion::MakeCatalog(
   return std::make_shared<Catalog>(Catalog{
       .versions = JoinVersions({&version, 1}, replicas, joiner),
       .blocklist =
-          std::make_shared<cluster::Blocklist>(cluster::Blocklist{.ids = std::move(blocked_ids)}),
+          std::make_shared<cluster::Blocklist>(cluster::BlockedItems{std::move(blocked_ids)}),
       .table_number = 7});
 }
 

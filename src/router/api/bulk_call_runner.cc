@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "router/core/request_checks.h"
+#include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
 namespace {
@@ -41,7 +41,6 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     call.is_validated = true;
     size_bytes_ = request_bytes;
     for (v1::SearchRequest& request : *call.batch.mutable_requests()) {
-      NormalizeRequest(request);
       // The engine would otherwise sort them on its event loop.
       std::ranges::sort(*request.mutable_exclude_ids());
       size_bytes_ += kResponseBytes + request.k() * (kHitBytes + job_.encoded_hit_bytes);

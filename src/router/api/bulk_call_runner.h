@@ -7,7 +7,7 @@
 #include "net/listener/memory_budget.h"
 #include "net/listener/refusals.h"
 #include "net/loop_threads.h"
-#include "router/core/search_call.h"
+#include "router/core/calls/search_call.h"
 
 namespace lockstep::router {
 

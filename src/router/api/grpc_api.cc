@@ -10,21 +10,29 @@
 namespace lockstep::router {
 namespace {
 
+// Longer than the retries of one call take, and short enough for health checks to connect again.
+constexpr Duration kRefusalPeriod = std::chrono::seconds(1);
+
 class EventLoopApi final : public GrpcApi {
  public:
   absl::Status StartServing(const Address& address, const Security& security,
                             const RoutesSource& routes_source, const BulkCallRunner& bulk_runner,
                             std::span<const std::unique_ptr<Worker>> workers) {
     ListenerOptions options = {.address = address, .security = security, .is_http2 = true};
+    options.accepts_connections = [this, &routes_source] {
+      return Clock::now() >= refusal_end_time_.load() || routes_source.GetEpochInfo().ok();
+    };
     for (const std::unique_ptr<Worker>& worker : workers) {
       const GrpcServices& services =
-          services_.emplace_back(*worker, routes_source, bulk_runner, security.search_token);
+          services_.emplace_back(*worker, routes_source, bulk_runner, security.search_token,
+                                 [this] { RedirectClients(); });
       options.loops.push_back(
           {&worker->GetContext(), [methods = services.GetMethods()](SessionHost& host) {
              return std::make_shared<rpc::Session>(methods, host);
            }});
     }
     LOCKSTEP_ASSIGN_OR_RETURN(listener_, ClientListener::Start(std::move(options)));
+    has_listener_ = true;
     PostToServices([](GrpcServices& services) {
       services.GetWorker().SetRoutesHandler([&services] { services.NotifyWatchers(); });
       services.NotifyWatchers();
@@ -44,6 +52,15 @@ class EventLoopApi final : public GrpcApi {
   }
 
  private:
+  // A stock gRPC client retries on the same connection, and reconnects to its first address, so it
+  // tries the next address only once that fails.
+  void RedirectClients() {
+    const TimePoint now = Clock::now();
+    if (has_listener_ && refusal_end_time_.exchange(now + kRefusalPeriod) <= now) {
+      listener_->DrainConnections();
+    }
+  }
+
   void PostToServices(void (*function)(GrpcServices&)) {
     for (GrpcServices& services : services_) {
       boost::asio::post(services.GetWorker().GetContext(),
@@ -53,6 +70,9 @@ class EventLoopApi final : public GrpcApi {
 
   std::list<GrpcServices> services_;
   std::unique_ptr<ClientListener> listener_;
+  // Publishes `listener_` to the workers, which may serve a call before it is assigned.
+  std::atomic<bool> has_listener_ = false;
+  std::atomic<TimePoint> refusal_end_time_{};
 };
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 #include "net/grpc_server/encoding.h"
 #include "net/grpc_server/reflection.h"
-#include "router/core/call_cost.h"
+#include "router/core/calls/call_cost.h"
 
 namespace lockstep::router {
 namespace {
@@ -18,11 +18,14 @@ const google::protobuf::ServiceDescriptor* GetSearchService() {
 }  // namespace
 
 GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
-                           const BulkCallRunner& bulk_runner, const std::string& token)
+                           const BulkCallRunner& bulk_runner, const std::string& token,
+                           std::function<void()> on_unready_search)
     : worker_(worker),
       routes_source_(routes_source),
       bulk_runner_(bulk_runner),
-      health_(GetSearchService()->full_name(), [this] { return IsServing(); }) {
+      on_unready_search_(std::move(on_unready_search)),
+      health_(GetSearchService()->full_name(),
+              [this] { return !is_stopping_ && routes_source_.GetEpochInfo().ok(); }) {
   using enum rpc::MethodKind;
   const auto bind_method = [this](auto method, auto... arguments) {
     return std::bind_front(method, this, arguments...);
@@ -41,10 +44,16 @@ GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
 }
 
 absl::Status GrpcServices::StartSearch(bool is_batch, const rpc::Request& request) {
+  if (!is_ready_) {
+    const absl::Status readiness = routes_source_.GetEpochInfo().status();
+    if (!readiness.ok()) on_unready_search_();
+    LOCKSTEP_RETURN_IF_ERROR(readiness);
+  }
   SearchCall call = {.is_batch = is_batch,
                      .arrival_time = request.arrival_time,
                      .deadline = request.deadline,
-                     .traceparent = std::string(request.traceparent)};
+                     .traceparent = std::string(request.traceparent),
+                     .is_retry = request.is_retry};
   if (!request.IsLarge()) LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, AddRequestMessage(call)));
   if (request.IsLarge() || IsBulkCall(call.batch)) {
     StartBulkSearch(std::move(call), request);
@@ -99,9 +108,9 @@ absl::Status GrpcServices::WatchEpoch(const rpc::Request& request) {
 
 void GrpcServices::NotifyWatchers() {
   health_.NotifyWatchers();
-  if (const absl::StatusOr<v1::EpochInfo> info = routes_source_.GetEpochInfo(); info.ok()) {
-    epoch_watchers_.SetValue(*info);
-  }
+  const absl::StatusOr<v1::EpochInfo> info = routes_source_.GetEpochInfo();
+  is_ready_ = info.ok();
+  if (is_ready_) epoch_watchers_.SetValue(*info);
 }
 
 void GrpcServices::ReportNotServing() {

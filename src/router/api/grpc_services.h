@@ -14,9 +14,10 @@ namespace lockstep::router {
 // worker's thread only.
 class GrpcServices {
  public:
-  // The references must stay valid until the worker has stopped.
+  // The references must stay valid until the worker has stopped. `on_unready_search` is called
+  // for each search that fails because the router is not ready.
   GrpcServices(Worker& worker, const RoutesSource& routes_source, const BulkCallRunner& bulk_runner,
-               const std::string& token);
+               const std::string& token, std::function<void()> on_unready_search);
 
   const std::shared_ptr<const rpc::MethodTable>& GetMethods() const { return methods_; }
   Worker& GetWorker() const { return worker_; }
@@ -32,14 +33,16 @@ class GrpcServices {
   void StartBulkSearch(SearchCall call, const rpc::Request& request) const;
   absl::Status AnswerGetEpoch(const rpc::Request& request) const;
   absl::Status WatchEpoch(const rpc::Request& request);
-  bool IsServing() const { return !is_stopping_ && routes_source_.GetRevision() > 0; }
 
   Worker& worker_;
   const RoutesSource& routes_source_;
   const BulkCallRunner& bulk_runner_;
+  const std::function<void()> on_unready_search_;
   std::shared_ptr<const rpc::MethodTable> methods_;
   rpc::HealthService health_;
   rpc::WatcherList epoch_watchers_;
+  // As of the last NotifyWatchers.
+  bool is_ready_ = false;
   bool is_stopping_ = false;
 };
 

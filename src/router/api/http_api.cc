@@ -5,7 +5,7 @@
 #include "net/json.h"
 #include "net/parsed_size.h"
 #include "net/search_json.h"
-#include "router/core/call_cost.h"
+#include "router/core/calls/call_cost.h"
 
 namespace lockstep::router {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "net/http/http_server.h"
 #include "router/api/bulk_call_runner.h"
-#include "router/core/search_call.h"
+#include "router/core/calls/search_call.h"
 
 namespace lockstep::router {
 

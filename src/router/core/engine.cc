@@ -2,12 +2,24 @@
 
 #include <algorithm>
 
-#include "router/core/call_cost.h"
+#include "router/core/calls/call_cost.h"
 
 namespace lockstep::router {
 namespace {
 
-constexpr Duration kPeerContactInterval = std::chrono::milliseconds(100);
+// Bounds the memory of one thread.
+constexpr size_t kMaxCallCount = 20'000;
+// Bounds one turn of the event loop. A router that planned its whole backlog at once would read no
+// reply until the queries had timed out, and find as large a backlog afterwards.
+constexpr size_t kMaxUnsentQueryCount = 128;
+// How often a call may start again on a newer table.
+constexpr int kMaxRestartCount = 4;
+// A call waits for a table that the client or a node may have seen for a quarter of its timeout,
+// and at most this long.
+constexpr Duration kMaxCatchUpDuration = std::chrono::seconds(1);
+constexpr Duration kSurveyCheckInterval = std::chrono::milliseconds(5);
+// Per Statistics, so that a stall does not flood the log.
+constexpr size_t kMaxSlowQueryCount = 4;
 
 // Returns false if the batch has become too large.
 bool AddResponseBytes(PinnedCall& pinned, int request_index) {
@@ -22,9 +34,9 @@ bool AddResponseBytes(PinnedCall& pinned, int request_index) {
 
 Engine::Engine(const EngineOptions& options, NodeTransport& transport)
     : options_(options),
-      transport_(transport),
       outbox_(transport, statistics_),
       runner_(options_, monitor_, outbox_, statistics_),
+      tracker_(monitor_, transport, statistics_),
       admission_(options.overload_latency) {}
 
 void Engine::SetRoutes(RoutesPointer routes, TimePoint now) {
@@ -32,9 +44,10 @@ void Engine::SetRoutes(RoutesPointer routes, TimePoint now) {
   ++status_revision_;
   outbox_.SetRoutes(*routes_);
   const std::vector<NodeIndex> moved_nodes = monitor_.SetRoutes(routes_, now);
-  runner_.SetNewestTableNumber(GetNewestTableNumber());
+  tracker_.SetTable(routes_->table, now);
+  runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
   for (const NodeIndex node : moved_nodes) outbox_.DiscardFrame(node);
-  for (const NodeIndex node : moved_nodes) runner_.HandleDisconnect(node, now);
+  for (const NodeIndex node : moved_nodes) runner_.GetRounds().HandleDisconnect(node, now);
   RouteWaitingCalls(now);
 }
 
@@ -46,21 +59,113 @@ void Engine::StartCall(SearchCall call, TimePoint now) {
   if (const absl::Status status = AdmitCall(pinned, now); !status.ok()) {
     return FinishCall(pinned, status, now);
   }
-  if (!pinned.call.is_validated) {
-    for (auto& request : *pinned.call.batch.mutable_requests()) NormalizeRequest(request);
+  if (pinned.is_bulk || HasCapacity(now)) return RouteCall(pinned, now);
+  admission_.DeferCall(waiting_calls_, now);
+}
+
+absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
+  const SearchCall& call = pinned.call;
+  if (!call.is_validated) LOCKSTEP_RETURN_IF_ERROR(ValidateCall(call));
+  pinned.is_bulk = IsBulkCall(call.batch);
+  if (!pinned.is_bulk) {
+    bulk_window_.RecordOrdinaryCall(now);
+    return GetCallCount() > kMaxCallCount ? admission_.MakeOverloadError() : absl::OkStatus();
   }
-  RouteOrDeferCall(pinned, now);
+  if (admission_.IsOverloaded(now)) {
+    return absl::ResourceExhaustedError("the cluster is overloaded, and refuses bulk calls first");
+  }
+  return bulk_window_.CheckCallCount();
+}
+
+bool Engine::HasCapacity(TimePoint now) {
+  return runner_.GetUnsentCount() < kMaxUnsentQueryCount &&
+         admission_.HasCapacity(runner_.GetOrdinaryCount(), now);
+}
+
+void Engine::StartDeferredCalls(TimePoint now) {
+  for (std::list<PinnedCall> expired = admission_.TakeExpiredCalls(now); !expired.empty();) {
+    waiting_calls_.splice(waiting_calls_.end(), expired, expired.begin());
+    FinishCall(waiting_calls_.back(), admission_.MakeOverloadError(), now);
+  }
+  while (admission_.GetDeferredCount() > 0 && HasCapacity(now)) {
+    PinnedCall& pinned = admission_.ResumeNewestCall(waiting_calls_);
+    pinned.wait_start = now;
+    RouteCall(pinned, now);
+  }
+  if (admission_.GetDeferredCount() > 0 && runner_.GetUnsentCount() >= kMaxUnsentQueryCount)
+    wait_end_ = now;
+}
+
+void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
+  Wait wait = Wait::kForNewerTable;
+  absl::Status status;
+  if (routes_ == nullptr) {
+    status = absl::UnavailableError("the router has no routing table yet");
+    wait = Wait::kForLoading;
+  } else if (tracker_.MayBeStale(now) &&
+             (tracker_.IsBehind() || pinned.restart_count < kMaxRestartCount)) {
+    if (tracker_.IsBehind()) {
+      status = absl::UnavailableError("the router is fetching the routing tables that it missed");
+    } else {
+      // A survey also ends when its time is up, which no event announces.
+      wait_end_ = std::min(wait_end_, now + kSurveyCheckInterval);
+    }
+  } else if (routes_->table->number() >= pinned.awaited_table_number) {
+    status = ChooseVersions(pinned, wait);
+    if (status.ok()) return PinCall(pinned, now);
+    // Clients do not retry FAILED_PRECONDITION, so a router that is cut off must not return it.
+    if (absl::IsFailedPrecondition(status) && !tracker_.ConfirmTable(pinned.wait_start, now)) {
+      status = absl::UnavailableError(fmt::format(
+          "the router cannot confirm that its routing table is current, and in it {}", status));
+      wait = Wait::kForNewerTable;
+    }
+  }
+
+  // Each wait leaves time for the client to try another router.
+  const Duration remaining = GetDeadline(pinned.call, 0, pinned.wait_start) - pinned.wait_start;
+  pinned.wait_end = pinned.wait_start;
+  if (wait == Wait::kForLoading) pinned.wait_end += remaining * 3 / 4;
+  if (wait == Wait::kForNewerTable) pinned.wait_end += std::min(kMaxCatchUpDuration, remaining / 4);
+  if (now < pinned.wait_end) {
+    wait_end_ = std::min(wait_end_, pinned.wait_end);
+  } else if (!status.ok()) {
+    FinishCall(pinned, status, now);
+  } else {
+    // The newer table did not arrive, so the current one decides the result.
+    pinned.awaited_table_number = 0;
+    pinned.restart_count = kMaxRestartCount;
+    RouteCall(pinned, now);
+  }
+}
+
+absl::Status Engine::ChooseVersions(PinnedCall& pinned, Wait& wait) const {
+  pinned.choices.clear();
+  for (const v1::SearchRequest& request : pinned.call.batch.requests()) {
+    const absl::StatusOr<VersionChoice> choice = ChooseVersion(*routes_, request);
+    absl::Status status = choice.status();
+    if (choice.ok() && choice->version->prepared == nullptr) {
+      status = absl::UnavailableError(fmt::format(R"(the router is still loading version "{}")",
+                                                  choice->version->entry->name()));
+      wait = Wait::kForLoading;
+    } else if (!choice.ok() && !absl::IsUnavailable(status)) {
+      wait = Wait::kNone;
+    }
+    if (!status.ok()) return NameRequest(pinned.call, std::ssize(pinned.choices), status);
+    pinned.choices.push_back(*choice);
+  }
+  return absl::OkStatus();
+}
+
+void Engine::RouteWaitingCalls(TimePoint now) {
+  wait_end_ = TimePoint::max();
+  for (auto next = waiting_calls_.begin(); next != waiting_calls_.end();) RouteCall(*next++, now);
 }
 
 void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
   pinned.routes = routes_;
   ++pinned_counts_[routes_->table->number()];
   running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
-  if (pinned.is_bulk) {
-    bulk_calls_.push_back(&pinned);
-    bulk_check_time_ = now;
-    return;
-  }
+  if (pinned.is_bulk) return bulk_window_.AddCall(pinned, now);
   while (pinned.started_count < pinned.call.batch.requests_size()) StartNextQuery(pinned, now);
 }
 
@@ -77,47 +182,41 @@ void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
                       .start_time = call.is_batch ? now : call.arrival_time,
                       .deadline = GetQueryDeadline(call, index, now),
                       .may_restart = pinned.restart_count < kMaxRestartCount,
-                      .is_bulk = pinned.is_bulk,
-                      .relayed = call.relayed.get()});
+                      .is_bulk = pinned.is_bulk});
 }
 
 void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
   monitor_.RecordFrame(node, frame, now);
-  runner_.SetNewestTableNumber(GetNewestTableNumber());
-  runner_.HandleReplies(node, frame, now);
-  if (node == monitor_.GetLocalNode() && routes_->table->nodes_size() > 1) {
-    // The local node shares this router's table, so only a peer can confirm it or announce a newer
-    // one. A server that holds every shard would otherwise never hear from a peer.
-    if (now - last_frame_time_ > kPeerContactInterval) monitor_.PingSomeNodes(now);
-    return;
-  }
-  last_frame_time_ = now;
-  if (awaits_confirmation_) wait_end_ = now;
+  runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
+  runner_.HandleFrame(node, frame, now);
+  if (tracker_.RecordFrame(node, now)) wait_end_ = now;
 }
 
 void Engine::HandleDisconnect(NodeIndex node, TimePoint now) {
   monitor_.RecordDisconnect(node, now);
   outbox_.DiscardFrame(node);
-  runner_.SetNewestTableNumber(GetNewestTableNumber());
-  runner_.HandleDisconnect(node, now);
+  runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
+  runner_.GetRounds().HandleDisconnect(node, now);
 }
 
 void Engine::RunDueWork(TimePoint now) {
   monitor_.CheckNodes(now);
   if (now >= wait_end_) RouteWaitingCalls(now);
-  if (now >= bulk_check_time_) FinishAbandonedBulkCalls(now);
+  for (const auto& [pinned, status] : bulk_window_.ListAbandonedCalls(now)) {
+    FinishCall(*pinned, status, now);
+  }
   // An outcome can start further queries, and a query can fail as soon as it starts.
   for (bool has_outcomes = true; has_outcomes;) {
     StartDeferredCalls(now);
-    if (!bulk_calls_.empty()) StartBulkQueries(now);
-    runner_.RunDueWork(admission_.IsOverloaded(now), now);
+    while (PinnedCall* pinned = bulk_window_.ReserveQuery(now)) StartNextQuery(*pinned, now);
+    runner_.RunDueWork(now);
     has_outcomes = false;
     while (const std::optional<QueryOutcome> outcome = runner_.TakeOutcome()) {
       HandleOutcome(*outcome, now);
       has_outcomes = true;
     }
   }
-  CatchUpWithNodes(now);
+  tracker_.CatchUpWithNodes(!waiting_calls_.empty(), now);
   for (const NodeIndex node : monitor_.TakePings()) outbox_.SendPing(node);
   outbox_.SendFrames(now);
 }
@@ -126,8 +225,7 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   PinnedCall& pinned = *outcome.call;
   ++pinned.finished_count;
   if (pinned.is_bulk) {
-    AddBulkLoad(pinned, -1,
-                -EstimateRequestCost(pinned.call.batch.requests(outcome.request_index)));
+    bulk_window_.ReleaseQuery(pinned, outcome.request_index);
   } else {
     RecordOutcome(outcome, now);
   }
@@ -150,7 +248,7 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   const bool depends_on_table =
       absl::IsUnavailable(outcome.status) || absl::IsNotFound(outcome.status);
   if (!depends_on_table || pinned.restart_count >= kMaxRestartCount ||
-      GetNewestTableNumber() <= table_number) {
+      tracker_.GetNewestNumber() <= table_number) {
     return FinishCall(pinned, NameRequest(pinned.call, outcome.request_index, outcome.status), now);
   }
   // The replicas may have moved, or the version may have been retired. No result of the old table
@@ -165,13 +263,40 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   RouteCall(pinned, now);
 }
 
+void Engine::RecordOutcome(const QueryOutcome& outcome, TimePoint now) {
+  const StageTimes& stages = outcome.stages;
+  const Duration latency = stages.GetTotal();
+  if (!outcome.is_bulk) {
+    // A query waits for one turn of the event loop as a request, and for one as a reply.
+    admission_.RecordCompletion({.is_answered = outcome.status.ok(),
+                                 .latency = latency - stages.wait,
+                                 .queue_delay = outcome.queue_delay + 2 * work_duration_,
+                                 .search_time = stages.search},
+                                now);
+  }
+  if (outcome.status.ok() && !outcome.is_bulk) {
+    statistics_.all_stages.AddQuery(stages);
+    if (tail_detector_.RecordLatency(latency)) statistics_.tail_stages.AddQuery(stages);
+  }
+  if (latency < options_.slow_query_threshold ||
+      statistics_.slow_queries.size() >= kMaxSlowQueryCount) {
+    return;
+  }
+  const PinnedCall& pinned = *outcome.call;
+  statistics_.slow_queries.push_back(
+      {.traceparent = pinned.call.traceparent,
+       .version = pinned.choices[outcome.request_index].version->entry->name(),
+       .k = static_cast<uint32_t>(pinned.call.batch.requests(outcome.request_index).k()),
+       .code = outcome.status.code(),
+       .stages = stages,
+       .slowest_node =
+           outcome.slowest_node == kNoNode ? "" : routes_->nodes[outcome.slowest_node].name});
+}
+
 void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
   if (pinned.routes == nullptr) return;
   if (pinned.finished_count < pinned.started_count) runner_.AbortQueries(&pinned, now);
-  if (pinned.is_bulk) {
-    AddBulkLoad(pinned, pinned.finished_count - pinned.started_count, -pinned.running_cost);
-    bulk_calls_.remove(&pinned);
-  }
+  if (pinned.is_bulk) bulk_window_.RemoveCall(pinned);
   pinned.started_count = pinned.finished_count = 0;
   const auto count = pinned_counts_.find(pinned.routes->table->number());
   if (--count->second == 0) {
@@ -185,6 +310,7 @@ void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
 void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now) {
   const int request_count = pinned.call.batch.requests_size();
   statistics_.query_counts[static_cast<size_t>(status.code())] += request_count;
+  if (pinned.call.is_retry) statistics_.retry_counts[status.raw_code()] += request_count;
   for (int index = 0; status.ok() && index < request_count; ++index) {
     statistics_.latency_seconds.push_back(ToSeconds(now - pinned.call.arrival_time));
     const VersionRoutes& version = *pinned.choices[index].version;
@@ -206,14 +332,15 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
 }
 
 void Engine::FailCalls(const absl::Status& status, TimePoint now) {
-  waiting_calls_.splice(waiting_calls_.end(), deferred_calls_);
+  while (admission_.GetDeferredCount() > 0) admission_.ResumeNewestCall(waiting_calls_);
   while (!running_calls_.empty()) FinishCall(running_calls_.front(), status, now);
   while (!waiting_calls_.empty()) FinishCall(waiting_calls_.front(), status, now);
 }
 
 TimePoint Engine::GetWakeTime() {
-  return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), outbox_.GetFlushTime(),
-                   wait_end_, catch_up_time_, bulk_check_time_, deferral_check_time_});
+  return std::min({runner_.GetRounds().GetWakeTime(), monitor_.GetCheckTime(),
+                   outbox_.GetFlushTime(), wait_end_, tracker_.GetWakeTime(),
+                   bulk_window_.GetWakeTime(), admission_.GetWakeTime()});
 }
 
 EngineStatus Engine::GetStatus() const {

@@ -1,7 +1,7 @@
 // Version choice, epoch pinning, restarts and the report.
 
 #include "common/testing/assertions.h"
-#include "router/core/report_builder.h"
+#include "router/core/reporting/report_builder.h"
 #include "router/testing/fake_cluster.h"
 
 namespace lockstep::router {
@@ -88,6 +88,24 @@ TEST_F(EngineTest, WaitingCallDiscoversANewerTableOnAnIdleConnection) {
   request.set_min_epoch(2);
   cluster_.WaitForCall(cluster_.StartCall({request}));
   EXPECT_FALSE(cluster_.table_fetches.empty());
+}
+
+TEST_F(EngineTest, RouterWithoutRecentContactCatchesUpBeforeItAnswers) {
+  cluster_.nodes[7].table_number = cluster_.table.number() + 1;
+  cluster_.nodes[0].state = FakeNode::State::kPaused;
+  cluster_.AdvanceTime(5s);
+  EXPECT_THAT(cluster_.RunSearch(MakeRequest(1)), HasError(StatusCode::kUnavailable, "missed"));
+  EXPECT_THAT(cluster_.table_fetches, ::testing::Contains(7));
+  cluster_.ScheduleEvent(50ms, [&] { cluster_.ActivateVersion(cluster_.AddVersion("v2", "a")); });
+  EXPECT_EQ(cluster_.RunSearch(MakeRequest(1)).value().version(), "v2");
+}
+
+TEST_F(EngineTest, SilentNodeDelaysASurveyOnlyBriefly) {
+  cluster_.nodes[0].state = FakeNode::State::kPaused;
+  cluster_.AdvanceTime(5s);
+  const CallResult& result = cluster_.WaitForCall(cluster_.StartCall({MakeRequest(1)}));
+  EXPECT_OK(result.status);
+  EXPECT_LT(result.latency, 120ms);
 }
 
 TEST_F(EngineTest, RefusesASpaceOnlyAfterANodeHasConfirmedTheTable) {

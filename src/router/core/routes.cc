@@ -71,6 +71,8 @@ VersionRoutes BuildVersionRoutes(const internal::VersionEntry& entry,
       remaining_sum += std::max(slow_start_end, now) - now;
     }
     std::ranges::sort(held.shards);
+    version.max_shard_count = std::max(version.max_shard_count, held.shards.size());
+    if (version.IsWholeOn(node)) version.whole_nodes.push_back(node);
     held.slow_start_end = now + remaining_sum / std::max<int64_t>(1, std::ssize(held.shards));
   }
   return version;
@@ -87,13 +89,14 @@ void DescribeVersion(const internal::VersionEntry& entry, v1::VersionInfo& info)
 }  // namespace
 
 RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& prepared_versions,
-                          std::shared_ptr<const BlockedIds> blocked_ids, const Routes* predecessor,
-                          TimePoint now,
-                          std::shared_ptr<const BlockedStringIds> blocked_string_ids) {
+                          cluster::BlocklistPointer blocklist, const Routes* predecessor,
+                          TimePoint now) {
+  if (blocklist != nullptr) table = cluster::WithNewerBlocklist(table, blocklist->GetRecord());
   auto routes = std::make_shared<Routes>();
   routes->nodes = BuildNodeRoutes(*table, predecessor, now);
   const auto build_version = [&](const internal::VersionEntry& entry) {
-    return BuildVersionRoutes(entry, routes->nodes, prepared_versions, now);
+    return BuildVersionRoutes(entry, routes->nodes,
+                              blocklist ? prepared_versions : PreparedVersions(), now);
   };
   if (table->has_active()) routes->active = build_version(table->active());
   if (table->has_previous()) routes->previous = build_version(table->previous());
@@ -102,8 +105,7 @@ RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& p
     routes->previous_upsert = build_version(table->previous_upsert());
   if (table->has_next_upsert()) routes->next_upsert = build_version(table->next_upsert());
   routes->table = std::move(table);
-  routes->blocked_ids = std::move(blocked_ids);
-  routes->blocked_string_ids = std::move(blocked_string_ids);
+  routes->blocklist = std::move(blocklist);
   return routes;
 }
 

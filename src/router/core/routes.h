@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "cluster/blocklist/blocklist.h"
 #include "cluster/table.h"
 #include "common/time.h"
 #include "index/query_planner.h"
@@ -32,7 +32,7 @@ inline constexpr Duration kSlowStartDuration = std::chrono::seconds(2);
 struct PreparedVersion {
   // Indexed by shard.
   std::vector<uint64_t> row_counts;
-  // Null gives empty, exhaustive plans.
+  // Null gives empty plans.
   std::shared_ptr<const index::QueryPlanner> planner;
   // Null unless the shards hold neighbouring cells.
   std::shared_ptr<const index::HitPredictor> hit_predictor;
@@ -40,8 +40,6 @@ struct PreparedVersion {
 
 // Keyed by manifest digest.
 using PreparedVersions = std::map<std::string, std::shared_ptr<const PreparedVersion>>;
-using BlockedIds = absl::flat_hash_set<uint64_t>;
-using BlockedStringIds = absl::flat_hash_set<std::string_view>;
 
 struct NodeRoute {
   std::string name;
@@ -70,6 +68,12 @@ struct VersionRoutes {
   std::vector<std::vector<NodeIndex>> replicas;
   // Indexed by NodeIndex.
   std::vector<NodeShards> nodes;
+  // The nodes that hold every shard.
+  std::vector<NodeIndex> whole_nodes;
+  // Of the node that has the most.
+  size_t max_shard_count = 1;
+
+  bool IsWholeOn(NodeIndex node) const { return nodes[node].shards.size() == replicas.size(); }
 };
 
 // Immutable, and shared by all threads.
@@ -81,19 +85,16 @@ struct Routes {
   std::optional<VersionRoutes> next;
   std::optional<VersionRoutes> previous_upsert;
   std::optional<VersionRoutes> next_upsert;
-  // Null if no id is blocked.
-  std::shared_ptr<const BlockedIds> blocked_ids;
-  // Null if no string id is blocked.
-  std::shared_ptr<const BlockedStringIds> blocked_string_ids;
+  // Null until it is verified, and no version is prepared then.
+  cluster::BlocklistPointer blocklist;
 };
 
 using RoutesPointer = std::shared_ptr<const Routes>;
 
 // `predecessor` is the result of the last call, or null for the first.
 RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& prepared_versions,
-                          std::shared_ptr<const BlockedIds> blocked_ids, const Routes* predecessor,
-                          TimePoint now,
-                          std::shared_ptr<const BlockedStringIds> blocked_string_ids = nullptr);
+                          cluster::BlocklistPointer blocklist, const Routes* predecessor,
+                          TimePoint now);
 
 // Returns the last node of `routes` that serves sub-queries at `query_address`.
 std::optional<NodeIndex> FindNodeByAddress(const Routes& routes, std::string_view query_address);

@@ -15,6 +15,7 @@ FakeCluster::FakeCluster(const Layout& layout, const EngineOptions& options)
     entry.set_name(fmt::format("node-{}", node));
     entry.set_query_address(entry.name());
   }
+  if (layout.is_server) engine.SetLocalAddress("node-0");
   ActivateVersion(AddVersion("v1", "a"));
   AdvanceTime(kRoundTrip);
 }
@@ -62,7 +63,9 @@ void FakeCluster::ActivateVersion(internal::VersionEntry version) {
 void FakeCluster::PublishTable() {
   table.set_number(table.number() + 1);
   routes_ = BuildRoutes(std::make_shared<internal::RoutingTable>(table), prepared_versions,
-                        std::make_shared<BlockedIds>(blocked_ids), routes_.get(), now_);
+                        std::make_shared<cluster::Blocklist>(
+                            cluster::BlockedItems{{blocked_ids.begin(), blocked_ids.end()}}),
+                        routes_.get(), now_);
   engine.SetRoutes(routes_, now_);
   engine.RunDueWork(now_);
 }
@@ -161,6 +164,16 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
   internal::ReplyFrame grouped_replies;
   for (const internal::SubQuery& query : frame.queries()) {
     state.received_queries.push_back(query);
+    if (!query.vector().empty() && query.vector(0) < 0) {
+      internal::ReplyFrame frame;
+      frame.add_demoted_request_ids(query.request_id());
+      SendReply(node, std::exchange(frame, {}));
+      *frame.add_replies() = SearchShards(query);
+      frame.mutable_replies(0)->set_queue_microseconds(kDemotedDelay /
+                                                       std::chrono::microseconds(1));
+      ScheduleEvent(kDemotedDelay, [this, node, frame] { SendReply(node, frame); });
+      continue;
+    }
     const Duration queue_delay = std::max(state.busy_until, now_) - now_;
     const bool is_refused = queue_delay > state.max_queue_delay;
     if (!is_refused) {
@@ -212,7 +225,10 @@ internal::SubReply FakeCluster::SearchShards(const internal::SubQuery& query) co
   for (const uint32_t shard : query.shards()) {
     for (const index::Hit& item : items.at(query.manifest_digest())[shard]) {
       if (query.has_lookup_id()) {
-        if (item.id == query.lookup_id()) reply.add_item_vector(item.score);
+        if (item.id == query.lookup_id()) {
+          reply.add_item_vector(item.score);
+          reply.set_item_id(item.id);
+        }
         continue;
       }
       const float score = item.score * query.vector(0);

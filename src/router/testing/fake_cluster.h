@@ -49,11 +49,16 @@ class FakeCluster final : private NodeTransport {
     uint32_t zone_count = 3;
     uint32_t nodes_per_zone = 4;
     uint32_t rows_per_shard = 20;
+    // The engine is that of a server, whose node is node 0.
+    bool is_server = false;
   };
 
   static constexpr int kOverheadShardCount = 4;
   static constexpr Duration kRoundTrip = std::chrono::milliseconds(2);
   static constexpr Duration kStragglerDelay = std::chrono::milliseconds(100);
+
+  // A sub-query whose vector is negative is demoted, and answered after this time.
+  static constexpr Duration kDemotedDelay = std::chrono::milliseconds(200);
 
   // Starts with version "v1" of space "a" active, and with all nodes up.
   FakeCluster(const Layout& layout, const EngineOptions& options);
@@ -91,7 +96,7 @@ class FakeCluster final : private NodeTransport {
   std::vector<FakeNode> nodes;
   internal::RoutingTable table;
   PreparedVersions prepared_versions;
-  BlockedIds blocked_ids;
+  std::set<uint64_t> blocked_ids;
   // By version name and shard. The score is the item's vector.
   std::map<std::string, std::vector<std::vector<index::Hit>>> items;
   std::vector<NodeIndex> table_fetches;

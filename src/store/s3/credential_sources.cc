@@ -1,5 +1,10 @@
 #include "store/s3/credential_sources.h"
 
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <array>
 #include <cstdio>
 #include <pugixml.hpp>
@@ -12,6 +17,8 @@ namespace lockstep::store {
 namespace {
 
 constexpr long kRequestTimeoutSeconds = 5;
+// Long enough to type a one-time password.
+constexpr const char* kProcessTimeout = "30s";
 constexpr size_t kMaxDocumentBytes = 64 << 10;
 
 struct CredentialRequest {
@@ -118,14 +125,43 @@ absl::StatusOr<Credentials> FetchInstanceCredentials(const std::string& metadata
 }
 
 absl::StatusOr<Credentials> RunCredentialProcess(const std::string& command) {
-  // NOLINTNEXTLINE(cert-env33-c): the setting is a command line from the operator's own file.
-  FILE* const output = popen(command.c_str(), "re");
-  if (output == nullptr) return MakeErrnoStatus("cannot start credential_process");
+  // timeout(1) kills the command's process group, also after this process has exited. A command
+  // that may prompt on the terminal has to stay in the foreground group.
+  const std::array<const char*, 8> arguments = {"timeout",
+                                                "--signal=KILL",
+                                                isatty(STDIN_FILENO) != 0 ? "--foreground" : "--",
+                                                kProcessTimeout,
+                                                "sh",
+                                                "-c",
+                                                command.c_str(),
+                                                nullptr};
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return MakeErrnoStatus("cannot create a pipe");
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, pipe_ends[1], STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  pid_t pid = 0;
+  const int error = posix_spawnp(&pid, arguments[0], &actions, nullptr,
+                                 const_cast<char**>(arguments.data()), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  close(pipe_ends[1]);
+  FILE* const output = fdopen(pipe_ends[0], "r");
+  LOCKSTEP_CHECK(output != nullptr);
   std::string document(kMaxDocumentBytes, '\0');
   document.resize(std::fread(document.data(), 1, document.size(), output));
-  if (const int status = pclose(output); status != 0) {
+  std::fclose(output);
+  if (error != 0) {
+    errno = error;
+    return MakeErrnoStatus("cannot start timeout(1) for credential_process");
+  }
+  int status = 0;
+  TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
+  if (status != 0) {
     return absl::UnavailableError(
-        fmt::format("credential_process exited with status {}", WEXITSTATUS(status)));
+        WIFEXITED(status)
+            ? fmt::format("credential_process exited with status {}", WEXITSTATUS(status))
+            : fmt::format("credential_process was killed; its timeout is {}", kProcessTimeout));
   }
   return ParseJsonCredentials(document);
 }

@@ -30,7 +30,7 @@ absl::StatusOr<Credentials> FetchWebIdentityCredentials(const WebIdentity& ident
 absl::StatusOr<Credentials> FetchContainerCredentials(const ContainerEndpoint& endpoint);
 // Uses version 2 of the instance metadata protocol, which has a session token.
 absl::StatusOr<Credentials> FetchInstanceCredentials(const std::string& metadata_url);
-// Runs the shell command of a profile's `credential_process`.
+// Runs the shell command of a profile's `credential_process`, with a timeout.
 absl::StatusOr<Credentials> RunCredentialProcess(const std::string& command);
 
 }  // namespace lockstep::store

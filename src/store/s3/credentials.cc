@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <pugixml.hpp>
+#include <thread>
 
 #include "absl/strings/ascii.h"
+#include "absl/synchronization/mutex.h"
 #include "common/metrics.h"
 
 namespace lockstep::store {
@@ -16,6 +18,8 @@ constexpr absl::Duration kRereadInterval = absl::Minutes(1);
 // An instance role returns the same credentials until shortly before they expire.
 constexpr absl::Duration kMinRenewalInterval = absl::Seconds(1);
 constexpr absl::Duration kFailedRenewalInterval = absl::Seconds(10);
+// A caller then gets UNAVAILABLE, and its own retry period decides whether it waits again.
+constexpr absl::Duration kMaxRenewalWait = absl::Seconds(5);
 
 // `get_field` returns an empty string for a missing field. Errors never quote a secret.
 absl::StatusOr<Credentials> CollectFields(
@@ -66,43 +70,69 @@ absl::StatusOr<Credentials> ParseStsCredentials(std::string_view text) {
   return CollectFields([&](const char* name) { return fields.child_value(name); });
 }
 
+struct CredentialCache::State : std::enable_shared_from_this<State> {
+  CredentialSource source;
+  // The thread uses no logger, which the exit of the process destroys.
+  prometheus::Counter& error_count =
+      GetCounter("lockstep_store_credential_errors_total", "Failed renewals of S3 credentials.");
+  absl::Mutex mutex;
+  std::optional<Credentials> credentials ABSL_GUARDED_BY(mutex);
+  absl::Status renewal_status ABSL_GUARDED_BY(mutex);
+  absl::Time renewal_time ABSL_GUARDED_BY(mutex);
+  bool is_idle ABSL_GUARDED_BY(mutex) = true;
+
+  bool IsUsable(absl::Time now) const ABSL_SHARED_LOCKS_REQUIRED(mutex) {
+    return credentials && now < credentials->expiration_time.value_or(absl::InfiniteFuture());
+  }
+
+  void StartRenewal(absl::Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    if (!std::exchange(is_idle, false)) return;
+    if (!renewal_status.ok())
+      spdlog::warn("renewing the S3 credentials again after: {}", renewal_status);
+    std::thread(&State::RenewCredentials, shared_from_this(), now).detach();
+  }
+
+  absl::Status WaitForRenewal(absl::Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    StartRenewal(now);
+    if (mutex.AwaitWithTimeout(absl::Condition(&is_idle), kMaxRenewalWait)) return renewal_status;
+    return absl::UnavailableError("their source has not answered yet");
+  }
+
+  void RenewCredentials(absl::Time now) {
+    const absl::StatusOr<Credentials> renewed = source();
+    const absl::MutexLock lock(&mutex);
+    is_idle = true;
+    renewal_status = renewed.status();
+    if (!renewed.ok()) {
+      error_count.Increment();
+      renewal_time = now + kFailedRenewalInterval;
+      return;
+    }
+    credentials = *renewed;
+    renewal_time = now + (renewed->expiration_time
+                              ? std::max((*renewed->expiration_time - now) / 2, kMinRenewalInterval)
+                              : kRereadInterval);
+  }
+};
+
+CredentialCache::CredentialCache(CredentialSource source) : state_(std::make_shared<State>()) {
+  state_->source = std::move(source);
+}
+
 absl::StatusOr<Credentials> CredentialCache::GetCredentials(absl::Time now) {
-  const absl::MutexLock lock(&mutex_);
-  if (!IsUsable(now)) mutex_.Await(absl::Condition(this, &CredentialCache::IsIdle));
-  if (IsUsable(now) && (is_renewing_ || now < renewal_time_)) return *credentials_;
-  absl::StatusOr<Credentials> renewed = RenewCredentials(now);
-  if (renewed.ok() || !IsUsable(now)) return renewed;
-  spdlog::warn("continuing with the current S3 credentials: {}", renewed.status());
-  return *credentials_;
+  const absl::MutexLock lock(&state_->mutex);
+  if (!state_->IsUsable(now)) {
+    LOCKSTEP_RETURN_IF_ERROR(state_->WaitForRenewal(now));
+  } else if (now >= state_->renewal_time) {
+    state_->StartRenewal(now);
+  }
+  return *state_->credentials;
 }
 
 bool CredentialCache::ReplaceRejected(const Credentials& rejected, absl::Time now) {
-  const absl::MutexLock lock(&mutex_, absl::Condition(this, &CredentialCache::IsIdle));
-  if (credentials_ == rejected) RenewCredentials(now).IgnoreError();
-  return credentials_ != rejected;
-}
-
-absl::StatusOr<Credentials> CredentialCache::RenewCredentials(absl::Time now) {
-  is_renewing_ = true;
-  mutex_.Unlock();
-  absl::StatusOr<Credentials> renewed = source_();
-  mutex_.Lock();
-  is_renewing_ = false;
-  if (!renewed.ok()) {
-    GetCounter("lockstep_store_credential_errors_total", "Failed renewals of S3 credentials.")
-        .Increment();
-    renewal_time_ = now + kFailedRenewalInterval;
-    return renewed;
-  }
-  credentials_ = *renewed;
-  renewal_time_ = now + (renewed->expiration_time
-                             ? std::max((*renewed->expiration_time - now) / 2, kMinRenewalInterval)
-                             : kRereadInterval);
-  return renewed;
-}
-
-bool CredentialCache::IsUsable(absl::Time now) const {
-  return credentials_ && now < credentials_->expiration_time.value_or(absl::InfiniteFuture());
+  const absl::MutexLock lock(&state_->mutex);
+  if (state_->credentials == rejected) state_->WaitForRenewal(now).IgnoreError();
+  return state_->credentials != rejected;
 }
 
 }  // namespace lockstep::store

@@ -3,11 +3,11 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
-#include "absl/synchronization/mutex.h"
 #include "absl/time/clock.h"
 #include "common/status.h"
 
@@ -34,30 +34,24 @@ absl::StatusOr<Credentials> ParseStsCredentials(std::string_view text);
 // Fails if a field is missing, or has a character that cannot be part of an HTTP header.
 absl::Status ValidateCredentials(const Credentials& credentials);
 
-// Calls a source only when its credentials are due for renewal. Thread-safe.
+// Calls a source only when its credentials are due for renewal, and on a separate thread, so that a
+// source that hangs blocks neither a caller with valid credentials nor the exit. Thread-safe.
 class CredentialCache {
  public:
-  explicit CredentialCache(CredentialSource source) : source_(std::move(source)) {}
+  explicit CredentialCache(CredentialSource source);
 
-  // Renews the credentials after half of their lifetime, or every minute if they state no
-  // expiration time. While one caller renews, and if the renewal fails, the others continue with
-  // the current credentials until those expire.
+  // Starts a renewal after half of the lifetime, or every minute if the credentials state no
+  // expiration time. Only without valid credentials does it wait for the renewal, for a few
+  // seconds.
   absl::StatusOr<Credentials> GetCredentials(absl::Time now = absl::Now());
 
   // Call when S3 has refused `rejected`. Returns whether the source now has other credentials.
   bool ReplaceRejected(const Credentials& rejected, absl::Time now = absl::Now());
 
  private:
-  absl::StatusOr<Credentials> RenewCredentials(absl::Time now)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool IsUsable(absl::Time now) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  bool IsIdle() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !is_renewing_; }
-
-  const CredentialSource source_;
-  absl::Mutex mutex_;
-  std::optional<Credentials> credentials_ ABSL_GUARDED_BY(mutex_);
-  absl::Time renewal_time_ ABSL_GUARDED_BY(mutex_);
-  bool is_renewing_ ABSL_GUARDED_BY(mutex_) = false;
+  struct State;
+  // Shared with the thread of a renewal, which may outlive this object.
+  const std::shared_ptr<State> state_;
 };
 
 }  // namespace lockstep::store

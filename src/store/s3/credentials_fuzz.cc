@@ -8,7 +8,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const auto& parsed : {store::ParseJsonCredentials(text), store::ParseStsCredentials(text)}) {
     LOCKSTEP_CHECK(!parsed.ok() || store::ValidateCredentials(*parsed).ok());
   }
-  for (const auto& [key, value] : store::ParseProfile(text, "default")) {
+  for (const auto& [key, value] : store::ParseSection(text, "profile", "default")) {
     LOCKSTEP_CHECK(!value.empty());
   }
   return 0;

@@ -54,6 +54,7 @@ std::string GetResponseHeader(CURL* handle, const char* name) {
 void ReadResponseHeaders(const Transfer& transfer) {
   curl_easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &transfer.response.http_status);
   transfer.response.etag = GetResponseHeader(transfer.handle, "ETag");
+  transfer.response.content_range = GetResponseHeader(transfer.handle, "Content-Range");
   transfer.response.bucket_region = GetResponseHeader(transfer.handle, "x-amz-bucket-region");
 }
 

@@ -32,8 +32,9 @@ struct S3Request {
 struct S3Response {
   // 0 if no response arrived.
   long http_status = 0;
-  // Set, like `http_status`, before the first call of the consumer.
+  // Both are set, like `http_status`, before the first call of the consumer.
   std::string etag;
+  std::string content_range;
   std::string body;
   // The Code of an error document.
   std::string error_code;

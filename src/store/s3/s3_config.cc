@@ -23,61 +23,115 @@ std::string GetVariable(std::initializer_list<const char*> names, std::string de
   return default_value;
 }
 
-// Like GetVariable, for a URL. The result has no final slash.
-absl::StatusOr<std::string> GetUrlVariable(std::initializer_list<const char*> names,
-                                           std::string default_value = "") {
-  const std::string url = GetVariable(names, std::move(default_value));
+std::string GetSetting(const ProfileSettings& profile, const char* key,
+                       const std::string& default_value = "") {
+  return profile.contains(key) ? profile.at(key) : default_value;
+}
+
+// The variable AWS_KEY takes precedence over the profile's setting `key`.
+std::string GetOption(const ProfileSettings& profile, const char* key,
+                      const std::string& default_value = "") {
+  return GetVariable({("AWS_" + absl::AsciiStrToUpper(key)).c_str()},
+                     GetSetting(profile, key, default_value));
+}
+
+bool IsEnabled(const ProfileSettings& profile, const char* key) {
+  return absl::EqualsIgnoreCase(GetOption(profile, key), "true");
+}
+
+// The result has no final slash.
+absl::StatusOr<std::string> CheckUrl(std::string_view setting, const std::string& url) {
   if (url.starts_with("http://") || url.starts_with("https://")) {
     return std::string(absl::StripSuffix(url, "/"));
   }
-  return absl::InvalidArgumentError(fmt::format("{} is {:?}, expected http://host or https://host",
-                                                fmt::join(names, " or "), url));
+  return absl::InvalidArgumentError(
+      fmt::format("{} is {:?}, expected http://host or https://host", setting, url));
 }
 
-// The credentials file takes precedence over the configuration file.
-absl::StatusOr<ProfileSettings> ReadProfile() {
-  const std::string name = GetVariable({"AWS_PROFILE"}, "default");
-  const std::string home = GetVariable({"HOME"});
-  ProfileSettings settings;
-  for (const auto& [variable, file_name] : {std::pair("AWS_SHARED_CREDENTIALS_FILE", "credentials"),
-                                            std::pair("AWS_CONFIG_FILE", "config")}) {
-    const std::string path = GetVariable({variable});
-    const absl::StatusOr<std::string> text =
-        ReadFile(path.empty() ? fmt::format("{}/.aws/{}", home, file_name) : path);
-    if (!text.ok() && (path.empty() || absl::IsNotFound(text.status()))) continue;
-    LOCKSTEP_RETURN_IF_ERROR(AddContext(text.status(), variable));
-    settings.merge(ParseProfile(*text, name));
+// `service` is "s3" or "sts".
+absl::StatusOr<std::string> GetEndpoint(const ProfileSettings& profile, const std::string& service,
+                                        const std::string& region) {
+  const std::string variable = "AWS_ENDPOINT_URL_" + absl::AsciiStrToUpper(service);
+  const std::string url =
+      GetVariable({variable.c_str(), "AWS_ENDPOINT_URL"},
+                  GetSetting(profile, fmt::format("services.{}.endpoint_url", service).c_str(),
+                             GetSetting(profile, "endpoint_url")));
+  if (!url.empty() && !IsEnabled(profile, "ignore_configured_endpoint_urls")) {
+    return CheckUrl(variable + ", AWS_ENDPOINT_URL or endpoint_url", url);
   }
+  for (const char* key : {"use_fips_endpoint", "use_dualstack_endpoint"}) {
+    if (!IsEnabled(profile, key)) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("{} is not supported; set {} to that endpoint", key, variable));
+  }
+  return fmt::format("https://{}.{}.amazonaws.com{}", service, region,
+                     region.starts_with("cn-") ? ".cn" : "");
+}
+
+// Returns an empty text if the file does not exist.
+absl::StatusOr<std::string> ReadSharedFile(const char* variable, const std::string& default_path) {
+  std::string path = GetVariable({variable}, default_path);
+  const bool is_default = path == default_path;
+  if (path.starts_with("~/")) path.replace(0, 1, GetVariable({"HOME"}));
+  const absl::StatusOr<std::string> text = ReadFile(path);
+  if (text.ok()) return *text;
+  if (is_default || absl::IsNotFound(text.status())) return "";
+  return AddContext(text.status(), variable);
+}
+
+std::string GetProfileName() { return GetVariable({"AWS_PROFILE", "AWS_DEFAULT_PROFILE"}); }
+
+// The credentials file takes precedence over the configuration file. The settings of the profile's
+// services section have the keys `services.SERVICE.KEY`.
+absl::StatusOr<ProfileSettings> ReadProfile() {
+  const std::string name = GetProfileName().empty() ? "default" : GetProfileName();
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string credentials_text,
+                            ReadSharedFile("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string config_text,
+                            ReadSharedFile("AWS_CONFIG_FILE", "~/.aws/config"));
+  ProfileSettings settings = ParseSection(credentials_text, "profile", name);
+  ProfileSettings config = ParseSection(config_text, "profile", name);
+  // The keys and their token come from one file. A process precedes the configuration file's keys.
+  if (settings.contains("aws_access_key_id") || settings.contains("credential_process") ||
+      config.contains("credential_process")) {
+    for (const char* key :
+         {"aws_access_key_id", "aws_secret_access_key", "aws_session_token", "aws_security_token"})
+      config.erase(key);
+  } else if (config.contains("aws_access_key_id")) {
+    for (const char* key : {"aws_secret_access_key", "aws_session_token", "aws_security_token"})
+      settings.erase(key);
+  }
+  settings.merge(config);
+  if (!settings.contains("services")) return settings;
+  const ProfileSettings services = ParseSection(config_text, "services", settings["services"]);
+  if (services.empty()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the AWS profile names the missing section [services {}]", settings["services"]));
+  }
+  for (const auto& [key, value] : services) settings["services." + key] = value;
   return settings;
 }
 
 absl::StatusOr<Credentials> ReadProfileCredentials() {
   LOCKSTEP_ASSIGN_OR_RETURN(ProfileSettings profile, ReadProfile());
   Credentials credentials{profile["aws_access_key_id"], profile["aws_secret_access_key"],
-                          profile["aws_session_token"]};
+                          GetSetting(profile, "aws_session_token", profile["aws_security_token"])};
   LOCKSTEP_RETURN_IF_ERROR(AddContext(ValidateCredentials(credentials), "the AWS profile"));
   return credentials;
 }
 
-absl::StatusOr<CredentialSource> MakeWebIdentitySource(const S3Config& config, std::string role_arn,
-                                                       std::string token_path) {
+absl::StatusOr<CredentialSource> MakeWebIdentitySource(const S3Config& config,
+                                                       const ProfileSettings& profile) {
   WebIdentity identity{.ca_bundle_path = config.ca_bundle_path,
-                       .role_arn = std::move(role_arn),
-                       .session_name = GetVariable({"AWS_ROLE_SESSION_NAME"}, "lockstep"),
-                       .token_path = std::move(token_path)};
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      identity.sts_url, GetUrlVariable({"AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL"},
-                                       fmt::format("https://sts.{}.amazonaws.com", config.region)));
+                       .role_arn = GetOption(profile, "role_arn"),
+                       .session_name = GetOption(profile, "role_session_name", "lockstep"),
+                       .token_path = GetOption(profile, "web_identity_token_file")};
+  LOCKSTEP_ASSIGN_OR_RETURN(identity.sts_url, GetEndpoint(profile, "sts", config.region));
   return std::bind_front(FetchWebIdentityCredentials, identity);
 }
 
 // Returns an empty function if the profile names no credentials.
-absl::StatusOr<CredentialSource> SelectProfileSource(const S3Config& config,
-                                                     const ProfileSettings& profile) {
-  if (profile.contains("role_arn") && profile.contains("web_identity_token_file")) {
-    return MakeWebIdentitySource(config, profile.at("role_arn"),
-                                 profile.at("web_identity_token_file"));
-  }
+absl::StatusOr<CredentialSource> SelectProfileSource(const ProfileSettings& profile) {
   // A later source would sign as another identity than the profile names.
   for (const char* key : {"role_arn", "sso_session", "sso_start_url"}) {
     if (!profile.contains(key)) continue;
@@ -90,7 +144,7 @@ absl::StatusOr<CredentialSource> SelectProfileSource(const S3Config& config,
   if (profile.contains("credential_process")) {
     return std::bind_front(RunCredentialProcess, profile.at("credential_process"));
   }
-  if (const std::string name = GetVariable({"AWS_PROFILE"}); !name.empty() && profile.empty()) {
+  if (const std::string name = GetProfileName(); !name.empty() && profile.empty()) {
     return absl::InvalidArgumentError(
         fmt::format("AWS_PROFILE is {:?}, but the shared files have no such profile", name));
   }
@@ -114,7 +168,8 @@ absl::StatusOr<CredentialSource> SelectPlatformSource(const S3Config& config) {
   if (!GetVariable({"AWS_EC2_METADATA_SERVICE_ENDPOINT"}).empty() &&
       !absl::EqualsIgnoreCase(GetVariable({"AWS_EC2_METADATA_DISABLED"}), "true")) {
     LOCKSTEP_ASSIGN_OR_RETURN(const std::string metadata_url,
-                              GetUrlVariable({"AWS_EC2_METADATA_SERVICE_ENDPOINT"}));
+                              CheckUrl("AWS_EC2_METADATA_SERVICE_ENDPOINT",
+                                       GetVariable({"AWS_EC2_METADATA_SERVICE_ENDPOINT"})));
     return std::bind_front(FetchInstanceCredentials, metadata_url);
   }
   return absl::InvalidArgumentError(
@@ -133,35 +188,42 @@ absl::StatusOr<CredentialSource> SelectSource(const S3Config& config,
                    "an S3 store requires AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY together"));
     return [fixed] { return fixed; };
   }
-  if (const std::string path = GetVariable({"AWS_WEB_IDENTITY_TOKEN_FILE"}); !path.empty()) {
-    return MakeWebIdentitySource(config, GetVariable({"AWS_ROLE_ARN"}), path);
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(CredentialSource source, SelectProfileSource(config, profile));
+  if (!GetOption(profile, "web_identity_token_file").empty())
+    return MakeWebIdentitySource(config, profile);
+  LOCKSTEP_ASSIGN_OR_RETURN(CredentialSource source, SelectProfileSource(profile));
   return source ? source : SelectPlatformSource(config);
 }
 
 }  // namespace
 
-ProfileSettings ParseProfile(std::string_view text, const std::string& profile_name) {
+ProfileSettings ParseSection(std::string_view text, const std::string& prefix,
+                             const std::string& name) {
   ProfileSettings settings;
   bool is_selected = false;
-  bool is_in_service_block = false;
+  // Of the last line without a value, such as "s3.", while the lines below it are indented more.
+  std::string block_prefix;
+  ptrdiff_t block_indent = 0;
   const absl::string_view content = absl::StripPrefix({text.data(), text.size()}, "\xEF\xBB\xBF");
   for (const absl::string_view raw_line : absl::StrSplit(content, '\n', absl::SkipWhitespace())) {
     absl::string_view line = absl::StripAsciiWhitespace(raw_line);
+    const ptrdiff_t indent = line.data() - raw_line.data();
     if (line.front() == '#' || line.front() == ';') continue;
+    if (indent <= block_indent || line.front() == '[') block_prefix.clear();
     if (absl::ConsumePrefix(&line, "[")) {
-      const absl::string_view section = absl::StripAsciiWhitespace(line.substr(0, line.find(']')));
-      is_selected =
-          absl::StripAsciiWhitespace(absl::StripPrefix(section, "profile ")) == profile_name;
-      is_in_service_block = false;
-    } else if (is_selected && !(is_in_service_block && absl::ascii_isspace(raw_line.front()))) {
+      line = absl::StripAsciiWhitespace(line.substr(0, line.find(']')));
+      line = absl::StripAsciiWhitespace(absl::StripPrefix(line, prefix + " "));
+      is_selected = line == name || line == '"' + name + '"';
+    } else if (is_selected) {
       const std::pair<absl::string_view, absl::string_view> entry =
-          absl::StrSplit(line, absl::MaxSplits('=', 1));
+          absl::StrSplit(line, absl::MaxSplits(absl::ByAnyChar("=:"), 1));
+      const std::string key = absl::AsciiStrToLower(absl::StripAsciiWhitespace(entry.first));
       const std::string value(absl::StripAsciiWhitespace(entry.second));
-      is_in_service_block = value.empty();
-      if (value.empty()) continue;
-      settings[absl::AsciiStrToLower(absl::StripAsciiWhitespace(entry.first))] = value;
+      if (!value.empty()) {
+        settings[block_prefix + key] = value;
+      } else if (block_prefix.empty()) {
+        block_prefix = key + ".";
+        block_indent = indent;
+      }
     }
   }
   return settings;
@@ -169,16 +231,10 @@ ProfileSettings ParseProfile(std::string_view text, const std::string& profile_n
 
 absl::StatusOr<S3Config> ReadS3ConfigFromEnvironment() {
   LOCKSTEP_ASSIGN_OR_RETURN(const ProfileSettings profile, ReadProfile());
-  S3Config config{
-      .region = GetVariable({"AWS_REGION", "AWS_DEFAULT_REGION"},
-                            profile.contains("region") ? profile.at("region") : "us-east-1"),
-      .ca_bundle_path = GetVariable({"AWS_CA_BUNDLE"})};
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      config.endpoint_url,
-      GetUrlVariable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"},
-                     profile.contains("endpoint_url")
-                         ? profile.at("endpoint_url")
-                         : fmt::format("https://s3.{}.amazonaws.com", config.region)));
+  S3Config config{.region = GetVariable({"AWS_REGION", "AWS_DEFAULT_REGION"},
+                                        GetSetting(profile, "region", "us-east-1")),
+                  .ca_bundle_path = GetOption(profile, "ca_bundle")};
+  LOCKSTEP_ASSIGN_OR_RETURN(config.endpoint_url, GetEndpoint(profile, "s3", config.region));
   LOCKSTEP_ASSIGN_OR_RETURN(config.credential_source, SelectSource(config, profile));
   return config;
 }

@@ -22,12 +22,13 @@ struct S3Config {
 
 using ProfileSettings = std::map<std::string, std::string>;
 
-// Returns the settings in the sections `[profile_name]` and `[profile profile_name]` of a shared
-// credentials or configuration file. Indented settings, which belong to one service, are skipped.
-ProfileSettings ParseProfile(std::string_view text, const std::string& profile_name);
+// Returns the settings in the sections `[name]` and `[prefix name]` of a shared credentials or
+// configuration file. A setting that is indented below `s3 =` has the key `s3.KEY`.
+ProfileSettings ParseSection(std::string_view text, const std::string& prefix,
+                             const std::string& name);
 
 // Selects the first source of credentials that is configured, in the order of
-// docs/object-store.md, and fails if there is none. Sends no request.
+// docs/deployment.md, and fails if there is none. Sends no request.
 absl::StatusOr<S3Config> ReadS3ConfigFromEnvironment();
 
 }  // namespace lockstep::store

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "absl/random/random.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "absl/time/time.h"
 #include "common/backoff.h"
@@ -81,10 +82,20 @@ class S3Store final : public Store {
     S3Response response;
     std::string etag;
     absl::Status consumer_status;
+    uint64_t requested_offset = 0;
     bool expects_part = false;
     const ChunkConsumer track_progress = [&](std::string_view chunk) {
       if (expects_part && response.http_status != 206) {
         return absl::UnknownError(fmt::format("the server of {} ignores Range headers", uri_));
+      }
+      const bool has_requested_start =
+          response.content_range.empty() ||
+          absl::StartsWithIgnoreCase(response.content_range,
+                                     fmt::format("bytes {}-", requested_offset));
+      if (!has_requested_start || chunk.size() > range.size_bytes) {
+        return absl::UnknownError(fmt::format(
+            "the server of {} sent Content-Range {:?}, which is outside the requested range", uri_,
+            response.content_range));
       }
       etag = response.etag;
       range.offset += chunk.size();
@@ -95,6 +106,7 @@ class S3Store final : public Store {
     while (range.size_bytes > 0) {
       S3Request request{.method = "GET", .key = prefix_ + key, .consumer = &track_progress};
       const bool reads_to_end = range.size_bytes >= ByteRange().size_bytes - range.offset;
+      requested_offset = range.offset;
       expects_part = range.offset > 0 || !reads_to_end;
       if (expects_part) {
         request.headers.push_back(
@@ -108,6 +120,12 @@ class S3Store final : public Store {
       if (absl::IsOutOfRange(status)) break;
       if (absl::IsAlreadyExists(status)) {
         return absl::UnavailableError(fmt::format("{} in {} changed during the read", key, uri_));
+      }
+      // A server may send only the start of a range. After the slash is the size of the object.
+      if (status.ok() && !response.content_range.empty() &&
+          !response.content_range.ends_with(fmt::format("/{}", range.offset))) {
+        if (range.offset > requested_offset) continue;
+        status = absl::UnavailableError(fmt::format("the server of {} sent an empty range", uri_));
       }
       if (!schedule.WaitForRetry(status)) return status;
     }

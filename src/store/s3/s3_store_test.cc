@@ -8,6 +8,7 @@
 #include <boost/beast/http.hpp>
 #include <future>
 
+#include "absl/strings/str_replace.h"
 #include "common/metrics.h"
 #include "common/testing/assertions.h"
 
@@ -27,6 +28,12 @@ std::string FormatResponse(int status, std::string_view body, size_t missing_byt
   return fmt::format(
       "HTTP/1.1 {} X\r\nConnection: close\r\nETag: \"tag\"\r\nContent-Length: {}\r\n\r\n{}", status,
       body.size() + missing_bytes, body);
+}
+
+std::string FormatPart(std::string_view content_range, std::string_view body) {
+  return absl::StrReplaceAll(
+      FormatResponse(206, body),
+      {{"ETag", fmt::format("Content-Range: bytes {}\r\nETag", content_range)}});
 }
 
 std::string FormatError(int status, std::string_view code) {
@@ -121,6 +128,25 @@ TEST_F(S3StoreTest, ReadsBoundedRangesAndStopsAtAConsumerError) {
       store.ReadObject("key", {}, [](std::string_view) { return absl::UnavailableError("own"); }),
       absl::UnavailableError("own"));
   EXPECT_EQ(StopServer()[1]["Range"], "bytes=4-4");
+}
+
+TEST_F(S3StoreTest, DeliversExactlyTheRequestedRange) {
+  Store& store = StartServer({FormatPart("2-3/6", "cd"), FormatPart("4-4/6", "e"),
+                              FormatPart("0-4/6", "abc"), FormatPart("2-5/6", "cdef"),
+                              FormatPart("0-3/6", "abcd"), FormatPart("4-5/6", "ef")});
+  std::string received;
+  const auto read_range = [&] {
+    return store.ReadObject("key", {.offset = 2, .size_bytes = 3}, [&](std::string_view chunk) {
+      received += chunk;
+      return absl::OkStatus();
+    });
+  };
+  EXPECT_OK(read_range());
+  EXPECT_THAT(read_range(), HasError(StatusCode::kUnknown, "bytes 0-4/6"));
+  EXPECT_THAT(read_range(), HasError(StatusCode::kUnknown, "bytes 2-5/6"));
+  EXPECT_EQ(received, "cde");
+  EXPECT_EQ(ReadWholeObject(store, "key", 100).value(), "abcdef");
+  StopServer();
 }
 
 TEST_F(S3StoreTest, OnlyAMissingKeyIsNotFound) {

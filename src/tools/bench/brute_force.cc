@@ -10,6 +10,7 @@
 #include <cstring>
 #include <limits>
 
+#include "index/kernels/float16.h"
 #include "manifest/id_hash.h"
 
 namespace lockstep::bench {
@@ -35,15 +36,70 @@ bool IsBetter(const ReferenceItem& left, const ReferenceItem& right) {
   return left.score != right.score ? left.score > right.score : left.id < right.id;
 }
 
+// On x86-64 a long double holds every int64 exactly.
+bool IsInRange(const index::Attribute& attribute, uint64_t row, const v1::AttributeRange& range) {
+  const std::string_view bytes = attribute.values.GetValue(row);
+  if (bytes.size() != index::kNumberBytes) return false;
+  const bool is_integer = attribute.type == index::ValueType::kInt64;
+  const auto subtract_bound = [&](long double bound) -> long double {
+    if (is_integer) return index::DecodeInteger(bytes) - bound;
+    return bytes.compare(index::EncodeFloat(static_cast<double>(bound), attribute.type));
+  };
+  return !(range.has_min() && subtract_bound(range.min()) < 0) &&
+         !(range.has_max() && subtract_bound(range.max()) > 0) &&
+         !(range.has_integer_min() && subtract_bound(range.integer_min()) < 0) &&
+         !(range.has_integer_max() && subtract_bound(range.integer_max()) > 0);
+}
+
 bool PassesFilter(const CatalogPart& part, uint64_t row, const v1::TagFilter& filter) {
   const auto has_tag = [&](const std::string& tag) { return part.has_tag(row, tag); };
-  return std::ranges::all_of(filter.all_of(), has_tag) &&
-         (filter.any_of().empty() || std::ranges::any_of(filter.any_of(), has_tag)) &&
-         std::ranges::none_of(filter.none_of(), has_tag);
+  const auto has_any = [&](const auto& tags) {
+    return tags.empty() || std::ranges::any_of(tags, has_tag);
+  };
+  const auto is_in_range = [&](const v1::AttributeRange& range) {
+    return IsInRange(*part.columns->FindAttribute(range.attribute()), row, range);
+  };
+  return std::ranges::all_of(filter.all_of(), has_tag) && has_any(filter.any_of()) &&
+         std::ranges::all_of(filter.any_of_groups(),
+                             [&](auto& group) { return has_any(group.tags()); }) &&
+         std::ranges::none_of(filter.none_of(), has_tag) &&
+         std::ranges::all_of(filter.ranges(), is_in_range);
+}
+
+absl::Status CheckAttributes(const CatalogPart& part, const v1::SearchRequest& request) {
+  std::vector<std::string> names;
+  for (const auto& range : request.filter().ranges()) names.push_back(range.attribute());
+  if (request.has_group_limit()) names.push_back(request.group_limit().attribute());
+  for (const std::string& name : names) {
+    if (part.columns->FindAttribute(name) != nullptr) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("the \"attributes\" of --catalogs lack {:?}", name));
+  }
+  return absl::OkStatus();
+}
+
+// `heap` has the worst item first, and keeps the best `k` within the group limit.
+void OfferItem(const ReferenceItem& item, size_t k, int max_group_count,
+               std::vector<ReferenceItem>& heap) {
+  heap.push_back(item);
+  std::ranges::push_heap(heap, IsBetter);
+  if (!item.group.empty() &&
+      std::ranges::count(heap, item.group, &ReferenceItem::group) > max_group_count) {
+    heap.erase(std::ranges::max_element(heap, [&](const auto& left, const auto& right) {
+      return right.group == item.group && (left.group != item.group || IsBetter(left, right));
+    }));
+    std::ranges::make_heap(heap, IsBetter);
+  } else if (heap.size() > k) {
+    std::ranges::pop_heap(heap, IsBetter);
+    heap.pop_back();
+  }
 }
 
 // Rounds to nearest, with ties to even.
-void RoundToFloat16(std::span<float> values) {
+void RoundRowsToFloat16(Metric metric, std::span<float> values, size_t dimension) {
+  for (size_t first = 0; metric == Metric::kCosine && first < values.size(); first += dimension) {
+    index::ScaleIntoFloat16Range(values.subspan(first, dimension));
+  }
   for (float& value : values) value = static_cast<float>(Eigen::half(value));
 }
 
@@ -96,11 +152,11 @@ __attribute__((target_clones("avx512f", "avx2", "default"))) void FindCandidates
 class Scanner {
  public:
   Scanner(const Catalog& catalog, std::span<const ReferenceQuery> queries,
-          const QueriesById& queries_by_id, const v1::TagFilter& filter, size_t k)
+          const QueriesById& queries_by_id, const v1::SearchRequest& request, size_t k)
       : catalog_(catalog),
         queries_(queries),
         queries_by_id_(queries_by_id),
-        filter_(filter),
+        request_(request),
         k_(k),
         dimension_(catalog.parts[0].vectors->GetDimension()),
         rows_(kBlockRowCount * dimension_),
@@ -120,7 +176,9 @@ class Scanner {
   void ScanBlock(const CatalogPart& part, uint64_t first_row) {
     if (status_.ok()) status_ = ReadBlock(part, first_row);
     if (!status_.ok()) return;
-    if (catalog_.is_float16) RoundToFloat16(std::span(rows_).first(items_.size() * dimension_));
+    if (catalog_.is_float16)
+      RoundRowsToFloat16(catalog_.metric, std::span(rows_).first(items_.size() * dimension_),
+                         dimension_);
     ScoreReturnedIds();
     const double max_row_norm = ScaleRows();
     for (size_t first = 0; first < queries_.size(); first += kTileQueryCount) {
@@ -132,7 +190,9 @@ class Scanner {
       FindCandidates(scaled_rows_.data(), biases_.data(), items_.size(), dimension_,
                      &transposed_queries_[first * dimension_], thresholds.data(), candidates_);
       for (const uint32_t candidate : candidates_) {
-        OfferCandidate(first + candidate % kTileQueryCount, candidate / kTileQueryCount);
+        const size_t query = first + candidate % kTileQueryCount;
+        OfferItem(ScoreRow(query, candidate / kTileQueryCount), k_,
+                  request_.group_limit().max_count(), answers_[query].top_items);
       }
     }
   }
@@ -150,6 +210,7 @@ class Scanner {
   absl::Status ReadBlock(const CatalogPart& part, uint64_t first_row) {
     const uint64_t end_row = std::min(first_row + kBlockRowCount, part.vectors->GetRowCount());
     items_.clear();
+    const auto* groups = part.columns->FindAttribute(request_.group_limit().attribute());
     size_t run_length = 0;
     for (uint64_t row = first_row; row <= end_row; ++row) {
       if (row < end_row) {
@@ -157,9 +218,10 @@ class Scanner {
         const uint32_t shard = part.shard_assignment
                                    ? (*part.shard_assignment)[row]
                                    : manifest::GetDefaultShard(id, catalog_.shard_count);
-        if (part.included_shards[shard] && PassesFilter(part, row, filter_) &&
+        if (part.included_shards[shard] && PassesFilter(part, row, request_.filter()) &&
             !catalog_.blocked_ids.contains(id)) {
-          items_.push_back({.id = id, .shard = shard});
+          items_.push_back(
+              {.id = id, .shard = shard, .group = groups ? groups->values.GetValue(row) : ""});
           ++run_length;
           continue;
         }
@@ -215,19 +277,10 @@ class Scanner {
     return (catalog_.metric == Metric::kCosine ? score * norm : score) - tolerance * norm;
   }
 
-  void OfferCandidate(size_t query, size_t row) {
-    std::vector<ReferenceItem>& heap = answers_[query].top_items;
-    heap.push_back(ScoreRow(query, row));
-    std::ranges::push_heap(heap, IsBetter);
-    if (heap.size() <= k_) return;
-    std::ranges::pop_heap(heap, IsBetter);
-    heap.pop_back();
-  }
-
   const Catalog& catalog_;
   std::span<const ReferenceQuery> queries_;
   const QueriesById& queries_by_id_;
-  const v1::TagFilter& filter_;
+  const v1::SearchRequest& request_;
   size_t k_;
   size_t dimension_;
   std::vector<float> rows_;
@@ -245,14 +298,16 @@ class Scanner {
 
 absl::StatusOr<std::vector<ReferenceAnswer>> SearchCatalog(const Catalog& catalog,
                                                            std::span<const ReferenceQuery> queries,
-                                                           const v1::TagFilter& filter, size_t k) {
+                                                           const v1::SearchRequest& request,
+                                                           size_t k) {
   QueriesById queries_by_id;
   for (size_t query = 0; query < queries.size(); ++query) {
     for (const uint64_t id : queries[query].returned_ids) queries_by_id[id].push_back(query);
   }
   tbb::enumerable_thread_specific<Scanner> scanners(
-      [&] { return Scanner(catalog, queries, queries_by_id, filter, k); });
+      [&] { return Scanner(catalog, queries, queries_by_id, request, k); });
   for (const CatalogPart& part : catalog.parts) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckAttributes(part, request));
     tbb::parallel_for<uint64_t>(0, part.vectors->GetRowCount(), kBlockRowCount,
                                 [&](uint64_t row) { scanners.local().ScanBlock(part, row); });
   }
@@ -262,14 +317,14 @@ absl::StatusOr<std::vector<ReferenceAnswer>> SearchCatalog(const Catalog& catalo
     LOCKSTEP_RETURN_IF_ERROR(scanner.GetStatus());
     for (size_t query = 0; query < queries.size(); ++query) {
       const ReferenceAnswer& partial = scanner.GetAnswers()[query];
-      std::vector<ReferenceItem>& items = answers[query].top_items;
-      items.insert(items.end(), partial.top_items.begin(), partial.top_items.end());
-      std::ranges::sort(items, IsBetter);
-      items.resize(std::min(items.size(), k));
+      for (const ReferenceItem& item : partial.top_items) {
+        OfferItem(item, k, request.group_limit().max_count(), answers[query].top_items);
+      }
       answers[query].returned_items.insert(partial.returned_items.begin(),
                                            partial.returned_items.end());
     }
   }
+  for (ReferenceAnswer& answer : answers) std::ranges::sort(answer.top_items, IsBetter);
   return answers;
 }
 

@@ -20,6 +20,8 @@ struct ReferenceQuery {
 struct ReferenceItem {
   uint64_t id = 0;
   uint32_t shard = 0;
+  // The value of the group limit's attribute; empty for none.
+  std::string_view group;
   // Computed in float64.
   double score = 0;
   // A bound on the rounding error of a float32 computation of `score`.
@@ -34,9 +36,11 @@ struct ReferenceAnswer {
 };
 
 // Reads the catalog once, on all cores, and returns the true top `k` of each query among the items
-// that pass `filter` and are not blocked. The vectors must have the catalog's dimension.
+// that pass the filter and the group limit of `request` and are not blocked. The vectors must have
+// the catalog's dimension.
 absl::StatusOr<std::vector<ReferenceAnswer>> SearchCatalog(const Catalog& catalog,
                                                            std::span<const ReferenceQuery> queries,
-                                                           const v1::TagFilter& filter, size_t k);
+                                                           const v1::SearchRequest& request,
+                                                           size_t k);
 
 }  // namespace lockstep::bench

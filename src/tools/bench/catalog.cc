@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "builder/input/attribute_file.h"
 #include "builder/input/id_file.h"
 #include "builder/input/tag_file.h"
 #include "builder/input/vector_file.h"
@@ -22,8 +23,8 @@ using SharedIntegers = std::shared_ptr<const std::vector<uint64_t>>;
 
 absl::StatusOr<generator::GeneratorOptions> ParseGeneratorOptions(const json& generator) {
   generator::GeneratorOptions options;
-  LOCKSTEP_ASSIGN_OR_RETURN(options.distribution, generator::ParseDistribution(generator.value(
-                                                      "distribution", "two-tower")));
+  LOCKSTEP_ASSIGN_OR_RETURN(options.distribution,
+                            generator::ParseDistribution(generator.value("distribution", "easy")));
   options.dimension = generator.value("dimension", options.dimension);
   options.seed = generator.value("seed", options.seed);
   options.space_seed = generator.value("space_seed", options.space_seed);
@@ -93,6 +94,18 @@ absl::StatusOr<CatalogPart> ReadPart(const json& entry, uint32_t shard_count,
         fmt::format("shard_assignment has a value above {}", shard_count - 1));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(part.has_tag, ReadTags(entry, row_count, directory));
+  index::Columns columns;
+  for (const std::string argument : entry.value("attributes", json::array())) {
+    LOCKSTEP_ASSIGN_OR_RETURN(auto file, builder::ParseAttributeArgument(argument));
+    file.path = directory / file.path;
+    LOCKSTEP_ASSIGN_OR_RETURN(columns.attributes.emplace_back(), builder::ReadAttributeFile(file));
+    if (const size_t count = columns.attributes.back().values.GetRowCount(); count != row_count) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} has {} rows, but the vectors have {}", file.path, count, row_count));
+    }
+  }
+  std::ranges::sort(columns.attributes, {}, &index::Attribute::name);
+  part.columns = std::make_shared<const index::Columns>(std::move(columns));
   part.included_shards.assign(shard_count, !entry.contains("base"));
   return part;
 }

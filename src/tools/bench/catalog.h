@@ -12,6 +12,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "builder/input/row_source.h"
+#include "index/columns/columns.h"
 #include "index/types.h"
 
 namespace lockstep::bench {
@@ -27,6 +28,7 @@ struct CatalogPart {
   // Null for the default hash of the id.
   std::shared_ptr<const std::vector<uint64_t>> shard_assignment;
   TagPredicate has_tag;
+  std::shared_ptr<const index::Columns> columns = std::make_shared<const index::Columns>();
   // Per shard: whether the version takes that shard's rows from this part.
   std::vector<bool> included_shards;
 };
@@ -45,7 +47,7 @@ struct Catalog {
 
 using CatalogsByVersion = std::map<std::string, Catalog>;
 
-// Reads the JSON file that docs/load-testing.md describes. Paths in it are relative to its
+// Reads the JSON file that docs/cli.md describes. Paths in it are relative to its
 // directory.
 absl::StatusOr<CatalogsByVersion> ReadCatalogs(const std::filesystem::path& path);
 

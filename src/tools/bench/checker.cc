@@ -38,7 +38,8 @@ std::optional<Finding> CheckOrder(const v1::SearchResponse& response) {
 }
 
 std::optional<Finding> CheckScores(const v1::SearchResponse& response,
-                                   const ReferenceAnswer& reference) {
+                                   const ReferenceAnswer& reference, int max_group_count) {
+  absl::flat_hash_map<std::string_view, int> group_counts;
   for (int rank = 0; rank < response.ids_size(); ++rank) {
     const uint64_t id = response.ids(rank);
     const auto item = reference.returned_items.find(id);
@@ -49,6 +50,10 @@ std::optional<Finding> CheckScores(const v1::SearchResponse& response,
     if (std::abs(response.scores(rank) - item->second.score) > item->second.tolerance) {
       return MakeFinding(Violation::kMixed, response, "id {} of shard {} has score {}, expected {}",
                          id, item->second.shard, response.scores(rank), item->second.score);
+    }
+    if (!item->second.group.empty() && ++group_counts[item->second.group] > max_group_count) {
+      return MakeFinding(Violation::kWrong, response, "id {} exceeds the group limit of {}", id,
+                         max_group_count);
     }
   }
   return std::nullopt;
@@ -113,7 +118,7 @@ std::optional<Finding> CheckCoverage(const v1::SearchResponse& response, const C
 }
 
 absl::Status CheckVersionSamples(std::span<const SampledAnswer* const> samples,
-                                 const SpaceQueries& queries, const v1::TagFilter& filter,
+                                 const SpaceQueries& queries, const v1::SearchRequest& request,
                                  const Catalog& catalog, size_t k, CheckResult& result) {
   if (queries.dimension != catalog.parts[0].vectors->GetDimension()) {
     return absl::InvalidArgumentError(
@@ -126,13 +131,14 @@ absl::Status CheckVersionSamples(std::span<const SampledAnswer* const> samples,
     reference_queries.push_back({queries.GetVector(sample->query), {ids.begin(), ids.end()}});
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto references,
-                            SearchCatalog(catalog, reference_queries, filter, k));
+                            SearchCatalog(catalog, reference_queries, request, k));
   for (size_t index = 0; index < samples.size(); ++index) {
     const v1::SearchResponse& response = samples[index]->response;
     const RecallResult recall = MeasureRecall(references[index], catalog.shard_count);
     result.recall_by_version[response.version()].MergeFrom(recall);
     if (samples[index]->query.is_filtered) result.filtered_recall.MergeFrom(recall);
-    std::optional<Finding> finding = CheckScores(response, references[index]);
+    std::optional<Finding> finding =
+        CheckScores(response, references[index], request.group_limit().max_count());
     if (!finding) {
       finding = CheckCoverage(response, catalog, references[index].top_items.size(), recall);
     }
@@ -216,10 +222,9 @@ absl::StatusOr<CheckResult> CheckSamples(std::span<const SampledAnswer> samples,
   for (const auto& [key, group] : groups) {
     const auto& [version, is_filtered] = key;
     const Catalog& catalog = catalogs.at(version);
-    const v1::TagFilter& filter =
-        is_filtered ? queries.GetFilter() : v1::TagFilter::default_instance();
-    LOCKSTEP_RETURN_IF_ERROR(
-        CheckVersionSamples(group, *queries.FindSpace(catalog.space), filter, catalog, k, result));
+    LOCKSTEP_RETURN_IF_ERROR(CheckVersionSamples(group, *queries.FindSpace(catalog.space),
+                                                 queries.GetFilterFields(is_filtered), catalog, k,
+                                                 result));
   }
   return result;
 }

@@ -132,7 +132,7 @@ class StoredContentTest : public testing::Test {
                           const FilterOptions& filter,
                           const std::function<bool(uint64_t)>& is_included) const {
     const QuerySet queries = *QuerySet::Create(MakeQuerySet().ListSpaces(), {}, filter);
-    const QueryKey key{.is_filtered = queries.GetFilter().ByteSizeLong() > 0};
+    const QueryKey key{.is_filtered = filter.request.ByteSizeLong() > 0};
     const std::vector<float> query = queries.ListSpaces()[0].GetVector(key);
     std::vector<index::Hit> hits;
     for (uint64_t id = 0; id < kItemCount; ++id) {
@@ -156,8 +156,12 @@ class StoredContentTest : public testing::Test {
 };
 
 TEST_F(StoredContentTest, FilteredAnswersAreComparedWithFilteredBruteForce) {
-  const FilterOptions filter{
-      .all_of = {"random-50"}, .any_of = {"unused", "random-10"}, .none_of = {"random-1"}};
+  FilterOptions filter;
+  v1::TagFilter& tags = *filter.request.mutable_filter();
+  tags.add_all_of("random-50");
+  tags.add_any_of("unused");
+  tags.add_any_of("random-10");
+  tags.add_none_of("random-1");
   const auto count_tags = [](uint64_t id) { return generator::ListRowTags({}, id).size(); };
   const CheckResult result =
       CheckAnswer("", "", filter, [&](uint64_t id) { return count_tags(id) == 2; });
@@ -167,6 +171,29 @@ TEST_F(StoredContentTest, FilteredAnswersAreComparedWithFilteredBruteForce) {
       CheckAnswer("", "", filter, [&](uint64_t id) { return count_tags(id) >= 2; }).mixed_count, 1);
   const auto is_even_and_passes = [&](uint64_t id) { return count_tags(id) == 2 && id % 2 == 0; };
   EXPECT_EQ(CheckAnswer("", "", filter, is_even_and_passes).incomplete_count, 1);
+}
+
+TEST_F(StoredContentTest, RangesAndGroupLimitsAreChecked) {
+  std::string prices;
+  for (uint64_t id = 0; id < kItemCount; ++id) prices += fmt::format("{}\n", id % 100);
+  ASSERT_OK(WriteFileAtomically(directory_.GetPath() / "prices.txt", prices));
+  for (const std::string_view type : {"int64", "float32"}) {
+    const std::string fields = fmt::format(R"("attributes": ["price:{}=prices.txt"],)", type);
+    FilterOptions filter;
+    v1::AttributeRange& range = *filter.request.mutable_filter()->add_ranges();
+    range.set_attribute("price");
+    range.set_integer_min(20);
+    range.set_max(21.5);
+    const auto passes = [](uint64_t id) { return id % 100 == 20 || id % 100 == 21; };
+    EXPECT_OK(CheckAnswer("", fields, filter, passes).GetStatus());
+    EXPECT_EQ(
+        CheckAnswer("", fields, filter, [](uint64_t id) { return id % 100 == 22; }).mixed_count, 1);
+    filter.request.mutable_group_limit()->set_attribute("price");
+    filter.request.mutable_group_limit()->set_max_count(1);
+    EXPECT_EQ(CheckAnswer("", fields, filter, passes).wrong_count, 1);
+    EXPECT_EQ(
+        CheckAnswer("", fields, filter, [](uint64_t id) { return id == 20; }).incomplete_count, 1);
+  }
 }
 
 TEST_F(StoredContentTest, BlockedItemsMustBeAbsent) {

@@ -17,8 +17,6 @@ constexpr Duration kConnectTimeout = std::chrono::milliseconds(500);
 constexpr Duration kStopCheckInterval = std::chrono::milliseconds(100);
 // A sender that is behind its schedule reads replies after this many calls.
 constexpr int kMaxCallsPerTurn = 64;
-// A progress line waits this long for the replies of its interval.
-constexpr Duration kProgressDelay = std::chrono::milliseconds(250);
 
 // Sends one client's share of the load from that client's thread, so that no call waits for a
 // thread handoff. The destructor waits for the replies.
@@ -71,10 +69,9 @@ class Sender {
   }
 
   v1::SearchRequest MakeRequest(const QueryKey& query) const {
-    v1::SearchRequest request;
+    v1::SearchRequest request = queries_.GetFilterFields(query.is_filtered);
     request.set_k(options_.k);
     request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(options_.timeout).count());
-    if (query.is_filtered) *request.mutable_filter() = queries_.GetFilter();
     for (const SpaceQueries& space : queries_.ListSpaces()) {
       const std::vector<float> values = space.GetVector(query);
       v1::QueryVector& vector = *request.add_vectors();
@@ -125,13 +122,13 @@ class Sender {
   client::SearchClient client_;
 };
 
-void ReportProgress(const LoadOptions& options, const OutcomeCollector& collector,
-                    TimePoint start_time, const std::stop_token& stop_token) {
+void ReportProgress(const LoadOptions& options, OutcomeCollector& collector, TimePoint start_time,
+                    const std::stop_token& stop_token) {
   const Duration interval = collector.GetIntervalDuration();
   for (int64_t index = 0; (index + 1) * interval <= options.duration; ++index) {
-    const TimePoint report_time = start_time + (index + 1) * interval + kProgressDelay;
+    const TimePoint report_time = start_time + (index + 1) * interval;
     if (!SleepFor(report_time - Clock::now(), stop_token)) return;
-    options.on_progress(FormatIntervalLine(collector.GetInterval(index),
+    options.on_progress(FormatIntervalLine(collector.TakeRecentOutcomes(),
                                            ToSeconds(index * interval), ToSeconds(interval)));
   }
 }
@@ -154,7 +151,7 @@ std::deque<Sender> ConnectSenders(const LoadOptions& options, const QuerySet& qu
 
 // Returns the duration of the load.
 Duration RunSenders(const LoadOptions& options, std::deque<Sender>& senders,
-                    const OutcomeCollector& collector, TimePoint start_time,
+                    OutcomeCollector& collector, TimePoint start_time,
                     const std::stop_token& stop_token) {
   const double call_rate = options.qps / options.batch_size / senders.size();
   for (Sender& sender : senders) sender.StartSending(call_rate, start_time, stop_token);

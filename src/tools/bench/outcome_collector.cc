@@ -38,24 +38,27 @@ void OutcomeCollector::AddOutcome(const QueryOutcome& outcome) {
   }
   if (outcome.response == nullptr) {
     const std::string code = absl::StatusCodeToString(outcome.status.code());
+    ++recent_outcomes_.errors_by_code[code];
     if (interval.errors_by_code[code]++ == 0) {
       result_.checks.AddMessage(fmt::format(
           "{} at {:.1f} s: {}", code, ToSeconds(outcome.end_time - start_time_), outcome.status));
     }
     return;
   }
-  interval.latency.AddLatency(latency);
-  interval.late_count += is_late;
-  ++interval.answers_by_version[outcome.response->version()];
-  interval.max_epoch = std::max(interval.max_epoch, outcome.response->epoch());
+  for (IntervalResult* counts : {&interval, &recent_outcomes_}) {
+    counts->latency.AddLatency(latency);
+    counts->late_count += is_late;
+    ++counts->answers_by_version[outcome.response->version()];
+    counts->max_epoch = std::max(counts->max_epoch, outcome.response->epoch());
+  }
   if (finding) return result_.checks.AddViolation(finding->violation, finding->message);
   consistency_checker_.AddAnswer(*outcome.response, outcome.query.is_filtered, result_.checks);
   sampler_.OfferAnswer(outcome.query, *outcome.response, outcome.end_time);
 }
 
-IntervalResult OutcomeCollector::GetInterval(size_t index) const {
+IntervalResult OutcomeCollector::TakeRecentOutcomes() {
   const absl::MutexLock lock(&mutex_);
-  return index < result_.intervals.size() ? result_.intervals[index] : IntervalResult();
+  return std::exchange(recent_outcomes_, {});
 }
 
 RunResult OutcomeCollector::GetResult() const {

@@ -17,7 +17,9 @@ class OutcomeCollector {
 
   // 1 s, or the window if that is not a whole number of seconds.
   Duration GetIntervalDuration() const { return interval_duration_; }
-  IntervalResult GetInterval(size_t index) const;
+  // Returns the queries that have ended since the last call. The result's intervals instead count a
+  // query at its scheduled time, and so lack those that have not timed out yet.
+  IntervalResult TakeRecentOutcomes();
   // Fills the intervals and the checks.
   RunResult GetResult() const;
   std::vector<SampledAnswer> ListSamples() const;
@@ -30,6 +32,7 @@ class OutcomeCollector {
 
   mutable absl::Mutex mutex_;
   RunResult result_ ABSL_GUARDED_BY(mutex_);
+  IntervalResult recent_outcomes_ ABSL_GUARDED_BY(mutex_);
   ConsistencyChecker consistency_checker_ ABSL_GUARDED_BY(mutex_);
   AnswerSampler sampler_ ABSL_GUARDED_BY(mutex_);
 };

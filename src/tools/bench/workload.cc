@@ -70,10 +70,8 @@ absl::StatusOr<QuerySet> QuerySet::Create(std::vector<SpaceQueries> spaces,
   QuerySet query_set;
   query_set.spaces_ = std::move(spaces);
   query_set.options_ = options;
-  query_set.filter_.mutable_all_of()->Add(filter.all_of.begin(), filter.all_of.end());
-  query_set.filter_.mutable_any_of()->Add(filter.any_of.begin(), filter.any_of.end());
-  query_set.filter_.mutable_none_of()->Add(filter.none_of.begin(), filter.none_of.end());
-  if (query_set.filter_.ByteSizeLong() > 0) query_set.filtered_fraction_ = filter.fraction;
+  query_set.filter_ = filter;
+  if (filter.request.ByteSizeLong() == 0) query_set.filter_.fraction = 0;
   double total_weight = 0;
   for (uint64_t rank = 1; rank <= row_count - options.first_row; ++rank) {
     total_weight += std::pow(rank, -options.zipf_exponent);
@@ -93,8 +91,7 @@ QueryKey QuerySet::DrawQuery(std::mt19937_64& random) const {
     key.weight =
         std::uniform_real_distribution(kMinPerturbationWeight, kMaxPerturbationWeight)(random);
   }
-  key.is_filtered =
-      filtered_fraction_ > 0 && std::bernoulli_distribution(filtered_fraction_)(random);
+  key.is_filtered = filter_.fraction > 0 && std::bernoulli_distribution(filter_.fraction)(random);
   return key;
 }
 

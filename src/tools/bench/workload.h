@@ -66,10 +66,9 @@ struct PopularityOptions {
 };
 
 struct FilterOptions {
-  std::vector<std::string> all_of;
-  std::vector<std::string> any_of;
-  std::vector<std::string> none_of;
-  // Of the queries that carry the filter, if it has a tag.
+  // The filter, the group limit and the returned attributes.
+  v1::SearchRequest request;
+  // Of the queries that carry them, if any is set.
   double fraction = 1;
 };
 
@@ -82,7 +81,10 @@ class QuerySet {
 
   QueryKey DrawQuery(std::mt19937_64& random) const;
   const std::vector<SpaceQueries>& ListSpaces() const { return spaces_; }
-  const v1::TagFilter& GetFilter() const { return filter_; }
+  // Returns the fields of FilterOptions::request that a query carries.
+  const v1::SearchRequest& GetFilterFields(bool is_filtered) const {
+    return is_filtered ? filter_.request : v1::SearchRequest::default_instance();
+  }
   // Returns null if there are no queries in `space`.
   const SpaceQueries* FindSpace(const std::string& space) const;
 
@@ -91,8 +93,7 @@ class QuerySet {
 
   std::vector<SpaceQueries> spaces_;
   PopularityOptions options_;
-  v1::TagFilter filter_;
-  double filtered_fraction_ = 0;
+  FilterOptions filter_;
   std::vector<double> cumulative_weights_;
 };
 

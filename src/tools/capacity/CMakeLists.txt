@@ -1,1 +1,1 @@
-lockstep_add_module(capacity DEPENDENCIES lockstep_builder lockstep_router)
+lockstep_add_module(capacity DEPENDENCIES lockstep_builder lockstep_node lockstep_router)

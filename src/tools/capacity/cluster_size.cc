@@ -9,8 +9,6 @@ namespace lockstep::capacity {
 namespace {
 
 constexpr uint32_t kMaxHostCount = 1000;
-// A query that needs more hosts has a long tail, and its overhead outweighs the search.
-constexpr uint32_t kMaxHostsPerQuery = 8;
 // Index memory during a rollout in waves, relative to the steady state.
 constexpr double kWaveMemoryFactor = 1.4;
 // For a server's buffers and for the operating system.
@@ -26,9 +24,10 @@ ClusterSize EvaluateHostCount(const Demand& demand, uint32_t host_count) {
   ClusterSize size{.host_count = host_count, .replica_count = demand.replica_count};
   size.hosts_per_query =
       std::min(demand.shard_count, (host_count + demand.replica_count - 1) / demand.replica_count);
+  size.search_time = demand.search_time + (size.hosts_per_query - 1) * demand.sub_query_time;
   size.busy_core_count =
       demand.peak_qps *
-      ToSeconds(demand.search_time + size.hosts_per_query * demand.overhead_per_host);
+      ToSeconds(size.search_time + size.hosts_per_query * demand.overhead_per_host);
   size.utilization = size.busy_core_count / (live_count * demand.cores_per_host);
   const double shard_bytes = static_cast<double>(demand.version_size_bytes) / demand.shard_count;
   size.index_memory_limit_bytes =
@@ -60,7 +59,6 @@ ClusterSize FindHostCount(const Demand& demand) {
 absl::StatusOr<ClusterSize> ChooseClusterSize(const Demand& demand) {
   LOCKSTEP_CHECK(demand.replica_count >= 2 && demand.replica_count <= kMaxReplicaCount);
   ClusterSize best = FindHostCount(demand);
-  if (MeetsDemand(best, demand) && best.hosts_per_query <= kMaxHostsPerQuery) return best;
   for (Demand other = demand; ++other.replica_count <= kMaxReplicaCount;) {
     const ClusterSize size = FindHostCount(other);
     if (!MeetsDemand(best, demand) ||

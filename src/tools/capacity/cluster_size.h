@@ -1,4 +1,4 @@
-// Derives the size of a cluster of servers from the cost of a query. See docs/capacity.md.
+// Derives the size of a cluster of servers from the cost of a query. See docs/deployment.md.
 
 #pragma once
 
@@ -11,11 +11,14 @@ namespace lockstep::capacity {
 
 // The controller's limit.
 inline constexpr uint32_t kMaxReplicaCount = 16;
+// A query that needs more hosts has a long tail, which `--sharding cells` shortens.
+inline constexpr uint32_t kMaxHashedHostsPerQuery = 8;
 
 struct Demand {
   double peak_qps = 0;
-  // CPU time to plan and search one query over all shards, on `hosts_per_query` hosts.
+  // CPU time to plan and search one query over all shards, on one host, and for each further host.
   Duration search_time{};
+  Duration sub_query_time{};
   // CPU time for the network, the protocol and merging, on each host that a query reaches.
   Duration overhead_per_host = std::chrono::microseconds(100);
   uint64_t version_size_bytes = 0;
@@ -31,6 +34,8 @@ struct ClusterSize {
   uint32_t host_count = 0;
   uint32_t replica_count = 0;
   uint32_t hosts_per_query = 0;
+  // Of a query on all of those hosts.
+  Duration search_time{};
   double busy_core_count = 0;
   // At the peak, with one host down.
   double utilization = 0;
@@ -40,8 +45,8 @@ struct ClusterSize {
 };
 
 // Returns the fewest hosts that carry the peak and complete a rollout while one of them is down.
-// It raises the replica count if a query would otherwise need more than 8 hosts and that saves
-// hosts. Fails with OUT_OF_RANGE if no number of hosts does.
+// It raises the replica count where that saves hosts. Fails with OUT_OF_RANGE if no number of hosts
+// does.
 absl::StatusOr<ClusterSize> ChooseClusterSize(const Demand& demand);
 
 }  // namespace lockstep::capacity

@@ -24,10 +24,22 @@ TEST(ClusterSizeTest, AsManyHostsAsReplicasHoldTwoWholeVersions) {
 }
 
 TEST(ClusterSizeTest, AWiderClusterPaysTheOverheadOnMoreHosts) {
-  // Two hosts per query make 30 busy cores, which are 62.5% of three hosts.
-  const ClusterSize size = *ChooseClusterSize(MakeDemand(100'000));
+  // No host fits two whole versions. Two hosts per query make 32 busy cores, 67% of three hosts.
+  Demand demand = MakeDemand(100'000);
+  demand.sub_query_time = std::chrono::microseconds(20);
+  demand.max_host_memory_bytes = 32 * kGiB;
+  const ClusterSize size = *ChooseClusterSize(demand);
   EXPECT_EQ(size.host_count, 5);
-  EXPECT_DOUBLE_EQ(size.busy_core_count, 30);
+  EXPECT_DOUBLE_EQ(size.busy_core_count, 32);
+}
+
+TEST(ClusterSizeTest, AHigherPeakNeverNeedsFewerHosts) {
+  uint32_t host_count = 0;
+  for (double peak_qps = 1000; peak_qps < 1e6; peak_qps *= 1.05) {
+    const ClusterSize size = *ChooseClusterSize(MakeDemand(peak_qps));
+    EXPECT_GE(size.host_count, host_count) << peak_qps;
+    host_count = size.host_count;
+  }
 }
 
 TEST(ClusterSizeTest, MemoryCanDecideTheHostCount) {

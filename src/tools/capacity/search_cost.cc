@@ -1,42 +1,27 @@
 #include "tools/capacity/search_cost.h"
 
 #include <algorithm>
-#include <atomic>
 #include <cmath>
 #include <cstring>
 
+#include "cluster/attribute_query.h"
+#include "cluster/query_filter.h"
 #include "common/page_buffer.h"
 #include "common/parallel.h"
 #include "common/process.h"
-#include "index/filter/filter_matcher.h"
 #include "index/merged_lists.h"
 #include "index/quantizer.h"
-#include "index/query_planner.h"
-#include "index/searcher.h"
-#include "index/segment/segment.h"
 #include "manifest/manifest.h"
-#include "router/core/options.h"
-#include "router/core/sub_query.h"
+#include "node/replicas/search_timer.h"
+#include "router/core/queries/hit_selector.h"
 
 namespace lockstep::capacity {
-
-struct LoadedVersion {
-  std::shared_ptr<const index::Quantizer> quantizer;
-  std::unique_ptr<index::QueryPlanner> planner;
-  // By shard.
-  std::vector<PageBuffer> buffers;
-  std::vector<std::unique_ptr<index::Segment>> owned_segments;
-  std::vector<const index::Segment*> segments;
-};
-
 namespace {
 
-// What one host of a query searches.
-struct HostShards {
-  std::span<const index::Segment* const> segments;
-  std::vector<std::shared_ptr<const index::MergedLists>> merged_lists;
-  uint32_t limit = 0;
-};
+// The cost of a further host comes from a query that is split this many ways.
+constexpr uint32_t kSplitHostCount = 4;
+// A larger batch is measured only if a host of that split takes at most this long for it.
+constexpr Duration kMaxBatchTime = std::chrono::milliseconds(10);
 
 absl::StatusOr<PageBuffer> ReadIntoPages(store::Store& store, const internal::BlobReference& blob) {
   LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(blob.size_bytes()));
@@ -50,98 +35,152 @@ absl::StatusOr<PageBuffer> ReadIntoPages(store::Store& store, const internal::Bl
   return buffer;
 }
 
-absl::StatusOr<LoadedVersion> LoadVersion(store::Store& store, const internal::Manifest& manifest) {
-  LoadedVersion version;
-  if (manifest.has_quantizer()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
-                              store::ReadBlob(store, manifest.quantizer()));
-    LOCKSTEP_ASSIGN_OR_RETURN(version.quantizer, index::Quantizer::Parse(bytes));
+class CostMeter {
+ public:
+  CostMeter(index::MatrixView queries, const CostOptions& options)
+      : queries_(queries), options_(options) {}
+
+  absl::Status LoadVersion(store::Store& store, const internal::Manifest& manifest) {
+    const auto loaded = std::make_shared<node::LoadedVersion>();
+    loaded->manifest = manifest;
+    loaded->schema = manifest::GetSchema(manifest);
+    LOCKSTEP_RETURN_IF_ERROR(PrepareSubQuery(manifest));
+    if (manifest.has_quantizer()) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
+                                store::ReadBlob(store, manifest.quantizer()));
+      LOCKSTEP_ASSIGN_OR_RETURN(loaded->quantizer, index::Quantizer::Parse(bytes));
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        planner_,
+        index::QueryPlanner::Create(loaded->schema, loaded->quantizer, manifest.calibration()));
+    catalog_->blocklist = std::make_shared<cluster::Blocklist>();
+    version_.loaded = loaded;
+    version_.replicas.resize(manifest.segments_size());
+    buffers_.resize(manifest.segments_size());
+    segments_.resize(manifest.segments_size());
+    return RunInParallel(segments_.size(), [&](size_t shard) -> absl::Status {
+      LOCKSTEP_ASSIGN_OR_RETURN(buffers_[shard],
+                                ReadIntoPages(store, manifest.segments(shard).blob()));
+      LOCKSTEP_ASSIGN_OR_RETURN(segments_[shard], index::Segment::Open(buffers_[shard].GetBytes()));
+      const auto replica = std::make_shared<node::Replica>();
+      replica->segment = segments_[shard].get();
+      version_.replicas[shard] = replica;
+      return absl::OkStatus();
+    });
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      version.planner, index::QueryPlanner::Create(manifest::GetSchema(manifest), version.quantizer,
-                                                   manifest.calibration()));
-  const size_t shard_count = manifest.segments_size();
-  version.buffers.resize(shard_count);
-  version.owned_segments.resize(shard_count);
-  version.segments.resize(shard_count);
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_count, [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(version.buffers[shard],
-                              ReadIntoPages(store, manifest.segments(shard).blob()));
-    LOCKSTEP_ASSIGN_OR_RETURN(version.owned_segments[shard],
-                              index::Segment::Open(version.buffers[shard].GetBytes()));
-    version.segments[shard] = version.owned_segments[shard].get();
+
+  // Gives each host an equal part of the shards, with merged lists of its own.
+  absl::Status SplitShards(size_t host_count) {
+    hosts_.assign(host_count, {});
+    version_.merged_lists.clear();
+    for (size_t shard = 0; shard < segments_.size(); ++shard) {
+      hosts_[shard * host_count / segments_.size()].push_back(shard);
+    }
+    for (const std::vector<uint32_t>& shards : hosts_) {
+      std::vector<const index::Segment*> segments(shards.size());
+      std::ranges::transform(shards, segments.begin(),
+                             [&](uint32_t shard) { return segments_[shard].get(); });
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto lists, index::MergedLists::MergeAll(
+                                                      segments, version_.loaded->quantizer.get()));
+      std::ranges::copy(lists, std::back_inserter(version_.merged_lists));
+    }
     return absl::OkStatus();
-  }));
-
-  return version;
-}
-
-// Adds the CPU time of the whole batch to `total`.
-absl::Status RunBatch(const LoadedVersion& version, std::span<const HostShards> hosts,
-                      std::span<const index::PlanRequest> requests, index::Searcher& searcher,
-                      BatchCost& total) {
-  const Duration start_time = GetThreadCpuTime();
-  const std::vector<index::QueryPlan> plans = version.planner->PlanQueries(requests);
-  const Duration plan_end_time = GetThreadCpuTime();
-  std::vector<index::SearchQuery> queries(requests.size());
-  for (const HostShards& host : hosts) {
-    for (size_t index = 0; index < requests.size(); ++index) {
-      queries[index] = {.segments = host.segments,
-                        .vector = requests[index].vector,
-                        .plan = plans[index].bytes,
-                        .limit = host.limit,
-                        .filter = requests[index].filter};
-      queries[index].merged_lists = host.merged_lists;
-    }
-    for (const auto& result : searcher.Search(queries, version.quantizer.get())) {
-      LOCKSTEP_RETURN_IF_ERROR(result.status());
-    }
   }
-  total.plan_time += plan_end_time - start_time;
-  total.search_time += GetThreadCpuTime() - plan_end_time;
-  return absl::OkStatus();
-}
 
-absl::StatusOr<BatchCost> MeasureBatchSize(const LoadedVersion& version,
-                                           std::span<const HostShards> hosts,
-                                           index::MatrixView queries, const CostOptions& options,
-                                           uint32_t batch_size) {
-  const index::TagFilter* filter =
-      index::HasConditions(&options.filter) ? &options.filter : nullptr;
-  const TimePoint end_time = Clock::now() + options.duration_per_batch_size;
-  std::atomic<uint64_t> next_row = 0;
-  std::atomic<int64_t> query_count = 0;
-  std::vector<BatchCost> totals(options.thread_count);
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(options.thread_count, [&](size_t thread) {
-    index::Searcher searcher;
-    std::vector<index::PlanRequest> requests(batch_size, {.k = options.k, .filter = filter});
-    // The first batch allocates the searcher's memory, and does not count.
-    BatchCost warm_up;
-    for (int batch = 0; batch < 2 || Clock::now() < end_time; ++batch) {
-      for (index::PlanRequest& request : requests) {
-        request.vector = queries.GetRow(next_row++ % queries.GetRowCount());
+  // The threads take as many different queries as fill the duration, so that their repetition finds
+  // little in the caches.
+  absl::StatusOr<BatchCost> MeasureBatchSize(uint32_t batch_size) const {
+    const TimePoint start_time = Clock::now();
+    LOCKSTEP_RETURN_IF_ERROR(TimeQueries(0, batch_size, batch_size).status());
+    const size_t query_count =
+        batch_size *
+        std::clamp<size_t>(options_.duration_per_batch_size / (Clock::now() - start_time), 1,
+                           queries_.GetRowCount() / batch_size + 1);
+    std::vector<BatchCost> costs(options_.thread_count);
+    LOCKSTEP_RETURN_IF_ERROR(RunInParallel(costs.size(), [&](size_t thread) -> absl::Status {
+      LOCKSTEP_ASSIGN_OR_RETURN(costs[thread],
+                                TimeQueries(thread * query_count, query_count, batch_size));
+      return absl::OkStatus();
+    }));
+    BatchCost mean{.batch_size = batch_size};
+    for (const BatchCost& cost : costs) {
+      mean.plan_time += cost.plan_time / options_.thread_count;
+      mean.search_time += cost.search_time / options_.thread_count;
+    }
+    return mean;
+  }
+
+ private:
+  // With a group limit, that of the router's first pass.
+  absl::Status PrepareSubQuery(const internal::Manifest& manifest) {
+    v1::SearchRequest request = options_.request;
+    request.set_k(options_.k);
+    LOCKSTEP_ASSIGN_OR_RETURN(auto attributes,
+                              cluster::MakeAttributeQuery(request, manifest.columns()));
+    const router::HitSelector selector({request, manifest.columns(), std::move(attributes)});
+    sub_query_.set_limit(selector.GetPassK());
+    *sub_query_.mutable_attribute_query() = selector.GetAttributeQuery();
+    if (request.has_filter()) *sub_query_.mutable_filter() = request.filter();
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<BatchCost> TimeQueries(size_t first_row, int64_t query_count,
+                                        uint32_t batch_size) const {
+    const index::TagFilter filter =
+        cluster::MakeIndexFilter(sub_query_.filter(), sub_query_.attribute_query());
+    BatchCost cost;
+    std::vector<node::SearchSample> samples(hosts_.size());
+    std::vector<index::PlanRequest> requests(
+        batch_size,
+        {.k = sub_query_.limit(), .filter = sub_query_.has_filter() ? &filter : nullptr});
+    for (size_t row = first_row; row < first_row + query_count;) {
+      for (auto& request : requests)
+        request.vector = queries_.GetRow(row++ % queries_.GetRowCount());
+      const Duration start_time = GetThreadCpuTime();
+      const std::vector<index::QueryPlan> plans = planner_->PlanQueries(requests);
+      cost.plan_time += (GetThreadCpuTime() - start_time) / query_count;
+      for (size_t i = 0; i < batch_size; ++i) {
+        internal::SubQuery query = sub_query_;
+        query.mutable_vector()->Add(requests[i].vector.begin(), requests[i].vector.end());
+        query.set_plan(plans[i].bytes);
+        for (size_t host = 0; host < hosts_.size(); ++host) {
+          samples[host].batch_size = batch_size;
+          node::AddSubQuery(catalog_, version_, hosts_[host], {}, query, samples[host]);
+        }
       }
-      LOCKSTEP_RETURN_IF_ERROR(
-          RunBatch(version, hosts, requests, searcher, batch == 0 ? warm_up : totals[thread]));
-      if (batch > 0) query_count += batch_size;
     }
-    return absl::OkStatus();
-  }));
-  BatchCost cost{.batch_size = batch_size};
-  for (const BatchCost& total : totals) {
-    cost.plan_time += total.plan_time / query_count.load();
-    cost.search_time += total.search_time / query_count.load();
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto results,
+                              node::TimeSearches(samples, node::FaultInjector()));
+    for (const node::SearchCost& result : results)
+      cost.search_time += FromSeconds(result.cpu_seconds);
+    return cost;
   }
-  return cost;
-}
+
+  const index::MatrixView queries_;
+  const CostOptions& options_;
+  internal::SubQuery sub_query_;
+  std::unique_ptr<index::QueryPlanner> planner_;
+  // By shard.
+  std::vector<PageBuffer> buffers_;
+  std::vector<std::unique_ptr<index::Segment>> segments_;
+  const std::shared_ptr<node::Catalog> catalog_ = std::make_shared<node::Catalog>();
+  node::ServedVersion version_;
+  // The shards of each.
+  std::vector<std::vector<uint32_t>> hosts_;
+};
 
 }  // namespace
 
-absl::StatusOr<CostMeter> CostMeter::Open(store::Store& store, const std::string& version,
-                                          index::MatrixView queries) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest stored,
-                            manifest::ReadManifest(store, version));
-  const internal::Manifest& manifest = stored.manifest;
+uint64_t CountIndexBytes(const internal::Manifest& manifest) {
+  uint64_t size_bytes = 0;
+  for (const auto& segment : manifest.segments()) {
+    size_bytes += segment.blob().size_bytes() + segment.merged_size_bytes();
+  }
+  return size_bytes;
+}
+
+absl::StatusOr<VersionCost> MeasureCost(store::Store& store, const internal::Manifest& manifest,
+                                        index::MatrixView queries, const CostOptions& options) {
   if (queries.dimension != manifest.dimension() || queries.values.empty()) {
     return absl::InvalidArgumentError(
         fmt::format("there are {} queries of dimension {}, expected at least 1 of dimension {}",
@@ -150,45 +189,28 @@ absl::StatusOr<CostMeter> CostMeter::Open(store::Store& store, const std::string
   if (!std::ranges::all_of(queries.values, [](float value) { return std::isfinite(value); })) {
     return absl::InvalidArgumentError("a query has a value that is not finite");
   }
-  CostMeter meter;
-  meter.queries_ = queries;
-  VersionSize& size = meter.size_;
-  size = {manifest::GetRowCount(manifest), static_cast<uint32_t>(manifest.segments_size())};
-  for (const auto& segment : manifest.segments()) {
-    size.size_bytes += segment.blob().size_bytes() + segment.merged_size_bytes();
-  }
-  if (size.size_bytes > GetAvailableMemoryBytes()) {
+  if (CountIndexBytes(manifest) > GetAvailableMemoryBytes()) {
     return absl::ResourceExhaustedError(
-        fmt::format("version \"{}\" has {} bytes, but this machine has {} bytes of memory", version,
-                    size.size_bytes, GetAvailableMemoryBytes()));
+        fmt::format("version {:?} has {} bytes, but this machine has {} bytes of memory",
+                    manifest.name(), CountIndexBytes(manifest), GetAvailableMemoryBytes()));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(LoadedVersion loaded, LoadVersion(store, manifest));
-  meter.version_ = std::make_shared<const LoadedVersion>(std::move(loaded));
-  return meter;
-}
-
-absl::StatusOr<std::vector<BatchCost>> CostMeter::MeasureCost(const CostOptions& options,
-                                                              uint32_t host_count) const {
-  std::vector<HostShards> hosts(host_count);
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(host_count, [&](size_t index) -> absl::Status {
-    const size_t first = index * size_.shard_count / host_count;
-    const size_t count = (index + 1) * size_.shard_count / host_count - first;
-    HostShards& host = hosts[index];
-    host.segments = std::span(version_->segments).subspan(first, count);
-    host.limit = router::ComputeLimit(options.k, static_cast<double>(count) / size_.shard_count,
-                                      router::EngineOptions().truncation_margin);
-    LOCKSTEP_ASSIGN_OR_RETURN(host.merged_lists, index::MergedLists::MergeAll(host.segments));
-    return absl::OkStatus();
-  }));
-  std::vector<BatchCost> costs;
+  CostMeter meter(queries, options);
+  LOCKSTEP_RETURN_IF_ERROR(meter.LoadVersion(store, manifest));
+  LOCKSTEP_RETURN_IF_ERROR(meter.SplitShards(1));
+  const int host_count = std::min<int>(kSplitHostCount, manifest.segments_size());
+  VersionCost cost;
   for (const uint32_t batch_size : {1, 4, 16, 64}) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const BatchCost batch,
-                              MeasureBatchSize(*version_, hosts, queries_, options, batch_size));
-    if (batch_size > 1 && batch_size * batch.GetQueryTime() > host_count * options.max_batch_time)
-      break;
-    costs.push_back(batch);
+    LOCKSTEP_ASSIGN_OR_RETURN(const BatchCost batch, meter.MeasureBatchSize(batch_size));
+    if (batch_size > 1 && batch_size * batch.GetQueryTime() > host_count * kMaxBatchTime) break;
+    cost.batches.push_back(batch);
   }
-  return costs;
+  if (host_count == 1) return cost;
+  LOCKSTEP_RETURN_IF_ERROR(meter.SplitShards(host_count));
+  const BatchCost& whole = cost.batches.back();
+  LOCKSTEP_ASSIGN_OR_RETURN(const BatchCost split, meter.MeasureBatchSize(whole.batch_size));
+  cost.sub_query_time =
+      std::max(Duration(), split.search_time - whole.search_time) / (host_count - 1);
+  return cost;
 }
 
 }  // namespace lockstep::capacity

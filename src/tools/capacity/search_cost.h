@@ -1,27 +1,26 @@
-// Measures what a query costs on this machine, without a cluster.
+// Measures what a query costs on this machine, without a cluster, as a node does for the capacity
+// gate.
 
 #pragma once
 
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "common/time.h"
 #include "index/types.h"
+#include "lockstep/internal/manifest.pb.h"
+#include "lockstep/v1/search.pb.h"
 #include "store/store.h"
 
 namespace lockstep::capacity {
 
-struct LoadedVersion;
-
 struct CostOptions {
   uint32_t k = 300;
-  index::TagFilter filter;
+  // Has the filter, the group limit and the returned attributes.
+  v1::SearchRequest request;
   // They search at once, so that they compete for memory bandwidth as in a server.
   uint32_t thread_count = 1;
   Duration duration_per_batch_size = std::chrono::seconds(1);
-  // Larger batches are measured until one takes longer than this.
-  Duration max_batch_time = std::chrono::milliseconds(10);
 };
 
 struct BatchCost {
@@ -33,32 +32,18 @@ struct BatchCost {
   Duration GetQueryTime() const { return plan_time + search_time; }
 };
 
-struct VersionSize {
-  uint64_t item_count = 0;
-  uint32_t shard_count = 0;
-  // The index bytes of one replica of each shard.
-  uint64_t size_bytes = 0;
+struct VersionCost {
+  // On one host with all shards: in batches of 1, 4, 16 and 64, as far as they are timely.
+  std::vector<BatchCost> batches;
+  // What each further host of a query adds to the last of them.
+  Duration sub_query_time{};
 };
 
-// Holds every shard of a version in memory, without the delta segments of upserts.
-class CostMeter {
- public:
-  // `queries` outlive the meter.
-  static absl::StatusOr<CostMeter> Open(store::Store& store, const std::string& version,
-                                        index::MatrixView queries);
+// The index bytes of one replica of each shard.
+uint64_t CountIndexBytes(const internal::Manifest& manifest);
 
-  const VersionSize& GetSize() const { return size_; }
-
-  // Plans and searches the queries in turn, each as `host_count` sub-queries of equal parts of the
-  // shards. Returns the costs in batches of 1, 4, 16 and 64, as far as a host's batch takes at most
-  // max_batch_time. The first is always present.
-  absl::StatusOr<std::vector<BatchCost>> MeasureCost(const CostOptions& options,
-                                                     uint32_t host_count) const;
-
- private:
-  VersionSize size_;
-  index::MatrixView queries_;
-  std::shared_ptr<const LoadedVersion> version_;
-};
+// Loads every shard of the version, without the delta segments of upserts.
+absl::StatusOr<VersionCost> MeasureCost(store::Store& store, const internal::Manifest& manifest,
+                                        index::MatrixView queries, const CostOptions& options);
 
 }  // namespace lockstep::capacity

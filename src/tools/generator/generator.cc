@@ -41,10 +41,10 @@ class GaussianGenerator final : public Generator {
   std::vector<Axis> axes_;
 };
 
-// Clustered items and queries in a low-rank subspace, like the output of a two-tower model.
-class TwoTowerGenerator final : public Generator {
+// Clustered items and queries in a low-rank subspace. Far easier than a trained model.
+class EasyGenerator final : public Generator {
  public:
-  TwoTowerGenerator(const GeneratorOptions& options, RowKind kind, uint64_t row_count)
+  EasyGenerator(const GeneratorOptions& options, RowKind kind, uint64_t row_count)
       : Generator(options, kind, row_count),
         is_item_(kind == RowKind::kItem),
         centre_distribution_(kCentreCount, 0.5, kCentreCount + 0.5,
@@ -86,11 +86,11 @@ class TwoTowerGenerator final : public Generator {
 }  // namespace
 
 absl::StatusOr<Distribution> ParseDistribution(std::string_view name) {
-  if (name == "two-tower") return Distribution::kTwoTower;
+  if (name == "easy" || name == "two-tower") return Distribution::kEasy;
   if (name == "trained") return Distribution::kTrained;
   if (name == "gaussian") return Distribution::kGaussian;
   return absl::InvalidArgumentError(
-      fmt::format("distribution \"{}\" is unknown; expected two-tower, trained or gaussian", name));
+      fmt::format("distribution \"{}\" is unknown; expected easy, trained or gaussian", name));
 }
 
 std::optional<uint64_t> FindChangedRowSeed(const GeneratorOptions& options, uint64_t row) {
@@ -124,7 +124,7 @@ absl::StatusOr<std::unique_ptr<builder::RowSource>> CreateGenerator(const Genera
   if (options.distribution == Distribution::kTrained) {
     return CreateTrainedGenerator(options, kind, row_count);
   }
-  return std::make_unique<TwoTowerGenerator>(options, kind, row_count);
+  return std::make_unique<EasyGenerator>(options, kind, row_count);
 }
 
 }  // namespace lockstep::generator

@@ -14,12 +14,12 @@
 
 namespace lockstep::generator {
 
-enum class Distribution : uint8_t { kTwoTower, kGaussian, kTrained };
+enum class Distribution : uint8_t { kEasy, kGaussian, kTrained };
 
 absl::StatusOr<Distribution> ParseDistribution(std::string_view name);
 
 struct GeneratorOptions {
-  Distribution distribution = Distribution::kTwoTower;
+  Distribution distribution = Distribution::kEasy;
   uint32_t dimension = 128;
   uint64_t seed = 1;
   // Another value gives the same items and queries in another space.

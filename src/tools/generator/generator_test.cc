@@ -19,7 +19,7 @@ Eigen::MatrixXf GenerateMatrix(const GeneratorOptions& options, RowKind kind) {
   return matrix;
 }
 
-TEST(GeneratorTest, TwoTowerHasUnitSignalAndTheStatedNoise) {
+TEST(GeneratorTest, EasyHasUnitSignalAndTheStatedNoise) {
   // A unit vector plus noise of variance 0.02^2 in each of 128 dimensions.
   const double squared_norm = 1 + 128 * 0.0004;
   const Eigen::ArrayXf query_norms = GenerateMatrix({}, RowKind::kQuery).colwise().norm();

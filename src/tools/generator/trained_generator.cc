@@ -1,12 +1,13 @@
 // The model follows what training learns from scripts/benchmarks/train_marketplace.py. Users browse
 // the catalog in three sort orders, so an item's vector is a sum of three smooth functions of its
 // positions in them, plus noise. A user's vector is a mixture of one to four such items. The
-// constants are fitted to the model trained on 1.5M items; see journal/trained-generator.md.
+// constants are fitted to models of 1.5M, 6M and 45M items; see journal/trained-generator.md.
 
 #include "tools/generator/trained_generator.h"
 
 #include <array>
 #include <cmath>
+#include <numbers>
 
 #include "tools/generator/seeded_rows.h"
 
@@ -24,12 +25,12 @@ struct CurveShape {
 };
 constexpr size_t kSortOrderCount = 3;
 constexpr std::array<CurveShape, 7> kCurveShapes = {{{0, 20, 0.2F},
-                                                     {0, 90, 0.14F},
-                                                     {0, 4000, 0.02F},
-                                                     {1, 90, 0.105F},
-                                                     {1, 4000, 0.015F},
-                                                     {2, 90, 0.09F},
-                                                     {2, 4000, 0.013F}}};
+                                                     {0, 90, 0.11F},
+                                                     {0, 4000, 0.08F},
+                                                     {1, 90, 0.08F},
+                                                     {1, 4000, 0.05F},
+                                                     {2, 90, 0.07F},
+                                                     {2, 4000, 0.05F}}};
 
 // A row is a mean of size `bias` along the first axis, plus a centered part of size `norm`.
 struct RowStatistics {
@@ -39,9 +40,16 @@ struct RowStatistics {
   float log_norm_deviation;
   float noise_variance;
 };
-constexpr RowStatistics kItemStatistics = {2.19F, 0.37F, 3.68F, 0.055F, 0.47F};
+constexpr RowStatistics kItemStatistics = {2.19F, 0.37F, 3.68F, 0.03F, 0.56F};
 constexpr RowStatistics kQueryStatistics = {-1.71F, 0.16F, 3.24F, 0.1F, 0.2F};
 constexpr uint32_t kMaxInterestCount = 4;
+// The share of the variance of an item's bias that follows its position, and so its direction.
+constexpr float kPositionalBiasShare = 0.7F;
+constexpr float kCurveVariance = [] {
+  float sum = 0;
+  for (const CurveShape& shape : kCurveShapes) sum += shape.variance;
+  return sum;
+}();
 
 class TrainedGenerator final : public Generator {
  public:
@@ -66,6 +74,13 @@ class TrainedGenerator final : public Generator {
  private:
   using Latent = Eigen::Matrix<float, Eigen::Dynamic, 1, 0, kMaxRank>;
 
+  // Has unit variance. For items it is uniform: with a normal tail, the hits of a large catalog
+  // would be its few rows of extreme bias or norm, which an index finds without a search.
+  float DrawDeviate(RandomEngine& engine) const {
+    if (!is_item_) return engine.DrawNormal();
+    return std::numbers::sqrt3_v<float> * static_cast<float>(2 * engine.DrawUniform() - 1);
+  }
+
   // Adds `weight` times the noise-free part of a random item.
   void AddItem(RandomEngine& engine, float weight, Latent& latent) const {
     std::array<double, kSortOrderCount> positions{};
@@ -84,17 +99,21 @@ class TrainedGenerator final : public Generator {
 
   void DrawRow(RandomEngine& engine, std::span<float> output) const override {
     const RowStatistics& statistics = is_item_ ? kItemStatistics : kQueryStatistics;
-    Latent latent(scales_.size());
-    for (float& value : latent) value = std::sqrt(statistics.noise_variance) * engine.DrawNormal();
+    Latent latent = Latent::Zero(scales_.size());
     const uint32_t item_count = is_item_ ? 1 : 1 + engine() % kMaxInterestCount;
     for (uint32_t item = 0; item < item_count; ++item) {
       // As in the simulated traffic, the first interest is the strongest.
       const double share = (std::sqrt(item + 1) - std::sqrt(item)) / std::sqrt(item_count);
       AddItem(engine, static_cast<float>(share), latent);
     }
+    const float bias_deviate = is_item_
+                                   ? std::sqrt(kPositionalBiasShare / kCurveVariance) * latent[0] +
+                                         std::sqrt(1 - kPositionalBiasShare) * DrawDeviate(engine)
+                                   : DrawDeviate(engine);
+    for (float& value : latent) value += std::sqrt(statistics.noise_variance) * engine.DrawNormal();
     latent = latent.cwiseProduct(scales_).normalized();
-    latent *= statistics.norm * std::exp(statistics.log_norm_deviation * engine.DrawNormal());
-    latent[0] = statistics.bias + statistics.bias_deviation * engine.DrawNormal();
+    latent *= statistics.norm * std::exp(statistics.log_norm_deviation * DrawDeviate(engine));
+    latent[0] = statistics.bias + statistics.bias_deviation * bias_deviate;
     Eigen::Map<Eigen::VectorXf>(output.data(), std::ssize(output)).noalias() = basis_ * latent;
   }
 

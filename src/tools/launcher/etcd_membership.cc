@@ -7,7 +7,6 @@
 #include <atomic>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <optional>
 #include <thread>
 
 #include "absl/strings/ascii.h"
@@ -118,65 +117,68 @@ absl::StatusOr<std::map<std::string, size_t>> CountStates(const MemberSettings& 
   return counts;
 }
 
-// Returns the entry for `peer_url` in the member list of the etcd at `queried_url`, or null.
-absl::StatusOr<json> FetchMember(const MemberSettings& settings, const std::string& queried_url,
-                                 const std::string& peer_url) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string text,
-                            SendHttpRequest(queried_url + "/members", settings.secrets));
-  for (const json& member : json::parse(text)) {
-    if (member.at("peerURLs") == json::array({peer_url})) return member;
+// Calls a method of etcd's Cluster service on the member with `peer_url`.
+absl::StatusOr<json> CallMember(const MemberSettings& settings, const std::string& peer_url,
+                                const char* method, const json& request) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string members,
+                            SendHttpRequest(peer_url + "/members", settings.secrets));
+  for (const json& member : json::parse(members)) {
+    if (member.at("peerURLs").at(0) != peer_url || !member.contains("clientURLs")) continue;
+    const std::string client_url = member.at("clientURLs").at(0);
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::string response,
+        SendHttpRequest(fmt::format("{}/v3/cluster/member/{}", client_url, method),
+                        settings.secrets, request.dump()));
+    return json::parse(response);
   }
-  return json();
+  return absl::UnavailableError(fmt::format("{} has not joined a quorum", peer_url));
 }
 
-// Asks the etcd at `other_url` to remove this member and to add it again, and returns the new id.
-// Safe to repeat. Fails until the other members have been connected for 5 s.
-absl::StatusOr<std::string> ReplaceMember(const MemberSettings& settings,
-                                          const std::string& other_url) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const json other, FetchMember(settings, other_url, other_url));
-  if (!other.contains("clientURLs")) {
-    return absl::UnavailableError(fmt::format("{} has not joined a quorum", other_url));
-  }
-  const auto call_etcd = [&](const char* method, const json& request) {
-    const std::string client_url = other.at("clientURLs").at(0);
-    return SendHttpRequest(fmt::format("{}/v3/cluster/member/{}", client_url, method),
-                           settings.secrets, request.dump());
-  };
-  LOCKSTEP_ASSIGN_OR_RETURN(const json own, FetchMember(settings, other_url, settings.peer_url));
-  if (!own.is_null()) {
-    LOCKSTEP_RETURN_IF_ERROR(call_etcd("remove", {{"ID", own.at("id").dump()}}).status());
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string response,
-                            call_etcd("add", {{"peerURLs", json::array({settings.peer_url})}}));
-  return json::parse(response).at("member").at("ID").get<std::string>();
-}
-
-// Succeeds once `member_id` is set and every other member lists it, because etcd takes its id from
-// whichever of them answers first.
-absl::Status AdvanceReplacement(const MemberSettings& settings,
-                                std::optional<std::string>& member_id) {
-  std::vector<std::string> errors;
+// Returns the ids of the members, by peer URL, that --initial-cluster does not list as other
+// members. Fails unless all that it lists are in contact with a quorum and agree on the members.
+absl::StatusOr<std::map<std::string, std::string>> ListRemainingMembers(
+    const MemberSettings& settings) {
+  std::map<std::string, std::string> member_ids;
   for (const std::string& url : settings.other_peer_urls) {
-    if (member_id) break;
-    const absl::StatusOr<std::string> new_id = ReplaceMember(settings, url);
-    if (new_id.ok()) member_id = *new_id;
-    errors.emplace_back(new_id.status().message());
-  }
-  if (!member_id) return absl::UnavailableError(fmt::to_string(fmt::join(errors, "; ")));
-  for (const std::string& url : settings.other_peer_urls) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const json own, FetchMember(settings, url, settings.peer_url));
-    if (own.is_null() || own.at("id").dump() != *member_id) {
-      return absl::UnavailableError(fmt::format("{} does not list member {}", url, *member_id));
+    LOCKSTEP_ASSIGN_OR_RETURN(const json listing,
+                              CallMember(settings, url, "list", {{"linearizable", true}}));
+    const auto earlier_ids = std::exchange(member_ids, {});
+    for (const json& member : listing.at("members")) {
+      member_ids[member.at("peerURLs").at(0)] = member.at("ID");
+    }
+    if (!earlier_ids.empty() && earlier_ids != member_ids) {
+      return absl::UnavailableError(fmt::format("{} lists other members than its peers", url));
     }
   }
-  return absl::OkStatus();
+  for (const std::string& url : settings.other_peer_urls) member_ids.erase(url);
+  return member_ids;
+}
+
+// Removes this member's old id and the stopped members that --initial-cluster omits, and then adds
+// this member. In that order, the running members remain a quorum even if this one never starts.
+// Safe to repeat. Fails until the other members have been connected for 5 s.
+absl::Status ReplaceMember(const MemberSettings& settings) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto replaced_ids, ListRemainingMembers(settings));
+  for (const auto& [url, id] : replaced_ids) {
+    if (url != settings.peer_url && SendHttpRequest(url + "/members", settings.secrets).ok()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "--initial-cluster omits the running member {}; list it there, or stop it", url));
+    }
+  }
+  const std::string& other_url = settings.other_peer_urls.front();
+  for (const auto& [url, id] : replaced_ids) {
+    LOCKSTEP_RETURN_IF_ERROR(CallMember(settings, other_url, "remove", {{"ID", id}}).status());
+    spdlog::info("removed etcd member {} at {}", id, url);
+  }
+  return CallMember(settings, other_url, "add", {{"peerURLs", json::array({settings.peer_url})}})
+      .status();
 }
 
 // Returns the value of --initial-cluster-state with which a member without a log may start.
 absl::StatusOr<std::string> WaitForAdmission(const MemberSettings& settings) {
   std::atomic<bool> is_ready = false;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto server, ServeState(settings, is_ready));
-  std::optional<std::string> member_id;
+  bool is_added = false;
   TimePoint log_time = Clock::now() + kLogInterval;
   for (Duration interval = kMinPollInterval;;
        interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
@@ -187,7 +189,10 @@ absl::StatusOr<std::string> WaitForAdmission(const MemberSettings& settings) {
     // A member that is still waiting would take this one, once it runs, for an older cluster.
     if (is_ready && counts[kWaitingState] == 0) return "new";
     if (!is_ready) {
-      const absl::Status status = AdvanceReplacement(settings, member_id);
+      absl::Status status = is_added ? absl::OkStatus() : ReplaceMember(settings);
+      is_added = status.ok();
+      // etcd takes its id from whichever member answers first, so all must have applied the change.
+      if (is_added) status = ListRemainingMembers(settings).status();
       if (status.ok()) return "existing";
       if (Clock::now() >= log_time) {
         log_time = Clock::now() + kLogInterval;

@@ -24,7 +24,8 @@ absl::StatusOr<std::filesystem::path> FindEtcdBinary(const std::filesystem::path
 
 // Replaces this process by etcd with `arguments`, and returns only on an error. A member without a
 // log first waits until one of these holds:
-// - A quorum has removed it and added it under a new id. It then joins that cluster.
+// - The other members of --initial-cluster are running, and have added it under a new id, in place
+//   of its old one and of any stopped member that --initial-cluster omits. It then joins them.
 // - Every other member waits here too. Together they start a new cluster.
 // Unless compaction is configured, the member keeps about 5 s of history.
 // The settings are read from --NAME=VALUE in `arguments`, or else from etcd's ETCD_* variables.

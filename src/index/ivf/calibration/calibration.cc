@@ -9,8 +9,7 @@
 
 #include "index/ivf/calibration/parameter_fit.h"
 #include "index/ivf/calibration/recall_meter.h"
-#include "index/ivf/planning/cell_ranker.h"
-#include "index/kernels/score.h"
+#include "index/ivf/planning/list_planner.h"
 #include "index/merged_lists.h"
 
 namespace lockstep::index {
@@ -27,10 +26,23 @@ constexpr double kMaxScannedFraction = 0.5;
 // outgrown the quantizer.
 constexpr double kMaxRefreshCostFactor = 3;
 constexpr double kMinRefusedScannedFraction = 0.25;
-// This many of the sample queries count as unusual. They cost more, and must not set the p99.
-constexpr double kUnusualQueryFraction = 0.004;
+// This many of the sample queries count as out of distribution. They cost more, and must not set
+// the p99.
+constexpr double kOutOfDistributionFraction = 0.004;
 constexpr uint32_t kMinSearchedK = 40;
 constexpr int kMaxTighteningCount = 8;
+// This many of the sample queries miss the minimum score of their chosen lists, and are searched
+// again.
+constexpr double kSecondRoundFraction = 0.001;
+// The highest depth factor over the typical one. A model that predicts the k-th score less
+// precisely needs the hits that a node observes.
+constexpr float kMaxDepthRatio = 3;
+// No node corrects the lists of a query that the model misjudges, so the gate of the worst queries
+// is the one that binds, and gets this margin.
+constexpr double kSplitLowMissFactor = 0.85;
+// In the unit of EstimateSearchCost: a node's own choice of lists, and its part per probed cell.
+constexpr double kSelectionCost = 10'000;
+constexpr double kSelectionCostPerCell = 200;
 
 struct ItemQueries {
   std::vector<float> values;
@@ -55,17 +67,15 @@ ItemQueries SampleItems(std::span<const Segment* const> segments, size_t max_cou
 }
 
 float FindMinCentroidScore(const Quantizer& quantizer, MatrixView queries) {
-  const auto& ivf = static_cast<const IvfQuantizer&>(quantizer);
-  CellRanker ranker(GetInstructionSet());
-  std::vector<float> vector(ivf.GetModel().centroids.dimension);
   std::vector<float> scores(queries.GetRowCount());
+  ListPlanner planner;
   for (size_t row = 0; row < scores.size(); ++row) {
-    ivf.GetTransform().TransformVector(queries.GetRow(row), vector);
-    ranker.FindBestCells(ivf, vector, kBestCentroidCount);
-    scores[row] = ranker.ScoreBestCentroid(ivf, vector);
+    planner.StartQuery(quantizer, queries.GetRow(row), {}, 0);
+    scores[row] = planner.GetBestCentroidScore();
   }
   std::ranges::sort(scores);
-  return scores[static_cast<size_t>(kUnusualQueryFraction * static_cast<double>(scores.size()))];
+  return scores[static_cast<size_t>(kOutOfDistributionFraction *
+                                    static_cast<double>(scores.size()))];
 }
 
 // Calibrates one kind of request.
@@ -86,7 +96,7 @@ class Calibrator {
   }
 
   ParametersByK FitLevels(const ParametersByK* base) {
-    meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1), GetThoroughPlan());
+    meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1), GetThoroughParameters());
     ParametersByK levels;
     const RecallGates gates = gates_.AddMargin();
     SearchParameters hint = base != nullptr ? (*base)[kReportedLevel] : FitModelErrors(gates);
@@ -99,45 +109,63 @@ class Calibrator {
           coarse_offset + 0.3F * std::log(std::max(300.0F / kCalibratedKs[level], 1.0F));
       SearchParameters& parameters = levels[level];
       if (base != nullptr) parameters = (*base)[level];
-      if (base == nullptr || !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting,
-                                                               ConstantPlan{parameters}))) {
+      if (base == nullptr ||
+          !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting, parameters))) {
         hint = FitParameters(meter_, searched_, k, gates, QuerySubset::kFitting, hint).parameters;
         if (base == nullptr || hint.miss_tolerance < parameters.miss_tolerance) parameters = hint;
       }
-      for (int i = 0; !VerifyLevel(level, ConstantPlan{parameters}); ++i) {
+      for (int i = 0; !VerifyLevel(level, parameters); ++i) {
         if (i == kMaxTighteningCount) {
           spdlog::warn("no search parameters meet the recall gates at k={}", kCalibratedKs[level]);
           meets_gates_ = false;
           break;
         }
-        // The last attempt scans all lists.
-        parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? 0.7F : 0;
+        // The steps grow, because a query of a tight cluster finds all of its hits or none. The
+        // last attempt scans all lists.
+        parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? std::pow(0.7F, i + 1.0F) : 0;
         parameters.spread_factor *= 1 + 0.02F * static_cast<float>(i);
         parameters.coarse_offset += 0.1F;
-        parameters.upper_bound_offset += 0.05F * static_cast<float>(i + 1);
+        parameters.fine_margin += 0.05F * static_cast<float>(i + 1);
       }
     }
     return levels;
   }
 
-  // For parameters that cannot be changed.
-  void MeasureLevels(const QueryPlanner& planner) {
-    uint32_t k = kCalibratedKs.back();
-    const auto get_plan = [&](std::span<const float> vector) {
-      const PlanRequest request = {vector, k};
-      return planner.PlanQueries({&request, 1}).front().bytes;
-    };
-    meter_.FindTrueHits(searched_, k, get_plan);
-    for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
-      k = kCalibratedKs[level];
-      meets_gates_ &= VerifyLevel(level, get_plan);
-    }
+  // `levels` are from FitLevels.
+  SplitParametersByK FitSplitLevels(const ParametersByK& levels) const {
+    SplitParametersByK split_levels;
+    // Routers that have the engine of format 2 could not read them.
+    if (searched_.quantizer->GetFormatVersion() < Quantizer::kFormatVersion) return split_levels;
+    for (size_t level = 0; level < levels.size(); ++level)
+      split_levels[level] = FitSplitLevel(GetSearchedK(level), levels[level]);
+    return split_levels;
   }
 
   bool MeetsGates() const { return meets_gates_; }
   const RecallMeasurement& GetReportedMeasurement() const { return reported_; }
 
  private:
+  SplitParameters FitSplitLevel(uint32_t k, const SearchParameters& node_parameters) const {
+    SearchedSegments planned = searched_;
+    const std::vector<float> factors = meter_.MeasureDepthFactors(searched_, k, node_parameters);
+    const float max_depth_factor = factors[static_cast<size_t>(
+        (1 - kSecondRoundFraction) * static_cast<double>(factors.size()))];
+    planned.depth_factor = factors[factors.size() / 2];
+    if (max_depth_factor >= kMaxDepthRatio * planned.depth_factor) return {};
+    RecallGates gates = gates_.AddMargin();
+    gates.low_recall = 1 - kSplitLowMissFactor * (1 - gates.low_recall);
+    const ParameterFit fit =
+        FitParameters(meter_, planned, k, gates, QuerySubset::kAll, node_parameters);
+    const SearchWork work =
+        meter_.MeasureRecall(searched_, k, QuerySubset::kAll, node_parameters).work;
+    if (!fit.meets_gates) return {};
+    const double added_cost = EstimateSearchCost(*searched_.quantizer, fit.measurement.work) -
+                              EstimateSearchCost(*searched_.quantizer, work);
+    const double selection_cost = kSelectionCost + kSelectionCostPerCell * work.probed_cell_count;
+    return {fit.parameters, planned.depth_factor, max_depth_factor,
+            static_cast<float>(1 + std::max(added_cost / selection_cost, 0.0))};
+  }
+
   // Returns the spread factor and the coarse offset, which all levels share.
   SearchParameters FitModelErrors(const RecallGates& gates) const {
     const uint32_t k = GetSearchedK(kReportedLevel);
@@ -156,9 +184,9 @@ class Calibrator {
                     std::min(k, kMinSearchedK));
   }
 
-  bool VerifyLevel(size_t level, RecallMeter::GetPlan get_plan) {
+  bool VerifyLevel(size_t level, const SearchParameters& parameters) {
     const RecallMeasurement measurement =
-        meter_.MeasureRecall(searched_, GetSearchedK(level), QuerySubset::kHeldOut, get_plan);
+        meter_.MeasureRecall(searched_, GetSearchedK(level), QuerySubset::kHeldOut, parameters);
     if (level == kReportedLevel) reported_ = measurement;
     return gates_.IsMet(measurement);
   }
@@ -191,7 +219,14 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
         input.quantizer->GetSchema().dimension, input.target_recall, input.queries.values.size(),
         input.queries.dimension));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists, MergedLists::MergeAll(input.segments));
+  if (!input.quantizer->HasCells()) {
+    return Calibration{.bytes = std::string(input.base_calibration),
+                       .recall = {kCalibratedKs[kReportedLevel], 0, 1, 1, 1, 1},
+                       .scanned_fraction = 1,
+                       .meets_gates = true};
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,
+                            MergedLists::MergeAll(input.segments, input.quantizer));
   const SearchedSegments searched = {input.quantizer, input.segments, merged_lists};
   ItemQueries items = SampleItems(
       input.segments.first(input.item_segment_count),
@@ -200,34 +235,20 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
       items.ids.empty() ? input.queries : MatrixView{items.values, input.queries.dimension};
   Calibrator vectors(searched, input.queries, {}, input);
   Calibrator by_id(searched, item_vectors, std::move(items.ids), input);
-  Calibration calibration;
+  std::optional<CalibratedParameters> base;
   double max_scanned_fraction = std::numeric_limits<double>::infinity();
-  if (input.quantizer->GetFormatVersion() == IvfQuantizer::kFormatVersion) {
-    std::optional<CalibratedParameters> base;
-    if (!input.base_calibration.empty()) {
-      LOCKSTEP_ASSIGN_OR_RETURN(base, ParseCalibration(input.base_calibration));
-    }
-    calibration.bytes =
-        SerializeCalibration({vectors.FitRequests(base ? &base->vector_queries : nullptr),
-                              by_id.FitRequests(base ? &base->item_queries : nullptr),
-                              static_cast<float>(1 - input.target_recall)});
-    calibration.meets_gates = vectors.MeetsGates() && by_id.MeetsGates();
-    if (base.has_value()) {
-      max_scanned_fraction = std::max(
-          kMinRefusedScannedFraction,
-          kMaxRefreshCostFactor * base->vector_queries.levels[kReportedLevel].scanned_fraction);
-    }
-  } else {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto planner,
-                              input.quantizer->CreatePlanner(input.base_calibration));
-    calibration.bytes = input.base_calibration;
-    vectors.MeasureLevels(*planner);
-    by_id.MeasureLevels(*planner);
-    // Its parameters were fitted to the gates on other rows, so only a clear loss counts.
-    const double min_mean = 1 - 1.5 * (1 - input.target_recall);
-    calibration.meets_gates = std::min(vectors.GetReportedMeasurement().mean,
-                                       by_id.GetReportedMeasurement().mean) >= min_mean;
+  if (!input.base_calibration.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(base, ParseCalibration(input.base_calibration));
+    max_scanned_fraction = std::max(
+        kMinRefusedScannedFraction,
+        kMaxRefreshCostFactor * base->vector_queries.levels[kReportedLevel].scanned_fraction);
   }
+  CalibratedParameters parameters = {vectors.FitRequests(base ? &base->vector_queries : nullptr),
+                                     by_id.FitRequests(base ? &base->item_queries : nullptr),
+                                     static_cast<float>(1 - input.target_recall)};
+  parameters.split_queries = vectors.FitSplitLevels(parameters.vector_queries.levels);
+  Calibration calibration = {.bytes = SerializeCalibration(parameters),
+                             .meets_gates = vectors.MeetsGates() && by_id.MeetsGates()};
   const RecallMeasurement& reported = vectors.GetReportedMeasurement();
   calibration.recall = {.k = kCalibratedKs[kReportedLevel],
                         .query_count = static_cast<uint32_t>(reported.recalls.size()),

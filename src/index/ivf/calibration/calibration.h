@@ -61,7 +61,7 @@ struct CalibrationInput {
   MatrixView queries;
   double target_recall = 0;
   // For a refresh, the calibration of its base, which the result only tightens. That of a format 1
-  // quantizer is only measured.
+  // quantizer stays, because its search scores every row.
   std::string_view base_calibration;
 };
 

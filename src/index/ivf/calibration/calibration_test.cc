@@ -38,6 +38,31 @@ TEST(CalibrationTest, DoesNotBeatExactOnGaussianData) {
   EXPECT_FALSE(version.calibration.beats_exact);
 }
 
+// Returns rows in 30 categories of 10 topics each, in which all rows have nearly one norm.
+std::vector<TestItem> MakeNestedClusters(size_t count, uint32_t dimension, uint64_t seed) {
+  const std::vector<TestItem> categories = MakeGaussianItems(30, dimension, 1);
+  const std::vector<TestItem> topics = MakeGaussianItems(300, dimension, 2);
+  std::vector<TestItem> items = MakeGaussianItems(count, dimension, seed);
+  for (TestItem& item : items) {
+    for (size_t i = 0; i < dimension; ++i) {
+      item.vector[i] = categories[item.id % categories.size()].vector[i] +
+                       0.1F * topics[item.id % topics.size()].vector[i] + 0.02F * item.vector[i];
+    }
+  }
+  return items;
+}
+
+TEST(CalibrationTest, ScansFewRowsOfTightClustersWithinClusters) {
+  for (const uint32_t dimension : {3, 32}) {
+    const Calibration calibration =
+        BuildTestIvfVersion(Metric::kDot, MakeNestedClusters(30'000, dimension, 3),
+                            MakeNestedClusters(600, dimension, 4), 2)
+            .calibration;
+    EXPECT_TRUE(calibration.meets_gates) << "dimension " << dimension;
+    EXPECT_LT(calibration.scanned_fraction, 0.15) << "dimension " << dimension;
+  }
+}
+
 TEST(CalibrationTest, RefusesInvalidInput) {
   constexpr auto kInvalid = absl::StatusCode::kInvalidArgument;
   TestIvfVersion version = BuildClusteredVersion(500);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "index/ivf/format/code_blocks.h"
 #include "index/segment/segment.h"
 
 namespace lockstep::index {
@@ -11,7 +10,8 @@ namespace lockstep::index {
 namespace {
 
 // A level is the base-2 logarithm of the allowed miss over the miss tolerance. At the highest, a
-// search scans all lists.
+// search scans all lists. One below the lowest can fit sample queries whose hits are all in one
+// cluster, and then fails other queries.
 constexpr double kMinLevel = -1.5;
 constexpr double kMaxLevel = 15;
 constexpr float kSpreadStep = 1.18F;
@@ -30,8 +30,7 @@ SearchParameters MakeParameters(double level, const RecallGates& gates,
       level < kMaxLevel ? static_cast<float>(allowed_miss * std::exp2(-level)) : 0;
   // Errors of the codes then lose about a fifth of the allowed miss.
   const double offset = 1.7 + 0.4 * std::log(0.05 / allowed_miss) + 0.15 * std::max(level - 2, 0.0);
-  parameters.upper_bound_offset = static_cast<float>(std::max(offset, 0.5));
-  parameters.key_offset = -0.3F;
+  parameters.fine_margin = static_cast<float>(std::max(offset, 0.5));
   // Gates that need a high level are missed by few queries, and often through their coarse codes.
   parameters.coarse_offset += static_cast<float>(0.25 * std::clamp(level - 1, 0.0, 8.0));
   return parameters;
@@ -66,7 +65,9 @@ bool RecallGates::IsMet(const RecallMeasurement& measurement) const {
          measurement.worst_segment + kRoundingError >= worst_segment;
 }
 
-ConstantPlan GetThoroughPlan() { return {MakeParameters(1, RecallGates::ForMean(0.95), {})}; }
+SearchParameters GetThoroughParameters() {
+  return MakeParameters(1, RecallGates::ForMean(0.95), {});
+}
 
 ParameterFit FitParameters(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
                            const RecallGates& gates, QuerySubset subset,
@@ -77,17 +78,17 @@ ParameterFit FitParameters(const RecallMeter& meter, const SearchedSegments& sea
   SearchParameters typical = hint;
   const auto measure_level = [&](double level) {
     ParameterFit fit = {.parameters = MakeParameters(level, gates, typical)};
-    fit.measurement = meter.MeasureRecall(searched, k, subset, ConstantPlan{fit.parameters});
+    fit.measurement = meter.MeasureRecall(searched, k, subset, fit.parameters);
     fit.meets_gates = gates.IsMet(fit.measurement);
+    // The levels converge, so the work of one is about the typical work of the next.
+    const SearchWork& work = fit.measurement.work;
+    typical.cell_count = static_cast<float>(work.probed_cell_count);
+    typical.scanned_fraction =
+        static_cast<float>(std::min(work.scanned_row_count / row_count, 1.0));
     return fit;
   };
-  // The recall depends a little on the typical work, so that is fixed before the search.
-  const SearchWork work =
-      measure_level(hint.miss_tolerance > 0 ? std::log2(GetAllowedMiss(gates) / hint.miss_tolerance)
-                                            : 0)
-          .measurement.work;
-  typical.cell_count = static_cast<float>(work.probed_cell_count);
-  typical.scanned_fraction = static_cast<float>(std::min(work.scanned_row_count / row_count, 1.0));
+  measure_level(hint.miss_tolerance > 0 ? std::log2(GetAllowedMiss(gates) / hint.miss_tolerance)
+                                        : 0);
   // High levels are expensive to measure, so the search for a sufficient one goes upwards.
   double low = kMinLevel;
   double high = 0;
@@ -110,8 +111,7 @@ ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegm
                                     uint32_t k, const RecallGates& gates, QuerySubset subset,
                                     const SearchParameters& hint) {
   const auto estimate_cost = [&](const ParameterFit& fit) {
-    return EstimateSearchCost(static_cast<const IvfQuantizer&>(*searched.quantizer),
-                              fit.measurement.work);
+    return EstimateSearchCost(*searched.quantizer, fit.measurement.work);
   };
   ParameterFit best = FitParameters(meter, searched, k, gates, subset, hint);
   for (const float step : {1 / kSpreadStep, kSpreadStep}) {
@@ -133,31 +133,35 @@ float FitCoarseOffset(const RecallMeter& meter, const SearchedSegments& searched
                       const RecallGates& gates, QuerySubset subset) {
   constexpr float kStep = 0.3F;
   constexpr int kMaxStepCount = 8;
-  // A step refines about a third more rows. If it finds fewer of the missed hits than this,
-  // scanning more lists is the cheaper way to find them.
-  constexpr double kMinGainFraction = 0.05;
+  // Scanning more lists finds this part of the allowed miss for each part of the cost that it adds.
+  constexpr double kListGainPerCost = 2;
   SearchParameters parameters = MakeParameters(0, gates, {});
-  double recall = meter.MeasureRecall(searched, k, subset, ConstantPlan{parameters}).mean;
+  RecallMeasurement last = meter.MeasureRecall(searched, k, subset, parameters);
   for (int step = 1; step <= kMaxStepCount; ++step) {
     parameters.coarse_offset = kStep * static_cast<float>(step);
-    const double next = meter.MeasureRecall(searched, k, subset, ConstantPlan{parameters}).mean;
-    if (next - recall < kMinGainFraction * GetAllowedMiss(gates))
+    RecallMeasurement next = meter.MeasureRecall(searched, k, subset, parameters);
+    const double cost_ratio = EstimateSearchCost(*searched.quantizer, next.work) /
+                              EstimateSearchCost(*searched.quantizer, last.work);
+    if (next.mean - last.mean <= kListGainPerCost * (cost_ratio - 1) * GetAllowedMiss(gates))
       return parameters.coarse_offset - kStep;
-    recall = next;
+    last = std::move(next);
   }
   return parameters.coarse_offset;
 }
 
-double EstimateSearchCost(const IvfQuantizer& quantizer, const SearchWork& work) {
-  constexpr double kScannedByteCost = 0.06;
-  constexpr double kRankedByteCost = 0.02;
-  constexpr double kRescoredValueCost = 0.35;
+double EstimateSearchCost(const Quantizer& quantizer, const SearchWork& work) {
+  constexpr double kScannedByteCost = 0.1;
+  constexpr double kRankedByteCost = 0.03;
+  constexpr double kRefinedByteCost = 0.25;
+  constexpr double kRescoredValueCost = 0.6;
   constexpr double kRescoredRowCost = 20;
-  constexpr double kProbeCost = 400;
+  constexpr double kProbeCost = 100;
   const IvfModel& model = quantizer.GetModel();
-  return kScannedByteCost * work.scanned_row_count * GetBlockSizeBytes(model.GetCoarseFormat()) /
-             kBlockRowCount +
-         kRankedByteCost * model.GetCellCount() * quantizer.GetCellCodeFormat().GetCodeSizeBytes() +
+  const size_t dimension = model.centroids.dimension;
+  return (kScannedByteCost * work.scanned_row_count + kRankedByteCost * model.GetCellCount()) *
+             static_cast<double>(GetBlockSizeBytes(dimension)) / kBlockRowCount +
+         kRefinedByteCost * work.refined_row_count *
+             static_cast<double>(std::max(GetFineCodeSizeBytes(dimension), kCacheLineBytes)) +
          (kRescoredRowCost + kRescoredValueCost * model.dimension) * work.rescored_row_count +
          kProbeCost * work.probed_cell_count;
 }

@@ -3,11 +3,8 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
-#include <string>
 
 #include "index/ivf/calibration/recall_meter.h"
-#include "index/ivf/format/ivf_quantizer.h"
 #include "index/ivf/planning/search_parameters.h"
 
 namespace lockstep::index {
@@ -38,17 +35,8 @@ struct ParameterFit {
   bool meets_gates = false;
 };
 
-// A RecallMeter::GetPlan that gives every query the same plan.
-struct ConstantPlan {
-  std::string operator()(std::span<const float> /*vector*/) const {
-    return SerializeSearchPlan({parameters});
-  }
-
-  SearchParameters parameters;
-};
-
-// A plan of high recall for any catalog.
-ConstantPlan GetThoroughPlan();
+// Of high recall for any catalog.
+SearchParameters GetThoroughParameters();
 
 // Starts from the spread factor, the coarse offset and the work of `hint`.
 ParameterFit FitParameters(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
@@ -61,13 +49,13 @@ ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegm
                                     uint32_t k, const RecallGates& gates, QuerySubset subset,
                                     const SearchParameters& hint = {});
 
-// Returns the lowest SearchParameters::coarse_offset above which the recall gains little. The
-// dropped components of some catalogs cluster, which gives the coarse errors a heavy tail.
+// Returns the lowest SearchParameters::coarse_offset above which more lists are the cheaper way to
+// raise the recall.
 float FitCoarseOffset(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
                       const RecallGates& gates, QuerySubset subset);
 
 // Returns the nanoseconds that `work` takes in a batch of a loaded node, on the hardware of
 // journal/ivf-partitioning.md.
-double EstimateSearchCost(const IvfQuantizer& quantizer, const SearchWork& work);
+double EstimateSearchCost(const Quantizer& quantizer, const SearchWork& work);
 
 }  // namespace lockstep::index

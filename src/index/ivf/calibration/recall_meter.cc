@@ -4,9 +4,11 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 
 #include "absl/synchronization/mutex.h"
+#include "index/ivf/planning/list_planner.h"
 #include "index/searcher.h"
 #include "index/segment/segment.h"
 #include "index/segment/segment_builder.h"
@@ -53,6 +55,14 @@ std::vector<absl::StatusOr<SearchResult>> SearchChunkExactly(const Segment& segm
   return Searcher().Search(queries, nullptr);
 }
 
+// Returns the rank in the whole catalog of the k-th hit in `searched`.
+float GetCatalogRank(const SearchedSegments& searched, uint32_t k) {
+  float row_count = 1;
+  for (const Segment* segment : searched.segments)
+    row_count += static_cast<float>(segment->GetRowCount());
+  return static_cast<float>(k) * searched.quantizer->GetModel().row_count / row_count;
+}
+
 }  // namespace
 
 SearchQuery RecallMeter::MakeQuery(size_t query_index, uint32_t limit) const {
@@ -63,17 +73,22 @@ SearchQuery RecallMeter::MakeQuery(size_t query_index, uint32_t limit) const {
 
 std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& searched, uint32_t k,
                                                      std::span<const size_t> query_indexes,
-                                                     GetPlan get_plan) const {
+                                                     const SearchParameters& parameters) const {
   std::vector<SearchResult> results(query_indexes.size());
+  const float hit_count = GetCatalogRank(searched, k);
   tbb::enumerable_thread_specific<Searcher> searchers;
   tbb::parallel_for(size_t{0}, results.size(), kBatchSize, [&](size_t first) {
     std::vector<std::string> plans(std::min(kBatchSize, results.size() - first));
     std::vector<SearchQuery> queries;
-    for (std::string& plan : plans) {
+    ListPlanner planner;
+    for (std::string& bytes : plans) {
       SearchQuery& query =
           queries.emplace_back(MakeQuery(query_indexes[first + queries.size()], k));
-      plan = get_plan(query.vector);
-      query.plan = plan;
+      SearchPlan plan =
+          planner.StartQuery(*searched.quantizer, query.vector, parameters,
+                             (searched.depth_factor > 0 ? 1 : kRankingDepthFactor) * hit_count);
+      if (searched.depth_factor > 0) planner.ChooseLists(searched.depth_factor * hit_count, plan);
+      query.plan = bytes = SerializeSearchPlan(plan);
       query.segments = searched.segments;
       query.merged_lists = searched.merged_lists;
     }
@@ -84,11 +99,12 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
   return results;
 }
 
-void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k, GetPlan get_plan) {
+void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k,
+                               const SearchParameters& parameters) {
   std::vector<size_t> query_indexes(queries_.GetRowCount());
   std::iota(query_indexes.begin(), query_indexes.end(), 0);
   std::vector<SearchQuery> queries;
-  for (const SearchResult& result : SearchQueries(searched, max_k, query_indexes, get_plan)) {
+  for (const SearchResult& result : SearchQueries(searched, max_k, query_indexes, parameters)) {
     SearchQuery& query = queries.emplace_back(MakeQuery(queries.size(), max_k));
     if (result.hits.size() == max_k) query.minimum_score = result.hits.back().score;
   }
@@ -116,16 +132,31 @@ void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k,
   tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) { keep_best(true_hits_[i]); });
 }
 
+std::vector<float> RecallMeter::MeasureDepthFactors(const SearchedSegments& searched, uint32_t k,
+                                                    const SearchParameters& parameters) const {
+  const float hit_count = GetCatalogRank(searched, k);
+  std::vector<float> factors(true_hits_.size(), std::numeric_limits<float>::infinity());
+  tbb::parallel_for(size_t{0}, factors.size(), [&](size_t i) {
+    if (true_hits_[i].size() < k) return;
+    ListPlanner planner;
+    planner.StartQuery(*searched.quantizer, queries_.GetRow(i), parameters, hit_count);
+    factors[i] = planner.PredictHitCount(true_hits_[i][k - 1].score) / hit_count;
+  });
+  std::ranges::sort(factors);
+  return factors;
+}
+
 RecallMeasurement RecallMeter::MeasureRecall(const SearchedSegments& searched, uint32_t k,
-                                             QuerySubset subset, GetPlan get_plan) const {
+                                             QuerySubset subset,
+                                             const SearchParameters& parameters) const {
   std::vector<size_t> query_indexes;
   for (size_t i = 0; i < queries_.GetRowCount(); ++i) {
     if (subset == QuerySubset::kAll || IsHeldOutQuery(i) == (subset == QuerySubset::kHeldOut)) {
       query_indexes.push_back(i);
     }
   }
-  if (query_indexes.empty()) return MeasureRecall(searched, k, QuerySubset::kAll, get_plan);
-  const std::vector<SearchResult> results = SearchQueries(searched, k, query_indexes, get_plan);
+  if (query_indexes.empty()) return MeasureRecall(searched, k, QuerySubset::kAll, parameters);
+  const std::vector<SearchResult> results = SearchQueries(searched, k, query_indexes, parameters);
   const auto query_count = static_cast<double>(results.size());
   RecallMeasurement measurement;
   std::vector<size_t> expected_counts(searched.segments.size());
@@ -146,6 +177,7 @@ RecallMeasurement RecallMeter::MeasureRecall(const SearchedSegments& searched, u
         expected_count == 0 ? 1 : static_cast<double>(found_count) / expected_count);
     measurement.mean += measurement.recalls.back();
     measurement.work.scanned_row_count += results[i].scanned_row_count / query_count;
+    measurement.work.refined_row_count += results[i].refined_row_count / query_count;
     measurement.work.rescored_row_count += results[i].rescored_row_count / query_count;
     measurement.work.probed_cell_count += results[i].probed_cell_count / query_count;
   }

@@ -4,10 +4,9 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string>
 #include <vector>
 
-#include "absl/functional/function_ref.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/quantizer.h"
 #include "index/types.h"
 
@@ -23,11 +22,14 @@ struct SearchedSegments {
   const Quantizer* quantizer = nullptr;
   std::span<const Segment* const> segments;
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
+  // If positive, the plans have chosen lists; see SplitParameters.
+  float depth_factor = 0;
 };
 
 // Means per query.
 struct SearchWork {
   double scanned_row_count = 0;
+  double refined_row_count = 0;
   double rescored_row_count = 0;
   double probed_cell_count = 0;
 };
@@ -49,20 +51,23 @@ struct RecallMeasurement {
 // thread-safe.
 class RecallMeter {
  public:
-  using GetPlan = absl::FunctionRef<std::string(std::span<const float> vector)>;
-
   // `queries` are valid and outlive this object. `excluded_ids` is empty, or has the id that each
   // query excludes.
   RecallMeter(MatrixView queries, std::vector<uint64_t> excluded_ids)
       : queries_(queries), excluded_ids_(std::move(excluded_ids)) {}
 
   bool HasTrueHits() const { return !true_hits_.empty(); }
-  // Finds them with an exact search. A search with `get_plan` only gives it a starting threshold.
-  void FindTrueHits(const SearchedSegments& searched, uint32_t max_k, GetPlan get_plan);
+  // Finds them with an exact search. A search with `parameters` only gives it a starting threshold.
+  void FindTrueHits(const SearchedSegments& searched, uint32_t max_k,
+                    const SearchParameters& parameters);
 
   // `searched` has the rows of FindTrueHits. An empty `subset` stands for all queries.
   RecallMeasurement MeasureRecall(const SearchedSegments& searched, uint32_t k, QuerySubset subset,
-                                  GetPlan get_plan) const;
+                                  const SearchParameters& parameters) const;
+  // Returns, in ascending order, the hits that are predicted at each query's true k-th score, as a
+  // multiple of k.
+  std::vector<float> MeasureDepthFactors(const SearchedSegments& searched, uint32_t k,
+                                         const SearchParameters& parameters) const;
 
  private:
   struct TrueHit {
@@ -75,7 +80,7 @@ class RecallMeter {
   SearchQuery MakeQuery(size_t query_index, uint32_t limit) const;
   std::vector<SearchResult> SearchQueries(const SearchedSegments& searched, uint32_t k,
                                           std::span<const size_t> query_indexes,
-                                          GetPlan get_plan) const;
+                                          const SearchParameters& parameters) const;
 
   MatrixView queries_;
   std::vector<uint64_t> excluded_ids_;

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 
+#include "index/ivf/format/cell_codes.h"
+#include "index/ivf/format/codes.h"
 #include "index/ivf/format/ivf_model.h"
-#include "index/kernels/lanes.h"
 #include "index/kernels/table_memory.h"
 
 namespace lockstep::index {
@@ -14,17 +14,10 @@ namespace lockstep::index {
 // of cells at random, and the model's separate arrays would cost it three times the cache misses.
 class CellTable {
  public:
-  struct alignas(64) Cell {
-    [[gnu::always_inline]] Floats GetListFractions() const {
-      using Halves = uint16_t __attribute__((ext_vector_type(kBandCount)));
-      return __builtin_bit_cast(
-          Floats, __builtin_convertvector(__builtin_bit_cast(Halves, list_fractions), Integers)
-                      << 16);
-    }
-
-    // The high halves of the floats.
-    std::array<uint16_t, kBandCount> list_fractions;
+  struct alignas(kCacheLineBytes) Cell {
     CellStatistics statistics;
+    // Of the catalog.
+    float row_fraction;
     float centroid_scale;
     float sample_residual_scale;
   };
@@ -48,10 +41,16 @@ class CellTable {
       __builtin_prefetch(GetSampleResidual(cell) + i * sizeof(Cell));
   }
 
+  const CellCodes& GetCodes() const { return codes_; }
+  // The fraction of the catalog's rows that each band has.
+  const BandValues& GetBandFractions() const { return band_fractions_; }
+
  private:
   size_t vector_line_count_;
   size_t cell_line_count_;
   TableMemory<Cell> lines_;
+  CellCodes codes_;
+  BandValues band_fractions_ = {};
 };
 
 }  // namespace lockstep::index

@@ -1,71 +1,76 @@
-// What the two codes of an `ivf` row have in common.
+// The two codes of an `ivf` row. A node derives them from the stored vectors.
 //
-// A row x is a multiple of its cell's centroid c plus a residual r, whose components are rounded to
-// a few bits. With R the levels that they stand for, a score is estimated as
-//   base + bias_weight * bias + scale * (p.R)
-// from the row's `scale` and `bias`, and from these terms of the query q and the cell:
-//   dot, cosine (|c| = |q| = 1, r orthogonal to c):  p = q,   base = 0,           bias_weight = q.c
-//   l2 (r = x - c):                                  p = 2q,  base = -|q - c|^2,  bias_weight = 1.
-// The bias cancels the error along c, so the error is proportional to the scale and to the norm of
-// the rest of p: q - (q.c) c, or 2 (q - c).
-//
-// A search scans the coarse codes (code_blocks.h), and reads the fine code (fine_codes.h) of the
-// rows that may be hits.
+// A row is a multiple of its cell's centroid c plus a residual r that is orthogonal to c. The
+// coarse code is the signs of r, and the fine code 4 bits per component of what the signs leave.
+// With R the residual that they stand for, a score is estimated as
+//   offset + alpha * bias + weight * centroid_product + p . R.
+//                  p    offset       centroid_product   residual weight
+//   dot, cosine    u    0            u . c              |u - (u . c) c|
+//   l2, alpha = 1  2q   -|q - c|^2   2 (q - c) . c      |2 (q - c)|
+// The weight cancels the error of R along c. The error of an estimate is therefore proportional to
+// the row's scale and to the residual weight, which is small in the cells near the query.
 
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
+#include "index/ivf/format/vector_transform.h"
+#include "index/kernels/lanes.h"
 #include "index/types.h"
 
 namespace lockstep::index {
 
-struct CodeFormat {
-  // A multiple of 32.
-  uint32_t dimension = 0;
-  // 2 or 4.
-  uint32_t bit_count = 0;
+inline constexpr size_t kBlockRowCount = kLaneCount;
+inline constexpr size_t kCacheLineBytes = 64;
 
-  bool operator==(const CodeFormat&) const = default;
+// A fine code n stands for (n - kFineCenter) * kFineStep times the row's scale.
+inline constexpr float kFineCenter = 7.5F;
+inline constexpr float kFineStep = 0.168F;
+// The standard deviations of the errors, per scale and residual weight.
+inline constexpr float kCoarseError = 0.6F;
+inline constexpr float kFineError = 0.056F;
 
-  size_t GetCodeSizeBytes() const { return size_t{dimension} * bit_count / 8; }
-  // A code stands for the level (code - center code) * step. The step minimizes the squared error
-  // of a standard normal value.
-  float GetCenterCode() const { return static_cast<float>((1 << bit_count) - 1) / 2; }
-  float GetLevelStep() const { return bit_count == 2 ? 0.9957F : 0.3352F; }
+// A block holds the coarse codes of kBlockRowCount rows: this header, and then one cache line per
+// 32 components. Its byte 16 * i + GetSignPosition(row) has the signs 8 * i to 8 * i + 7 of a row.
+struct alignas(kCacheLineBytes) BlockHeader {
+  // A row's factor is the minimum, which is 0 for the scale, plus its byte times the step.
+  float min_bias;
+  float min_weight;
+  // The high halves of floats.
+  uint16_t bias_step;
+  uint16_t weight_step;
+  uint16_t scale_step;
+  std::array<uint8_t, kBlockRowCount> biases;
+  std::array<uint8_t, kBlockRowCount> weights;
+  std::array<uint8_t, kBlockRowCount> scales;
 };
+static_assert(sizeof(BlockHeader) == kCacheLineBytes);
 
-// The standard deviation of the error of p.R with 4 bits, per norm of the rest of p.
-inline constexpr float kFineErrorFactor = 0.1068F;
+constexpr size_t GetSignPosition(size_t row) { return row % 8 * 2 + row / 8; }
 
-// Makes `vector` its residual from `centroid`. Returns the row's bias if its code had no error: the
-// multiple of `centroid` removed, or for l2 the negative squared norm of the residual.
-float SubtractCentroid(Metric metric, std::span<const float> centroid, std::span<float> vector);
+// These take the rotated dimension.
+constexpr size_t GetBlockSizeBytes(size_t dimension) { return sizeof(BlockHeader) + 2 * dimension; }
+// Byte 16 * i + j has component 32 * i + j in its low half, and 32 * i + 16 + j in its high half.
+constexpr size_t GetFineCodeSizeBytes(size_t dimension) { return dimension / 2; }
+// A kernel may read this far beyond the last fine code.
+inline constexpr size_t kFineCodePaddingBytes = 48;
 
-// What a code is made from. For a coarse code, both vectors are projected.
-struct Residual {
-  std::span<const float> values;
+constexpr size_t GetBlockCount(size_t row_count) {
+  return (row_count + kBlockRowCount - 1) / kBlockRowCount;
+}
+
+struct UncodedRow {
+  // From VectorTransform::TransformRow. EncodeBlock overwrites it.
+  std::span<float> point;
+  RowTerms terms;
   std::span<const float> centroid;
-  // From SubtractCentroid.
-  float bias = 0;
 };
 
-enum class ScaleRule : uint8_t {
-  // Given the score, the mean estimate is the score.
-  kUnbiased,
-  // Given the estimate, the mean score is the estimate.
-  kLeastSquares,
-};
-
-struct RowFactors {
-  float scale;
-  float bias;
-};
-
-// Writes one byte per component to `codes`.
-RowFactors RoundResidual(const CodeFormat& format, Metric metric, const Residual& residual,
-                         ScaleRule scale_rule, uint8_t* codes);
+// Writes the block of 1 to kBlockRowCount `rows`, and their fine codes.
+void EncodeBlock(Metric metric, std::span<const UncodedRow> rows, uint8_t* block,
+                 uint8_t* fine_codes);
 
 }  // namespace lockstep::index

@@ -5,10 +5,14 @@
 
 #include "index/binary_format.h"
 #include "index/ivf/format/rotation.h"
+#include "index/kernels/score.h"
 #include "index/segment/segment_file.h"
 
 namespace lockstep::index {
 namespace {
+
+// Rows that need a lower product are hits of nearly every query, and share the first band.
+constexpr float kMinNeededProduct = 0.05F;
 
 // Followed by the arrays of IvfModel in their order, with a matrix as its codes and its scales.
 struct Header {
@@ -16,9 +20,16 @@ struct Header {
   uint32_t dimension;
   uint32_t cell_count;
   float row_count;
-  float max_norm;
+  float max_priority;
   float max_residual_ratio;
-  NormBands bands;
+  Bands bands;
+};
+
+// Ends a model that has a prior, followed by the mean query.
+struct PriorHeader {
+  float threshold;
+  BandValues low_norms;
+  BandValues high_norms;
 };
 
 // `Value` consists of floats.
@@ -41,67 +52,40 @@ void AppendMatrix(std::string& bytes, const Int8Matrix& matrix) {
   AppendArray(bytes, matrix.scales);
 }
 
-// A projection is its dimension, its dropped variance and its two matrices.
-bool ReadProjection(std::string_view& bytes, uint32_t input_dimension, Projection& projection) {
-  const bool is_identity = input_dimension > kMaxQueryMetricDimension;
-  if (!ReadValue(bytes, projection.dimension) || !ReadValue(bytes, projection.dropped_variance) ||
-      projection.dimension % 32 != 0 || projection.dimension > input_dimension ||
-      projection.dimension < (is_identity ? input_dimension : 32) ||
-      !(std::abs(projection.dropped_variance) <= 1)) {
-    return false;
-  }
-  const size_t size = is_identity ? 0 : size_t{input_dimension} * projection.dimension;
-  return ReadFloats(bytes, size, projection.residual_matrix) &&
-         ReadFloats(bytes, size, projection.query_matrix);
-}
-
-void AppendProjection(std::string& bytes, const Projection& projection) {
-  AppendValue(bytes, projection.dimension);
-  AppendValue(bytes, projection.dropped_variance);
-  AppendArray(bytes, projection.residual_matrix);
-  AppendArray(bytes, projection.query_matrix);
+bool ReadPrior(std::string_view bytes, uint32_t dimension, Prior& prior) {
+  std::vector<PriorHeader> header;
+  if (!ReadFloats(bytes, 1, header)) return false;
+  prior = {{}, header[0].threshold, header[0].low_norms, header[0].high_norms};
+  return ReadFloats(bytes, dimension, prior.mean_query) && bytes.empty();
 }
 
 }  // namespace
 
-std::vector<float> IvfModel::DecodeMeanOffsets(std::span<float> center) const {
-  const size_t size = center.size();
-  std::vector<float> offsets(GetCellCount() * size);
-  std::ranges::fill(center, 0);
-  for (uint32_t cell = 0; cell < GetCellCount(); ++cell) {
-    const std::span<float> mean = std::span(offsets).subspan(cell * size, size);
-    centroids.DecodeRow(cell, mean);
-    for (size_t i = 0; i < size; ++i) {
-      if (metric != Metric::kL2) mean[i] *= cells[cell].mean;
-      center[i] += mean[i] / static_cast<float>(GetCellCount());
-    }
-  }
-  for (size_t first = 0; first < offsets.size(); first += size) {
-    for (size_t i = 0; i < size; ++i) offsets[first + i] -= center[i];
-  }
-  return offsets;
+float Prior::GetPriority(float norm, float bias) const {
+  if (mean_query.empty()) return norm;
+  return threshold - bias > kMinNeededProduct * norm ? norm / (threshold - bias)
+                                                     : 1 / kMinNeededProduct;
 }
 
-absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
+absl::StatusOr<IvfModel> IvfModel::Parse(uint32_t format_version, std::string_view bytes) {
   const size_t size_bytes = bytes.size();
   Header header = {};
   if (!ReadValue(bytes, header) || header.metric > static_cast<uint32_t>(Metric::kL2) ||
       header.dimension < 1 || header.dimension > kMaxDimension || header.cell_count < 1 ||
       header.cell_count > kMaxCellCount || !(header.row_count >= 1) ||
-      header.bands.min_norms.back() != 0) {
-    return MakeDataLoss(
-        "the quantizer's header is invalid: metric {}, dimension {}, {} "
-        "cells",
-        header.metric, header.dimension, header.cell_count);
+      header.bands.min_priorities.back() != 0) {
+    return MakeDataLoss("the quantizer's header is invalid: metric {}, dimension {}, {} cells",
+                        header.metric, header.dimension, header.cell_count);
   }
   IvfModel model = {.metric = static_cast<Metric>(header.metric),
                     .dimension = header.dimension,
                     .row_count = header.row_count,
-                    .max_norm = header.max_norm,
+                    .max_priority = header.max_priority,
                     .max_residual_ratio = header.max_residual_ratio,
                     .bands = header.bands};
   const uint32_t cell_count = header.cell_count;
   const uint32_t dimension = GetRotatedDimension(header.dimension);
+  // Format 2 has no prior, and ends with the projections of its stored codes.
   if (!ReadFloats(bytes, header.dimension, model.origin) ||
       !ReadMatrix(bytes, cell_count + 1, dimension, model.centroids) ||
       !ReadMatrix(bytes, cell_count, dimension, model.assigner_vectors) ||
@@ -109,8 +93,7 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
       !ReadMatrix(bytes, cell_count, dimension, model.sample_residuals) ||
       !ReadFloats(bytes, cell_count, model.cells) ||
       !ReadFloats(bytes, cell_count, model.list_fractions) ||
-      !ReadProjection(bytes, dimension, model.coarse_projection) ||
-      !ReadProjection(bytes, dimension, model.cell_projection) || !bytes.empty()) {
+      (format_version > 2 && !bytes.empty() && !ReadPrior(bytes, header.dimension, model.prior))) {
     return MakeDataLoss("the quantizer of {} bytes contradicts its header or is not finite",
                         size_bytes);
   }
@@ -119,7 +102,7 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
 
 void IvfModel::AppendTo(std::string& bytes) const {
   AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, GetCellCount(), row_count,
-                            max_norm, max_residual_ratio, bands});
+                            max_priority, max_residual_ratio, bands});
   AppendArray(bytes, origin);
   AppendMatrix(bytes, centroids);
   AppendMatrix(bytes, assigner_vectors);
@@ -127,8 +110,15 @@ void IvfModel::AppendTo(std::string& bytes) const {
   AppendMatrix(bytes, sample_residuals);
   AppendArray(bytes, cells);
   AppendArray(bytes, list_fractions);
-  AppendProjection(bytes, coarse_projection);
-  AppendProjection(bytes, cell_projection);
+  if (prior.mean_query.empty()) return;
+  AppendValue(bytes, PriorHeader{prior.threshold, prior.low_norms, prior.high_norms});
+  AppendArray(bytes, prior.mean_query);
+}
+
+float SubtractCentroid(Metric metric, std::span<const float> centroid, std::span<float> point) {
+  const float multiple = metric == Metric::kL2 ? 1 : ComputeScore(Metric::kDot, centroid, point);
+  for (size_t i = 0; i < point.size(); ++i) point[i] -= multiple * centroid[i];
+  return metric == Metric::kL2 ? -ComputeScore(Metric::kDot, point, point) : multiple;
 }
 
 }  // namespace lockstep::index

@@ -1,18 +1,20 @@
-// What training learns about a catalog. All vectors are in the rotated space. For dot and cosine,
-// centroids and residuals are those of the rows' directions.
+// What training learns about a catalog. For dot and cosine, a row is written as a multiple of the
+// mean query plus `norm` times a direction, and a query as `alpha` times the mean query plus a rest
+// u. Up to the query's offset and factor, a score is then
+//   alpha * bias + norm * (u . direction).
+// Cells cluster the directions. For l2 they cluster the rows, alpha is 0 and every norm is 1.
 
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/status.h"
-#include "index/ivf/format/codes.h"
-#include "index/ivf/format/projection.h"
 #include "index/kernels/int8_matrix.h"
 #include "index/kernels/lanes.h"
 #include "index/types.h"
@@ -20,32 +22,45 @@
 namespace lockstep::index {
 
 inline constexpr uint32_t kMaxCellCount = 1 << 16;
-// Above it, the cells have the plain metric and the projections are the identity: both take time
-// quadratic in the dimension.
-inline constexpr uint32_t kMaxQueryMetricDimension = 1024;
 inline constexpr uint32_t kBandCount = kLaneCount;
+// IvfModel::max_priority is this multiple of the highest priority of ordinary training rows.
+inline constexpr float kOutlierPriorityRatio = 1.3F;
 
-// One value per norm band.
+// One value per band.
 using BandValues = std::array<float, kBandCount>;
 
-// Under dot, long rows are hits far more often than short ones, so each cell is divided into lists
-// by norm, and a search scans only the first few. The other metrics have one band.
-struct NormBands {
-  uint32_t FindBand(float norm) const {
+// Some rows are hits far more often than others, so each cell is divided into lists by priority,
+// and a search scans only the first few.
+struct Bands {
+  uint32_t FindBand(float priority) const {
     uint32_t band = 0;
-    while (norm < min_norms[band]) ++band;
+    while (priority < min_priorities[band]) ++band;
     return band;
   }
 
   // Descending. The last band in use, and those after it, have 0.
-  BandValues min_norms = {};
-  // A norm near the top of each band; positive.
-  BandValues typical_norms = {};
+  BandValues min_priorities = {};
+  // A priority near the top of each band; positive.
+  BandValues typical_priorities = {};
+};
+
+// What the sample queries say about a row before a query is known.
+struct Prior {
+  // The inverse of the product u . direction at which a row becomes a hit of a typical query.
+  // Without a prior, it is the norm.
+  float GetPriority(float norm, float bias) const;
+
+  // Empty if the model has no prior.
+  std::vector<float> mean_query;
+  // The median score of the sample queries' last hits.
+  float threshold = 0;
+  // The quartiles of each band's norms; positive.
+  BandValues low_norms = {};
+  BandValues high_norms = {};
 };
 
 struct CellStatistics {
-  // Of each row's base + bias_weight * bias, per bias_weight: of its product with the centroid, or
-  // for l2 of its negative squared distance from it.
+  // Of the rows' products with the centroid, or for l2 of their negative squared distances from it.
   float mean = 0;
   float deviation = 0;
   // The root mean square of the residuals' norms.
@@ -56,31 +71,31 @@ struct CellStatistics {
   float sample_offset = 0;
 };
 
+// Centroids and residuals are in the space of a Rotation.
 struct IvfModel {
-  // Checks every size, and that all values are finite; damaged bytes give DATA_LOSS.
-  static absl::StatusOr<IvfModel> Parse(std::string_view bytes);
+  // Reads format 2 or 3. Checks every size, and that all values are finite; damaged bytes give
+  // DATA_LOSS.
+  static absl::StatusOr<IvfModel> Parse(uint32_t format_version, std::string_view bytes);
+  // Writes format 3.
   void AppendTo(std::string& bytes) const;
 
   uint32_t GetCellCount() const { return cells.size(); }
   // The cell after the last one has the rows that the statistics of their own cell do not describe,
   // such as those of a category that training did not see. Every search scans it.
   uint32_t GetOutlierCell() const { return GetCellCount(); }
-  CodeFormat GetCoarseFormat() const { return {coarse_projection.dimension, 2}; }
-  CodeFormat GetFineFormat() const { return {centroids.dimension, 4}; }
-  // Writes the average of the cells' mean rows to `center`, and returns their offsets from it.
-  std::vector<float> DecodeMeanOffsets(std::span<float> center) const;
 
   Metric metric = Metric::kDot;
   uint32_t dimension = 0;
   // Of the catalog that the model was trained for.
   float row_count = 0;
-  // A row is an outlier if its norm is higher, or its residual this many times that of its cell.
-  float max_norm = 0;
+  // A row is an outlier if its priority is higher, or its residual this many times that of its
+  // cell.
+  float max_priority = 0;
   float max_residual_ratio = 0;
-  NormBands bands;
-  // Subtracted from rows and queries before the rotation. Zero except for l2.
+  Bands bands;
+  // Subtracted from every row. Zero for dot and cosine without a prior.
   std::vector<float> origin;
-  // One row per cell, and the mean of all rows for the outlier cell.
+  // One row per cell, and the mean of all rows for the outlier cell. Of unit norm, except for l2.
   Int8Matrix centroids;
   // The input of a CellAssigner.
   Int8Matrix assigner_vectors;
@@ -91,9 +106,11 @@ struct IvfModel {
   std::vector<CellStatistics> cells;
   // By cell: the estimated fraction of the catalog's rows that each list has.
   std::vector<BandValues> list_fractions;
-  // Of the rows' coarse codes, and of the codes that rank the cells.
-  Projection coarse_projection;
-  Projection cell_projection;
+  Prior prior;
 };
+
+// Makes `point` its residual from `centroid`. Returns the multiple of `centroid` removed, or for l2
+// the negative squared norm of the residual.
+float SubtractCentroid(Metric metric, std::span<const float> centroid, std::span<float> point);
 
 }  // namespace lockstep::index

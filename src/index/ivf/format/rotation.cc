@@ -16,6 +16,16 @@ namespace {
 
 constexpr int kRoundCount = 3;
 
+[[gnu::always_inline]] inline Floats GetEvenLanes(const Floats& first, const Floats& second) {
+  return __builtin_shufflevector(first, second, 0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26,
+                                 28, 30);
+}
+
+[[gnu::always_inline]] inline Floats GetOddLanes(const Floats& first, const Floats& second) {
+  return __builtin_shufflevector(first, second, 1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27,
+                                 29, 31);
+}
+
 // `values` has a power of two, and at least 32, elements. `scratch` has as many.
 [[gnu::always_inline]] inline void TransformByHadamard(std::span<float> values, float* scratch) {
   const size_t size = values.size();
@@ -25,10 +35,8 @@ constexpr int kRoundCount = 3;
     for (size_t i = 0; i < size / 2; i += kLaneCount) {
       const Floats first = LoadFloats(input + 2 * i);
       const Floats second = LoadFloats(input + 2 * i + kLaneCount);
-      const Floats even = __builtin_shufflevector(first, second, 0, 2, 4, 6, 8, 10, 12, 14, 16, 18,
-                                                  20, 22, 24, 26, 28, 30);
-      const Floats odd = __builtin_shufflevector(first, second, 1, 3, 5, 7, 9, 11, 13, 15, 17, 19,
-                                                 21, 23, 25, 27, 29, 31);
+      const Floats even = GetEvenLanes(first, second);
+      const Floats odd = GetOddLanes(first, second);
       StoreFloats(even + odd, output + i);
       StoreFloats(even - odd, output + size / 2 + i);
     }
@@ -38,6 +46,40 @@ constexpr int kRoundCount = 3;
   for (size_t i = 0; i < size; i += kLaneCount) {
     StoreFloats(LoadFloats(input + i) * factor, &values[i]);
   }
+}
+
+// The same for one row per lane, and without the normalizing factor. Returns the array, of the two,
+// that has the result.
+[[gnu::always_inline]] inline Floats* TransformLanes(Floats* input, Floats* output, size_t size) {
+  for (size_t width = 1; width < size; width *= 2) {
+    for (size_t i = 0; i < size / 2; ++i) {
+      const Floats even = input[2 * i];
+      const Floats odd = input[2 * i + 1];
+      output[i] = even + odd;
+      output[size / 2 + i] = even - odd;
+    }
+    std::swap(input, output);
+  }
+  return input;
+}
+
+// Transposes a square of kLaneCount rows.
+[[gnu::always_inline]] inline void TransposeSquare(const float* input, size_t input_stride,
+                                                   float* output, size_t output_stride) {
+  std::array<Floats, kLaneCount> rows;
+#pragma unroll
+  for (size_t i = 0; i < kLaneCount; ++i) rows[i] = LoadFloats(input + i * input_stride);
+#pragma unroll
+  for (size_t width = 1; width < kLaneCount; width *= 2) {
+    const std::array<Floats, kLaneCount> previous = rows;
+#pragma unroll
+    for (size_t i = 0; i < kLaneCount / 2; ++i) {
+      rows[i] = GetEvenLanes(previous[2 * i], previous[2 * i + 1]);
+      rows[kLaneCount / 2 + i] = GetOddLanes(previous[2 * i], previous[2 * i + 1]);
+    }
+  }
+#pragma unroll
+  for (size_t i = 0; i < kLaneCount; ++i) StoreFloats(rows[i], output + i * output_stride);
 }
 
 }  // namespace
@@ -68,6 +110,38 @@ void Rotation::RotateVector(std::span<float> values) const {
       if (size < values.size()) TransformByHadamard(values.last(size), scratch.data());
     }
   });
+}
+
+void Rotation::RotateRows(std::span<float> values) const {
+  const size_t dimension = rounds_.front().sources.size();
+  const size_t size = std::bit_floor(dimension);
+  const float factor = 1 / std::sqrt(static_cast<float>(size));
+  thread_local std::vector<Floats> buffer;
+  buffer.resize(3 * dimension);
+  for (; values.size() >= kLaneCount * dimension; values = values.subspan(kLaneCount * dimension)) {
+    CallVectorized(GetInstructionSet(), [&, columns = buffer.data()] {
+      Floats* const permuted = columns + dimension;
+      Floats* const scratch = permuted + dimension;
+      for (size_t i = 0; i < dimension; i += kLaneCount) {
+        TransposeSquare(&values[i], dimension, reinterpret_cast<float*>(columns + i), kLaneCount);
+      }
+      for (const Round& round : rounds_) {
+        for (size_t i = 0; i < dimension; ++i)
+          permuted[i] = columns[round.sources[i]] * round.signs[i];
+        std::copy(permuted + size, permuted + dimension, columns + size);
+        const Floats* result = TransformLanes(permuted, scratch, size);
+        for (size_t i = 0; i < size; ++i) columns[i] = result[i] * factor;
+        if (size == dimension) continue;
+        result = TransformLanes(columns + dimension - size, scratch, size);
+        for (size_t i = 0; i < size; ++i) columns[dimension - size + i] = result[i] * factor;
+      }
+      for (size_t i = 0; i < dimension; i += kLaneCount) {
+        TransposeSquare(reinterpret_cast<const float*>(columns + i), kLaneCount, &values[i],
+                        dimension);
+      }
+    });
+  }
+  for (size_t i = 0; i < values.size(); i += dimension) RotateVector(values.subspan(i, dimension));
 }
 
 }  // namespace lockstep::index

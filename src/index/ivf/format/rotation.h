@@ -11,14 +11,16 @@ namespace lockstep::index {
 constexpr uint32_t GetRotatedDimension(uint32_t dimension) { return (dimension + 31) / 32 * 32; }
 
 // A fixed pseudo-random orthogonal transform. It makes the components of any vector look Gaussian,
-// so the error of a row's code is unbiased and of a known size for every query. Stored codes depend
-// on its exact arithmetic. Thread-safe.
+// so the error of a row's code is unbiased and of a known size for every query. Stored centroids
+// depend on it. Thread-safe.
 class Rotation {
  public:
   explicit Rotation(uint32_t dimension);
 
   // `values` has the rotated dimension, and is zero after the original one.
   void RotateVector(std::span<float> values) const;
+  // The same for each row of the row-major `values`, several times faster.
+  void RotateRows(std::span<float> values) const;
 
  private:
   // A signed permutation, which precedes Hadamard transforms of the first and the last components.

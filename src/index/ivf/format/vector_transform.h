@@ -8,25 +8,52 @@
 
 namespace lockstep::index {
 
+// The terms of a score are defined in ivf_model.h.
+struct RowTerms {
+  float norm = 1;
+  float bias = 0;
+};
+
+// A query in the space of an IvfModel. Its memory can be reused.
+struct QueryTerms {
+  // Converts a true score to one in that space, and lowers it by more than the rounding of either.
+  float ScaleScore(double score) const;
+  double RestoreScore(float scaled_score) const { return factor * (offset + scaled_score); }
+
+  // The rest u, or for l2 the offset from the origin.
+  std::vector<float> vector;
+  float norm = 0;
+  float alpha = 0;
+  double offset = 0;
+  double factor = 1;
+};
+
 // Maps rows and queries into the space of an IvfModel. Thread-safe.
 class VectorTransform {
  public:
-  VectorTransform(Metric metric, std::span<const float> origin)
-      : metric_(metric), origin_(origin.begin(), origin.end()), rotation_(origin.size()) {}
+  // `mean_query` may be empty.
+  VectorTransform(Metric metric, std::span<const float> origin, std::span<const float> mean_query);
 
-  // Writes the rotation of the direction of `vector`, which is zero for a zero vector, and returns
-  // its norm. For l2, writes that of its offset from the origin, and returns 1.
-  double TransformVector(std::span<const float> vector, std::span<float> output) const;
-
-  // As TransformVector, but returns the factor of a row's scores: its norm for dot, else 1 or 0.
-  float TransformRow(std::span<const float> vector, std::span<float> output) const {
-    const double norm = TransformVector(vector, output);
-    return metric_ == Metric::kCosine && norm > 0 ? 1 : static_cast<float>(norm);
+  // Writes the row's direction, which may be zero, or for l2 its offset from the origin.
+  RowTerms TransformRow(std::span<const float> vector, std::span<float> point) const {
+    const RowTerms terms = CenterRow(vector, point);
+    rotation_.RotateVector(point);
+    return terms;
   }
+  // The two steps of TransformRow. The second is faster for many points at once.
+  RowTerms CenterRow(std::span<const float> vector, std::span<float> point) const;
+  void RotatePoints(std::span<float> points) const { rotation_.RotateRows(points); }
+
+  void TransformQuery(std::span<const float> vector, QueryTerms& terms) const;
 
  private:
+  // Removes the multiple of the mean query from `vector`, and returns their product.
+  float SubtractMeanQuery(std::span<float> vector) const;
+
   Metric metric_;
   std::vector<float> origin_;
+  std::vector<float> mean_query_;
+  float inverse_squared_norm_ = 0;
   Rotation rotation_;
 };
 

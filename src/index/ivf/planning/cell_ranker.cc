@@ -2,124 +2,119 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <optional>
 
 namespace lockstep::index {
 namespace {
 
-// The ranking is approximate, so it lists this many times the cells that a search scans.
-constexpr size_t kRankedCellsPerProbe = 2;
-constexpr size_t kSampledCellCount = 48;
+// The best cells are among this many times their number of best coarse estimates.
+constexpr size_t kCandidatesPerCell = 2;
+// Candidates are scored in batches that double, until one has less than this part of the hits.
+constexpr size_t kFirstBatchSize = 64;
+constexpr float kNegligibleHitFraction = 0.002F;
+// The sort orders cells by the logarithm of their distance from the best one, in deviations. The
+// next of several tight clusters can be as far as the precision of a float allows.
+constexpr int kBucketsPerOctaveLog2 = 5;
+constexpr size_t kBucketCount = 24 << kBucketsPerOctaveLog2;
+
+float PredictHits(InstructionSet instruction_set, const Quantizer& quantizer,
+                  std::span<const CellScores> cells, const BandThresholds& bands, float score) {
+  const BandProducts thresholds = bands.ComputeProducts(score);
+  const CellTable& table = quantizer.GetCellTable();
+  return quantizer.GetModel().row_count * CallVectorized(instruction_set, [&] {
+           Floats sums = 0;
+           for (const CellScores& cell : cells) {
+             sums += table.GetCell(cell.cell).row_fraction *
+                     ApproximateProbability(
+                         ComputeLogProbability(cell.mean, cell.deviation, thresholds));
+           }
+           return SumLanes(sums * LoadFloats(table.GetBandFractions().data()));
+         });
+}
 
 }  // namespace
 
-size_t GetFirstRankingSize(const SearchParameters& parameters) {
-  // A low tolerance also asks for a margin against the errors of the ranking.
-  const float count = std::max(kRankedCellsPerProbe * parameters.cell_count + kMinRankedCellCount,
-                               8 / std::sqrt(parameters.miss_tolerance));
-  return static_cast<size_t>(std::min<float>(count, kMaxCellCount));
-}
-
-std::span<const uint32_t> CellRanker::FindBestCells(const IvfQuantizer& quantizer,
-                                                    std::span<const float> vector, size_t count) {
-  const uint32_t cell_count = quantizer.GetModel().GetCellCount();
-  best_keys_.clear();
-  if (3 * count >= 2 * cell_count) {
-    listed_cells_.resize(cell_count);
-    std::iota(listed_cells_.begin(), listed_cells_.end(), 0);
-    return listed_cells_;
-  }
+void CellRanker::RankCells(const Quantizer& quantizer, const QueryTerms& query, size_t count,
+                           float hit_count, std::vector<CellScores>& cells) {
   const IvfModel& model = quantizer.GetModel();
-  projected_vector_.resize(model.cell_projection.dimension);
-  model.cell_projection.ProjectQueries({vector, model.centroids.dimension}, projected_vector_);
-  query_codes_.RoundQuery(quantizer.GetCellCodeFormat(), model.metric, projected_vector_);
-  best_cells_.resize(std::max<size_t>(best_cells_.size(), cell_count + kSelectionPadding));
-  keys_.resize(best_cells_.size());
-  const BlockKernel kernel = GetBlockKernel(instruction_set_);
-  // The hardware prefetcher follows a sequential scan.
-  PrefetchQueue no_prefetches;
-  std::array<BlockReference, kMaxScannedBlockCount> references;
-  BlockScan scan = {.query_codes = &query_codes_,
-                    .blocks = quantizer.GetCellBlocks(),
-                    .terms = {.bias_weight = 1},
-                    .threshold = std::numeric_limits<float>::lowest()};
-  size_t size = 0;
-  const size_t block_count = GetBlockCount(cell_count);
-  for (uint32_t first = 0; first < block_count; first += references.size()) {
-    scan.references = std::span(references).first(std::min(references.size(), block_count - first));
-    for (uint32_t i = 0; i < scan.references.size(); ++i)
-      references[i] = {first + i, kAllBlockRows};
-    if (first + references.size() >= block_count)
-      references[block_count - 1 - first].row_mask >>= -cell_count % kBlockRowCount;
-    size += kernel(scan, {&best_cells_[size], &keys_[size]}, no_prefetches);
-    // The cells are in random order, so the first ones give a threshold that enough others reach.
-    if (first == 0 && size < cell_count) {
-      const double expected_count = static_cast<double>(count * size) / cell_count;
-      scan.threshold = DecodeSortKey(FindThreshold(
-          instruction_set_, {keys_.data(), size},
-          static_cast<size_t>(expected_count + 4 * std::sqrt(expected_count) + 8), 4));
+  scored_cells_.clear();
+  if (kCandidatesPerCell * count >= model.GetCellCount()) {
+    scored_cells_.resize(model.GetCellCount());
+    for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) scored_cells_[cell].cell = cell;
+    ScoreCells(quantizer, query, scored_cells_);
+    return SortCells(cells);
+  }
+  const float spread_weight =
+      kRankingDeviationCount * query.norm / std::sqrt(static_cast<float>(model.dimension));
+  quantizer.GetCellTable().GetCodes().FindBestCells(instruction_set_, query.vector, spread_weight,
+                                                    kCandidatesPerCell * count, candidates_, keys_);
+  const BandThresholds bands(model, query);
+  std::optional<float> threshold;
+  for (int64_t end_key = std::numeric_limits<int64_t>::max();;) {
+    const size_t first = scored_cells_.size();
+    const size_t count_after = hit_count > 0 ? std::max(kFirstBatchSize, 2 * first) : keys_.size();
+    // The keys of the scored candidates are the highest, so they need no removal.
+    const SortKey min_key = FindThreshold(instruction_set_, keys_, count_after, count_after / 8);
+    indexes_.resize(keys_.size() + kSelectionPadding);
+    indexes_.resize(SelectKeys(instruction_set_, keys_, min_key, 0, indexes_.data()));
+    scored_cells_.resize(indexes_.size() + 1);
+    size_t end = first;
+    for (const uint32_t index : indexes_) {
+      scored_cells_[end].cell = candidates_[index];
+      end += keys_[index] < end_key ? 1 : 0;
     }
+    scored_cells_.pop_back();
+    end_key = min_key;
+    ScoreCells(quantizer, query, std::span(scored_cells_).subspan(first));
+    if (scored_cells_.size() == keys_.size()) break;
+    std::span<const CellScores> batch = std::span(scored_cells_).subspan(first);
+    if (!threshold.has_value()) {
+      threshold = BisectThreshold(bands, batch, hit_count, [&](float score) {
+        return PredictHits(instruction_set_, quantizer, batch, bands, score);
+      });
+      SortCells(cells);
+      batch = std::span(cells).last(cells.size() / 2);
+    }
+    if (PredictHits(instruction_set_, quantizer, batch, bands, *threshold) <
+        kNegligibleHitFraction * hit_count)
+      break;
   }
-  const std::span<const SortKey> keys(keys_.data(), size);
-  indexes_.resize(size + kSelectionPadding);
-  indexes_.resize(SelectKeys(instruction_set_, keys,
-                             FindThreshold(instruction_set_, keys, count, count / 32), 0,
-                             indexes_.data()));
-  for (uint32_t& index : indexes_) {
-    best_keys_.push_back(keys[index]);
-    index = best_cells_[index];
-  }
-  return indexes_;
+  SortCells(cells);
+  // Many cells that were not scored are better than the worst of those that were.
+  cells.resize(std::min((cells.size() + 1) / kCandidatesPerCell, 2 * count));
 }
 
-float CellRanker::ScoreBestCentroid(const IvfQuantizer& quantizer, std::span<const float> vector) {
-  scores_.clear();
-  if (best_keys_.empty()) {
-    for (const uint32_t cell : listed_cells_) scores_.push_back({cell});
-  }
-  const SortKey min_key = FindThreshold(instruction_set_, best_keys_, kBestCentroidCount, 0);
-  for (size_t i = 0; i < best_keys_.size() && scores_.size() < 2 * kBestCentroidCount; ++i) {
-    if (best_keys_[i] >= min_key) scores_.push_back({indexes_[i]});
-  }
-  ScoreCentroids(instruction_set_, quantizer, vector, scores_);
-  float best_score = std::numeric_limits<float>::lowest();
-  for (const CellScores& scores : scores_) best_score = std::max(best_score, scores.centroid_score);
-  return best_score;
+void CellRanker::ScoreCells(const Quantizer& quantizer, const QueryTerms& query,
+                            std::span<CellScores> cells) const {
+  ScoreCentroids(instruction_set_, quantizer, query, cells);
+  const auto dimension = static_cast<float>(quantizer.GetModel().dimension);
+  FitScoreDistributions(quantizer, 1 / std::sqrt(dimension), 1, cells);
 }
 
-size_t CellRanker::ScoreBestCells(const IvfQuantizer& quantizer, std::span<const float> vector,
-                                  size_t count, std::span<const uint16_t> ranked_cells,
-                                  std::vector<CellScores>& cells, const HeldCells* held_cells) {
-  const uint32_t cell_count = quantizer.GetModel().GetCellCount();
-  const bool is_subset = held_cells != nullptr && held_cells->IsSubset();
-  const uint32_t held_count = is_subset ? held_cells->GetCount() : cell_count;
-  cells.clear();
-  const auto add_cell = [&](uint32_t cell) {
-    if (!is_subset || held_cells->HasCell(cell)) cells.push_back({cell});
-  };
-  if (!ranked_cells.empty()) {
-    std::ranges::for_each(ranked_cells, add_cell);
-  } else if (is_subset && held_count <= count) {
-    VisitBits(held_cells->GetBitmap(), add_cell);
-  } else {
-    std::ranges::for_each(FindBestCells(quantizer, vector, count), add_cell);
+void CellRanker::SortCells(std::vector<CellScores>& cells) {
+  // Unlike that of floats, the maximum of integers has no long chain of dependent instructions.
+  int64_t maximum = std::numeric_limits<int64_t>::min();
+  for (size_t i = 0; i < scored_cells_.size(); ++i)
+    maximum =
+        std::max<int64_t>(maximum, int64_t{EncodeSortKey(scored_cells_[i].GetKey())} << 32 | i);
+  const CellScores best = scored_cells_[static_cast<uint32_t>(maximum)];
+  const float distance_factor = 0.5F / best.deviation;
+  std::array<uint32_t, kBucketCount> offsets = {};
+  buckets_.resize(scored_cells_.size());
+  for (size_t i = 0; i < buckets_.size(); ++i) {
+    const float distance = 1 + (best.GetKey() - scored_cells_[i].GetKey()) * distance_factor;
+    const uint32_t bits = std::bit_cast<uint32_t>(distance) - std::bit_cast<uint32_t>(1.0F);
+    buckets_[i] = std::min<size_t>(bits >> (23 - kBucketsPerOctaveLog2), kBucketCount - 1);
+    ++offsets[buckets_[i]];
   }
-  const size_t best_count = cells.size();
-  if (best_count < held_count) {
-    // Training leaves the cells in random order.
-    const uint32_t stride = held_count / kSampledCellCount + 1;
-    size_t next_best = 0;
-    for (uint32_t cell = 0; cell < cell_count; cell += stride) {
-      if (is_subset && !held_cells->HasCell(cell)) continue;
-      while (next_best < best_count && cells[next_best].cell < cell) ++next_best;
-      if (next_best == best_count || cells[next_best].cell != cell)
-        cells.push_back({cell, static_cast<float>(stride)});
-    }
-  }
-  ScoreCentroids(instruction_set_, quantizer, vector, cells);
-  return best_count;
+  std::exclusive_scan(offsets.begin(), offsets.begin() + std::ranges::max(buckets_) + 1,
+                      offsets.begin(), 0U);
+  cells.resize(buckets_.size());
+  for (size_t i = 0; i < buckets_.size(); ++i) cells[offsets[buckets_[i]]++] = scored_cells_[i];
 }
 
 }  // namespace lockstep::index

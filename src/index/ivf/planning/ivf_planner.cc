@@ -1,90 +1,121 @@
 #include "index/ivf/planning/ivf_planner.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "index/filter/filter_matcher.h"
-#include "index/ivf/planning/cell_ranker.h"
-#include "index/ivf/planning/search_parameters.h"
+#include "index/ivf/planning/list_planner.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {
 
 // Calibration measures neither filters nor a k above the last calibrated one. Both look deeper into
-// the catalog, and get this fraction of the tolerance (journal/ivf-calibration.md).
+// the catalog, and get this fraction of the tolerance, and a spread factor nearer to 1
+// (journal/ivf-calibration.md).
 constexpr float kUncalibratedToleranceFactor = 0.8F;
-constexpr float kUnusualToleranceFactor = 0.5F;
-constexpr float kUnusualCoarseOffset = 0.7F;
-constexpr float kUnusualCellFactor = 8;
-// With fewer cells, a node ranks them in less time than the plan takes to send and parse.
-constexpr size_t kMinPlannedCellCount = 1024;
-// A longer ranking would multiply the size of every sub-query.
-constexpr size_t kMaxPlannedRankingSize = 1024;
+// Calibration exploits the ways in which the model errs for the sample queries. That does not hold
+// for a query far from every cell, which gets this fraction of the tolerance.
+constexpr float kOutOfDistributionToleranceFactor = 0.5F;
+// The hits of a query that opposes a pronounced mean query are the rows that the prior describes
+// least, so it scans all lists. The vectors of items may do so too, but are calibrated.
+constexpr float kMinAlpha = -0.5F;
+constexpr float kMinMeanQueryNorm = 0.25F;
+
+bool OpposesMeanQuery(const Prior& prior, std::span<const float> vector) {
+  const double norm = ComputeNorm(prior.mean_query);
+  return norm > kMinMeanQueryNorm &&
+         ComputeScore(Metric::kCosine, prior.mean_query, vector) < kMinAlpha * norm;
+}
+
+size_t FindLevel(uint32_t k) {
+  return std::ranges::lower_bound(kCalibratedKs, k) - kCalibratedKs.begin();
+}
+
+void TightenParameters(const SearchParameters& other, SearchParameters& parameters) {
+  parameters.miss_tolerance = std::min(parameters.miss_tolerance, other.miss_tolerance);
+  parameters.fine_margin = std::max(parameters.fine_margin, other.fine_margin);
+  parameters.coarse_offset = std::max(parameters.coarse_offset, other.coarse_offset);
+}
 
 class IvfPlanner final : public QueryPlanner {
  public:
-  IvfPlanner(std::shared_ptr<const IvfQuantizer> quantizer, const CalibratedParameters& parameters)
+  IvfPlanner(std::shared_ptr<const Quantizer> quantizer, const CalibratedParameters& parameters)
       : quantizer_(std::move(quantizer)), parameters_(parameters) {}
 
   std::vector<QueryPlan> PlanQueries(std::span<const PlanRequest> requests) const override {
     std::vector<QueryPlan> plans;
     plans.reserve(requests.size());
     for (const PlanRequest& request : requests) {
-      // A search continues until it has enough hits or has scanned every passing row.
-      plans.push_back({SerializeSearchPlan(PlanQuery(request)), /*exhaustive=*/true});
+      plans.push_back(quantizer_->HasCells()
+                          ? PlanQuery(request)
+                          : QueryPlan{quantizer_->GetFormat1Projection().PlanQuery(request)});
     }
     return plans;
   }
 
  private:
-  SearchPlan PlanQuery(const PlanRequest& request) const {
-    const IvfModel& model = quantizer_->GetModel();
+  QueryPlan PlanQuery(const PlanRequest& request) const {
+    thread_local ListPlanner planner;
     const RequestParameters& calibrated =
         request.is_item_vector ? parameters_.item_queries : parameters_.vector_queries;
-    SearchPlan plan = {ChooseParameters(request, calibrated.levels)};
-    const size_t count = GetFirstRankingSize(plan.parameters);
-    const bool sends_cells =
-        model.GetCellCount() >= kMinPlannedCellCount && count <= kMaxPlannedRankingSize;
-    thread_local CellRanker ranker(GetInstructionSet());
-    std::vector<float> vector(model.centroids.dimension);
-    quantizer_->GetTransform().TransformVector(request.vector, vector);
-    const std::span<const uint32_t> cells =
-        ranker.FindBestCells(*quantizer_, vector, sends_cells ? count : kBestCentroidCount);
-    if (ranker.ScoreBestCentroid(*quantizer_, vector) < calibrated.min_centroid_score) {
-      return {.parameters = TightenForUnusualQuery(plan.parameters), .is_unusual = true};
+    SearchParameters parameters = ChooseParameters(request, calibrated.levels);
+    if (!request.is_item_vector && OpposesMeanQuery(quantizer_->GetModel().prior, request.vector)) {
+      parameters.miss_tolerance = 0;
     }
-    // The cells of a query such as the zero vector all tie.
-    if (sends_cells && cells.size() <= 2 * kMaxPlannedRankingSize)
-      plan.best_cells.assign(cells.begin(), cells.end());
-    return plan;
+    const float hit_count = HasConditions(request.filter) ? 0 : static_cast<float>(request.k);
+    if (const SplitParameters split = ChooseSplitParameters(request);
+        request.node_count > split.min_node_count && parameters.miss_tolerance > 0) {
+      SearchPlan plan = planner.StartQuery(*quantizer_, request.vector, split.search, hit_count);
+      if (planner.GetBestCentroidScore() >= calibrated.min_centroid_score) {
+        planner.ChooseLists(split.depth_factor * hit_count, plan);
+        // For a node that rejects too many rows.
+        plan.parameters.miss_tolerance = parameters.miss_tolerance;
+        plan.parameters.spread_factor = parameters.spread_factor;
+        return {SerializeSearchPlan({parameters}), SerializeSearchPlan(plan),
+                planner.PredictScore(split.max_depth_factor * hit_count)};
+      }
+    }
+    SearchPlan plan = planner.StartQuery(*quantizer_, request.vector, parameters,
+                                         kRankingDepthFactor * hit_count);
+    if (planner.GetBestCentroidScore() < calibrated.min_centroid_score) {
+      plan.is_out_of_distribution = true;
+      plan.parameters.miss_tolerance =
+          std::min(plan.parameters.miss_tolerance,
+                   kOutOfDistributionToleranceFactor * parameters_.max_uncalibrated_tolerance);
+      plan.parameters.spread_factor = std::max(plan.parameters.spread_factor, 1.0F);
+    }
+    return {SerializeSearchPlan(plan)};
   }
 
-  // Calibration exploits the ways in which the model errs for the sample queries, and the
-  // projections drop what those do not need. Neither holds for a query far from every cell.
-  SearchParameters TightenForUnusualQuery(SearchParameters parameters) const {
-    parameters.miss_tolerance =
-        std::min(parameters.miss_tolerance,
-                 kUnusualToleranceFactor * parameters_.max_uncalibrated_tolerance);
-    parameters.spread_factor = std::max(parameters.spread_factor, 1.0F);
-    parameters.coarse_offset += kUnusualCoarseOffset;
-    parameters.cell_count =
-        std::min<float>(kUnusualCellFactor * parameters.cell_count, kMaxCellCount);
-    return parameters;
+  SplitParameters ChooseSplitParameters(const PlanRequest& request) const {
+    const size_t level = FindLevel(request.k);
+    if (request.k < kCalibratedKs.front() || level == kCalibratedKs.size() ||
+        request.is_item_vector || HasConditions(request.filter) ||
+        request.search_depth_factor != 1) {
+      return {};
+    }
+    SplitParameters split = parameters_.split_queries[level];
+    if (level > 0 && request.k < kCalibratedKs[level]) {
+      const SplitParameters& lower = parameters_.split_queries[level - 1];
+      TightenParameters(lower.search, split.search);
+      split.depth_factor = std::max(split.depth_factor, lower.depth_factor);
+      split.max_depth_factor = std::max(split.max_depth_factor, lower.max_depth_factor);
+      split.min_node_count = std::max(split.min_node_count, lower.min_node_count);
+    }
+    return split;
   }
 
   SearchParameters ChooseParameters(const PlanRequest& request, const ParametersByK& levels) const {
-    const size_t level = std::ranges::lower_bound(kCalibratedKs, request.k) - kCalibratedKs.begin();
+    const size_t level = FindLevel(request.k);
     SearchParameters parameters = levels[std::min(level, levels.size() - 1)];
-    const auto tighten_to = [&](const SearchParameters& other) {
-      parameters.miss_tolerance = std::min(parameters.miss_tolerance, other.miss_tolerance);
-      parameters.upper_bound_offset =
-          std::max(parameters.upper_bound_offset, other.upper_bound_offset);
-      parameters.coarse_offset = std::max(parameters.coarse_offset, other.coarse_offset);
-    };
     if (level > 0 && level < levels.size() && request.k < kCalibratedKs[level]) {
-      tighten_to(levels[level - 1]);
+      TightenParameters(levels[level - 1], parameters);
     }
     if (level == levels.size() || HasConditions(request.filter)) {
-      tighten_to(levels.back());
+      TightenParameters(levels.back(), parameters);
+      parameters.spread_factor =
+          std::max(parameters.spread_factor, std::sqrt(parameters.spread_factor));
       parameters.miss_tolerance =
           kUncalibratedToleranceFactor *
           std::min(parameters.miss_tolerance, parameters_.max_uncalibrated_tolerance);
@@ -93,15 +124,18 @@ class IvfPlanner final : public QueryPlanner {
     return parameters;
   }
 
-  std::shared_ptr<const IvfQuantizer> quantizer_;
+  std::shared_ptr<const Quantizer> quantizer_;
   CalibratedParameters parameters_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<QueryPlanner>> CreateIvfPlanner(
-    std::shared_ptr<const IvfQuantizer> quantizer, std::string_view calibration) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const CalibratedParameters parameters, ParseCalibration(calibration));
+    std::shared_ptr<const Quantizer> quantizer, std::string_view calibration) {
+  CalibratedParameters parameters;
+  if (quantizer->HasCells()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(parameters, ParseCalibration(calibration));
+  }
   return std::make_unique<IvfPlanner>(std::move(quantizer), parameters);
 }
 

@@ -1,10 +1,13 @@
-// What calibration decides about a search. The router ranks the cells; the node chooses the
-// lists, because only it sees the filter's rows and the scores found so far.
+// What calibration decides about a search, and what the router adds for one query. The router ranks
+// the cells. A node chooses the lists, because only it sees the filter's rows and the scores found
+// so far, unless many nodes would repeat that choice. Both layouts extend those of format 2.
 
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,29 +17,52 @@
 namespace lockstep::index {
 
 struct SearchParameters {
+  // The most cells of a first ranking.
+  size_t GetRankingSize() const { return static_cast<size_t>(4 * cell_count) + 64; }
+  // Returns the fraction of its `hit_count` hits that a search of `row_count` rows may miss.
+  float GetTolerance(float scanned_row_count, float row_count, float hit_count) const;
+
   // A search ends when the lists that it has not scanned are expected to hold this fraction of the
   // hits. 0 scans all lists.
   float miss_tolerance = 0;
   // Multiplies the standard deviations of the lists' scores.
   float spread_factor = 1;
-  // In standard deviations of an estimate's error. A row is rescored if its upper bound reaches the
-  // threshold, which is the last hit's key.
-  float upper_bound_offset = 0;
-  float key_offset = 0;
-  // Added to the standard deviations within which a coarse estimate must be of the threshold.
+  // A row is rescored if its fine estimate is within this many standard errors of the threshold.
+  float fine_margin = 0;
+  // From EstimateResidualCosine, in a plan. If it is not positive, the node estimates it.
+  float residual_cosine = 0;
+  // Added to `fine_margin` for the coarse estimate.
   float coarse_offset = 0;
   // What a typical search needs, which sets the size of the first ranking and of the first round.
   float cell_count = 0;
   float scanned_fraction = 0;
 };
 
+struct PlannedCell {
+  uint16_t cell;
+  // Its first bands are scanned.
+  uint16_t band_count;
+  // See CellTerms.
+  float centroid_product;
+};
+
 struct SearchPlan {
   SearchParameters parameters;
-  // The first ranking, in ascending order. If it is empty, each node ranks the cells itself.
+  // The first ranking, without repetitions: best first. If it is empty, each node ranks the cells
+  // itself.
   std::vector<uint16_t> best_cells;
-  // The query is unlike those of calibration, so the search checks its predictions in each round.
-  bool is_unusual = false;
+  // The query is unlike those of calibration.
+  bool is_out_of_distribution = false;
+  // The router has found that the other cells hold too few hits, so no node ranks them.
+  bool is_ranking_complete = false;
+  // If the router has chosen the lists, these replace `best_cells`. In ascending order of cell.
+  std::vector<PlannedCell> planned_cells;
 };
+
+// A longer ranking would multiply the size of every sub-query.
+inline constexpr size_t kMaxPlannedRankingSize = 1024;
+// The best cells are probed for any number of rows, such as the few that a refresh moved there.
+inline constexpr size_t kFreeCellCount = 4;
 
 std::string SerializeSearchPlan(const SearchPlan& plan);
 // Reuses the memory of `plan`. Any bytes that a search could not follow give INVALID_ARGUMENT.
@@ -48,9 +74,21 @@ using ParametersByK = std::array<SearchParameters, kCalibratedKs.size()>;
 // For one kind of request.
 struct RequestParameters {
   ParametersByK levels;
-  // A query whose CellRanker::ScoreBestCentroid is lower is unlike those that were measured.
+  // A query whose best centroid scores lower is out of distribution.
   float min_centroid_score = 0;
 };
+
+// For plain queries at one k whose lists the router chooses.
+struct SplitParameters {
+  SearchParameters search;
+  // The k-th score is typically the one that is predicted for the first multiple of k, and nearly
+  // always above that for the second.
+  float depth_factor = 0;
+  float max_depth_factor = 0;
+  // Fewer nodes are faster if they choose their own lists.
+  float min_node_count = std::numeric_limits<float>::infinity();
+};
+using SplitParametersByK = std::array<SplitParameters, kCalibratedKs.size()>;
 
 // The content of Manifest.calibration.
 struct CalibratedParameters {
@@ -59,6 +97,8 @@ struct CalibratedParameters {
   RequestParameters item_queries;
   // The highest miss tolerance of a request that calibration does not measure.
   float max_uncalibrated_tolerance = 0;
+  // Stored only if a level uses them.
+  SplitParametersByK split_queries;
 };
 
 std::string SerializeCalibration(const CalibratedParameters& parameters);

@@ -1,82 +1,104 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "index/filter/filter_matcher.h"
-#include "index/ivf/format/list_table.h"
-#include "index/ivf/search/block_kernel.h"
-#include "index/ivf/search/candidate_buffer.h"
+#include "index/ivf/format/code_scanner.h"
+#include "index/merged_lists.h"
 #include "index/rescorer.h"
 #include "index/types.h"
 
 namespace lockstep::index {
 
-// The rows that one query searches: the list tables that hold its segments, merged ones where it
-// has them, with their rows numbered consecutively. It rejects the rows that the query excludes,
-// that are deleted, or that belong to a merged segment which the query does not name. Not
-// thread-safe.
-class RowSet final : public RowVerifier {
+// The rows that one query searches: the tables that hold its segments, which are merged lists where
+// it has them, with all rows numbered in one sequence. Not thread-safe.
+class RowSet {
  public:
   struct Table {
-    const ListTable* lists = nullptr;
-    // A multiple of kBlockRowCount.
+    const ListDirectory* lists = nullptr;
+    // Null for a segment's own rows, which have no codes.
+    const MergedLists* merged = nullptr;
     uint32_t first_row = 0;
-    // Empty for a segment's own table.
-    std::span<const uint32_t> row_sources;
     // The index in `segments_` of the table's first segment.
     size_t first_segment = 0;
+    // The rows of the segments that the query does not name are masked, as by a filter.
+    bool has_unnamed_segments = false;
     FilterMatcher matcher;
   };
 
-  // `query` outlives the following calls, and its segments have an IvfIndex.
-  void StartQuery(const SearchQuery& query, float catalog_row_count);
+  // What `query` refers to, but for its array of segments, outlives the following calls.
+  void StartQuery(const SearchQuery& query, const IvfModel& model);
 
   std::span<Table> GetTables() { return std::span(tables_).first(table_count_); }
   // A blocklist of much of the catalog counts as a filter.
-  bool HasFilter() const { return HasConditions(query_->filter) || MasksBlockedRows(); }
-  bool MasksBlockedRows() const { return masked_fraction_ > 0; }
-  // If false, KeepRejectedRows rejects no row.
-  bool NeedsVerification() const { return needs_verification_; }
-  // Of the tables.
+  bool HasFilter() const { return has_conditions_ || masked_ids_ != nullptr; }
+  // About the part of the candidates that is on a shorter blocklist.
+  float GetUnmaskedBlockedFraction() const;
+  // Of the tables, which may hold segments that the query does not name.
   size_t GetRowCount() const { return row_count_; }
-  size_t GetMaxPassingCount() const { return max_passing_count_; }
-  // The rows that pass the filter, from a sample, and rather too high than too low.
-  float EstimatePassingCount();
+  // The part of those rows that is in the query's segments.
+  float GetNamedFraction() const {
+    return static_cast<float>(named_row_count_) / static_cast<float>(row_count_);
+  }
+  size_t GetMaxPassingCount() const { return std::min(max_passing_count_, named_row_count_); }
+  // The part of the rows that passes the filter, from a sample, and rather too high than too low.
+  float EstimatePassingFraction();
 
-  // Clears the blocked rows in `references`, which are of `table`, and moves those that keep a row
-  // to the front. Returns their number. Needs MasksBlockedRows.
-  size_t ClearBlockedRows(const Table& table, std::span<BlockReference> references);
+  // Appends the blocks of a merged table that have a passing row from `begin` up to `end`. Those
+  // rows are in `cell`.
+  void AppendBlocks(Table& table, uint32_t begin, uint32_t end, CellTerms cell,
+                    std::vector<RowRange>& ranges) {
+    if (HasFilter() || table.has_unnamed_segments)
+      return AppendMaskedBlocks(table, begin, end, cell, ranges);
+    ranges.emplace_back() = MakeRange(table, begin, end, cell);
+  }
+  // Appends the numbers of the passing rows of any table from `begin` up to `end`.
+  void AppendRows(Table& table, uint32_t begin, uint32_t end, std::vector<uint32_t>& rows);
 
-  // Makes `rows` those that pass the filter.
-  void ListPassingRows(std::vector<uint32_t>& rows);
-  // Makes `references` those of `rows`. That of a segment that the query does not name has null.
+  // For CodeScanner::RefineRows.
+  std::span<const uint8_t* const> GetFineCodePages() const { return page_codes_; }
   void ResolveRows(std::span<const uint32_t> rows, std::vector<RowReference>& references) const;
-  void KeepRejectedRows(std::span<const uint32_t> rows, std::vector<uint32_t>& indexes) override;
 
  private:
-  // Looks up the rows of `row_mask` that belong to a segment of the query.
-  BlockedRowCache::BlockMasks FindBlockedRows(const Table& table, BlockReference reference);
-  void AddMergedLists(const MergedLists& merged);
-  void AddTable(const ListTable& lists, const FilterIndex& filter_index,
-                std::span<const uint32_t> row_sources, size_t first_segment);
+  RowRange MakeRange(const Table& table, uint32_t begin, uint32_t end, CellTerms cell) const {
+    return {table.merged->GetBlocks() + begin / kBlockRowCount * GetBlockSizeBytes(dimension_),
+            table.first_row + begin, table.first_row + end, cell};
+  }
+  void AppendMaskedBlocks(Table& table, uint32_t begin, uint32_t end, CellTerms cell,
+                          std::vector<RowRange>& ranges);
+  void AddMergedLists(const MergedLists& merged, const TagFilter* filter);
+  void AddTable(const ListDirectory& lists, const FilterIndex& filter_index,
+                const TagFilter* filter);
+  const Table& FindTable(uint32_t row) const { return tables_[page_tables_[row / kPageRowCount]]; }
+  RowReference ResolveRow(const Table& table, uint32_t table_row) const;
+  // Makes `masks_` the passing rows from `begin` up to `end`, from the word of `begin` on.
+  void FillMasks(Table& table, uint32_t begin, uint32_t end);
+  // Returns those of the rows `row_mask` of a merged table's block that are not blocked.
+  uint32_t ClearBlockedRows(const Table& table, uint32_t block, uint32_t row_mask) const;
 
-  const SearchQuery* query_ = nullptr;
+  size_t dimension_ = 0;
   // Later elements only keep their memory.
   std::vector<Table> tables_;
   size_t table_count_ = 0;
+  // A table's first row is a multiple of kPageRowCount, so one look-up finds the table of a row.
+  std::vector<uint32_t> page_tables_;
+  // Of the merged tables, which come first.
+  std::vector<const uint8_t*> page_codes_;
+  // Null unless the query names it.
   std::vector<const Segment*> segments_;
   std::vector<const Segment*> unassigned_segments_;
-  bool needs_verification_ = false;
-  // The size of the blocklist over that of the catalog, if it counts as a filter.
+  bool has_conditions_ = false;
+  // The blocklist if it counts as a filter, and its size over that of the catalog.
+  const IdSet* masked_ids_ = nullptr;
   float masked_fraction_ = 0;
   size_t row_count_ = 0;
+  size_t named_row_count_ = 0;
   size_t max_passing_count_ = 0;
-  std::vector<uint32_t> rows_;
-  std::vector<RowReference> references_;
-  std::vector<uint64_t> bitmap_;
+  std::vector<uint64_t> masks_;
 };
 
 }  // namespace lockstep::index

@@ -4,8 +4,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "index/ivf/format/ivf_index.h"
-
 namespace lockstep::index {
 namespace {
 
@@ -91,14 +89,15 @@ std::vector<uint16_t> GroupCells(const IvfModel& model, uint32_t shard_count) {
   return grouper.GetShards();
 }
 
-std::vector<uint32_t> FindNearestCells(const IvfQuantizer& quantizer, MatrixView vectors) {
+std::vector<uint32_t> FindNearestCells(const Quantizer& quantizer, MatrixView vectors) {
   const size_t dimension = quantizer.GetModel().centroids.dimension;
   std::vector<uint32_t> cells(vectors.GetRowCount());
   std::vector<float> points(cells.size() * dimension);
   for (size_t row = 0; row < cells.size(); ++row) {
-    quantizer.GetTransform().TransformVector(vectors.GetRow(row),
-                                             std::span(points).subspan(row * dimension, dimension));
+    quantizer.GetTransform().CenterRow(vectors.GetRow(row),
+                                       std::span(points).subspan(row * dimension, dimension));
   }
+  quantizer.GetTransform().RotatePoints(points);
   quantizer.GetAssigner().AssignCells(points, cells);
   return cells;
 }
@@ -106,14 +105,11 @@ std::vector<uint32_t> FindNearestCells(const IvfQuantizer& quantizer, MatrixView
 SegmentCells ListSegmentCells(const IvfModel& model, const Segment& segment,
                               size_t max_outlier_count) {
   SegmentCells result = {.shard = segment.GetShard()};
-  const std::span<const ListEntry> lists = segment.GetIndex<IvfIndex>().table.GetLists();
-  for (size_t i = 0; i + 1 < lists.size(); ++i) {
-    const uint32_t cell = lists[i].key / kBandCount;
-    if (result.cells.empty() || result.cells.back() != cell) {
-      result.cells.push_back(cell);
-      result.row_counts.push_back(0);
-    }
-    result.row_counts.back() += lists[i + 1].first_row - lists[i].first_row;
+  const ListDirectory& lists = segment.GetLists();
+  result.cells = lists.ListCells();
+  for (const uint32_t cell : result.cells) {
+    const uint32_t* const offsets = lists.FindOffsets(cell);
+    result.row_counts.push_back(offsets[lists.GetBandCount()] - offsets[0]);
   }
   if (result.cells.empty() || result.cells.back() != model.GetOutlierCell() ||
       result.row_counts.back() > max_outlier_count) {

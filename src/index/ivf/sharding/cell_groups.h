@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "index/ivf/format/ivf_quantizer.h"
+#include "index/quantizer.h"
 #include "index/segment/segment.h"
 
 namespace lockstep::index {
@@ -22,11 +22,12 @@ struct SegmentCells {
   std::vector<float> outlier_values;
 };
 
-// Returns the shard of each cell. Shards have about equal row counts, and similar centroids.
+// Returns the shard of each cell. Shards have about equal row counts, and consecutive ones have
+// similar centroids.
 std::vector<uint16_t> GroupCells(const IvfModel& model, uint32_t shard_count);
 
 // Returns the nearest cell of each of the valid `vectors`. Uses oneTBB.
-std::vector<uint32_t> FindNearestCells(const IvfQuantizer& quantizer, MatrixView vectors);
+std::vector<uint32_t> FindNearestCells(const Quantizer& quantizer, MatrixView vectors);
 
 // `segment` was built with the quantizer of `model`. A router never skips a segment with more than
 // `max_outlier_count` outliers.

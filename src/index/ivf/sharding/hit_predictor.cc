@@ -6,20 +6,22 @@
 #include <limits>
 #include <numeric>
 
-#include "index/ivf/planning/normal_tail.h"
-#include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
-// The threshold is searched within this many standard deviations of the cells' means.
-constexpr float kMaxDeviationCount = 6;
-constexpr int kMaxBisectionStepCount = 24;
-constexpr float kHitCountPrecision = 1.15F;
-// The cells that were not ranked are taken to hold as many hits as this part of the ranked ones.
+// Of the cells that were not ranked, this many times the ranked ones are taken to be like the worst
+// quarter of those.
+constexpr size_t kUnrankedCellFactor = 2;
 constexpr size_t kWorstCellDivisor = 4;
+constexpr size_t kRankingGrowthFactor = 3;
+// A complete ranking is made for a threshold far below the final one, at which the other cells have
+// many times their final hits.
+constexpr float kUnrankedToleranceFactor = 3;
+// A higher calibrated tolerance relies on a node's correction of the prediction by its hits.
+constexpr float kMaxMissTolerance = 0.04F;
 // Covers the rounding of an outlier's score in the quantizer's space.
 constexpr float kOutlierScoreMargin = 1e-3F;
 
@@ -38,11 +40,11 @@ bool IsValid(const SegmentCells& segment, const IvfModel& model, uint32_t shard_
 absl::StatusOr<std::unique_ptr<HitPredictor>> HitPredictor::Create(
     const std::shared_ptr<const Quantizer>& quantizer, uint32_t shard_count,
     std::span<const SegmentCells> segments) {
-  if (quantizer == nullptr || quantizer->GetFormatVersion() != IvfQuantizer::kFormatVersion) {
-    return absl::DataLossError("shards of cells need an ivf quantizer of format 2");
+  if (quantizer == nullptr || !quantizer->HasCells()) {
+    return absl::DataLossError("shards of cells need an ivf quantizer of format 2 or later");
   }
   auto predictor = std::make_unique<HitPredictor>();
-  predictor->quantizer_ = std::static_pointer_cast<const IvfQuantizer>(quantizer);
+  predictor->quantizer_ = quantizer;
   const IvfModel& model = predictor->quantizer_->GetModel();
   predictor->cell_shards_.resize(model.GetCellCount());
   predictor->initial_outlier_scores_.assign(shard_count, -kInfinity);
@@ -78,96 +80,122 @@ void HitPredictor::AddOutliers(const SegmentCells& segment) {
   for (size_t row = 0; row < vectors.GetRowCount(); ++row) {
     Outlier& outlier = outliers_.emplace_back(segment.shard);
     outlier.point.resize(model.centroids.dimension);
-    outlier.norm = quantizer_->GetTransform().TransformRow(vectors.GetRow(row), outlier.point);
+    outlier.terms = quantizer_->GetTransform().TransformRow(vectors.GetRow(row), outlier.point);
   }
 }
 
 void HitPredictor::ScoreQuery(std::span<const float> vector, std::string_view plan_bytes,
                               CellRanker& ranker, QueryScores& scores) const {
   const IvfModel& model = quantizer_->GetModel();
-  SearchPlan plan;
+  SearchPlan& plan = scores.plan;
+  scores.complete_score = kInfinity;
   const absl::Status status = ParseSearchPlan(plan_bytes, model.GetCellCount(), plan);
   LOCKSTEP_CHECK(status.ok());
-  scores.miss_tolerance = plan.parameters.miss_tolerance;
-  scores.vector.resize(model.centroids.dimension);
-  const double norm = quantizer_->GetTransform().TransformVector(vector, scores.vector);
-  scores.score_factor = model.metric == Metric::kDot && norm > 0 ? norm : 1;
-
-  scores.ranked_cell_count =
-      ranker.ScoreBestCells(*quantizer_, scores.vector, GetFirstRankingSize(plan.parameters),
-                            plan.best_cells, scores.cells);
-  const float residual_cosine =
-      EstimateResidualCosine(GetInstructionSet(), *quantizer_, scores.vector,
-                             std::span(scores.cells).first(scores.ranked_cell_count));
-  FitScoreDistributions(*quantizer_, residual_cosine, plan.parameters.spread_factor, scores.cells);
+  scores.miss_tolerance = std::min(plan.parameters.miss_tolerance, kMaxMissTolerance);
+  const QueryTerms& terms = scores.terms;
+  quantizer_->GetTransform().TransformQuery(vector, scores.terms);
+  // A query that is out of distribution has its hits in many cells.
+  if (plan.best_cells.empty() || plan.is_out_of_distribution) {
+    ranker.RankCells(*quantizer_, terms,
+                     plan.parameters.GetRankingSize() * (plan.is_out_of_distribution ? 8 : 1), 0,
+                     scores.cells);
+  } else {
+    scores.cells.clear();
+    for (const uint16_t cell : plan.best_cells) scores.cells.push_back({cell});
+    ScoreCentroids(GetInstructionSet(), *quantizer_, terms, scores.cells);
+  }
+  FitCells(scores);
 
   scores.outlier_scores = initial_outlier_scores_;
-  const Eigen::Map<const Eigen::VectorXf> query(scores.vector.data(), std::ssize(scores.vector));
+  const Eigen::Map<const Eigen::VectorXf> query(terms.vector.data(), std::ssize(terms.vector));
   for (const Outlier& outlier : outliers_) {
     const Eigen::Map<const Eigen::VectorXf> point(outlier.point.data(), query.size());
     const float score = model.metric == Metric::kL2 ? -(query - point).squaredNorm()
-                                                    : outlier.norm * query.dot(point);
+                                                    : terms.alpha * outlier.terms.bias +
+                                                          outlier.terms.norm * query.dot(point);
     float& highest = scores.outlier_scores[outlier.shard];
     highest = std::max(highest, score + kOutlierScoreMargin * std::abs(score));
   }
 }
 
+void HitPredictor::FitCells(QueryScores& scores) const {
+  FitScoreDistributions(
+      *quantizer_,
+      EstimateResidualCosine(GetInstructionSet(), *quantizer_, scores.terms, scores.cells),
+      scores.plan.parameters.spread_factor, scores.cells);
+}
+
+std::string HitPredictor::CompleteRanking(float hit_count, CellRanker& ranker,
+                                          QueryScores& scores) const {
+  SearchPlan& plan = scores.plan;
+  if (plan.best_cells.empty() || plan.is_out_of_distribution) return "";
+  while (scores.cells.size() <= kMaxPlannedRankingSize) {
+    const double threshold = PredictThreshold(scores, hit_count);
+    std::vector<float> hits(scores.cells.size());
+    PredictCellHits(scores, scores.terms.ScaleScore(threshold), hits);
+    if (EstimateUnrankedHits(hits) <=
+        kUnrankedToleranceFactor * scores.miss_tolerance * hit_count) {
+      scores.complete_score = threshold;
+      plan.is_ranking_complete = true;
+      plan.best_cells.resize(scores.cells.size());
+      std::ranges::transform(scores.cells, plan.best_cells.begin(), &CellScores::cell);
+      return SerializeSearchPlan(plan);
+    }
+    const size_t count = kRankingGrowthFactor * scores.cells.size();
+    if (count > kMaxPlannedRankingSize) break;
+    ranker.RankCells(*quantizer_, scores.terms, count, 0, scores.cells);
+    FitCells(scores);
+    if (scores.cells.size() <= hits.size()) break;
+  }
+  return "";
+}
+
+float HitPredictor::EstimateUnrankedHits(std::span<float> hits) const {
+  if (hits.size() >= cell_shards_.size()) return 0;
+  const auto worst_end = hits.begin() + static_cast<ptrdiff_t>(hits.size() / kWorstCellDivisor);
+  std::ranges::nth_element(hits, worst_end);
+  const size_t count =
+      std::min(kUnrankedCellFactor * hits.size(), cell_shards_.size() - hits.size());
+  return std::reduce(hits.begin(), worst_end) * static_cast<float>(kWorstCellDivisor * count) /
+         static_cast<float>(hits.size());
+}
+
 void HitPredictor::PredictCellHits(const QueryScores& scores, float threshold,
                                    std::span<float> hits) const {
+  const BandProducts thresholds =
+      BandThresholds(quantizer_->GetModel(), scores.terms).ComputeProducts(threshold);
   CallVectorized(GetInstructionSet(), [&] {
-    const Floats thresholds =
-        threshold / LoadFloats(quantizer_->GetModel().bands.typical_norms.data());
     for (size_t i = 0; i < hits.size(); ++i) {
       const CellScores& cell = scores.cells[i];
-      const Floats distances = ClampLanes((cell.mean - thresholds) * cell.inverse_deviation,
-                                          -kMaxDistance, kMaxDistance);
-      hits[i] = cell.weight * SumLanes(LoadFloats(list_row_counts_[cell.cell].data()) *
-                                       ApproximateProbability(ComputeLogProbability(distances)));
+      hits[i] = SumLanes(
+          LoadFloats(list_row_counts_[cell.cell].data()) *
+          ApproximateProbability(ComputeLogProbability(cell.mean, cell.deviation, thresholds)));
     }
   });
 }
 
 double HitPredictor::PredictThreshold(const QueryScores& scores, float hit_count) const {
-  const auto [min_norm, max_norm] = std::ranges::minmax(quantizer_->GetModel().bands.typical_norms);
-  float low = std::numeric_limits<float>::max();
-  float high = std::numeric_limits<float>::lowest();
-  for (const CellScores& cell : std::span(scores.cells).first(scores.ranked_cell_count)) {
-    const float top = cell.mean + kMaxDeviationCount / cell.inverse_deviation;
-    const float bottom = cell.mean - 1 / cell.inverse_deviation;
-    low = std::min({low, bottom * min_norm, bottom * max_norm});
-    high = std::max({high, top * min_norm, top * max_norm});
-  }
-  std::vector<float> hits(scores.ranked_cell_count);
-  for (int step = 0; step < kMaxBisectionStepCount; ++step) {
-    const float middle = low / 2 + high / 2;
-    PredictCellHits(scores, middle, hits);
-    const float count = std::reduce(hits.begin(), hits.end());
-    (count >= hit_count ? low : high) = middle;
-    if (count >= hit_count && count <= kHitCountPrecision * hit_count) break;
-  }
-  return low * scores.score_factor;
+  std::vector<float> hits(scores.cells.size());
+  const double threshold = scores.terms.RestoreScore(
+      BisectThreshold(BandThresholds(quantizer_->GetModel(), scores.terms), scores.cells, hit_count,
+                      [&](float score) {
+                        PredictCellHits(scores, score, hits);
+                        return std::reduce(hits.begin(), hits.end());
+                      }));
+  // The model's normal distributions have no upper bound.
+  return quantizer_->GetModel().metric == Metric::kCosine ? std::min(threshold, 1.0) : threshold;
 }
 
 void HitPredictor::PredictHits(const QueryScores& scores, double threshold,
                                std::vector<float>& hit_counts) const {
-  constexpr double kLimit = std::numeric_limits<float>::max();
-  const auto scaled =
-      static_cast<float>(std::clamp(threshold / scores.score_factor, -kLimit, kLimit));
+  const float scaled = scores.terms.ScaleScore(threshold);
   std::vector<float> hits(scores.cells.size());
   PredictCellHits(scores, scaled, hits);
   hit_counts.assign(scores.outlier_scores.size(), 0);
-  for (size_t i = 0; i < scores.ranked_cell_count; ++i) {
+  for (size_t i = 0; i < hits.size(); ++i) {
     for (const uint32_t shard : cell_shards_[scores.cells[i].cell]) hit_counts[shard] += hits[i];
   }
-  float unranked_hits = 0;
-  if (scores.ranked_cell_count < cell_shards_.size()) {
-    const auto ranked_end = hits.begin() + static_cast<ptrdiff_t>(scores.ranked_cell_count);
-    const auto worst_end =
-        hits.begin() + static_cast<ptrdiff_t>(scores.ranked_cell_count / kWorstCellDivisor);
-    std::nth_element(hits.begin(), worst_end, ranked_end);
-    unranked_hits =
-        std::max(std::reduce(hits.begin(), worst_end), std::reduce(ranked_end, hits.end()));
-  }
+  const float unranked_hits = threshold >= scores.complete_score ? 0 : EstimateUnrankedHits(hits);
   for (size_t shard = 0; shard < hit_counts.size(); ++shard) {
     hit_counts[shard] += unranked_hits / static_cast<float>(hit_counts.size());
     if (scores.outlier_scores[shard] >= scaled || std::isnan(hit_counts[shard]))

@@ -4,27 +4,28 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/status.h"
-#include "index/ivf/format/ivf_quantizer.h"
 #include "index/ivf/planning/cell_ranker.h"
 #include "index/ivf/planning/cell_scores.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/ivf/sharding/cell_groups.h"
 
 namespace lockstep::index {
 
 // The score distributions of one query. Its memory can be reused.
 struct QueryScores {
-  // In the quantizer's space, where scores are the true ones over `score_factor`.
-  std::vector<float> vector;
-  double score_factor = 1;
-  // Of the query's plan.
+  QueryTerms terms;
+  SearchPlan plan;
+  // The lowest threshold for which `cells` is a complete ranking.
+  double complete_score = 0;
+  // Of the plan, within a limit.
   float miss_tolerance = 0;
-  // The best cells, and then a sample of the others.
+  // The best cells.
   std::vector<CellScores> cells;
-  size_t ranked_cell_count = 0;
   // By shard: the highest score of its outliers. Infinite if they are too many to score.
   std::vector<float> outlier_scores;
 };
@@ -44,6 +45,10 @@ class HitPredictor {
   void ScoreQuery(std::span<const float> vector, std::string_view plan_bytes, CellRanker& ranker,
                   QueryScores& scores) const;
 
+  // Extends the ranking until the other cells have a negligible part of the best `hit_count` rows,
+  // and returns a plan that limits a node to it. Returns "" if that takes too many cells.
+  std::string CompleteRanking(float hit_count, CellRanker& ranker, QueryScores& scores) const;
+
   // Returns a score that about `hit_count` rows are expected to reach.
   double PredictThreshold(const QueryScores& scores, float hit_count) const;
 
@@ -56,15 +61,18 @@ class HitPredictor {
  private:
   struct Outlier {
     uint32_t shard = 0;
-    float norm = 0;
+    RowTerms terms;
     std::vector<float> point;
   };
 
   void AddOutliers(const SegmentCells& segment);
+  void FitCells(QueryScores& scores) const;
+  // Reorders `hits`, which are those of the ranked cells.
+  float EstimateUnrankedHits(std::span<float> hits) const;
   // Writes the expected hits of each of `scores.cells`. `threshold` is in the quantizer's space.
   void PredictCellHits(const QueryScores& scores, float threshold, std::span<float> hits) const;
 
-  std::shared_ptr<const IvfQuantizer> quantizer_;
+  std::shared_ptr<const Quantizer> quantizer_;
   // By cell.
   std::vector<std::vector<uint32_t>> cell_shards_;
   std::vector<BandValues> list_row_counts_;

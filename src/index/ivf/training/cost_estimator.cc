@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "index/ivf/calibration/parameter_fit.h"
-#include "index/segment/segment.h"
+#include "index/merged_lists.h"
 #include "index/segment/segment_builder.h"
 
 namespace lockstep::index {
@@ -19,6 +19,8 @@ constexpr double kRecall = 0.95;
 // A large catalog is taken to be spread over one node per this many rows, and each node probes
 // every cell of a query.
 constexpr double kRowsPerNode = 8e6;
+// Where a query probes many small cells, ranking and binning them costs several times the probes.
+constexpr double kMinProbeFactor = 5;
 
 MatrixView TakeLastRows(MatrixView rows, size_t max_count) {
   return {rows.values.last(std::min(rows.GetRowCount(), max_count) * rows.dimension),
@@ -38,36 +40,37 @@ CostEstimator::CostEstimator(const Schema& schema, MatrixView rows, MatrixView q
   std::iota(ids_.begin(), ids_.end(), 0);
 }
 
-CostEstimate CostEstimator::EstimateCost(const std::shared_ptr<const IvfQuantizer>& quantizer) {
+CostEstimate CostEstimator::EstimateCost(const Quantizer& quantizer) {
   const PageBuffer bytes =
-      BuildSegment({.schema = schema_, .ids = ids_, .vectors = rows_, .quantizer = quantizer.get()})
+      BuildSegment({.schema = schema_, .ids = ids_, .vectors = rows_, .quantizer = &quantizer})
           .value();
   const std::unique_ptr<Segment> segment = Segment::Open(bytes.GetBytes()).value();
   const Segment* const segments[] = {segment.get()};
-  const SearchedSegments searched = {quantizer.get(), segments};
-  if (!meter_.HasTrueHits()) meter_.FindTrueHits(searched, k_, GetThoroughPlan());
+  const auto merged_lists = MergedLists::MergeAll(segments, &quantizer).value();
+  const SearchedSegments searched = {&quantizer, segments, merged_lists};
+  if (!meter_.HasTrueHits()) meter_.FindTrueHits(searched, k_, GetThoroughParameters());
   const ParameterFit fit =
       FitParametersAndSpread(meter_, searched, k_, RecallGates::ForMean(kRecall), QuerySubset::kAll,
                              {.spread_factor = spread_factor_});
   spread_factor_ = fit.parameters.spread_factor;
   const double scale = static_cast<double>(total_row_count_) / static_cast<double>(ids_.size());
   const SearchWork work = {.scanned_row_count = fit.measurement.work.scanned_row_count * scale,
+                           .refined_row_count = fit.measurement.work.refined_row_count * kK / k_,
                            .rescored_row_count = fit.measurement.work.rescored_row_count * kK / k_,
                            .probed_cell_count = fit.measurement.work.probed_cell_count};
   SearchWork cluster_work = work;
   cluster_work.probed_cell_count *=
-      std::max(static_cast<double>(total_row_count_) / kRowsPerNode, 1.0);
-  const double cost = EstimateSearchCost(*quantizer, cluster_work);
-  const IvfModel& model = quantizer->GetModel();
+      std::max(static_cast<double>(total_row_count_) / kRowsPerNode, kMinProbeFactor);
+  const double cost = EstimateSearchCost(quantizer, cluster_work);
+  const IvfModel& model = quantizer.GetModel();
   spdlog::info(
-      "{} cells: a query would scan {:.0f} rows in {:.0f} cells and "
-      "rescore "
-      "{:.0f}, in about {:.0f} us",
-      model.GetCellCount(), work.scanned_row_count, work.probed_cell_count, work.rescored_row_count,
-      cost / 1000);
+      "{} cells: a query would scan {:.0f} rows in {:.0f} cells, refine {:.0f} and rescore {:.0f}, "
+      "in about {:.0f} us",
+      model.GetCellCount(), work.scanned_row_count, work.probed_cell_count, work.refined_row_count,
+      work.rescored_row_count, cost / 1000);
   return {cost, work.scanned_row_count,
-          EstimateSearchCost(*quantizer, {.scanned_row_count = work.scanned_row_count}) -
-              EstimateSearchCost(*quantizer, {})};
+          EstimateSearchCost(quantizer, {work.scanned_row_count, work.refined_row_count}) -
+              EstimateSearchCost(quantizer, {})};
 }
 
 }  // namespace lockstep::index

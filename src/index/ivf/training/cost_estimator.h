@@ -1,12 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
-#include <optional>
 #include <vector>
 
 #include "index/ivf/calibration/recall_meter.h"
-#include "index/ivf/format/ivf_quantizer.h"
 #include "index/types.h"
 
 namespace lockstep::index {
@@ -31,7 +28,7 @@ class CostEstimator {
   CostEstimator(const Schema& schema, MatrixView rows, MatrixView queries,
                 uint64_t total_row_count);
 
-  CostEstimate EstimateCost(const std::shared_ptr<const IvfQuantizer>& quantizer);
+  CostEstimate EstimateCost(const Quantizer& quantizer);
 
  private:
   Schema schema_;

@@ -23,29 +23,73 @@ constexpr size_t kMaxSpreadSampleCount = 64;
 constexpr double kMaxOutlierCount = 1000;
 constexpr double kMaxOutlierFraction = 0.002;
 constexpr float kMinOutlierResidualRatio = 1.2F;
-constexpr float kOutlierNormRatio = 1.3F;
+// The queries' metric takes time quadratic in the dimension.
+constexpr uint32_t kMaxQueryMetricDimension = 1024;
+// The prior is that of the top 300, and its threshold the median over this many queries.
+constexpr double kPriorHitCount = 300;
+constexpr size_t kThresholdQueryCount = 32;
 
 // Unlike a mean, the median ignores outliers.
-std::vector<float> ComputeMedianRow(MatrixView rows) {
+std::vector<float> ComputeMedianRow(Metric metric, MatrixView rows) {
   const size_t count = std::min<size_t>(rows.GetRowCount(), 1024);
   std::vector<float> median(rows.dimension);
   std::vector<float> column(count);
+  std::vector<double> factors(count, 1);
+  for (size_t row = 0; metric == Metric::kCosine && row < count; ++row) {
+    factors[row] = 1 / std::max(ComputeNorm(rows.GetRow(row)), 1e-300);
+  }
   for (size_t i = 0; i < median.size(); ++i) {
-    for (size_t row = 0; row < count; ++row) column[row] = rows.GetRow(row)[i];
+    for (size_t row = 0; row < count; ++row)
+      column[row] = static_cast<float>(rows.GetRow(row)[i] * factors[row]);
     median[i] = ComputeMedian(column);
   }
   return median;
 }
 
-std::vector<float> TransformQueries(const TrainingSample& sample, MatrixView queries) {
-  const uint32_t dimension = sample.GetPoints().dimension;
-  const VectorTransform transform(sample.schema.metric, sample.origin);
-  std::vector<float> values(queries.GetRowCount() * dimension);
+std::vector<float> ComputeMeanDirection(MatrixView queries) {
+  std::vector<float> mean(queries.dimension);
+  std::vector<float> direction(queries.dimension);
   for (size_t row = 0; row < queries.GetRowCount(); ++row) {
-    transform.TransformVector(queries.GetRow(row),
-                              std::span(values).subspan(row * dimension, dimension));
+    NormalizeVector(queries.GetRow(row), direction);
+    for (size_t i = 0; i < mean.size(); ++i)
+      mean[i] += direction[i] / static_cast<float>(queries.GetRowCount());
   }
-  return values;
+  return mean;
+}
+
+// Returns the median score of the last hits of the first sample queries.
+float FindTypicalThreshold(const TrainingSample& sample, std::span<const float> biases,
+                           std::span<const QueryTerms> queries) {
+  const size_t row_count = sample.norms.size();
+  const size_t rank = std::min<size_t>(
+      kPriorHitCount * static_cast<double>(row_count) / static_cast<double>(sample.total_row_count),
+      row_count / 8);
+  std::vector<float> thresholds(std::min(queries.size(), kThresholdQueryCount));
+  tbb::parallel_for(size_t{0}, thresholds.size(), [&](size_t i) {
+    std::vector<float> scores(row_count);
+    for (size_t row = 0; row < row_count; ++row) {
+      scores[row] = queries[i].alpha * biases[row] +
+                    sample.norms[row] * ComputeScore(Metric::kDot, queries[i].vector,
+                                                     sample.GetPoints().GetRow(row));
+    }
+    std::ranges::nth_element(scores, scores.begin() + static_cast<ptrdiff_t>(rank), std::greater());
+    thresholds[i] = scores[rank];
+  });
+  return ComputeMedian(thresholds);
+}
+
+void SetBandNorms(const TrainingSample& sample, size_t point_count, IvfModel& model) {
+  if (model.prior.mean_query.empty()) return;
+  std::array<std::vector<float>, kBandCount> norms;
+  for (size_t row = 0; row < point_count; ++row) {
+    norms[model.bands.FindBand(sample.priorities[row])].push_back(sample.norms[row]);
+  }
+  for (size_t band = 0; band < kBandCount; ++band) {
+    if (norms[band].empty()) norms[band].push_back(1);
+    std::ranges::sort(norms[band]);
+    model.prior.low_norms[band] = std::max(norms[band][norms[band].size() / 4], 1e-30F);
+    model.prior.high_norms[band] = std::max(norms[band][norms[band].size() * 3 / 4], 1e-30F);
+  }
 }
 
 void SetAssigner(const QueryMetric& metric, MatrixView centers, IvfModel& model) {
@@ -100,7 +144,7 @@ void MeasureCell(const TrainingSample& sample, uint32_t cell, std::span<const ui
     if (first_residuals.size() < kMaxSpreadSampleCount * residual.size())
       std::ranges::copy(residual, std::back_inserter(first_residuals));
     residual_norms[point] = static_cast<float>(norm);
-    model.list_fractions[cell][model.bands.FindBand(sample.norms[point])] += 1;
+    model.list_fractions[cell][model.bands.FindBand(sample.priorities[point])] += 1;
   }
   const std::vector<float> weighted =
       sample.query_metric.MultiplyRows({first_residuals, points.dimension});
@@ -186,28 +230,44 @@ std::vector<std::vector<uint32_t>> AssignPoints(MatrixView points, IvfModel& mod
 }  // namespace
 
 TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView queries,
-                             uint64_t total_row_count) {
+                             uint64_t total_row_count, bool has_prior) {
   const uint32_t dimension = GetRotatedDimension(schema.dimension);
+  const size_t row_count = rows.GetRowCount();
   TrainingSample sample = {.schema = schema,
-                           .origin = schema.metric == Metric::kL2
-                                         ? ComputeMedianRow(rows)
+                           .origin = schema.metric == Metric::kL2 || has_prior
+                                         ? ComputeMedianRow(schema.metric, rows)
                                          : std::vector<float>(schema.dimension),
-                           .points = std::vector<float>(rows.GetRowCount() * dimension),
-                           .norms = std::vector<float>(rows.GetRowCount()),
+                           .points = std::vector<float>(row_count * dimension),
+                           .norms = std::vector<float>(row_count),
                            .total_row_count = total_row_count};
-  const VectorTransform transform(schema.metric, sample.origin);
-  tbb::parallel_for(size_t{0}, rows.GetRowCount(), [&](size_t row) {
-    sample.norms[row] = transform.TransformRow(
-        rows.GetRow(row), std::span(sample.points).subspan(row * dimension, dimension));
+  if (has_prior) sample.prior.mean_query = ComputeMeanDirection(queries);
+  const VectorTransform transform(schema.metric, sample.origin, sample.prior.mean_query);
+  std::vector<float> biases(row_count);
+  tbb::parallel_for(size_t{0}, row_count, [&](size_t row) {
+    const RowTerms terms =
+        transform.TransformRow(rows.GetRow(row), {&sample.points[row * dimension], dimension});
+    sample.norms[row] = terms.norm;
+    biases[row] = terms.bias;
   });
-  sample.max_norm = kOutlierNormRatio * FindOutlierLimit(sample.norms, total_row_count);
-  sample.sorted_norms = sample.norms;
-  std::erase_if(sample.sorted_norms, [&](float norm) { return norm > sample.max_norm; });
-  std::ranges::sort(sample.sorted_norms, std::greater());
-  sample.queries = TransformQueries(sample, queries);
-  if (schema.metric != Metric::kL2 && schema.dimension <= kMaxQueryMetricDimension) {
-    sample.query_metric = QueryMetric({sample.queries, dimension});
+  std::vector<QueryTerms> query_terms(queries.GetRowCount());
+  std::vector<float> directions(query_terms.size() * dimension);
+  for (size_t row = 0; row < query_terms.size(); ++row) {
+    transform.TransformQuery(queries.GetRow(row), query_terms[row]);
+    NormalizeVector(query_terms[row].vector, {&directions[row * dimension], dimension});
   }
+  if (schema.metric != Metric::kL2 && schema.dimension <= kMaxQueryMetricDimension) {
+    sample.query_metric = QueryMetric({directions, dimension});
+  }
+  if (has_prior) sample.prior.threshold = FindTypicalThreshold(sample, biases, query_terms);
+  for (size_t row = 0; row < row_count; ++row) {
+    sample.priorities.push_back(sample.prior.GetPriority(sample.norms[row], biases[row]));
+  }
+  sample.max_priority =
+      kOutlierPriorityRatio * FindOutlierLimit(sample.priorities, total_row_count);
+  sample.sorted_priorities = sample.priorities;
+  std::erase_if(sample.sorted_priorities,
+                [&](float priority) { return priority > sample.max_priority; });
+  std::ranges::sort(sample.sorted_priorities, std::greater());
   return sample;
 }
 
@@ -219,11 +279,13 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryM
       .metric = sample.schema.metric,
       .dimension = sample.schema.dimension,
       .row_count = static_cast<float>(sample.total_row_count),
-      .max_norm = sample.max_norm,
-      .bands = ChooseNormBands(sample.sorted_norms,
-                               kMinListRowCount * static_cast<double>(centers.GetRowCount()) /
-                                   static_cast<double>(sample.total_row_count)),
-      .origin = sample.origin};
+      .max_priority = sample.max_priority,
+      .bands = ChooseBands(sample.sorted_priorities,
+                           kMinListRowCount * static_cast<double>(centers.GetRowCount()) /
+                               static_cast<double>(sample.total_row_count)),
+      .origin = sample.origin,
+      .prior = sample.prior};
+  SetBandNorms(sample, point_count, model);
   SetAssigner(metric, centers, model);
   std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
   const size_t cell_count = members.size();

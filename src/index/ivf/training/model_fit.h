@@ -19,25 +19,27 @@ struct TrainingSample {
   Schema schema;
   std::vector<float> origin;
   std::vector<float> points;
-  // The results of TransformRow.
+  // The results of TransformRow, and of Prior::GetPriority.
   std::vector<float> norms;
-  // Longer rows are outliers.
-  float max_norm = 0;
+  std::vector<float> priorities;
+  // Without the norms of the bands.
+  Prior prior;
+  // Rows with a higher priority are outliers.
+  float max_priority = 0;
   // Descending, and without the outliers.
-  std::vector<float> sorted_norms;
-  // The sample queries, after the same transform.
-  std::vector<float> queries;
-  // The identity for l2, and above kMaxQueryMetricDimension.
+  std::vector<float> sorted_priorities;
+  // The identity for l2, and for a dimension at which it would take too long.
   QueryMetric query_metric;
   uint64_t total_row_count = 0;
 };
 
-// Returns the sample of the valid `rows` and `queries`, neither of which is empty. Uses oneTBB.
+// Returns the sample of the valid `rows` and `queries`, neither of which is empty. l2 has no
+// prior. Uses oneTBB.
 TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView queries,
-                             uint64_t total_row_count);
+                             uint64_t total_row_count, bool has_prior);
 
 // `centers` are those of cells of the sample's points times `metric`. The statistics come from the
-// first `point_count` points. Leaves the projections to the caller. Uses oneTBB.
+// first `point_count` points. Uses oneTBB.
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryMetric& metric,
                   MatrixView centers);
 

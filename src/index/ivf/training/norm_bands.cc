@@ -42,7 +42,7 @@ std::vector<size_t> FindBandEnds(std::span<const float> norms, double min_fracti
 
 }  // namespace
 
-NormBands ChooseNormBands(std::span<const float> norms, double min_fraction) {
+Bands ChooseBands(std::span<const float> norms, double min_fraction) {
   std::vector<size_t> ends = FindBandEnds(norms, min_fraction, 1);
   // The last band takes the few shortest rows, however far their norms spread.
   const auto is_too_fine = [&] {
@@ -52,11 +52,11 @@ NormBands ChooseNormBands(std::span<const float> norms, double min_fraction) {
     ends = FindBandEnds(norms, min_fraction, exponent);
   ends.resize(std::min<size_t>(ends.size(), kBandCount));
   ends.back() = norms.size();
-  NormBands bands;
-  bands.typical_norms.fill(1);
+  Bands bands;
+  bands.typical_priorities.fill(1);
   for (size_t band = 0, begin = 0; band < ends.size(); begin = ends[band++]) {
     if (ends[band] < norms.size())
-      bands.min_norms[band] = (norms[ends[band] - 1] + norms[ends[band]]) / 2;
+      bands.min_priorities[band] = (norms[ends[band] - 1] + norms[ends[band]]) / 2;
     // Hits become more frequent with the norm, so a high power mean represents them.
     double sum = 0;
     for (size_t i = begin; i < ends[band]; ++i) {
@@ -64,7 +64,7 @@ NormBands ChooseNormBands(std::span<const float> norms, double min_fraction) {
     }
     const double norm =
         norms[begin] * std::pow(sum / static_cast<double>(ends[band] - begin), 1.0 / 8);
-    bands.typical_norms[band] = std::max(static_cast<float>(norm), kMinTypicalNorm);
+    bands.typical_priorities[band] = std::max(static_cast<float>(norm), kMinTypicalNorm);
   }
   return bands;
 }

@@ -8,11 +8,9 @@
 #include <vector>
 
 #include "index/ivf/calibration/calibration.h"
-#include "index/ivf/format/ivf_quantizer.h"
 #include "index/ivf/training/cost_estimator.h"
 #include "index/ivf/training/kmeans.h"
 #include "index/ivf/training/model_fit.h"
-#include "index/ivf/training/projection_fit.h"
 #include "index/kernels/score.h"
 
 namespace lockstep::index {
@@ -23,6 +21,9 @@ constexpr size_t kMinPointsPerCell = 32;
 // The statistics of a candidate come from this many points per cell, and at least from the second.
 constexpr size_t kMeasuredPointsPerCell = 64;
 constexpr size_t kMinMeasuredPointCount = 200'000;
+// A prior must lower the cost by this factor. Cells that do not depend on the sample queries serve
+// others better, and a small gain at the first cell count says little about the last.
+constexpr double kMinPriorGain = 0.9;
 // A candidate with more cells must lower the cost by this factor.
 constexpr double kMinGain = 0.98;
 // One that lowers the scanned rows by the first factor may raise the cost by the second, or by any
@@ -30,8 +31,6 @@ constexpr double kMinGain = 0.98;
 constexpr double kMinRowGain = 0.8;
 constexpr double kMaxLoss = 1.1;
 constexpr double kMaxScannedFraction = 0.35;
-// All candidates get the coarse codes of this many rows per hit, so that only their cells differ.
-constexpr double kCandidateRowsPerHit = 300;
 // More cells cannot gain if the scan takes less of the time.
 constexpr double kMinScanShare = 0.06;
 
@@ -51,14 +50,14 @@ absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_vie
 // Cells in one metric. Not thread-safe.
 class Partitioning {
  public:
-  Partitioning(const TrainingSample& sample, QueryMetric metric)
-      : sample_(sample),
-        metric_(std::move(metric)),
-        points_(metric_.MultiplyRows(sample.GetPoints())),
-        kmeans_({points_, sample.GetPoints().dimension}, sample.schema.metric != Metric::kL2) {
-    if (sample.schema.metric == Metric::kL2) return;
-    const size_t dimension = sample.GetPoints().dimension;
-    tbb::parallel_for(size_t{0}, sample.norms.size(), [&](size_t row) {
+  Partitioning(TrainingSample sample, bool uses_query_metric)
+      : sample_(std::move(sample)),
+        metric_(uses_query_metric ? sample_.query_metric : QueryMetric()),
+        points_(metric_.MultiplyRows(sample_.GetPoints())),
+        kmeans_({points_, sample_.GetPoints().dimension}, sample_.schema.metric != Metric::kL2) {
+    if (sample_.schema.metric == Metric::kL2) return;
+    const size_t dimension = sample_.GetPoints().dimension;
+    tbb::parallel_for(size_t{0}, sample_.norms.size(), [&](size_t row) {
       const std::span<float> point = std::span(points_).subspan(row * dimension, dimension);
       NormalizeVector(point, point);
     });
@@ -81,7 +80,7 @@ class Partitioning {
   }
 
  private:
-  const TrainingSample& sample_;
+  TrainingSample sample_;
   QueryMetric metric_;
   std::vector<float> points_;
   KMeans kmeans_;
@@ -92,10 +91,9 @@ class Trainer {
   explicit Trainer(const TrainingInput& input)
       : input_(input),
         query_values_(SelectFittingQueries(input.queries)),
-        sample_(PrepareSample(input.schema, input.rows, GetQueries(), input.total_row_count)),
         estimator_(input.schema, input.rows, GetQueries(), input.total_row_count),
         max_cell_count_(
-            std::clamp<size_t>(sample_.norms.size() / kMinPointsPerCell, 1, kMaxCellCount)) {}
+            std::clamp<size_t>(input.rows.GetRowCount() / kMinPointsPerCell, 1, kMaxCellCount)) {}
 
   IvfModel TrainModel() {
     const double root = std::sqrt(static_cast<double>(input_.total_row_count));
@@ -103,10 +101,8 @@ class Trainer {
     ChooseMetric();
     if (!input_.cell_count.has_value()) ChooseCellCount();
     IvfModel model = partitioning_->RefineCells();
-    FitProjections(sample_, cost_.scanned_row_count / CostEstimator::kK, input_.coarse_dimension,
-                   model);
-    spdlog::info("chose {} cells, and coarse codes of {} components", model.GetCellCount(),
-                 model.coarse_projection.dimension);
+    spdlog::info("chose {} cells {} a prior", model.GetCellCount(),
+                 model.prior.mean_query.empty() ? "without" : "with");
     return model;
   }
 
@@ -114,20 +110,20 @@ class Trainer {
   MatrixView GetQueries() const { return {query_values_, input_.schema.dimension}; }
 
   CostEstimate EstimateCost(IvfModel model) {
-    FitProjections(sample_, kCandidateRowsPerHit, input_.coarse_dimension, model);
-    return estimator_.EstimateCost(std::make_shared<const IvfQuantizer>(std::move(model)));
+    return estimator_.EstimateCost(Quantizer(std::move(model)));
   }
 
   void ChooseMetric() {
-    const bool has_choice = !sample_.query_metric.IsIdentity();
-    for (const bool uses_query_metric : {false, true}) {
-      if (uses_query_metric && !has_choice) break;
-      if (has_choice && input_.uses_query_metric == !uses_query_metric) continue;
-      auto partitioning = std::make_unique<Partitioning>(
-          sample_, uses_query_metric ? sample_.query_metric : QueryMetric());
+    for (const bool has_prior : {false, true}) {
+      if (input_.schema.metric == Metric::kL2 ? has_prior : input_.has_prior == !has_prior)
+        continue;
+      auto partitioning =
+          std::make_unique<Partitioning>(PrepareSample(input_.schema, input_.rows, GetQueries(),
+                                                       input_.total_row_count, has_prior),
+                                         input_.uses_query_metric.value_or(has_prior));
       const CostEstimate cost = EstimateCost(partitioning->GrowCells(cell_count_));
-      // The plain metric serves unusual queries better, so it wins a near tie.
-      if (partitioning_ != nullptr && cost.nanoseconds > kMinGain * cost_.nanoseconds) continue;
+      if (partitioning_ != nullptr && cost.nanoseconds > kMinPriorGain * cost_.nanoseconds)
+        continue;
       partitioning_ = std::move(partitioning);
       cost_ = cost;
     }
@@ -167,7 +163,6 @@ class Trainer {
 
   const TrainingInput& input_;
   std::vector<float> query_values_;
-  TrainingSample sample_;
   CostEstimator estimator_;
   size_t max_cell_count_;
   // The best choice so far, and its cost.
@@ -192,7 +187,7 @@ absl::StatusOr<std::shared_ptr<const Quantizer>> TrainQuantizer(const TrainingIn
   }
   LOCKSTEP_RETURN_IF_ERROR(ValidateRows(schema, input.rows, "training row"));
   LOCKSTEP_RETURN_IF_ERROR(ValidateRows(schema, input.queries, "sample query"));
-  return std::make_shared<const IvfQuantizer>(Trainer(input).TrainModel());
+  return std::make_shared<const Quantizer>(Trainer(input).TrainModel());
 }
 
 }  // namespace lockstep::index

@@ -20,14 +20,14 @@ struct TrainingInput {
   uint64_t total_row_count = 0;
   // These replace what training would measure to be cheapest; for experiments and tests.
   std::optional<uint32_t> cell_count;
-  std::optional<uint32_t> coarse_dimension;
+  std::optional<bool> has_prior;
   std::optional<bool> uses_query_metric;
 };
 
 // Returns the sample size that TrainQuantizer can use: at most `total_row_count` rows and 1 GiB.
 size_t GetTrainingRowCount(uint64_t total_row_count, uint32_t dimension);
 
-// Chooses the metric of the cells and their number by searching a sample with each
+// Chooses the prior, the metric of the cells and their number by searching a sample with each
 // candidate. Runs on all threads of the current oneTBB arena. Equal input gives an equal
 // quantizer.
 absl::StatusOr<std::shared_ptr<const Quantizer>> TrainQuantizer(const TrainingInput& input);

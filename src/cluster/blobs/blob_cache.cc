@@ -1,0 +1,228 @@
+#include "cluster/blobs/blob_cache.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "cluster/blobs/blob_receiver.h"
+#include "common/backoff.h"
+#include "common/digest.h"
+#include "common/metrics.h"
+#include "store/store.h"
+
+namespace lockstep::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+using namespace std::chrono_literals;
+
+// One connection to S3 carries less than 100 MB/s.
+constexpr size_t kStoreStreamCount = 4;
+constexpr size_t kJoinedStoreStreamCount = 2;
+constexpr uint32_t kConnectionsPerPeer = 4;
+constexpr Duration kStorePause = 1min;
+
+RangeReader CountBytes(const std::string& source, RangeReader read_range) {
+  prometheus::Counter& received_bytes = GetCounter(
+      "lockstep_blob_received_bytes_total", "Blob bytes read, by source.", {{"source", source}});
+  return [&received_bytes, read_range = std::move(read_range)](
+             store::ByteRange range, const store::ChunkConsumer& consume) {
+    return read_range(range, [&](std::string_view chunk) {
+      received_bytes.Increment(static_cast<double>(chunk.size()));
+      return consume(chunk);
+    });
+  };
+}
+
+absl::Status ReceiveFromSource(const std::string& source, const std::vector<RangeReader>& streams,
+                               BlobReceiver& receiver) {
+  const absl::Status status = receiver.ReceiveBlob(streams);
+  if (receiver.GetCancellation().ok()) {
+    GetCounter("lockstep_blob_loads_total", "Attempts to load a blob, by source and result.",
+               {{"source", source}, {"result", absl::StatusCodeToString(status.code())}})
+        .Increment();
+  }
+  return status;
+}
+
+}  // namespace
+
+absl::Status ReadCachedFile(const File& file, uint64_t offset, uint64_t chunk_bytes,
+                            const std::function<absl::Status(std::string_view)>& consume) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes, file.GetSize());
+  for (std::string chunk; offset < size_bytes; offset += chunk.size()) {
+    chunk.resize(std::min(chunk_bytes, size_bytes - offset));
+    LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(offset, std::as_writable_bytes(std::span(chunk))));
+    file.DropCachedPages(offset + chunk.size());
+    LOCKSTEP_RETURN_IF_ERROR(consume(chunk));
+  }
+  return absl::OkStatus();
+}
+
+BlobCache::BlobCache(fs::path directory, store::Store& store, Security security)
+    : directory_(std::move(directory)), store_(store), peer_reader_(std::move(security)) {
+  RemoveTemporaryFiles(directory_);
+}
+
+absl::StatusOr<LoadedBlob> BlobCache::LoadBlob(const BlobRequest& request) {
+  const std::string& digest = request.blob.digest();
+  if (!IsDigest(digest)) return absl::DataLossError(fmt::format("invalid digest {:?}", digest));
+  LoadedBlob blob;
+  LOCKSTEP_ASSIGN_OR_RETURN(blob.buffer, request.allocate_buffer(request.blob.size_bytes()));
+  if (request.offers_memory) blob.offer = OfferMemory(digest, blob.buffer.GetBytes());
+  LOCKSTEP_RETURN_IF_ERROR(FillBuffer(request, blob));
+  return blob;
+}
+
+std::unique_ptr<BlobOffer> BlobCache::OfferMemory(const std::string& digest,
+                                                  std::span<const std::byte> bytes) {
+  const auto resident = std::make_shared<ResidentBlob>(bytes);
+  const absl::MutexLock lock(&mutex_);
+  std::erase_if(resident_blobs_, [](const auto& entry) { return entry.second.expired(); });
+  resident_blobs_[digest] = resident;
+  return std::make_unique<BlobOffer>(resident);
+}
+
+// Two loads that have no bytes yet must not wait for each other.
+std::shared_ptr<const ResidentBlob> BlobCache::FindResidentBlob(const std::string& digest) const {
+  const absl::MutexLock lock(&mutex_);
+  const auto found = resident_blobs_.find(digest);
+  auto resident = found == resident_blobs_.end() ? nullptr : found->second.lock();
+  return resident != nullptr && resident->HasReadableBytes() ? resident : nullptr;
+}
+
+absl::Status BlobCache::FillBuffer(const BlobRequest& request, LoadedBlob& blob) {
+  const std::string& digest = request.blob.digest();
+  ResidentBlob* const resident = blob.offer ? &blob.offer->GetBlob() : nullptr;
+  const auto check_cancellation = [&](const BlobReceiver& receiver) {
+    const absl::Status cancellation = receiver.GetCancellation();
+    if (!cancellation.ok() && request.release_buffer) {
+      blob.offer.reset();
+      request.release_buffer(std::move(blob.buffer));
+    }
+    return cancellation;
+  };
+  if (const absl::StatusOr<File> file = OpenCachedBlob(digest); file.ok()) {
+    BlobReceiver receiver(request, blob.buffer.GetBytes(), /*cache_path=*/std::nullopt, resident);
+    const auto read_file = [&](store::ByteRange range, const store::ChunkConsumer& consume) {
+      return ReadCachedFile(*file, range.offset, store::kMaxChunkBytes, consume);
+    };
+    const absl::Status status =
+        ReceiveFromSource("disk", {CountBytes("disk", read_file)}, receiver);
+    LOCKSTEP_RETURN_IF_ERROR(check_cancellation(receiver));
+    // The modification time orders the files for TrimCache.
+    futimens(file->GetDescriptor(), nullptr);
+    if (status.ok()) return absl::OkStatus();
+    spdlog::warn("discarding the cached file {}: {}", file->GetPath().string(), status);
+    unlink(file->GetPath().c_str());
+  }
+
+  blob.fetched = true;
+  BlobReceiver receiver(request, blob.buffer.GetBytes(), directory_ / digest, resident);
+  absl::Status status;
+  if (!FetchFromAllSources(request, receiver) && !FetchFromPeers(request, receiver) &&
+      receiver.GetCancellation().ok()) {
+    status = FetchFromStore(digest, receiver);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(check_cancellation(receiver));
+  if (status.ok()) receiver.CommitCacheFile();
+  return status;
+}
+
+RangeReader BlobCache::MakePeerStream(const std::string& address,
+                                      const internal::BlobReference& blob) {
+  const uint32_t connection_index = blob.size_bytes() > BlobReceiver::kRangeBytes
+                                        ? peer_stream_count_++ % kConnectionsPerPeer
+                                        : 0;
+  return CountBytes("peer", [=, this](store::ByteRange range, const store::ChunkConsumer& consume) {
+    return peer_reader_.ReadBlob(address, blob.digest(), range, consume, connection_index);
+  });
+}
+
+RangeReader BlobCache::MakeStoreStream(const std::string& digest) {
+  return CountBytes(
+      "store", [=, this](store::ByteRange range, const store::ChunkConsumer& consume) {
+        const absl::Status status = store_.ReadObject(store::GetBlobKey(digest), range, consume);
+        if (absl::IsUnavailable(status)) store_pause_end_ = Clock::now() + kStorePause;
+        return status;
+      });
+}
+
+// Reads from several hosts at once, because one path is often slower than the network interface.
+bool BlobCache::FetchFromAllSources(const BlobRequest& request, BlobReceiver& receiver) {
+  if (request.complete_peer_count == 0 || request.blob.size_bytes() <= BlobReceiver::kRangeBytes) {
+    return false;
+  }
+  std::vector<RangeReader> streams(request.complete_peer_count);
+  for (size_t index = 0; index < streams.size(); ++index) {
+    streams[index] = MakePeerStream(request.peer_addresses[index], request.blob);
+  }
+  if (request.adds_store_to_peers && Clock::now() >= store_pause_end_.load()) {
+    streams.insert(streams.end(), kJoinedStoreStreamCount, MakeStoreStream(request.blob.digest()));
+  }
+  return ReceiveFromSource("peer", streams, receiver).ok();
+}
+
+// Each source resumes where the one before it failed.
+bool BlobCache::FetchFromPeers(const BlobRequest& request, BlobReceiver& receiver) {
+  const TimePoint deadline = Clock::now() + request.store_delay;
+  Backoff backoff(5ms, 100ms);
+  for (std::vector<std::string> addresses = request.peer_addresses; !addresses.empty();) {
+    for (const std::string& address : std::exchange(addresses, {})) {
+      if (!receiver.GetCancellation().ok()) return false;
+      const absl::Status status =
+          ReceiveFromSource("peer", {MakePeerStream(address, request.blob)}, receiver);
+      if (status.ok()) return true;
+      if (absl::IsNotFound(status) && Clock::now() < deadline) addresses.push_back(address);
+    }
+    if (!addresses.empty()) std::this_thread::sleep_for(backoff.TakeDelay());
+  }
+  return false;
+}
+
+absl::Status BlobCache::FetchFromStore(const std::string& digest, BlobReceiver& receiver) {
+  const std::vector<RangeReader> streams(kStoreStreamCount, MakeStoreStream(digest));
+  const bool has_peer_bytes = receiver.GetOffset() > 0;
+  absl::Status status = ReceiveFromSource("store", streams, receiver);
+  // The store's copy is at fault only if all the bytes came from it.
+  if (absl::IsDataLoss(status) && has_peer_bytes) {
+    status = ReceiveFromSource("store", streams, receiver);
+  }
+  if (absl::IsNotFound(status)) {
+    status = absl::DataLossError(fmt::format("blob {} is missing", digest));
+  }
+  return AddContext(status, "store " + store_.GetUri());
+}
+
+absl::StatusOr<File> BlobCache::OpenCachedBlob(const std::string& digest) const {
+  if (!IsDigest(digest)) return absl::NotFoundError(fmt::format("invalid digest {:?}", digest));
+  return File::Open(directory_ / digest, O_RDONLY);
+}
+
+void BlobCache::TrimCache(const std::set<std::string>& kept_digests, uint64_t spare_bytes) {
+  struct SpareFile {
+    fs::file_time_type load_time;
+    uint64_t size_bytes;
+    fs::path path;
+  };
+  std::vector<SpareFile> files;
+  // Errors are ignored: the directory may not exist yet, and a load may discard a file meanwhile.
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory_, error)) {
+    const std::string name = entry.path().filename();
+    if (!IsDigest(name) || kept_digests.contains(name)) continue;
+    SpareFile file{entry.last_write_time(error), entry.file_size(error), entry.path()};
+    if (!error) files.push_back(std::move(file));
+  }
+  std::ranges::sort(files, std::greater(), &SpareFile::load_time);
+  uint64_t total_bytes = 0;
+  for (const SpareFile& file : files) {
+    total_bytes += file.size_bytes;
+    if (total_bytes > spare_bytes) fs::remove(file.path, error);
+  }
+}
+
+}  // namespace lockstep::cluster

@@ -1,0 +1,133 @@
+// The stored form of the blocklist. A BlocklistRecord names a blob of ids (ascending and unique
+// little-endian uint64 values) and holds a bounded delta against it. No I/O.
+
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/table.h"
+#include "common/status.h"
+#include "index/filter/id_set.h"
+#include "lockstep/internal/frames.pb.h"
+#include "lockstep/internal/table.pb.h"
+
+namespace lockstep::cluster {
+
+inline constexpr size_t kMaxBlockedIdCount = 1'000'000;
+// The largest delta, and the largest blob whose content the routing table carries.
+inline constexpr size_t kMaxInlineBlocklistBytes = 16 << 10;
+
+// Both lists are ascending and unique.
+struct BlockedItems {
+  std::vector<uint64_t> ids;
+  std::vector<std::string> string_ids;
+
+  size_t CountEntries() const { return ids.size() + string_ids.size(); }
+  bool operator==(const BlockedItems&) const = default;
+};
+
+// What a node or a router applies. An integer and its decimal string, signed or unsigned, are one
+// id, whichever of them the list holds. Immutable.
+class Blocklist {
+ public:
+  explicit Blocklist(BlockedItems items = {}, internal::BlocklistRecord record = {});
+
+  const internal::BlocklistRecord& GetRecord() const { return record_; }
+  // Empty for the empty blocklist of a table without one.
+  const std::string& GetDigest() const;
+  // Ascending.
+  std::span<const uint64_t> GetIds() const { return ids_; }
+  // The same ids. Null if there are none.
+  const index::IdSet* GetIdSet() const { return id_set_ ? &*id_set_ : nullptr; }
+  const absl::flat_hash_set<std::string>& GetStringIds() const { return string_ids_; }
+  // Returns whether `string_id` is blocked other than by its index::HashStringId in GetIds.
+  bool BlocksStringId(std::string_view string_id) const;
+
+  // Returns the list that a node with this one applies to `query`. That is the empty list if the
+  // router has loaded a removal that this one lacks: the router then filters with its newer list.
+  const Blocklist& SelectForQuery(const internal::SubQuery& query) const;
+
+ private:
+  internal::BlocklistRecord record_;
+  std::vector<uint64_t> ids_;
+  std::optional<index::IdSet> id_set_;
+  absl::flat_hash_set<std::string> string_ids_;
+  // Those of `ids_` that the list holds only as a string.
+  absl::flat_hash_set<uint64_t> parsed_ids_;
+};
+
+using BlocklistPointer = std::shared_ptr<const Blocklist>;
+
+// Returns the value of `text` if that is how a uint64 or an int64 prints.
+std::optional<uint64_t> ParseDecimalId(std::string_view text);
+// Adds to the removals of `request` the other entries that block the same ids.
+void ExpandRemovals(v1::UpdateBlocklistRequest& request);
+
+internal::BlocklistRecord GetBlocklistRecord(const internal::RoutingTable& table);
+void SetBlocklistRecord(const internal::BlocklistRecord& record, internal::RoutingTable& table);
+// Returns `table`, or a copy with `record` if that is newer than the table's. A router relies on
+// the nodes that apply its table's list, so that list must not be older than the one that it has
+// loaded.
+TablePointer WithNewerBlocklist(TablePointer table, const internal::BlocklistRecord& record);
+
+// Identifies the content of the list, however it is divided between blob and delta.
+const std::string& GetBlocklistDigest(const internal::BlocklistRecord& record);
+const std::string& GetBlocklistDigest(const internal::RoutingTable& table);
+// Returns the first 64 bits of a blocklist's digest, or 0 for an empty digest.
+uint64_t GetBlocklistFingerprint(std::string_view digest);
+
+uint64_t CountBlockedItems(const internal::RoutingTable& table);
+std::vector<internal::BlobReference> ListBlocklistBlobs(const internal::BlocklistRecord& record);
+// Returns the content of `blob` if `table` carries it.
+std::optional<std::string> FindInlineBlob(const internal::RoutingTable& table,
+                                          const internal::BlobReference& blob);
+
+std::string SerializeBlockedIds(std::span<const uint64_t> ids);
+absl::StatusOr<std::vector<uint64_t>> ParseBlockedIds(std::string_view bytes);
+
+// Returns the content of the blobs of `record`, without its delta.
+absl::StatusOr<BlockedItems> ReadBlocklistBlobs(
+    const internal::BlocklistRecord& record,
+    const std::function<absl::StatusOr<std::string>(const internal::BlobReference&)>& read_blob);
+
+// Returns `items` with the additions of `changes`, then without its removals. `changes` is a
+// BlocklistDelta or a request with the same four lists, in any order and with repetitions.
+template <typename Changes>
+BlockedItems ApplyBlocklistChanges(BlockedItems items, const Changes& changes) {
+  const auto edit = []<typename Id>(std::vector<Id>& ids, const auto& added, const auto& removed) {
+    const auto old_size = std::ssize(ids);
+    ids.insert(ids.end(), added.begin(), added.end());
+    std::sort(ids.begin() + old_size, ids.end());
+    std::ranges::inplace_merge(ids, ids.begin() + old_size);
+    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+    std::vector<Id> sorted_removed(removed.begin(), removed.end());
+    std::ranges::sort(sorted_removed);
+    std::erase_if(ids,
+                  [&](const Id& id) { return std::ranges::binary_search(sorted_removed, id); });
+  };
+  edit(items.ids, changes.added_ids(), changes.removed_ids());
+  edit(items.string_ids, changes.added_string_ids(), changes.removed_string_ids());
+  return items;
+}
+
+struct EncodedBlocklist {
+  // Without `sequence` and `removal_count`.
+  internal::BlocklistRecord record;
+  // The content of the blobs that the previous record does not have.
+  std::vector<std::string> new_blobs;
+};
+
+// Encodes `items` as a delta against `base`, the content of the blobs of `previous`, if that delta
+// takes at most `max_inline_bytes`. A list of ids below that size is always one blob.
+EncodedBlocklist EncodeBlocklist(const BlockedItems& items,
+                                 const internal::BlocklistRecord& previous,
+                                 const BlockedItems& base, size_t max_inline_bytes);
+
+}  // namespace lockstep::cluster

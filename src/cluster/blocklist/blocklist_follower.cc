@@ -1,0 +1,168 @@
+#include "cluster/blocklist/blocklist_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/blocklist/record_log.h"
+#include "common/metrics.h"
+
+namespace lockstep::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using internal::RoutingTable;
+
+// A node that is cut off has an older list than the store, so a slow store gets this long.
+constexpr Duration kStoreTimeout = 5s;
+
+RoutingTable MakeList(const RoutingTable& table, const internal::BlocklistRecord& record) {
+  RoutingTable list;
+  list.set_cluster_id(table.cluster_id());
+  SetBlocklistRecord(record, list);
+  list.set_blocklist_content(FindInlineBlob(table, record.blob()).value_or(""));
+  return list;
+}
+
+void KeepNewerList(const RoutingTable& candidate, RoutingTable& list) {
+  if (candidate.cluster_id() == list.cluster_id() &&
+      candidate.controller().blocklist_sequence() > list.controller().blocklist_sequence()) {
+    list = candidate;
+  }
+}
+
+}  // namespace
+
+BlocklistFollower::BlocklistFollower(BlocklistSources sources, Callback on_blocklist)
+    : sources_(std::move(sources)),
+      on_blocklist_(std::move(on_blocklist)),
+      list_loader_(MakeHandler(list_loader_, &BlocklistFollower::ApplyNewestList, {50ms, 400ms}),
+                   scheduler_),
+      store_reader_(MakeHandler(store_reader_, &BlocklistFollower::ReadStoredList, {500ms, 2s}),
+                    scheduler_),
+      peer_reader_(MakeHandler(peer_reader_, &BlocklistFollower::ReadPeerList, {20ms, 500ms}),
+                   scheduler_) {}
+
+void BlocklistFollower::FollowTable(TablePointer table) {
+  const absl::MutexLock lock(&mutex_);
+  if (table_ == nullptr || table_->cluster_id() != table->cluster_id()) {
+    reference_list_.reset();
+    has_store_list_ = false;
+    peer_time_ = scheduler_.GetTime() + kStoreTimeout;
+  }
+  if (!has_store_list_) store_reader_.SubmitValue(table);
+  if (!reference_list_) peer_reader_.SubmitValue(table);
+  table_ = table;
+  list_loader_.SubmitValue(std::move(table));
+}
+
+absl::StatusOr<RoutingTable> BlocklistFollower::GetVerifiedList() const {
+  const absl::MutexLock lock(&mutex_);
+  if (verified_list_) return *verified_list_;
+  return absl::UnavailableError("the process has not verified its blocklist");
+}
+
+BlocklistFollower::Worker::Handler BlocklistFollower::MakeHandler(Worker& worker, Step step,
+                                                                  Backoff backoff) {
+  return [this, &worker, step, backoff = std::make_shared<Backoff>(backoff)](
+             const TablePointer& table, const std::stop_token& stop_token) {
+    if (stop_token.stop_requested()) return;
+    if ((this->*step)(*table).ok()) return backoff->Reset();
+    if (scheduler_.SleepFor(backoff->TakeDelay(), stop_token)) worker.RetryValue(table);
+  };
+}
+
+absl::Status BlocklistFollower::ApplyNewestList(const RoutingTable& table) {
+  RoutingTable list = MakeList(table, GetBlocklistRecord(table));
+  absl::ReleasableMutexLock reference_lock(&mutex_);
+  const bool is_verified = reference_list_ && reference_list_->cluster_id() == list.cluster_id();
+  if (is_verified) KeepNewerList(*reference_list_, list);
+  reference_lock.Release();
+  const TableStorage& storage = sources_.saved_list;
+  if (storage.load_table != nullptr) {
+    if (!saved_list_) saved_list_ = storage.load_table().value_or(RoutingTable());
+    KeepNewerList(*saved_list_, list);
+  }
+
+  const absl::StatusOr<BlocklistPointer> blocklist = LoadList(list, table);
+  if (!blocklist.ok()) {
+    spdlog::warn("cannot load the blocklist: {}", blocklist.status());
+    GetCounter("lockstep_failed_blocklist_loads_total", "Blocklist loads that will be retried.")
+        .Increment();
+    return blocklist.status();
+  }
+  if (saved_list_ && list.controller().blocklist_sequence() > 0 &&
+      list.SerializeAsString() != saved_list_->SerializeAsString()) {
+    saved_list_ = list;
+    // A full disk must not keep a takedown from applying.
+    if (const absl::Status status = storage.save_table(list); !status.ok()) {
+      spdlog::warn("cannot save the blocklist: {}", status);
+    }
+  }
+  {
+    const absl::MutexLock lock(&mutex_);
+    verified_list_ = is_verified ? std::optional(std::move(list)) : std::nullopt;
+  }
+  if (*blocklist == blocklist_ && is_verified == is_verified_) return absl::OkStatus();
+  blocklist_ = *blocklist;
+  is_verified_ = is_verified;
+  on_blocklist_(blocklist_, is_verified_);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<BlocklistPointer> BlocklistFollower::LoadList(const RoutingTable& list,
+                                                             const RoutingTable& table) {
+  const internal::BlocklistRecord record = GetBlocklistRecord(list);
+  if (blocklist_ && blocklist_->GetRecord().SerializeAsString() == record.SerializeAsString()) {
+    return blocklist_;
+  }
+  const auto read_blob = [&](const internal::BlobReference& blob) -> absl::StatusOr<std::string> {
+    if (std::optional<std::string> content = FindInlineBlob(list, blob)) return *content;
+    return sources_.load_blob(blob, table);
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(BlockedItems items, ReadBlocklistBlobs(record, read_blob));
+  return std::make_shared<const Blocklist>(ApplyBlocklistChanges(std::move(items), record.delta()),
+                                           record);
+}
+
+// A record that is corrupt, or whose blob is lost, verifies nothing until the leader supersedes it.
+absl::Status BlocklistFollower::ReadStoredList(const RoutingTable& table) {
+  const RecordLog log = RecordLog::OpenBlocklistLog(sources_.store, table.cluster_id());
+  internal::BlocklistRecord record = GetBlocklistRecord(table);
+  const absl::StatusOr<uint64_t> sequence = log.FindLatestSequence();
+  const absl::Status status = sequence.ok() && *sequence > record.sequence()
+                                  ? log.ReadRecord(*sequence, record)
+                                  : sequence.status();
+  if (status.ok()) {
+    AddReferenceList(MakeList(table, record));
+  } else {
+    spdlog::warn("cannot compare the blocklist with the one in the store: {}", status);
+  }
+  const absl::MutexLock lock(&mutex_);
+  if (table_->cluster_id() == table.cluster_id()) {
+    has_store_list_ = status.ok();
+    peer_time_ = TimePoint();
+  }
+  return status;
+}
+
+absl::Status BlocklistFollower::ReadPeerList(const RoutingTable& table) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (reference_list_ || table.nodes().empty()) return absl::OkStatus();
+    if (scheduler_.GetTime() < peer_time_) return absl::UnavailableError("the store may answer");
+  }
+  const internal::NodeEntry& peer = table.nodes(scheduler_.DrawRandomBits() % table.nodes_size());
+  LOCKSTEP_ASSIGN_OR_RETURN(const RoutingTable list, sources_.fetch_peer_list(peer.grpc_address()));
+  if (list.cluster_id() != table.cluster_id()) return absl::UnavailableError("another cluster");
+  AddReferenceList(list);
+  return absl::OkStatus();
+}
+
+void BlocklistFollower::AddReferenceList(const RoutingTable& list) {
+  const absl::MutexLock lock(&mutex_);
+  if (list.cluster_id() != table_->cluster_id()) return;
+  if (!reference_list_) reference_list_ = list;
+  KeepNewerList(list, *reference_list_);
+  list_loader_.SubmitValue(table_);
+}
+
+}  // namespace lockstep::cluster

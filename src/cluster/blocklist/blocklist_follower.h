@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "absl/synchronization/mutex.h"
+#include "cluster/blocklist/blocklist.h"
+#include "cluster/latest_value_worker.h"
+#include "cluster/membership/member.h"
+#include "common/backoff.h"
+#include "store/store.h"
+
+namespace lockstep::cluster {
+
+// A "list" here is a table that has only the cluster id and the fields of the blocklist.
+struct BlocklistSources {
+  TaskScheduler& scheduler;
+  store::Store& store;
+  // Returns the verified content of a blob, from the store or the nodes of `table`.
+  std::function<absl::StatusOr<std::string>(const internal::BlobReference&,
+                                            const internal::RoutingTable& table)>
+      load_blob;
+  // Calls BlocklistFollower::GetVerifiedList in the process at `peer_address`.
+  std::function<absl::StatusOr<internal::RoutingTable>(const std::string& peer_address)>
+      fetch_peer_list;
+  // Where a router keeps its newest list. Unset for a node.
+  TableStorage saved_list;
+};
+
+// Loads the newest of the table's blocklist, the store's and the saved one, which differ after a
+// restore. It uses its own tasks, and retries until it has the list.
+//
+// etcd and every data directory may have been restored from a backup while the process was stopped.
+// So a list is verified only once the process has compared it with the store's or, if the store
+// fails, with that of a node which has verified its own. Thread-safe.
+class BlocklistFollower {
+ public:
+  using Callback = std::function<void(BlocklistPointer, bool is_verified)>;
+
+  // `on_blocklist` is called for the first table, even if that has no blocklist, and after each
+  // change. Calls do not overlap. A node needs a list to answer queries, and a router a verified
+  // one.
+  BlocklistFollower(BlocklistSources sources, Callback on_blocklist);
+
+  // Does no I/O.
+  void FollowTable(TablePointer table) ABSL_LOCKS_EXCLUDED(mutex_);
+  // Returns the list of the last call of `on_blocklist`, or UNAVAILABLE if that was not verified.
+  absl::StatusOr<internal::RoutingTable> GetVerifiedList() const ABSL_LOCKS_EXCLUDED(mutex_);
+
+ private:
+  using Worker = LatestValueWorker<TablePointer>;
+  using Step = absl::Status (BlocklistFollower::*)(const internal::RoutingTable&);
+
+  // Returns a handler for `worker` that repeats `step` until it succeeds.
+  Worker::Handler MakeHandler(Worker& worker, Step step, Backoff backoff);
+  absl::Status ApplyNewestList(const internal::RoutingTable& table);
+  absl::StatusOr<BlocklistPointer> LoadList(const internal::RoutingTable& list,
+                                            const internal::RoutingTable& table);
+  absl::Status ReadStoredList(const internal::RoutingTable& table);
+  // Has no effect before `peer_time_`, or once there is a reference list.
+  absl::Status ReadPeerList(const internal::RoutingTable& table);
+  void AddReferenceList(const internal::RoutingTable& list) ABSL_LOCKS_EXCLUDED(mutex_);
+
+  const BlocklistSources sources_;
+  TaskScheduler& scheduler_ = sources_.scheduler;
+  const Callback on_blocklist_;
+
+  mutable absl::Mutex mutex_;
+  TablePointer table_ ABSL_GUARDED_BY(mutex_);
+  // The newest list that the store or a peer has returned for the cluster of `table_`.
+  std::optional<internal::RoutingTable> reference_list_ ABSL_GUARDED_BY(mutex_);
+  std::optional<internal::RoutingTable> verified_list_ ABSL_GUARDED_BY(mutex_);
+  // When the first read of the store has failed or timed out.
+  TimePoint peer_time_ ABSL_GUARDED_BY(mutex_);
+  bool has_store_list_ ABSL_GUARDED_BY(mutex_) = false;
+
+  // Used by `list_loader_` only.
+  std::optional<internal::RoutingTable> saved_list_;
+  BlocklistPointer blocklist_;
+  bool is_verified_ = false;
+
+  Worker list_loader_;
+  Worker store_reader_;
+  Worker peer_reader_;
+};
+
+}  // namespace lockstep::cluster

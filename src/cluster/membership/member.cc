@@ -1,0 +1,239 @@
+#include "cluster/membership/member.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "absl/synchronization/mutex.h"
+#include "cluster/blocklist/blocklist.h"
+#include "cluster/etcd/etcd_client.h"
+#include "cluster/etcd/keys.h"
+#include "cluster/etcd/table_codec.h"
+#include "cluster/etcd/table_watcher.h"
+#include "cluster/latest_value_worker.h"
+#include "cluster/membership/report_key.h"
+#include "cluster/membership/report_publisher.h"
+#include "cluster/membership/table_file.h"
+#include "common/file.h"
+#include "common/metrics.h"
+#include "lockstep/internal/reports.pb.h"
+
+namespace lockstep::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSaveInterval = 100ms;
+constexpr Duration kPeerFetchInterval = 20ms;
+
+EtcdPriority GetEtcdPriority(const MemberOptions& options) {
+  if (!options.server.reserves_etcd_member) return EtcdPriority::kNone;
+  return options.is_router ? EtcdPriority::kHigh : EtcdPriority::kLow;
+}
+
+class CoordinatedMember final : public Member {
+ public:
+  CoordinatedMember(std::shared_ptr<Coordinator> coordinator, TableStorage storage,
+                    MemberOptions options)
+      : options_(std::move(options)),
+        coordinator_(std::move(coordinator)),
+        scheduler_(coordinator_->GetScheduler()),
+        storage_(std::move(storage)),
+        saver_(
+            [this](const TablePointer& table, const std::stop_token& stop_token) {
+              scheduler_.SleepFor(DrawDelay(scheduler_, GetSpreadPeriod(*table)), stop_token);
+              SaveIfNewer(GetTable());
+              scheduler_.SleepFor(kSaveInterval, stop_token);
+            },
+            scheduler_),
+        peer_fetcher_(
+            [this](const std::string& address, const std::stop_token& stop_token) {
+              if (!stop_token.stop_requested()) FetchFromPeer(address);
+              scheduler_.SleepFor(kPeerFetchInterval, stop_token);
+            },
+            scheduler_),
+        publisher_(*coordinator_, std::bind_front(&CoordinatedMember::PrepareRegistration, this)) {
+    AdoptInitialTable();
+    const TableCallbacks callbacks{
+        .on_value = std::bind_front(&CoordinatedMember::AdoptValue, this), .on_listing = [this] {
+          has_read_etcd_ = true;
+          publisher_.RepublishReports();
+        }};
+    const auto watch_table =
+        options_.is_router && !options_.is_server ? WatchTableKey : WatchTableCopy;
+    watcher_ = scheduler_.StartTask(
+        "table-watch", std::bind_front(watch_table, std::ref(*coordinator_), callbacks));
+  }
+
+  TablePointer GetTable() const override {
+    const absl::MutexLock lock(&table_mutex_);
+    return table_;
+  }
+
+  bool IsInitialized() const override { return has_read_etcd_ || GetTable()->number() > 0; }
+
+  void PublishReport(const std::string& key_prefix, std::string report) override {
+    publisher_.PublishReport(key_prefix + options_.server.name, std::move(report));
+  }
+
+  void CatchUpFromPeer(const std::string& peer_address) override {
+    peer_fetcher_.SubmitValue(peer_address);
+  }
+
+ private:
+  // Prefers etcd's table to the saved one, so that a process with an old disk does not act on it.
+  void AdoptInitialTable() {
+    absl::StatusOr<internal::RoutingTable> saved = storage_.load_table();
+    if (!saved.ok() && !absl::IsNotFound(saved.status())) {
+      spdlog::warn("ignoring the saved routing table: {}", saved.status());
+    }
+    internal::RoutingTable table = std::move(saved).value_or(internal::RoutingTable());
+    if (const absl::StatusOr<EtcdListing> listing = coordinator_->ListPrefix(kTableKey);
+        listing.ok()) {
+      for (const EtcdEntry& entry : listing->entries) {
+        internal::RoutingTable current = ParseEntry(entry);
+        if (SupersedesTable(current, table)) table = std::move(current);
+      }
+      has_read_etcd_ = true;
+    }
+    AdoptTable(std::move(table));
+  }
+
+  using Registration = ReportPublisher::Registration;
+
+  absl::StatusOr<std::optional<Registration>> PrepareRegistration(const std::string& key,
+                                                                  const std::string& report,
+                                                                  int64_t lease_id) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing holders, coordinator_->ListPrefix(key));
+    const EtcdEntry entry = ChooseReportKey(key, report, lease_id, holders.entries);
+    if (entry.key.empty()) {
+      if (!std::exchange(has_name_conflict_, true)) {
+        spdlog::error(
+            "another node has the name {:?}; this one joins when that has stopped, or with another "
+            "--name",
+            options_.server.name);
+      }
+      return std::nullopt;
+    }
+    Registration registration{.key = {entry.key, entry.revision}};
+    if (!key.starts_with(kRouterKeyPrefix)) return registration;
+
+    // A router's key appears only while etcd's table is still the one that the router has loaded,
+    // so an activation or a takedown either precedes the registration and is applied, or sees the
+    // router.
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, coordinator_->ListPrefix(kTableKey));
+    AdoptListing(listing);
+    internal::RouterReport router;
+    if (entry.lease_id != lease_id && router.ParseFromString(report) &&
+        router.blocklist_digest() != GetBlocklistDigest(*GetTable())) {
+      return std::nullopt;
+    }
+    const auto table = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);
+    registration.conditions.push_back(
+        {kTableKey, table == listing.entries.end() ? 0 : table->revision});
+    return registration;
+  }
+
+  void FetchFromPeer(const std::string& address) {
+    absl::StatusOr<internal::RoutingTable> table = coordinator_->FetchPeerTable(address);
+    if (table.ok() && AdoptTable(*std::move(table))) {
+      GetCounter("lockstep_peer_tables_total", "Routing tables adopted from a peer.").Increment();
+    }
+  }
+
+  // Returns an empty table, which supersedes none, for a foreign or malformed entry.
+  static internal::RoutingTable ParseEntry(const EtcdEntry& entry) {
+    if (entry.key != kTableKey) return {};
+    return DecodeTable(entry.value).value_or(internal::RoutingTable());
+  }
+
+  void AdoptValue(const std::string& value) {
+    if (options_.decode_shared_table) {
+      AdoptTable(options_.decode_shared_table(value));
+    } else if (auto table = DecodeTable(value)) {
+      AdoptTable(*std::move(table));
+    }
+  }
+
+  void AdoptListing(const EtcdListing& listing) {
+    for (const EtcdEntry& entry : listing.entries) AdoptTable(ParseEntry(entry));
+    has_read_etcd_ = true;
+  }
+
+  bool AdoptTable(internal::RoutingTable table) {
+    return AdoptTable(std::make_shared<const internal::RoutingTable>(std::move(table)));
+  }
+
+  bool AdoptTable(const TablePointer& table) ABSL_LOCKS_EXCLUDED(adoption_mutex_) {
+    const absl::MutexLock adoption_lock(&adoption_mutex_);
+    const TablePointer current = GetTable();
+    if (!SupersedesTable(*table, *current)) return false;
+    // An epoch or a blocklist reaches the disk before it is used, so that a restart cannot undo it.
+    const bool saves_first = table->epoch() != current->epoch() ||
+                             GetBlocklistDigest(*table) != GetBlocklistDigest(*current);
+    if (saves_first) SaveIfNewer(table);
+    {
+      const absl::MutexLock lock(&table_mutex_);
+      table_ = table;
+    }
+    if (!saves_first) saver_.SubmitValue(table);
+    coordinator_->SetSpreadPeriod(GetSpreadPeriod(*table));
+    options_.on_table(table);
+    return true;
+  }
+
+  // A failed save is not fatal: the table can be read again from etcd or a peer.
+  void SaveIfNewer(const TablePointer& table) {
+    const absl::MutexLock lock(&save_mutex_);
+    if (!SupersedesTable(*table, *saved_table_)) return;
+    saved_table_ = table;
+    if (const absl::Status status = storage_.save_table(*table); !status.ok()) {
+      spdlog::warn("cannot save routing table {}: {}", table->number(), status);
+      GetCounter("lockstep_failed_table_saves_total", "Routing tables not saved.").Increment();
+    }
+  }
+
+  const MemberOptions options_;
+  const std::shared_ptr<Coordinator> coordinator_;
+  TaskScheduler& scheduler_;
+  const TableStorage storage_;
+  std::atomic<bool> has_read_etcd_ = false;
+  // Used by `publisher_` only.
+  bool has_name_conflict_ = false;
+
+  // Orders the calls of `on_table`.
+  absl::Mutex adoption_mutex_ ABSL_ACQUIRED_BEFORE(table_mutex_, save_mutex_);
+  mutable absl::Mutex table_mutex_;
+  TablePointer table_ ABSL_GUARDED_BY(table_mutex_) =
+      std::make_shared<const internal::RoutingTable>();
+  absl::Mutex save_mutex_;
+  TablePointer saved_table_ ABSL_GUARDED_BY(save_mutex_) =
+      std::make_shared<const internal::RoutingTable>();
+
+  // Each task uses only the members declared before it.
+  LatestValueWorker<TablePointer> saver_;
+  LatestValueWorker<std::string> peer_fetcher_;
+  ReportPublisher publisher_;
+  std::unique_ptr<Task> watcher_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Member>> Member::Start(MemberOptions options) {
+  LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(options.server.data_directory));
+  RemoveTemporaryFiles(options.server.data_directory);
+  const ServerOptions& server = options.server;
+  auto etcd = std::make_shared<EtcdClient>(server.etcd_endpoints, server.security,
+                                           GetEtcdPriority(options));
+  TableStorage storage{.load_table = std::bind_front(LoadSavedTable, server.data_directory),
+                       .save_table = std::bind_front(SaveTable, server.data_directory)};
+  return StartOn(std::move(etcd), std::move(storage), std::move(options));
+}
+
+std::unique_ptr<Member> Member::StartOn(std::shared_ptr<Coordinator> coordinator,
+                                        TableStorage storage, MemberOptions options) {
+  return std::make_unique<CoordinatedMember>(std::move(coordinator), std::move(storage),
+                                             std::move(options));
+}
+
+}  // namespace lockstep::cluster

@@ -1,0 +1,87 @@
+#include "controller/core/query_load.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "controller/core/capacity_gate.h"
+#include "controller/core/membership.h"
+#include "controller/core/shard_loads.h"
+
+namespace lockstep::controller {
+namespace {
+
+// Each recorded change is a table write.
+constexpr double kRecordingStep = 1.1;
+// The CPU time of a sub-query outside the index: two frames, and its part of the merge.
+constexpr double kMessageSeconds = 40e-6;
+// The previous version's rate is rounded to this share of the peak, so that noise causes no
+// planning.
+constexpr double kPreviousRateStep = 1.0 / 16;
+
+// Until the retention has passed, a rollback may return all queries to the previous version.
+double EstimatePreviousQps(const TableUpdate& update, double peak_qps) {
+  if (!update.table.has_previous() || peak_qps == 0) return 0;
+  const internal::ControllerState& state = update.GetState();
+  if (update.wall_time_ms < state.retention().earliest_time_ms() ||
+      update.observations.GetTableAge(state.activation_table_number(), update.now) <
+          update.options.idle_period) {
+    return peak_qps;
+  }
+  const double step_qps = kPreviousRateStep * peak_qps;
+  return step_qps * std::round(update.observations.GetFallbackQps() / step_qps);
+}
+
+}  // namespace
+
+void RecordBusyThreads(TableUpdate& update) {
+  const internal::RoutingTable& table = update.table;
+  auto& peaks = *update.GetMutableState().mutable_hourly_peaks();
+  double busy_count = 0;
+  for (const auto& [name, report] : update.reports.nodes) busy_count += report->busy_thread_count();
+  if (!peaks.empty() && table.has_active() && !table.has_next() &&
+      busy_count > kRecordingStep * peaks.rbegin()->busy_thread_count() &&
+      std::ranges::min(CountServingReplicas(table, update.reports, table.active())) >=
+          std::min<size_t>(update.options.placement.replicas, table.nodes_size())) {
+    peaks.rbegin()->set_busy_thread_count(busy_count);
+  }
+}
+
+uint32_t CountSearchThreads(const Reports& reports) {
+  uint32_t thread_count = 0;
+  for (const auto& [name, report] : reports.nodes) thread_count += report->search_thread_count();
+  return thread_count;
+}
+
+QueryLoad EstimateQueryLoad(const TableUpdate& update) {
+  const internal::RoutingTable& table = update.table;
+  QueryLoad load{.sub_query_seconds = kMessageSeconds};
+  if (!table.has_active() || update.reports.nodes.empty()) return load;
+  load.threads_per_node =
+      std::max(1.0, 1.0 * CountSearchThreads(update.reports) / update.reports.nodes.size());
+  if (const std::optional<QueryCost> cost = EstimateQueryCost(update.reports, table.active())) {
+    load.search_seconds = cost->whole_seconds - cost->sub_query_seconds;
+    load.sub_query_seconds += cost->sub_query_seconds;
+  }
+  if (const std::span<const float> loads = GetShardLoads(table);
+      !loads.empty() && (!table.has_next() || table.next().cell_shards_hash() != 0)) {
+    load.shard_probability =
+        std::min(1.0, std::reduce(loads.begin(), loads.end(), 0.0) / loads.size());
+  }
+  const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
+  if (peak.busy_thread_count() == 0) return load;
+  // The peak measures the whole cost of a query at the steady fan-out.
+  const double query_seconds = peak.busy_thread_count() / peak.qps();
+  const double node_count =
+      std::min<double>(table.active().segments_size(),
+                       std::ceil(1.0 * table.nodes_size() / update.options.placement.replicas));
+  const double fan_out =
+      node_count * load.GetNodeProbability(table.active().segments_size() / node_count);
+  load.sub_query_seconds = std::min(load.sub_query_seconds, query_seconds / fan_out);
+  load.search_seconds = query_seconds - (fan_out * load.sub_query_seconds);
+  load.peak_qps = peak.qps();
+  load.previous_qps = EstimatePreviousQps(update, peak.qps());
+  return load;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,19 @@
+// The load that the planner must keep the cluster able to carry.
+
+#pragma once
+
+#include "controller/core/table_update.h"
+#include "controller/planner/placement.h"
+
+namespace lockstep::controller {
+
+// Adds the nodes' CPU time to the hourly peak that RecordPeakLoad maintains. A rollout or a missing
+// node makes queries more expensive, so such times are not recorded.
+void RecordBusyThreads(TableUpdate& update);
+
+// The sum over the nodes that hold a lease.
+uint32_t CountSearchThreads(const Reports& reports);
+
+QueryLoad EstimateQueryLoad(const TableUpdate& update);
+
+}  // namespace lockstep::controller

@@ -1,0 +1,116 @@
+#include "controller/planner/capacity.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <vector>
+
+namespace lockstep::controller {
+namespace {
+
+// Brings the prediction within a few percent of the best division of the load.
+constexpr int kBalancingRoundCount = 20;
+// A node whose share of the bytes is this close to 1/n still needs only n nodes per query.
+constexpr double kShareTolerance = 0.95;
+
+// A node and the queries per second that it answers for each of its segments.
+struct NodeRates {
+  NodeIndex node = 0;
+  std::vector<SegmentIndex> segments;
+  std::vector<double> rates;
+  // Per query for its most searched segment. Above 1 if the nodes of a query hold more shards than
+  // it needs, so that each searches a part.
+  double sub_query_count = 1;
+};
+
+struct Bottleneck {
+  SegmentIndex segment = 0;
+  double qps = 0;
+};
+
+class CapacityModel {
+ public:
+  CapacityModel(const Placement& placement, bool PlacementSegment::* role)
+      : load_(placement.GetPolicy().load), shares_(placement.GetSegments().size()) {
+    double version_bytes = 0;
+    for (SegmentIndex segment = 0; segment < shares_.size(); ++segment) {
+      if (!(placement.GetSegments()[segment].*role)) continue;
+      segments_.push_back(segment);
+      version_bytes += placement.GetSize(segment);
+    }
+    for (const SegmentIndex segment : segments_)
+      shares_[segment] = placement.GetSize(segment) / version_bytes;
+    for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
+      NodeRates entry{.node = node};
+      double share = 0;
+      for (const SegmentIndex segment : placement.GetNodeSegments(node)) {
+        if (shares_[segment] == 0 ||
+            placement.FindReplica(segment, node)->status != ReplicaStatus::kWarm)
+          continue;
+        entry.segments.push_back(segment);
+        share += shares_[segment];
+      }
+      if (share == 0 || placement.GetNodes()[node].health != NodeHealth::kLive) continue;
+      entry.rates.assign(entry.segments.size(), 1);
+      entry.sub_query_count = share * std::ceil(kShareTolerance / share) *
+                              load_.GetNodeProbability(entry.segments.size());
+      nodes_.push_back(std::move(entry));
+    }
+  }
+
+  // Returns the segment with the lowest total rate when all nodes but `failed_node` are saturated.
+  // In each round, a node shifts its time towards its segments with the lowest totals, as routers
+  // do when they avoid busy nodes.
+  Bottleneck FindBottleneck(std::optional<NodeIndex> failed_node) const {
+    std::vector<NodeRates> nodes = nodes_;
+    std::erase_if(nodes, [&](const NodeRates& node) { return node.node == failed_node; });
+    Bottleneck best;
+    std::vector<double> totals(shares_.size(), 1);
+    for (int round = 0; round < kBalancingRoundCount && !segments_.empty(); ++round) {
+      for (NodeRates& node : nodes) ShiftRates(totals, node);
+      std::ranges::fill(totals, 0);
+      for (const NodeRates& node : nodes) {
+        for (size_t index = 0; index < node.rates.size(); ++index)
+          totals[node.segments[index]] += node.rates[index];
+      }
+      const SegmentIndex segment =
+          std::ranges::min(segments_, {}, [&](SegmentIndex other) { return totals[other]; });
+      if (totals[segment] > best.qps) best = {segment, totals[segment]};
+    }
+    return best;
+  }
+
+ private:
+  // A node answers at least as many sub-queries as its most searched segment gets queries.
+  void ShiftRates(const std::vector<double>& totals, NodeRates& node) const {
+    double seconds = 0;
+    for (size_t index = 0; index < node.rates.size(); ++index) {
+      node.rates[index] /= totals[node.segments[index]];
+      seconds += node.rates[index] * shares_[node.segments[index]] * load_.search_seconds;
+    }
+    seconds += std::ranges::max(node.rates) * node.sub_query_count * load_.sub_query_seconds;
+    for (double& rate : node.rates) rate *= load_.threads_per_node / seconds;
+  }
+
+  const QueryLoad load_;
+  // By segment: its part of the version's bytes.
+  std::vector<double> shares_;
+  std::vector<SegmentIndex> segments_;
+  std::vector<NodeRates> nodes_;
+};
+
+}  // namespace
+
+double PredictCapacity(const Placement& placement, bool PlacementSegment::* role) {
+  const CapacityModel model(placement, role);
+  auto [segment, capacity_qps] = model.FindBottleneck(std::nullopt);
+  if (capacity_qps == 0 || !placement.AreAllNodesLive()) return capacity_qps;
+  for (const Replica& replica : placement.GetReplicas(segment)) {
+    // A shard's only replica is a matter of min_replicas, and not of capacity.
+    if (const double qps = model.FindBottleneck(replica.node).qps; qps > 0)
+      capacity_qps = std::min(capacity_qps, qps);
+  }
+  return capacity_qps;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,327 @@
+// P13: every step of a rollout carries the peak with one node down.
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+#include "common/testing/assertions.h"
+#include "controller/testing/rollout_fixture.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using absl::StatusCode;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Pair;
+using ::testing::SizeIs;
+
+constexpr uint32_t kShardCount = 48;
+constexpr double kQuerySeconds = 300e-6;
+
+Candidate MakeVersion(uint64_t number) {
+  const std::string name = fmt::format("v{}", number);
+  return MakeCandidate(name, name, MakeEvenSizes(kShardCount, number));
+}
+
+// Every node has one thread, of which the peak keeps `utilization` busy. By default, each copy has
+// a zone.
+TestCluster StartCluster(uint32_t node_count, uint32_t replicas, double utilization,
+                         double memory_factor = 1.4, uint32_t zone_count = 0) {
+  TestCluster cluster(node_count, {.placement = {.replicas = replicas}},
+                      zone_count > 0 ? zone_count : replicas);
+  EXPECT_OK(cluster.CompleteRollout(MakeVersion(1)));
+  for (auto& [name, node] : cluster.nodes) node.busy_thread_count = utilization;
+  cluster.routers.at("router-0").query_qps = node_count * utilization / kQuerySeconds;
+  cluster.RationMemory(memory_factor);
+  return cluster;
+}
+
+// Returns how many live nodes serve each number of shards of `version`.
+std::map<uint32_t, uint32_t> CountNodesByShardCount(const TestCluster& cluster,
+                                                    const internal::VersionEntry& version) {
+  std::map<std::string, uint32_t> shard_counts;
+  for (const auto& holders : cluster.ListHolders(version)) {
+    for (const std::string& name : holders) ++shard_counts[name];
+  }
+  std::map<uint32_t, uint32_t> node_counts;
+  for (const auto& [name, shard_count] : shard_counts) ++node_counts[shard_count];
+  return node_counts;
+}
+
+uint32_t CountWholeCopies(const TestCluster& cluster, const internal::VersionEntry& version) {
+  return CountNodesByShardCount(cluster, version)[kShardCount];
+}
+
+size_t CountFewestReplicas(const TestCluster& cluster, const internal::VersionEntry& version) {
+  return std::ranges::min(cluster.ListHolders(version), {}, &std::vector<std::string>::size).size();
+}
+
+void SetFallbackQps(TestCluster& cluster, double qps) {
+  cluster.routers.at("router-0").fallback_qps = qps;
+  cluster.routers.at("router-0").fallback_idle_seconds = qps > 0 ? 0 : 1e9;
+}
+
+TEST(CapacityTest, WholeCatalogNodesKeepHalfOfTheCopiesWholeForEachVersion) {
+  TestCluster cluster = StartCluster(12, 12, 0.37);
+  for (uint64_t number = 2; number <= 3; ++number) {
+    ASSERT_OK(cluster.BeginRollout(MakeVersion(number), MakeHoldOptions()));
+    cluster.RunUntilStable();
+    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 6);
+    EXPECT_EQ(CountFewestReplicas(cluster, cluster.GetTable().active()), 8);
+    EXPECT_THAT(CountNodesByShardCount(cluster, cluster.GetTable().next()),
+                ElementsAre(Pair(16, 6), Pair(48, 6)));
+    EXPECT_THAT(cluster.ListHolders(cluster.GetTable().next()), Each(SizeIs(8)));
+    ASSERT_OK(cluster.ApplyCommand(ReleaseHold));
+    cluster.AdvanceTime(1h);
+    ASSERT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
+  }
+  EXPECT_EQ(cluster.CountLoads(), 2 * 12 * kShardCount);
+}
+
+TEST(CapacityTest, TrimmedCopiesStayInServiceUntilTheirTurn) {
+  TestCluster cluster = StartCluster(12, 12, 0.37);
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  // No time passes, so only the first node's turn can come.
+  for (int step = 0; step < 100; ++step) cluster.RunStep();
+  EXPECT_GE(cluster.CountWithdrawingNodes(), 5);
+  EXPECT_GE(CountWholeCopies(cluster, cluster.GetTable().active()), 11);
+  cluster.RunUntilStable();
+  EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 6);
+}
+
+TEST(CapacityTest, ReplacesWholeCopiesWithoutSpareMemory) {
+  for (const uint32_t nodes_per_copy : {2, 3}) {
+    TestCluster cluster = StartCluster(6 * nodes_per_copy, 6, 0.3, 1.02);
+    ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+    cluster.RunUntilStable();
+    for (const auto& version : {cluster.GetTable().active(), cluster.GetTable().next()}) {
+      EXPECT_THAT(CountNodesByShardCount(cluster, version),
+                  ElementsAre(Pair(kShardCount / nodes_per_copy, 3 * nodes_per_copy)));
+    }
+  }
+}
+
+TEST(CapacityTest, WholeCatalogNodesWithoutSpareMemoryKeepHalfOfEachVersion) {
+  TestCluster cluster = StartCluster(6, 6, 0.3, 1.02);
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster.RunUntilStable();
+  for (const auto& version : {cluster.GetTable().active(), cluster.GetTable().next()})
+    EXPECT_THAT(CountNodesByShardCount(cluster, version), ElementsAre(Pair(24, 6)));
+}
+
+TEST(CapacityTest, SplitCopiesStayBesideInEqualGroups) {
+  TestCluster cluster = StartCluster(12, 6, 0.3);
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster.RunUntilStable();
+  EXPECT_THAT(CountNodesByShardCount(cluster, cluster.GetTable().next()),
+              ElementsAre(Pair(16, 12)));
+  EXPECT_EQ(CountFewestReplicas(cluster, cluster.GetTable().active()), 4);
+}
+
+TEST(CapacityTest, DryRunPredictsTheCapacityOfEachWave) {
+  const absl::StatusOr<v1::RolloutPlan> plan =
+      StartCluster(12, 6, 0.3, 1.02).PredictWaves(MakeVersion(2));
+  ASSERT_OK(plan);
+  EXPECT_NEAR(plan->peak_qps() * kQuerySeconds, 12 * 0.3, 0.01);
+  // In busy threads: more than the copies without a failed node, and less than the live nodes.
+  EXPECT_NEAR(plan->capacity_qps() * kQuerySeconds, 10.5, 0.5);
+  // The canary unloads two replicas, and the main wave half of the copies.
+  EXPECT_GT(plan->waves(0).capacity_qps() * kQuerySeconds, 8);
+  EXPECT_NEAR(plan->waves(1).capacity_qps() * kQuerySeconds, 4.5, 0.5);
+}
+
+TEST(CapacityTest, RefusesWhatCannotCarryThePeakUnlessForcedOrThePeakHasPassed) {
+  TestCluster cluster = StartCluster(12, 6, 0.49, 1.02);
+  EXPECT_THAT(cluster.BeginRollout(MakeVersion(2)),
+              HasError(StatusCode::kResourceExhausted, "add 4 cores to the 12 search threads"));
+  EXPECT_EQ(cluster.write_count, 0);
+
+  v1::RolloutOptions force;
+  force.set_force(true);
+  EXPECT_OK(TestCluster(cluster).BeginRollout(MakeVersion(2), force));
+
+  cluster.routers.at("router-0").query_qps = 0;
+  cluster.AdvanceTime(26h);
+  EXPECT_OK(cluster.CompleteRollout(MakeVersion(2)));
+}
+
+TEST(CapacityTest, QueriesThatSkipShardsOfCellsSpareThePartnerOfAFailedNode) {
+  const auto predict_lowest_capacity = [](float searches_per_query) {
+    TestCluster cluster = StartCluster(12, 3, 0.1);
+    Candidate version = MakeVersion(2);
+    version.version.set_cell_shards_hash(1);
+    EXPECT_OK(cluster.CompleteRollout(version));
+    cluster.AdvanceTime(1h);
+    auto& router = cluster.routers.at("router-0");
+    router.shard_loads.set_cell_shards_hash(1);
+    router.shard_loads.mutable_loads()->Resize(kShardCount, searches_per_query * router.query_qps);
+    cluster.RunUntilStable();
+    version = MakeVersion(3);
+    version.version.set_cell_shards_hash(2);
+    const v1::RolloutPlan plan = cluster.PredictWaves(version).value();
+    return std::ranges::min(plan.waves(), {}, &v1::PlannedWave::capacity_qps).capacity_qps();
+  };
+  EXPECT_GT(predict_lowest_capacity(0.05F), 1.1 * predict_lowest_capacity(1));
+}
+
+TEST(CapacityTest, AcceptsAnyPeakIfTheRolloutTakesNoCapacity) {
+  EXPECT_OK(StartCluster(6, 3, 0.9, 2.1).CompleteRollout(MakeVersion(2)));
+  TestCluster cluster = StartCluster(12, 12, 0.9);
+  EXPECT_OK(cluster.CompleteRollout(MakeRefresh("r1", MakeVersion(1), {0, 1, 2, 3, 4, 5})));
+  EXPECT_EQ(cluster.fewest_active_replicas, 12);
+}
+
+TEST(CapacityTest, RefreshUsesEveryLiveNodeWhileOneIsDown) {
+  TestCluster cluster = StartCluster(12, 12, 0.37);
+  cluster.GetNode(1).live = false;
+  ASSERT_OK(cluster.BeginRollout(MakeRefresh("r1", MakeVersion(1), {0, 1, 2, 3, 4, 5})));
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetTable().epoch(), 2);
+  EXPECT_EQ(cluster.fewest_active_replicas, 11);
+}
+
+TEST(CapacityTest, OldCopiesAreReleasedAsTheirTrafficFalls) {
+  TestCluster cluster = StartCluster(24, 12, 0.3, 1.02);
+  const double peak_qps = cluster.routers.at("router-0").query_qps;
+  SetFallbackQps(cluster, peak_qps);
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
+  for (const auto& [share, copy_count] : {std::pair(1.0, 6), {0.25, 4}, {0.01, 2}}) {
+    SetFallbackQps(cluster, share * peak_qps);
+    cluster.AdvanceTime(1h);
+    EXPECT_EQ(CountFewestReplicas(cluster, cluster.GetTable().previous()), copy_count) << share;
+    EXPECT_GE(CountFewestReplicas(cluster, cluster.GetTable().active()), 11 - copy_count) << share;
+  }
+}
+
+TEST(CapacityTest, RollbackWithinTheRetentionFindsTheOldCapacity) {
+  TestCluster cluster = StartCluster(12, 12, 0.37);
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
+  cluster.AdvanceTime(119s);
+  ASSERT_OK(cluster.ApplyCommand(StartRollback));
+  EXPECT_EQ(cluster.GetTable().active().name(), "v1");
+  EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 6);
+  cluster.AdvanceTime(1min);
+  EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 12);
+}
+
+TEST(CapacityTest, ActivationDoesNotWaitForANodeThatReturnedEmpty) {
+  for (const uint32_t index : {0, 1}) {
+    TestCluster cluster = StartCluster(12, 12, 0.37);
+    cluster.GetNode(index).warm_digests.clear();
+    cluster.GetNode(index).stalled = true;
+    ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
+    for (int wave = 0; wave < 4; ++wave) cluster.AdvanceTime(10s);
+    EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_ACTIVE);
+    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().previous()), 6);
+    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 5);
+  }
+}
+
+TEST(CapacityTest, ActivationWaitsForANodeThatThePeakNeeds) {
+  TestCluster cluster = StartCluster(12, 6, 0.37, 1.02);
+  cluster.GetNode(0).stalled = true;
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
+  for (int wave = 0; wave < 4; ++wave) cluster.AdvanceTime(10s);
+  EXPECT_EQ(cluster.GetTable().epoch(), 1);
+  cluster.GetNode(0).stalled = false;
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetTable().epoch(), 2);
+}
+
+TEST(CapacityTest, LossOfAZoneInAnyPhaseLeavesHalfOfTheOtherCopiesWhole) {
+  const TestCluster steady = StartCluster(12, 12, 0.2, 1.4, 3);
+  for (uint32_t step_count = 0; step_count < 9; ++step_count) {
+    SCOPED_TRACE(step_count);
+    TestCluster cluster = steady;
+    ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+    for (uint32_t step = 0; step < step_count; ++step) cluster.RunStep();
+    for (uint32_t index = step_count % 3; index < 12; index += 3)
+      cluster.GetNode(index).live = false;
+    cluster.AdvanceTime(1min);
+    EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_STAGED);
+    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 4);
+    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().next()), 4);
+  }
+}
+
+// TestCluster stops the process if the planner exceeds a limit or does not settle.
+TEST(CapacityTest, RandomClustersFinishTheirRolloutsDespiteAFailure) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const uint32_t replicas = 3 + (random() % 6);
+    const uint32_t node_count = replicas * (1 + (random() % 2));
+    const double skew = random() % 4 == 0 ? 4 : 1.1;
+    const auto make_version = [&](const std::string& name) {
+      return MakeCandidate(name, name,
+                           MakeSkewedSizes(random() % 2 == 0 ? 12 : 24, skew, random()));
+    };
+    TestCluster cluster(node_count, {.placement = {.replicas = replicas}},
+                        random() % 2 == 0 ? replicas : 3);
+    ASSERT_OK(cluster.CompleteRollout(make_version("v1")));
+    for (auto& [name, node] : cluster.nodes) node.busy_thread_count = 0.1;
+    cluster.routers.at("router-0").query_qps = 1000;
+    cluster.RationMemory(1.05 + (0.1 * (random() % 10)));
+    for (const std::string name : {"v2", "v3"}) {
+      if (!cluster.BeginRollout(make_version(name)).ok()) continue;
+      for (uint64_t step = random() % 16; step > 0; --step) cluster.RunStep();
+      TestNode& node = cluster.GetNode(random() % node_count);
+      node.live = false;
+      node.warm_digests.clear();
+      cluster.AdvanceTime(1min);
+      node.live = node.stalled = true;
+      cluster.AdvanceTime(1min);
+      node.stalled = false;
+      cluster.AdvanceTime(1h);
+      ASSERT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE)
+          << cluster.GetRollout().waiting_for();
+      EXPECT_GE(cluster.fewest_active_replicas, 1);
+    }
+  }
+}
+
+struct Shape {
+  uint32_t node_count;
+  uint32_t replicas;
+  // What each shard of the active version keeps with all nodes live.
+  uint32_t fewest_replicas;
+};
+
+class NodeFailureTest : public testing::TestWithParam<Shape> {};
+
+// The node dies after each number of steps, which spans every phase, and returns empty.
+TEST_P(NodeFailureTest, CostsOneReplicaInEveryPhase) {
+  const TestCluster steady = StartCluster(GetParam().node_count, GetParam().replicas, 0.25);
+  v1::RolloutOptions options;
+  options.set_retain_ms(0);
+  for (uint32_t step_count = 0; step_count < 20; ++step_count) {
+    SCOPED_TRACE(step_count);
+    TestCluster cluster = steady;
+    ASSERT_OK(cluster.BeginRollout(MakeVersion(2), options));
+    for (uint32_t step = 0; step < step_count; ++step) {
+      if (cluster.GetRollout().phase() == v1::ROLLOUT_PHASE_ACTIVE &&
+          cluster.GetTable().has_previous())
+        ASSERT_OK(cluster.ApplyCommand(RetireNow));
+      cluster.RunStep();
+    }
+    TestNode& node = cluster.GetNode(step_count % GetParam().node_count);
+    node.live = false;
+    node.warm_digests.clear();
+    cluster.AdvanceTime(1min);
+    node.live = true;
+    cluster.AdvanceTime(1min);
+    EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
+    EXPECT_GE(cluster.fewest_active_replicas, GetParam().fewest_replicas - 1);
+    EXPECT_THAT(cluster.ListHolders(cluster.GetTable().active()),
+                Each(SizeIs(GetParam().replicas)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(OneToThreeNodesPerCopy, NodeFailureTest,
+                         testing::Values(Shape{12, 12, 8}, Shape{12, 6, 4}, Shape{6, 3, 2},
+                                         Shape{9, 3, 2}));
+
+}  // namespace
+}  // namespace lockstep::controller

@@ -1,0 +1,154 @@
+#include "index/ivf/planning/list_planner.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace lockstep::index {
+namespace {
+
+// In rows of the catalog: every node reads at least a block of each cell.
+constexpr float kProbeCost = 48;
+// Of each doubling of the rank, this many cells are sampled to choose the threshold and the
+// density.
+constexpr size_t kSamplesPerOctave = 12;
+constexpr float kMinLogDensity = -24;
+constexpr int kDensityStepCount = 7;
+
+}  // namespace
+
+SearchPlan ListPlanner::StartQuery(const Quantizer& quantizer, std::span<const float> vector,
+                                   const SearchParameters& parameters, float hit_count) {
+  quantizer_ = &quantizer;
+  parameters_ = parameters;
+  samples_.clear();
+  quantizer.GetTransform().TransformQuery(vector, query_);
+  ranker_.RankCells(quantizer, query_,
+                    std::min(parameters.GetRankingSize(), kMaxPlannedRankingSize), hit_count,
+                    cells_);
+  // A node that has the engine of format 2 expects a ranking of its own size, or none.
+  if (quantizer.GetFormatVersion() <= 2) return {parameters_};
+  cells_.resize(std::min(cells_.size(), kMaxPlannedRankingSize));
+  parameters_.residual_cosine =
+      EstimateResidualCosine(GetInstructionSet(), quantizer, query_, cells_);
+  SearchPlan plan = {parameters_, std::vector<uint16_t>(cells_.size())};
+  std::ranges::transform(cells_, plan.best_cells.begin(), &CellScores::cell);
+  return plan;
+}
+
+float ListPlanner::GetBestCentroidScore() const {
+  const auto get_score = [&](const CellScores& scores) {
+    return quantizer_->GetModel().metric == Metric::kL2
+               ? scores.terms.offset
+               : scores.terms.centroid_product / std::max(query_.norm, 1e-6F);
+  };
+  return get_score(std::ranges::max(cells_, {}, get_score));
+}
+
+[[gnu::always_inline]] inline Integers ListPlanner::CellLists::SelectBands(float density) const {
+  const Floats gains = (probabilities - density) * row_counts;
+  return (gains > 0) & (SumLanes(gains > 0 ? gains : 0) >= density * probe_cost ? -1 : 0);
+}
+
+[[gnu::always_inline]] inline ListPlanner::CellLists ListPlanner::GetLists(size_t index,
+                                                                           float weight) const {
+  const IvfModel& model = quantizer_->GetModel();
+  const CellScores& cell = cells_[index];
+  return {
+      .row_counts = weight * model.row_count * LoadFloats(model.list_fractions[cell.cell].data()),
+      .mean = cell.mean,
+      .deviation = cell.deviation,
+      .probe_cost = index < kFreeCellCount ? 0 : weight * kProbeCost};
+}
+
+void ListPlanner::SampleCells() {
+  if (!samples_.empty()) return;
+  const IvfModel& model = quantizer_->GetModel();
+  for (const CellScores& cell : cells_) {
+    __builtin_prefetch(&model.list_fractions[cell.cell].front());
+    __builtin_prefetch(&model.list_fractions[cell.cell].back());
+  }
+  bands_ = {model, query_};
+  FitScoreDistributions(*quantizer_, parameters_.residual_cosine, parameters_.spread_factor,
+                        cells_);
+  CallVectorized(GetInstructionSet(), [&] {
+    for (size_t first = 0, count = 0; first < cells_.size(); first += count) {
+      count = std::min(std::bit_floor(first / kSamplesPerOctave | 1), cells_.size() - first);
+      samples_.push_back(GetLists(first + count / 2, static_cast<float>(count)));
+    }
+  });
+}
+
+float ListPlanner::PredictHits(float threshold) {
+  const BandProducts products = bands_.ComputeProducts(threshold);
+  return CallVectorized(GetInstructionSet(), [&] {
+    Floats hit_counts = 0;
+    for (CellLists& lists : samples_) {
+      lists.probabilities =
+          ApproximateProbability(ComputeLogProbability(lists.mean, lists.deviation, products));
+      hit_counts += lists.probabilities * lists.row_counts;
+    }
+    return SumLanes(hit_counts);
+  });
+}
+
+float ListPlanner::PredictHitCount(float score) {
+  SampleCells();
+  return PredictHits(query_.ScaleScore(score));
+}
+
+float ListPlanner::ChooseDensity(float hit_count) const {
+  return CallVectorized(GetInstructionSet(), [&] {
+    float low = kMinLogDensity;
+    float high = 0;
+    for (int step = 0; step < kDensityStepCount; ++step) {
+      const float middle = (low + high) / 2;
+      const float density = std::exp2(middle);
+      Floats row_counts = 0;
+      Floats hit_counts = 0;
+      for (const CellLists& lists : samples_) {
+        const Floats counts = lists.SelectBands(density) != 0 ? lists.row_counts : 0;
+        row_counts += counts;
+        hit_counts += counts * lists.probabilities;
+      }
+      const float tolerance = parameters_.GetTolerance(SumLanes(row_counts),
+                                                       quantizer_->GetModel().row_count, hit_count);
+      (SumLanes(hit_counts) > (1 - tolerance) * hit_count ? low : high) = middle;
+    }
+    return std::exp2(low);
+  });
+}
+
+float ListPlanner::PredictThreshold(float hit_count) {
+  SampleCells();
+  return BisectThreshold(bands_, samples_, hit_count,
+                         [&](float score) { return PredictHits(score); });
+}
+
+float ListPlanner::PredictScore(float hit_count) {
+  return static_cast<float>(query_.RestoreScore(PredictThreshold(hit_count)));
+}
+
+void ListPlanner::ChooseLists(float hit_count, SearchPlan& plan) {
+  const float threshold = PredictThreshold(hit_count);
+  const float density = ChooseDensity(PredictHits(threshold));
+  const BandProducts products = bands_.ComputeProducts(threshold);
+  plan.best_cells.clear();
+  plan.planned_cells.resize(cells_.size());
+  plan.planned_cells.resize(CallVectorized(GetInstructionSet(), [&] {
+    size_t count = 0;
+    for (size_t i = 0; i < cells_.size(); ++i) {
+      CellLists lists = GetLists(i, 1);
+      lists.probabilities =
+          ApproximateProbability(ComputeLogProbability(lists.mean, lists.deviation, products));
+      const uint16_t band_count = std::bit_width(GetLaneBits(lists.SelectBands(density)));
+      plan.planned_cells[count] = {static_cast<uint16_t>(cells_[i].cell), band_count,
+                                   cells_[i].terms.centroid_product};
+      count += band_count > 0 ? 1 : 0;
+    }
+    return count;
+  }));
+  std::ranges::sort(plan.planned_cells, {}, &PlannedCell::cell);
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,309 @@
+#include "index/ivf/search/ivf_search.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace lockstep::index {
+namespace {
+
+// A threshold from fewer hits varies too much.
+constexpr uint32_t kMinHitCount = 8;
+// If at most this many rows per hit pass, rescoring all of them is cheaper than a scan.
+constexpr size_t kMaxUnscannedRowsPerHit = 4;
+// Probing a cell for a filter costs as much as rescoring this many values.
+constexpr float kProbeCostInValues = 500;
+// Refining a row costs a tenth of rescoring it, so it is done for less likely hits. A search that
+// calibration has not measured leaves more of the allowed misses to the choice of lists.
+constexpr float kExtraCoarseMargin = 0.2F;
+constexpr float kUncalibratedCoarseMargin = 0.5F;
+// The rounding of the scanner's tables has an error of a fine code with this residual weight,
+// relative to the norm of the query.
+constexpr float kMinResidualWeight = 0.35F;
+// The first candidates that are refined, and rescored, per hit.
+constexpr float kFirstRefinedRowsPerHit = 3;
+constexpr float kFirstRescoredRowsPerHit = 1.1F;
+// Each step of refining takes a pass over all candidates, and refines this many times the last.
+constexpr size_t kRefiningGrowthFactor = 6;
+// The parameters of format 2 were calibrated on another search, and miss the first percentile as
+// they are.
+constexpr float kFormat2ToleranceFactor = 0.6F;
+constexpr float kFormat2MinSpreadFactor = 1;
+// A query unlike the samples is expected to exceed a budget, so it pauses after about the work of
+// an ordinary one.
+constexpr uint64_t kOutOfDistributionBudgetDivisor = 4;
+// The router has chosen its lists for a search that rejects few of the best rows.
+constexpr float kMinPlannedAcceptedFraction = 0.98F;
+// A sample in which a key has this rank locates it well enough.
+constexpr size_t kSampleRank = 64;
+// A scan reserves a candidate for each queued row, and starts without prefetched blocks.
+constexpr size_t kMaxQueuedRowCount = 1 << 15;
+constexpr size_t kMaxRetainedCandidateCount = 1 << 21;
+
+// Returns whether rescoring the passing rows is cheaper than probing the cells that hold the hits.
+bool ShouldScoreAllRows(const IvfModel& model, const SearchParameters& parameters,
+                        const RowSet& rows, size_t hit_count) {
+  if (rows.GetMaxPassingCount() <= kMaxUnscannedRowsPerHit * hit_count) return true;
+  const auto passing_count = static_cast<float>(rows.GetMaxPassingCount());
+  // The exponent is fitted to `sift` and to easy data.
+  const float cell_count =
+      std::min<float>(parameters.cell_count *
+                          std::pow(static_cast<float>(rows.GetRowCount()) / passing_count, 0.6F),
+                      model.GetCellCount());
+  return rows.HasFilter() && passing_count * static_cast<float>(std::max(model.dimension, 128U)) <
+                                 kProbeCostInValues * cell_count;
+}
+
+}  // namespace
+
+absl::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantizer& quantizer) {
+  const IvfModel& model = quantizer.GetModel();
+  LOCKSTEP_RETURN_IF_ERROR(ParseSearchPlan(query.plan, model.GetCellCount(), plan_));
+  const bool is_format2 = quantizer.GetFormatVersion() < Quantizer::kFormatVersion;
+  if (is_format2) {
+    SearchParameters& parameters = plan_.parameters;
+    parameters.miss_tolerance *= kFormat2ToleranceFactor;
+    parameters.spread_factor = std::max(parameters.spread_factor, kFormat2MinSpreadFactor);
+  }
+  query_ = query;
+  quantizer_ = &quantizer;
+  rows_.StartQuery(query, model);
+  rescorer_.StartQuery(query_, model.metric, instruction_set_, kMinHitCount);
+  work_ = {};
+  selections_ = {};
+  planned_ranges_ = {};
+  scanned_.count = refined_.count = 0;
+  earlier_scores_.clear();
+  const size_t hit_count = rescorer_.GetRequiredHitCount();
+  scores_all_rows_ = ShouldScoreAllRows(model, plan_.parameters, rows_, hit_count);
+  if (scores_all_rows_) return absl::OkStatus();
+
+  quantizer.GetTransform().TransformQuery(query.vector, terms_);
+  // One missed row is more of few hits, and few rows are cheap to rescore.
+  const float fine_margin = plan_.parameters.fine_margin +
+                            std::max(2 / std::sqrt(static_cast<float>(hit_count)) - 0.2F, 0.0F);
+  const bool is_calibrated = !rows_.HasFilter() && !plan_.is_out_of_distribution && !is_format2;
+  scanner_.StartQuery(model.metric, terms_.vector, terms_.alpha,
+                      fine_margin + plan_.parameters.coarse_offset +
+                          (is_calibrated ? kExtraCoarseMargin : kUncalibratedCoarseMargin),
+                      fine_margin);
+  min_residual_weight_ = kMinResidualWeight * terms_.norm * (model.metric == Metric::kL2 ? 2 : 1);
+  StartRounds();
+  return absl::OkStatus();
+}
+
+void IvfSearch::StartRounds() {
+  progress_ = {.threshold = terms_.ScaleScore(query_.minimum_score)};
+  outlier_cell_ = CellScores{quantizer_->GetModel().GetOutlierCell()};
+  ScoreCentroids(instruction_set_, *quantizer_, terms_, {&*outlier_cell_, 1});
+  if (!plan_.planned_cells.empty()) return FindPlannedRows();
+  selector_.StartQuery(*quantizer_, terms_, plan_, rescorer_.GetRequiredHitCount(),
+                       /*has_exclusions=*/query_.exclude_ids.size() > 1, rows_);
+}
+
+void IvfSearch::FindPlannedRows() {
+  const std::span<const PlannedCell> cells = plan_.planned_cells;
+  const std::span<const RowSet::Table> tables = rows_.GetTables();
+  work_.lookup_count = cells.size() * tables.size();
+  planned_offsets_.resize(std::max(planned_offsets_.size(), cells.size()));
+  planned_range_buffer_.resize(std::max<size_t>(planned_range_buffer_.size(), work_.lookup_count));
+  CallVectorized(instruction_set_, [&] {
+    size_t range_count = 0;
+    uint32_t row_count = 0;
+    for (size_t table = 0; table < tables.size(); ++table) {
+      const ListDirectory& lists = *tables[table].lists;
+      for (size_t i = 0; i < cells.size(); ++i) {
+        planned_offsets_[i] = lists.FindOffsets(cells[i].cell);
+        __builtin_prefetch(planned_offsets_[i]);
+      }
+      for (size_t i = 0; i < cells.size(); ++i) {
+        const uint32_t* const offsets = planned_offsets_[i];
+        if (offsets == nullptr) continue;
+        const uint32_t end = offsets[std::min<uint32_t>(cells[i].band_count, lists.GetBandCount())];
+        planned_range_buffer_[range_count] = {static_cast<uint16_t>(table), cells[i].cell,
+                                              cells[i].centroid_product, offsets[0], end};
+        range_count += end > offsets[0] ? 1 : 0;
+        row_count += end - offsets[0];
+      }
+    }
+    planned_ranges_ = std::span(planned_range_buffer_).first(range_count);
+    selected_row_count_ = static_cast<float>(row_count);
+    work_.probed_cell_count = range_count;
+  });
+}
+
+std::optional<SearchResult> IvfSearch::ContinueQuery(uint64_t max_cost) {
+  if (plan_.is_out_of_distribution) max_cost /= kOutOfDistributionBudgetDivisor;
+  if (scores_all_rows_) {
+    if (rows_.GetMaxPassingCount() * SearchResult::kRescoringCost > max_cost) return std::nullopt;
+    for (RowSet::Table& table : rows_.GetTables()) {
+      if (table.matcher.GetMaxPassingCount() == 0) continue;
+      rows_.AppendRows(table, 0, table.matcher.GetRowCount(), queued_rows_);
+    }
+    work_.scanned_row_count += queued_rows_.size();
+    ScanQueuedRows();
+  }
+  while (!scores_all_rows_) {
+    if (selections_.empty() && planned_ranges_.empty()) {
+      if (!SettleCandidates(max_cost)) return std::nullopt;
+      if (!plan_.planned_cells.empty() &&
+          rescorer_.GetAcceptedFraction() < kMinPlannedAcceptedFraction) {
+        plan_ = {plan_.parameters};
+        rescorer_.StartQuery(query_, quantizer_->GetModel().metric, instruction_set_, kMinHitCount);
+        StartRounds();
+      }
+      if (plan_.planned_cells.empty()) {
+        UpdateProgress();
+        selections_ = selector_.SelectLists(progress_);
+        selected_row_count_ = selector_.GetSelectedRowCount();
+        work_.probed_cell_count = selector_.GetProbedCellCount();
+        work_.lookup_count = selector_.GetLookupCount();
+      }
+      if (selections_.empty() && !outlier_cell_.has_value()) break;
+    }
+    if (static_cast<double>(work_.GetCost()) + selected_row_count_ >
+        static_cast<double>(max_cost)) {
+      return std::nullopt;
+    }
+    min_refined_key_ = kHighestKey;
+    ScanPlannedRows();
+    for (const ListSelector::Selection& selection : selections_) ScanSelection(selection);
+    if (outlier_cell_.has_value()) ScanSelection({{&*outlier_cell_, 1}, 0, kBandCount});
+    ScanQueuedRows();
+    outlier_cell_.reset();
+    selections_ = {};
+    ++work_.round_count;
+  }
+  SearchResult result = rescorer_.FinishQuery();
+  work_.hits = std::move(result.hits);
+  work_.truncated = result.truncated;
+  return std::move(work_);
+}
+
+bool IvfSearch::IsOversized() const {
+  return std::max({scanned_.keys.size(), refined_.keys.size(), queued_rows_.capacity()}) >
+         kMaxRetainedCandidateCount;
+}
+
+[[gnu::always_inline]] inline void IvfSearch::QueueRows(RowSet::Table& table, uint32_t begin,
+                                                        uint32_t end, CellTerms terms) {
+  terms.residual_weight = std::max(terms.residual_weight, min_residual_weight_);
+  work_.scanned_row_count += end - begin;
+  if (table.merged != nullptr) {
+    rows_.AppendBlocks(table, begin, end, terms, queued_ranges_);
+  } else {
+    rows_.AppendRows(table, begin, end, queued_rows_);
+  }
+  queued_row_count_ += end - begin;
+  if (queued_row_count_ >= kMaxQueuedRowCount) ScanQueuedRows();
+}
+
+void IvfSearch::ScanPlannedRows() {
+  const bool is_l2 = quantizer_->GetModel().metric == Metric::kL2;
+  for (const PlannedRange& range : std::exchange(planned_ranges_, {})) {
+    CellScores cell = {range.cell, MakeProductTerms(terms_.norm, range.centroid_product)};
+    if (is_l2) ScoreCentroids(instruction_set_, *quantizer_, terms_, {&cell, 1});
+    QueueRows(rows_.GetTables()[range.table], range.begin, range.end, cell.terms);
+  }
+}
+
+void IvfSearch::ScanSelection(const ListSelector::Selection& selection) {
+  for (const CellScores& cell : selection.cells) {
+    for (RowSet::Table& table : rows_.GetTables()) {
+      const uint32_t* const offsets = table.lists->FindOffsets(cell.cell);
+      if (offsets == nullptr) continue;
+      const uint32_t band_count = table.lists->GetBandCount();
+      const auto find_row = [&](uint32_t band, uint32_t prefix_size) {
+        uint32_t prefix_end = offsets[std::min(prefix_size, band_count)];
+        if (table.merged != nullptr && prefix_end > offsets[0]) {
+          prefix_end = GetBlockCount(prefix_end) * kBlockRowCount;
+        }
+        return std::clamp(prefix_end, offsets[std::min(band, band_count)], offsets[band_count]);
+      };
+      const uint32_t begin = find_row(selection.first_band, selection.old_prefix_size);
+      const uint32_t end = find_row(selection.end_band, selection.prefix_size);
+      if (begin < end) QueueRows(table, begin, end, cell.terms);
+    }
+  }
+}
+
+void IvfSearch::ScanQueuedRows() {
+  scanner_.ScanBlocks(queued_ranges_, progress_.threshold, scanned_);
+  queued_ranges_.clear();
+  if (!queued_rows_.empty()) RescoreRows(queued_rows_);
+  queued_rows_.clear();
+  queued_row_count_ = 0;
+}
+
+bool IvfSearch::SettleCandidates(uint64_t max_cost) {
+  const float hit_count = static_cast<float>(rescorer_.GetRequiredHitCount()) /
+                          (1 - rows_.GetUnmaskedBlockedFraction());
+  auto refined_count = static_cast<size_t>(kFirstRefinedRowsPerHit * hit_count);
+  for (auto rank = static_cast<size_t>(kFirstRescoredRowsPerHit * hit_count);
+       scanned_.count + refined_.count > 0; rank += rank / 2 + 1) {
+    // The rows that are rescored next have the best fine keys of all, refined so far or not.
+    SortKey min_key = FindKeyAtRank(rank);
+    while (scanned_.count > 0 && min_refined_key_ > min_key) {
+      const SortKey min_coarse_key = std::min(
+          min_refined_key_,
+          scanned_.count < 2 * refined_count ? min_key : FindCoarseKey(refined_count, min_key));
+      refined_count = std::min(kRefiningGrowthFactor * refined_count, scanned_.count);
+      scanned_.SelectRows(instruction_set_, min_coarse_key, min_refined_key_, best_);
+      // One step may cost several times as much as all before it.
+      if (work_.GetCost() + SearchResult::kRefiningCost * best_.count > max_cost) return false;
+      scanner_.RefineRows(rows_.GetFineCodePages(), best_, progress_.threshold, refined_);
+      work_.refined_row_count += best_.count;
+      min_refined_key_ = min_coarse_key;
+      min_key = FindKeyAtRank(rank);
+    }
+    if (work_.GetCost() > max_cost) return false;
+    refined_.SelectRows(instruction_set_, min_key, kHighestKey, best_);
+    if (best_.count > 0) RescoreRows({best_.rows.data(), best_.count});
+    refined_.SelectRows(instruction_set_, EncodeSortKey(progress_.threshold), min_key, refined_);
+    if (min_refined_key_ <= EncodeSortKey(progress_.threshold)) scanned_.count = 0;
+  }
+  return true;
+}
+
+SortKey IvfSearch::FindCoarseKey(size_t rank, SortKey min_key) {
+  // Odd, so that the sample has every lane of the blocks.
+  const size_t stride = rank / kSampleRank | 1;
+  keys_.resize(scanned_.count / stride);
+  for (size_t i = 0; i < keys_.size(); ++i) keys_[i] = scanned_.keys[i * stride];
+  return FindThreshold(instruction_set_, keys_, rank / stride, rank / stride / 2, min_key);
+}
+
+SortKey IvfSearch::FindKeyAtRank(size_t rank) {
+  const SortKey threshold = EncodeSortKey(progress_.threshold);
+  const std::span<const Hit> hits = rescorer_.GetHits();
+  if (refined_.count + hits.size() <= rank) return threshold;
+  keys_.resize(refined_.count + hits.size());
+  const auto factor = static_cast<float>(1 / terms_.factor);
+  const auto offset = static_cast<float>(terms_.offset);
+  std::ranges::transform(
+      hits, std::ranges::copy(refined_.GetKeys(), keys_.begin()).out,
+      [&](const Hit& hit) { return EncodeSortKey(hit.score * factor - offset); });
+  return FindThreshold(instruction_set_, keys_, rank, rank / 16, threshold);
+}
+
+void IvfSearch::RescoreRows(std::span<const uint32_t> rows) {
+  rows_.ResolveRows(rows, references_);
+  rescorer_.RescoreRows(references_);
+  rescorer_.SelectBestHits();
+  work_.rescored_row_count += references_.size();
+  progress_.threshold = terms_.ScaleScore(rescorer_.GetThreshold());
+}
+
+void IvfSearch::UpdateProgress() {
+  const std::span<const Hit> hits = rescorer_.GetHits();
+  const float threshold = rescorer_.GetThreshold();
+  const auto earlier_count = static_cast<float>(
+      std::ranges::count_if(earlier_scores_, [&](float score) { return score >= threshold; }));
+  progress_.hit_count = static_cast<float>(hits.size());
+  progress_.last_hit_count = std::max(progress_.hit_count - earlier_count, 0.0F);
+  progress_.accepted_fraction = rescorer_.GetAcceptedFraction();
+  earlier_scores_.resize(hits.size());
+  std::ranges::transform(hits, earlier_scores_.begin(), &Hit::score);
+}
+
+}  // namespace lockstep::index

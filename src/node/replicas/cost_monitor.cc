@@ -1,0 +1,254 @@
+#include "node/replicas/cost_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "absl/random/random.h"
+#include "common/process.h"
+#include "manifest/manifest.h"
+#include "manifest/shard_order.h"
+#include "node/replicas/search_timer.h"
+
+namespace lockstep::node {
+namespace {
+
+// Each node draws its own, so that the median over the nodes also averages over more queries.
+constexpr size_t kSampleQueryCount = 64;
+// The cost of an exact scan per query falls little in larger batches.
+constexpr size_t kScanBatchSize = 32;
+// A search of a tiny segment is mostly fixed cost, so it counts as this part of an average shard.
+constexpr double kMinShardWeight = 0.25;
+// A search for the share s of a version scans s^0.2 to s^0.8 times the rows, depending on the data,
+// because it is asked for more than its share of the hits. With this value, an equal version stays
+// below the gate's ratio over that range when a third is compared with the whole.
+constexpr double kMinWorkExponent = 0.4;
+
+using Shards = std::vector<uint32_t>;
+
+Shards ListResidentShards(const ServedVersion& version) {
+  Shards shards;
+  for (uint32_t shard = 0; shard < version.replicas.size(); ++shard) {
+    if (version.replicas[shard]) shards.push_back(shard);
+  }
+  return shards;
+}
+
+// Some shards of a version, which one sub-query searches.
+struct Part {
+  const ServedVersion& version;
+  Shards shards;
+  SearchCost cost;
+
+  bool IsScanned() const { return version.loaded->GetSearchTraits().scans_all_rows; }
+  // In shards of the version's average size.
+  double WeighShard(uint32_t shard) const {
+    const double row_count = std::max<double>(1, manifest::GetRowCount(version.loaded->manifest));
+    return std::max(kMinShardWeight, version.replicas[shard]->segment->GetRowCount() *
+                                         version.replicas.size() / row_count);
+  }
+  double GetWeight() const {
+    double weight = 0;
+    for (const uint32_t shard : shards) weight += WeighShard(shard);
+    return weight;
+  }
+  double GetShare() const { return GetWeight() / version.replicas.size(); }
+};
+
+// Sets the cost of each part.
+absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<Part> parts,
+                       const FaultInjector& faults, const std::stop_token& stop_token) {
+  const size_t first_row = absl::Uniform<uint32_t>(absl::BitGen());
+  std::vector<SearchSample> samples;
+  std::vector<double> scales;
+  for (Part part : parts) {
+    const LoadedVersion& loaded = *part.version.loaded;
+    SearchSample& sample = samples.emplace_back();
+    const double weight = part.GetWeight();
+    // The cost of a scan is proportional to its rows, so the largest shard is enough.
+    if (part.IsScanned()) {
+      part.shards = {std::ranges::max(part.shards, {}, std::bind_front(&Part::WeighShard, &part))};
+      sample.batch_size = kScanBatchSize;
+    }
+    scales.push_back(weight / part.GetWeight());
+    const size_t query_count = part.IsScanned() ? kScanBatchSize : kSampleQueryCount;
+    for (size_t i = 0; i < query_count && !loaded.warm_up_plans.empty(); ++i) {
+      const size_t row = (first_row + i) % loaded.warm_up_plans.size();
+      const std::span<const float> vector = loaded.GetSampleQueries().GetRow(row);
+      internal::SubQuery query;
+      query.mutable_vector()->Add(vector.begin(), vector.end());
+      query.set_plan(loaded.warm_up_plans[row].bytes);
+      query.set_limit(LoadedVersion::kWarmUpK);
+      AddSubQuery(catalog, part.version, part.shards,
+                  loaded.warm_up_shards.empty() ? Shards() : loaded.warm_up_shards[row],
+                  std::move(query), sample);
+    }
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto costs, TimeSearches(samples, faults, stop_token));
+  for (size_t i = 0; i < parts.size(); ++i) {
+    parts[i].cost = {scales[i] * costs[i].cpu_seconds, costs[i].scanned_row_count};
+  }
+  return absl::OkStatus();
+}
+
+// Returns the cost of one version over that of another. A search of a part of the catalog takes
+// between that part's share of the time and all of it, so the times of unequal parts only bound the
+// ratio. Between the bounds, the lowest ratio that explains the scanned values counts.
+double CompareCosts(const Part& candidate, const Part& reference) {
+  const double time_ratio = candidate.cost.cpu_seconds / reference.cost.cpu_seconds;
+  const double scale = reference.GetShare() / candidate.GetShare();
+  if (candidate.IsScanned() || reference.IsScanned()) return time_ratio * scale;
+  const auto count_values = [](const Part& part) {
+    return std::max(1.0, part.cost.scanned_row_count) * part.version.loaded->schema.dimension;
+  };
+  return std::clamp(count_values(candidate) / count_values(reference) *
+                        std::min(scale, std::pow(scale, kMinWorkExponent)),
+                    time_ratio * std::min(scale, 1.0), time_ratio * std::max(scale, 1.0));
+}
+
+// Sets the cost fields of `costs`. `active` may be null.
+absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
+                          const ServedVersion& version, const ServedVersion* active,
+                          const FaultInjector& faults, const std::stop_token& stop_token,
+                          internal::ManifestReport& costs) {
+  const Shards shards = ListResidentShards(version);
+  // Only these are compared, because a refresh shares lists with its base until it is active.
+  Shards changed = shards;
+  std::erase_if(changed, [&](uint32_t shard) {
+    return active == nullptr ||
+           (shard < active->replicas.size() && active->replicas[shard] == version.replicas[shard]);
+  });
+  // A search for a part of a merged group scans all of it, so this is the first group if there are
+  // several.
+  Shards first_group = shards;
+  std::ranges::sort(first_group, {}, [&](uint32_t shard) {
+    return manifest::GetShardPosition(shard, version.replicas.size());
+  });
+  first_group.resize(1 + (shards.size() - 1) / std::max<size_t>(2, version.merged_lists.size()));
+  std::ranges::sort(first_group);
+  // All shards come first, and the candidate and the reference last.
+  std::vector<Part> parts = {{version, shards}, {version, first_group}};
+  if (!changed.empty()) {
+    if (changed != shards) parts.push_back({version, changed});
+    parts.push_back({*active, ListResidentShards(*active)});
+  }
+  LOCKSTEP_RETURN_IF_ERROR(TimeParts(catalog, parts, faults, stop_token));
+
+  const double seconds = parts[0].cost.cpu_seconds;
+  const double weight = parts[0].GetWeight();
+  costs.set_measured_shard_count(weight);
+  costs.set_cpu_seconds_per_shard_query(seconds / weight);
+  if (shards.size() > 1) {
+    // The intercept of the line through the times of all shards and of the first group.
+    const double slope = (seconds - parts[1].cost.cpu_seconds) / (weight - parts[1].GetWeight());
+    costs.set_cpu_seconds_per_sub_query(std::clamp(seconds - slope * weight, 0.0, seconds));
+  }
+  if (active != nullptr) costs.set_cost_ratio(1);
+  if (!changed.empty() && parts.back().cost.cpu_seconds > 0) {
+    costs.set_cost_ratio(std::lerp(1.0,
+                                   CompareCosts(parts[changed == shards ? 0 : 2], parts.back()),
+                                   static_cast<double>(changed.size()) / shards.size()));
+  }
+  return absl::OkStatus();
+}
+
+std::vector<internal::ReplicaReport*> ListReplicaReports(const internal::VersionEntry& version,
+                                                         internal::NodeReport& report) {
+  std::set<std::string_view> digests;
+  for (const auto& segment : version.segments()) digests.insert(segment.digest());
+  std::vector<internal::ReplicaReport*> replicas;
+  for (internal::ReplicaReport& replica : *report.mutable_replicas()) {
+    if (digests.contains(replica.segment_digest())) replicas.push_back(&replica);
+  }
+  return replicas;
+}
+
+bool IsLoading(const internal::ReplicaReport* replica) {
+  return replica->state() < internal::REPLICA_STATE_WARM && replica->error().empty();
+}
+
+}  // namespace
+
+void CostMonitor::AmendReport(const internal::RoutingTable& table,
+                              const std::shared_ptr<const Catalog>& catalog,
+                              internal::NodeReport& report) {
+  if (has_result_.exchange(false)) {
+    thread_.join();
+    measurements_[result_.costs.manifest_digest()] = result_;
+  }
+  std::erase_if(measurements_,
+                [&](const auto& entry) { return catalog->FindVersion(entry.first) == nullptr; });
+  const ServedVersion* active = catalog->FindVersion(table.active().manifest().digest());
+  for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
+    const ServedVersion* version = catalog->FindVersion(entry->manifest().digest());
+    const auto replicas = ListReplicaReports(*entry, report);
+    if (version == nullptr || !catalog->blocklist || std::ranges::any_of(replicas, IsLoading)) {
+      continue;
+    }
+    Layout layout{.shard_count = ListResidentShards(*version).size()};
+    for (const auto& lists : version->merged_lists) layout.lists.push_back(lists.get());
+    const Layout& measured = measurements_[version->loaded->digest].layout;
+    if (layout == measured || layout.shard_count < measured.shard_count) continue;
+    const bool is_staged = entry == &table.next() || entry == &table.next_upsert();
+    if (!thread_.joinable()) {
+      StartMeasurement(catalog, *version, is_staged ? active : nullptr, std::move(layout));
+    }
+    for (internal::ReplicaReport* replica : replicas) {
+      if (entry == &table.next() && thread_.joinable() &&
+          replica->state() == internal::REPLICA_STATE_WARM &&
+          !warm_digests_.contains(replica->segment_digest())) {
+        replica->set_state(internal::REPLICA_STATE_WARMING);
+      }
+    }
+  }
+  warm_digests_.clear();
+  for (const internal::ReplicaReport& replica : report.replicas()) {
+    if (replica.state() == internal::REPLICA_STATE_WARM) {
+      warm_digests_.insert(replica.segment_digest());
+    }
+  }
+  for (internal::ManifestReport& manifest : *report.mutable_manifests()) {
+    const auto found = measurements_.find(manifest.manifest_digest());
+    if (found != measurements_.end()) manifest.MergeFrom(found->second.costs);
+  }
+}
+
+void CostMonitor::StartMeasurement(std::shared_ptr<const Catalog> catalog,
+                                   const ServedVersion& version, const ServedVersion* active,
+                                   Layout layout) {
+  result_ = {.layout = std::move(layout)};
+  result_.costs.set_manifest_digest(version.loaded->digest);
+  const auto measure = [this, &version, active](const std::stop_token& stop_token,
+                                                const std::shared_ptr<const Catalog>& catalog) {
+    SetThreadName("cost");
+    LowerThreadPriority();
+    const std::string name = version.loaded->manifest.name();
+    internal::ManifestReport& costs = result_.costs;
+    absl::Status status;
+    try {
+      status = MeasureCosts(catalog, version, active, faults_, stop_token, costs);
+    } catch (const std::bad_alloc&) {
+      status = absl::ResourceExhaustedError("out of memory: an allocation failed");
+    }
+    if (status.ok()) {
+      spdlog::info(
+          "a query of version {:?} costs {:.0f} us on {:.1f} shards, {:.0f} us of it fixed{}", name,
+          1e6 * costs.cpu_seconds_per_shard_query() * costs.measured_shard_count(),
+          costs.measured_shard_count(), 1e6 * costs.cpu_seconds_per_sub_query(),
+          active ? fmt::format(": {:.2f}x the active version", costs.cost_ratio()) : "");
+    } else if (!stop_token.stop_requested()) {
+      spdlog::warn("cannot measure the cost of version {:?}: {}", name, status);
+    }
+    has_result_ = true;
+    on_measured_();
+  };
+  try {
+    thread_ = std::jthread(measure, std::move(catalog));
+  } catch (const std::system_error&) {
+    // The process lacks the memory for a stack. The next step tries again.
+    return;
+  }
+}
+
+}  // namespace lockstep::node

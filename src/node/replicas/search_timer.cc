@@ -1,0 +1,99 @@
+#include "node/replicas/search_timer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "cluster/query_filter.h"
+#include "common/process.h"
+
+namespace lockstep::node {
+namespace {
+
+// The first pass fills the caches and the searcher's buffers; of two more, one is undisturbed.
+constexpr size_t kMinPassCount = 3;
+constexpr size_t kMaxPassCount = 8;
+// A pass that lowers a sample's time to this fraction or less is followed by another.
+constexpr double kFallingTimeRatio = 0.9;
+// A router asks a node with the share s of the hits for about k * s^0.7 of them.
+constexpr double kLimitExponent = 0.7;
+
+size_t CountBatches(const SearchSample& sample) {
+  return (sample.tasks.size() + sample.batch_size - 1) / sample.batch_size;
+}
+
+absl::StatusOr<SearchCost> TimeBatch(const SearchSample& sample, size_t batch_index,
+                                     TaskSearcher& searcher) {
+  const auto tasks = std::span(sample.tasks).subspan(batch_index * sample.batch_size);
+  const Duration start_time = GetThreadCpuTime();
+  auto results = searcher.SearchTasks(tasks.first(std::min(sample.batch_size, tasks.size())));
+  SearchCost cost;
+  for (size_t i = 0; i < results.size(); ++i) {
+    LOCKSTEP_ASSIGN_OR_RETURN(tasks[i]->result, std::move(results[i]));
+    cost.scanned_row_count += tasks[i]->result.scanned_row_count;
+    internal::SubReply reply;
+    FillReply(*tasks[i], reply);
+  }
+  cost.cpu_seconds = ToSeconds(GetThreadCpuTime() - start_time);
+  return cost;
+}
+
+}  // namespace
+
+void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,
+                 std::span<const uint32_t> shards, std::span<const uint32_t> routed_shards,
+                 internal::SubQuery query, SearchSample& sample) {
+  ++sample.query_count;
+  for (const uint32_t shard : shards) {
+    if (routed_shards.empty() || std::ranges::binary_search(routed_shards, shard)) {
+      query.add_shards(shard);
+    }
+  }
+  if (query.shards().empty()) return;
+  const double share = static_cast<double>(query.shards_size()) /
+                       (routed_shards.empty() ? version.replicas.size() : routed_shards.size());
+  query.set_limit(std::ceil(query.limit() * std::pow(share, kLimitExponent)));
+  // PrepareTask would record a use of the version, which delays its retirement.
+  SearchTask& task = *sample.tasks.emplace_back(std::make_unique<SearchTask>());
+  task.query = std::move(query);
+  task.catalog = catalog;
+  task.version = &version;
+  task.filter = cluster::MakeIndexFilter(task.query.filter(), task.query.attribute_query());
+  task.code = internal::SUB_REPLY_CODE_OK;
+}
+
+absl::StatusOr<std::vector<SearchCost>> TimeSearches(std::span<const SearchSample> samples,
+                                                     const FaultInjector& faults,
+                                                     const std::stop_token& stop_token) {
+  TaskSearcher searcher(faults);
+  size_t max_batch_count = 0;
+  // By sample and batch.
+  std::vector<std::vector<double>> min_seconds;
+  for (const SearchSample& sample : samples) {
+    min_seconds.emplace_back(CountBatches(sample), std::numeric_limits<double>::infinity());
+    max_batch_count = std::max(max_batch_count, CountBatches(sample));
+  }
+  std::vector<SearchCost> costs(samples.size());
+  bool is_falling = false;
+  for (size_t pass = 0; pass < (is_falling ? kMaxPassCount : kMinPassCount); ++pass) {
+    for (size_t batch = 0; batch < max_batch_count; ++batch) {
+      if (stop_token.stop_requested()) return absl::CancelledError("the measurement was cancelled");
+      for (size_t i = 0; i < samples.size(); ++i) {
+        if (batch >= min_seconds[i].size()) continue;
+        LOCKSTEP_ASSIGN_OR_RETURN(const SearchCost cost, TimeBatch(samples[i], batch, searcher));
+        min_seconds[i][batch] = std::min(min_seconds[i][batch], cost.cpu_seconds);
+        if (pass == 0)
+          costs[i].scanned_row_count += cost.scanned_row_count / samples[i].query_count;
+      }
+    }
+    is_falling = false;
+    for (size_t i = 0; i < samples.size(); ++i) {
+      const double seconds = std::reduce(min_seconds[i].begin(), min_seconds[i].end()) /
+                             std::max<size_t>(1, samples[i].query_count);
+      is_falling |= seconds < kFallingTimeRatio * std::exchange(costs[i].cpu_seconds, seconds);
+    }
+  }
+  return costs;
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <list>
+
+#include "router/core/calls/pinned_call.h"
+
+namespace lockstep::router {
+
+struct CompletedQuery {
+  bool is_answered = true;
+  // From the query's admission.
+  Duration latency{};
+  // The part of `latency` that the query waited in the router's event loop and in its busiest node.
+  Duration queue_delay{};
+  // StageTimes::search.
+  Duration search_time{};
+};
+
+// Keeps the queues behind the router short, in two steps. See journal/admission-control.md.
+//
+// While the mean queue delay is high, the queries in flight are limited to the throughput times the
+// sum of the service time and a target delay (Little's law). The other calls are deferred, and
+// the newest starts first, so a burst or a stall delays its own backlog and fails nothing.
+//
+// A deferred call is shed after half its timeout, which affects no other call. Once calls have been
+// deferred without a break for half a second, the excess load is lasting. Calls that could not
+// have outlasted that backlog are then shed after a few target delays, until none has been shed for
+// a while.
+//
+// Not thread-safe.
+class AdmissionControl {
+ public:
+  // `overload_latency` is EngineOptions::overload_latency.
+  explicit AdmissionControl(Duration overload_latency) : overload_latency_(overload_latency) {}
+
+  void RecordCompletion(const CompletedQuery& query, TimePoint now);
+
+  // Returns whether one more query may start.
+  bool HasCapacity(size_t in_flight_count, TimePoint now);
+  // The RESOURCE_EXHAUSTED error of a shed call.
+  absl::Status MakeOverloadError() const;
+
+  // These move calls from or to the end of `calls`.
+  void DeferCall(std::list<PinnedCall>& calls, TimePoint now);
+  PinnedCall& ResumeNewestCall(std::list<PinnedCall>& calls);
+  // Removes the calls that must be shed.
+  std::list<PinnedCall> TakeExpiredCalls(TimePoint now);
+  size_t GetDeferredCount() const { return deferred_calls_.size(); }
+  TimePoint GetWakeTime() const { return check_time_; }
+
+  // Returns whether calls have been shed recently.
+  bool IsOverloaded(TimePoint now) const { return now < overload_end_; }
+
+ private:
+  struct Interval {
+    TimePoint start;
+    int64_t query_count = 0;
+    int64_t success_count = 0;
+    Duration queue_delay_sum{};
+    // Of the successful queries.
+    Duration service_time_sum{};
+    Duration search_time_sum{};
+  };
+
+  Duration GetTargetDelay() const;
+
+  const Duration overload_latency_;
+  Interval interval_;
+  // Means over the last finished interval.
+  Duration service_time_{};
+  Duration search_time_{};
+  // A moving average over `measured_seconds_`.
+  double successes_per_second_ = 0;
+  double measured_seconds_ = 0;
+  TimePoint limit_end_;
+  TimePoint overload_end_;
+  // Oldest first.
+  std::list<PinnedCall> deferred_calls_;
+  // Since when calls have been deferred or shed without a break.
+  TimePoint backlog_start_;
+  TimePoint check_time_ = TimePoint::max();
+};
+
+}  // namespace lockstep::router

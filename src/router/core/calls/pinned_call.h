@@ -1,0 +1,35 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "router/core/calls/request_checks.h"
+#include "router/core/calls/search_call.h"
+
+namespace lockstep::router {
+
+// A call and its progress. All its requests are routed by one table.
+struct PinnedCall {
+  SearchCall call;
+  v1::BatchSearchResponse responses;
+  // Null while the call waits for a table.
+  RoutesPointer routes;
+  // One per request.
+  std::vector<VersionChoice> choices;
+  int started_count = 0;
+  int finished_count = 0;
+  int restart_count = 0;
+  // Of the finished responses that have string ids or attributes.
+  size_t response_bytes = 0;
+  // While the call waits: the table number that it needs, and when it stops waiting.
+  uint64_t awaited_table_number = 0;
+  TimePoint wait_start;
+  TimePoint wait_end;
+  std::list<PinnedCall>::iterator position;
+  // See call_cost.h.
+  bool is_bulk = false;
+  // For a bulk call: the cost of its queries in flight.
+  int64_t running_cost = 0;
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,206 @@
+#include "router/core/calls/request_checks.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "index/kernels/score.h"
+#include "manifest/names.h"
+#include "router/core/calls/call_cost.h"
+
+namespace lockstep::router {
+namespace {
+
+template <typename... Arguments>
+absl::Status MakeInvalid(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return absl::InvalidArgumentError(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+std::span<const float> GetValues(const v1::QueryVector& vector) {
+  return {vector.values().data(), static_cast<size_t>(vector.values_size())};
+}
+
+absl::Status ValidateQueryVector(const v1::SearchRequest& request, int position) {
+  const v1::QueryVector& vector = request.vectors(position);
+  if (vector.space().empty()) return MakeInvalid("vectors[{}].space is missing", position);
+  if (vector.space().size() > kMaxSpaceNameBytes) {
+    return MakeInvalid("vectors[{}].space has {} bytes; the limit is {}", position,
+                       vector.space().size(), kMaxSpaceNameBytes);
+  }
+  for (int earlier = 0; earlier < position; ++earlier) {
+    if (request.vectors(earlier).space() == vector.space()) {
+      return MakeInvalid("vectors[{}] repeats space \"{}\"", position, vector.space());
+    }
+  }
+  if (vector.values().empty() || GetValues(vector).size() > index::kMaxDimension) {
+    return MakeInvalid("vectors[{}] has dimension {}; it must be from 1 to {}", position,
+                       vector.values_size(), index::kMaxDimension);
+  }
+  // The conditions on values are the same for every metric.
+  if (const absl::Status status =
+          index::ValidateQueryVector(index::Metric::kDot, GetValues(vector));
+      !status.ok()) {
+    return MakeInvalid("vectors[{}]: {}", position, status);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateTags(const google::protobuf::RepeatedPtrField<std::string>& tags) {
+  for (const std::string& tag : tags) {
+    if (tag.size() > kMaxTagBytes) {
+      return MakeInvalid("filter has a tag of {} bytes; the limit is {}", tag.size(), kMaxTagBytes);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateFilter(const v1::TagFilter& filter) {
+  if (const int tag_count = CountTags(filter); tag_count > kMaxFilterTagCount) {
+    return MakeInvalid("filter has {} tags; the limit is {}", tag_count, kMaxFilterTagCount);
+  }
+  if (filter.ranges_size() > kMaxRangeCount) {
+    return MakeInvalid("filter has {} ranges; the limit is {}", filter.ranges_size(),
+                       kMaxRangeCount);
+  }
+  for (const auto* tags : {&filter.all_of(), &filter.any_of(), &filter.none_of()}) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateTags(*tags));
+  }
+  for (const v1::TagGroup& group : filter.any_of_groups()) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateTags(group.tags()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateAttributeFields(const v1::SearchRequest& request) {
+  if (request.has_group_limit() && request.group_limit().max_count() < 1) {
+    return MakeInvalid("group_limit.max_count is {}; it must be at least 1",
+                       request.group_limit().max_count());
+  }
+  if (request.return_attributes_size() > kMaxReturnedAttributeCount) {
+    return MakeInvalid("return_attributes has {} entries; the limit is {}",
+                       request.return_attributes_size(), kMaxReturnedAttributeCount);
+  }
+  return absl::OkStatus();
+}
+
+const v1::QueryVector* FindVector(const v1::SearchRequest& request,
+                                  const std::optional<VersionRoutes>& version) {
+  if (!version) return nullptr;
+  for (const v1::QueryVector& vector : request.vectors()) {
+    if (vector.space() == version->entry->space()) return &vector;
+  }
+  return nullptr;
+}
+
+absl::Status MakeUnservedSpaceError(const Routes& routes, const v1::SearchRequest& request) {
+  if (!routes.active) return absl::FailedPreconditionError("no version is active");
+  std::vector<std::string_view> requested;
+  for (const v1::QueryVector& vector : request.vectors()) requested.emplace_back(vector.space());
+  std::vector<std::string_view> served = {routes.active->entry->space()};
+  if (routes.previous && routes.previous->entry->space() != served.front()) {
+    served.emplace_back(routes.previous->entry->space());
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      R"(no resident version is in space "{}"; epoch {} serves space "{}")",
+      fmt::join(requested, R"(" or ")"), routes.table->epoch(), fmt::join(served, R"(" and ")")));
+}
+
+absl::StatusOr<VersionChoice> MakeChoice(const VersionRoutes& version,
+                                         const v1::QueryVector& vector) {
+  const internal::VersionEntry& entry = *version.entry;
+  if (GetValues(vector).size() != entry.dimension()) {
+    return MakeInvalid(R"(the vector in space "{}" has dimension {}; version "{}" has {})",
+                       entry.space(), vector.values_size(), entry.name(), entry.dimension());
+  }
+  return VersionChoice{&version, GetValues(vector)};
+}
+
+absl::StatusOr<VersionChoice> ChooseNamedVersion(const Routes& routes,
+                                                 const v1::SearchRequest& request) {
+  std::vector<std::string_view> names;
+  for (const auto* version : {&routes.active, &routes.previous, &routes.previous_upsert,
+                              &routes.next_upsert, &routes.next}) {
+    if (!*version) continue;
+    const internal::VersionEntry& entry = *(*version)->entry;
+    names.emplace_back(entry.name());
+    if (entry.name() != request.version()) continue;
+    if (request.vectors().empty()) return VersionChoice{&**version};
+    if (const v1::QueryVector* vector = FindVector(request, *version)) {
+      return MakeChoice(**version, *vector);
+    }
+    return absl::FailedPreconditionError(
+        fmt::format(R"(version "{}" is in space "{}", in which the request has no vector)",
+                    entry.name(), entry.space()));
+  }
+  return absl::FailedPreconditionError(
+      fmt::format(R"(version "{}" is not resident; epoch {} has "{}")", request.version(),
+                  routes.table->epoch(), fmt::join(names, R"(", ")")));
+}
+
+}  // namespace
+
+absl::Status ValidateRequest(const v1::SearchRequest& request) {
+  if (request.k() < 1 || static_cast<uint32_t>(request.k()) > index::kMaxK) {
+    return MakeInvalid("k is {}; it must be from 1 to {}", request.k(), index::kMaxK);
+  }
+  if (int{request.has_item_id()} + int{request.has_string_item_id()} +
+          int{!request.vectors().empty()} !=
+      1) {
+    return MakeInvalid(
+        "the request must have exactly one of vectors and item_id (or string_item_id)");
+  }
+  if (request.version().size() > manifest::kMaxNameBytes) {
+    return MakeInvalid("version has {} bytes; the limit is {}", request.version().size(),
+                       manifest::kMaxNameBytes);
+  }
+  if (request.vectors_size() > kMaxVectorCount) {
+    return MakeInvalid("vectors has {} entries; the limit is {}", request.vectors_size(),
+                       kMaxVectorCount);
+  }
+  for (int position = 0; position < request.vectors_size(); ++position) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateQueryVector(request, position));
+  }
+  if (const int count = request.exclude_ids_size() + request.exclude_string_ids_size();
+      count > kMaxExcludedIdCount) {
+    return MakeInvalid("exclude_ids has {} entries; the limit is {}", count, kMaxExcludedIdCount);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(ValidateAttributeFields(request));
+  return ValidateFilter(request.filter());
+}
+
+absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch) {
+  if (batch.requests_size() > kMaxBatchRequestCount) {
+    return MakeInvalid("requests has {} entries; the limit is {}", batch.requests_size(),
+                       kMaxBatchRequestCount);
+  }
+  int64_t hit_count = 0;
+  for (const v1::SearchRequest& request : batch.requests()) hit_count += request.k();
+  if (hit_count > kMaxBatchHitCount) {
+    return MakeInvalid("the sum of k over requests is {}; the limit is {}", hit_count,
+                       kMaxBatchHitCount);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<VersionChoice> ChooseVersion(const Routes& routes,
+                                            const v1::SearchRequest& request) {
+  if (request.min_epoch() > routes.table->epoch()) {
+    return absl::UnavailableError(fmt::format("the router is at epoch {}, behind min_epoch {}",
+                                              routes.table->epoch(), request.min_epoch()));
+  }
+  if (!request.version().empty()) return ChooseNamedVersion(routes, request);
+  if (IsItemSearch(request) && routes.active) return VersionChoice{&*routes.active};
+  for (const auto* version : {&routes.active, &routes.previous}) {
+    if (const v1::QueryVector* vector = FindVector(request, *version)) {
+      return MakeChoice(**version, *vector);
+    }
+  }
+  if (FindVector(request, routes.next) != nullptr) {
+    return absl::UnavailableError(
+        fmt::format(R"(space "{}" belongs to version "{}", which is not active yet)",
+                    routes.next->entry->space(), routes.next->entry->name()));
+  }
+  return MakeUnservedSpaceError(routes, request);
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,43 @@
+#include "router/core/calls/search_call.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "router/core/calls/request_checks.h"
+
+namespace lockstep::router {
+namespace {
+
+constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
+// A pinned query delays the unloading of replicas, so its time is bounded.
+constexpr Duration kMaxTimeout = std::chrono::minutes(5);
+
+}  // namespace
+
+TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start_time) {
+  const Duration timeout =
+      std::chrono::milliseconds(call.batch.requests(request_index).timeout_ms());
+  return std::min(call.deadline, timeout == Duration::zero()
+                                     ? start_time + kDefaultTimeout
+                                     : call.arrival_time + std::min(timeout, kMaxTimeout));
+}
+
+absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status) {
+  return call.is_batch ? AddContext(status, fmt::format("requests[{}]", request_index)) : status;
+}
+
+absl::Status ValidateCall(const SearchCall& call) {
+  for (int index = 0; index < call.batch.requests_size(); ++index) {
+    if (const absl::Status status = ValidateRequest(call.batch.requests(index)); !status.ok()) {
+      return NameRequest(call, index, status);
+    }
+  }
+  return ValidateBatchSize(call.batch);
+}
+
+TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now) {
+  return GetDeadline(call, request_index, call.is_batch ? now : call.arrival_time);
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/status.h"
+#include "common/time.h"
+#include "lockstep/v1/search.pb.h"
+
+namespace lockstep::router {
+
+// One Search or BatchSearch call. A Search call is a batch of one request.
+struct SearchCall {
+  v1::BatchSearchRequest batch;
+  // Error messages name the index of the failed request.
+  bool is_batch = false;
+  TimePoint arrival_time;
+  // The gRPC deadline.
+  TimePoint deadline = TimePoint::max();
+  // Another thread has passed the call to ValidateCall.
+  bool is_validated = false;
+  // Set by any thread when the client has left. Only bulk calls check it; it may be null.
+  std::shared_ptr<const std::atomic<bool>> is_cancelled;
+  // If set, receives `batch` before on_finish, so that another thread can free a large one.
+  v1::BatchSearchRequest* finished_batch = nullptr;
+  // If set, called with the encoded size of a batch's responses as string ids or attributes add to
+  // it. An error fails the call.
+  std::function<absl::Status(size_t)> reserve_response_bytes;
+  // The W3C trace context header; empty if the client sent none.
+  std::string traceparent;
+  // An earlier attempt has failed, here or on another router.
+  bool is_retry = false;
+  // Called exactly once, on the engine's thread, and must not call the engine. With an OK status,
+  // the second argument has one response per request and may be moved from.
+  std::function<void(const absl::Status&, v1::BatchSearchResponse&)> on_finish;
+};
+
+// Returns the message into which the call's request is parsed.
+inline google::protobuf::Message& AddRequestMessage(SearchCall& call) {
+  if (call.is_batch) return call.batch;
+  return *call.batch.add_requests();
+}
+
+// Checks each request and the size of the batch. Fails with INVALID_ARGUMENT.
+absl::Status ValidateCall(const SearchCall& call);
+
+// Adds the index of the request to the error of a batch.
+absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status);
+
+// An explicit timeout counts from the call's arrival. The default counts from `start_time`, so that
+// it does not limit the size of a batch.
+TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start_time);
+
+// The deadline of a request that starts at `now`.
+TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now);
+
+}  // namespace lockstep::router

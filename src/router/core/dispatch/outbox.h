@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "lockstep/internal/frames.pb.h"
+#include "router/core/reporting/statistics.h"
+#include "router/core/routes.h"
+
+namespace lockstep::router {
+
+// The engine's side effects. No method may call the engine.
+class NodeTransport {
+ public:
+  virtual ~NodeTransport() = default;
+
+  // Opens a connection to the node if there is none. The owner passes what the node sends to
+  // Engine::HandleFrame, and reports a failed or broken connection to Engine::HandleDisconnect.
+  virtual void SendFrame(NodeIndex node, const internal::RequestFrame& frame) = 0;
+  // Asks the node for its routing table.
+  virtual void FetchTable(NodeIndex node) = 0;
+};
+
+// Gathers the messages for each node into one frame. Not thread-safe.
+class Outbox {
+ public:
+  // The arguments must outlive the outbox.
+  Outbox(NodeTransport& transport, Statistics& statistics)
+      : transport_(transport), statistics_(statistics) {}
+
+  void SetRoutes(const Routes& routes);
+
+  // Returns an empty message to fill, which will have about `size_bytes`.
+  internal::SubQuery& AddSubQuery(NodeIndex node, size_t size_bytes);
+  void AddCancellation(NodeIndex node, uint64_t request_id);
+  void DiscardFrame(NodeIndex node);
+  void SendPing(NodeIndex node);
+  // Cancellations wait a few milliseconds for a sub-query to the same node, which saves a packet.
+  void SendFrames(TimePoint now);
+  TimePoint GetFlushTime() const { return flush_time_; }
+
+ private:
+  struct PendingFrame {
+    internal::RequestFrame message;
+    size_t size_bytes = 0;
+  };
+
+  PendingFrame& OpenFrame(NodeIndex node);
+  void SendFrame(NodeIndex node);
+
+  NodeTransport& transport_;
+  Statistics& statistics_;
+  uint64_t table_number_ = 0;
+  // Indexed by NodeIndex. A cleared message keeps its memory.
+  std::vector<PendingFrame> frames_;
+  std::vector<NodeIndex> pending_nodes_;
+  TimePoint flush_time_ = TimePoint::max();
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <random>
+#include <span>
+#include <vector>
+
+#include "router/core/dispatch/node_monitor.h"
+#include "router/core/routes.h"
+
+namespace lockstep::router {
+
+inline constexpr NodeIndex kNoNode = std::numeric_limits<NodeIndex>::max();
+
+// A replica that has failed for one query.
+struct ExcludedReplica {
+  NodeIndex node = 0;
+  uint32_t shard = 0;
+
+  bool operator==(const ExcludedReplica&) const = default;
+};
+
+struct ChoiceConstraints {
+  std::span<const ExcludedReplica> excluded_replicas;
+  // Nodes that are already searching these shards. They are used if no other replica is left.
+  std::span<const NodeIndex> tried_nodes;
+  // For NodeMonitor::IsSilent.
+  Duration silence_threshold{};
+  // Permits a silent node as the last resort.
+  bool allow_silent = true;
+};
+
+// A partition of the requested shards. The shards without a usable replica come last, in one group
+// with kNoNode.
+struct ReplicaChoice {
+  struct Group {
+    NodeIndex node = kNoNode;
+    uint32_t shard_count = 0;
+  };
+
+  std::vector<Group> groups;
+  // The shards of all groups, in the order of `groups`.
+  std::vector<uint32_t> shards;
+};
+
+// Chooses one replica per shard, as a weighted set cover. Each node has a load score that rises
+// with its latency and its outstanding work, and a sub-query costs that load score for each shard
+// plus a fixed overhead. Where some nodes hold the whole version, a query goes to one of them, and
+// the other nodes are a reserve for when those queue. The time is linear in the number of replicas
+// of the requested shards, whatever the size of the cluster. Not thread-safe.
+class ReplicaChooser {
+ public:
+  // `monitor` must outlive the chooser.
+  ReplicaChooser(uint64_t seed, const NodeMonitor& monitor) : monitor_(monitor), random_(seed) {}
+
+  // Calls use the same load score of a node until this one. Call it when the version, the
+  // constraints or the state of the nodes change.
+  void ForgetLoadScores() { ++score_generation_; }
+
+  // The result is valid until the next call.
+  const ReplicaChoice& ChooseReplicas(const VersionRoutes& version,
+                                      std::span<const uint32_t> shards,
+                                      const ChoiceConstraints& constraints, TimePoint now);
+
+ private:
+  struct Request {
+    const VersionRoutes& version;
+    std::span<const uint32_t> shards;
+    const ChoiceConstraints& constraints;
+    TimePoint now;
+    // The cover may use only nodes that hold a part of the version.
+    bool skips_whole_nodes = false;
+  };
+
+  struct CachedLoadScore {
+    uint64_t score_generation = 0;
+    float load_score = 0;
+  };
+
+  // Infinite for a node that must not be used.
+  float GetLoadScore(const Request& request, NodeIndex node);
+  float ComputeHealthyScore(const Request& request, NodeIndex node);
+  // Returns the cheapest node that holds the whole version, if all shards are requested, or
+  // kNoNode.
+  NodeIndex ChooseWholeNode(const Request& request);
+  // Returns the replica of `shard` with the lowest cost per uncovered shard, or kNoNode.
+  NodeIndex ChooseNode(const Request& request, uint32_t shard, size_t uncovered_count);
+  // Returns the index into Request::shards at which a cover begins.
+  size_t ChooseFirstPosition(const Request& request);
+  // Adds a group for the node's uncovered shards, if it has any.
+  void TakeShards(const Request& request, NodeIndex node, ReplicaChoice& choice);
+  void ResetCover(const Request& request, ReplicaChoice& choice);
+  // Returns the cost of the cover.
+  float BuildCover(const Request& request, ReplicaChoice& choice);
+  // Adds the group of the shards that are still uncovered, and returns the cost of the others.
+  float FinishCover(const Request& request, ReplicaChoice& choice);
+
+  const NodeMonitor& monitor_;
+  std::minstd_rand random_;
+  uint64_t score_generation_ = 1;
+  // Indexed by NodeIndex.
+  std::vector<CachedLoadScore> load_scores_;
+  // Indexed by shard; all zero between covers.
+  std::vector<uint8_t> is_uncovered_;
+  std::vector<NodeIndex> chosen_nodes_;
+  ReplicaChoice choice_;
+  ReplicaChoice alternative_;
+};
+
+}  // namespace lockstep::router

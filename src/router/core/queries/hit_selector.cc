@@ -1,0 +1,182 @@
+#include "router/core/queries/hit_selector.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/text.h"
+#include "index/columns/hit_record.h"
+#include "index/columns/string_ids.h"
+#include "manifest/column_schema.h"
+#include "router/core/queries/attribute_values.h"
+
+namespace lockstep::router {
+namespace {
+
+using index::Hit;
+
+// A second pass costs more than this many further hits in the first.
+constexpr uint64_t kMinSpareHitCount = 8;
+
+bool HasBlockedStringIds(const HitSelector::Options& options) {
+  return options.blocklist != nullptr && !options.blocklist->GetStringIds().empty();
+}
+
+// Returns k plus the number of hits that the first pass is likely to skip.
+uint32_t ChooseFirstPassK(const HitSelector::Options& options) {
+  const uint64_t k = options.request.k();
+  uint64_t spare_count = 0;
+  // Clients exclude what they have shown, which tends to rank first.
+  if (options.schema.id_type() == v1::ID_TYPE_STRING) {
+    spare_count = std::min<uint64_t>(options.request.exclude_string_ids_size(), 4 * k);
+  }
+  if (options.request.has_group_limit()) spare_count += k / 2 + kMinSpareHitCount;
+  if (HasBlockedStringIds(options)) {
+    const uint64_t expected_count =
+        k * options.blocklist->GetStringIds().size() / std::max<uint64_t>(1, options.row_count);
+    spare_count += 2 * expected_count + kMinSpareHitCount;
+  }
+  return std::min<uint64_t>(index::kMaxK, k + spare_count);
+}
+
+}  // namespace
+
+HitSelector::HitSelector(Options options)
+    : options_(std::move(options)),
+      field_count_(options_.attribute_query.returned_attributes_size() + (HasStringIds() ? 1 : 0)),
+      pass_k_(ChooseFirstPassK(options_)) {
+  // A hit that only the router omits must not displace another of its group on a node.
+  const v1::SearchRequest& request = options_.request;
+  if (!HasStringIds() || (request.exclude_ids().empty() && request.exclude_string_ids().empty() &&
+                          !HasBlockedStringIds(options_))) {
+    options_.attribute_query.set_max_group_count(request.group_limit().max_count());
+  }
+}
+
+bool HitSelector::HasValidRecords(const internal::SubReply& reply) const {
+  std::string_view records = reply.hit_values();
+  for (size_t field = 0; field < field_count_ * reply.ids_size(); ++field) {
+    if (!index::ConsumeField(records)) return false;
+  }
+  return records.empty();
+}
+
+void HitSelector::StoreRecords(const internal::SubReply& reply, std::span<Hit> hits) {
+  std::string_view records = buffers_.emplace_back(reply.hit_values());
+  size_t location = fields_.size();
+  fields_.resize(location + hits.size() * field_count_);
+  for (Hit& hit : hits) {
+    hit.location = location;
+    for (size_t field = 0; field < field_count_; ++field) {
+      fields_[location++] = index::ConsumeField(records).value_or("");
+    }
+  }
+}
+
+// The set holds the hits, which fit in the cache, and not the exclusions, which may not.
+StringIdSet HitSelector::FindExcludedStringIds(std::span<const Hit> hits,
+                                               std::span<const uint64_t> exclude_ids) const {
+  StringIdSet excluded;
+  if (!HasStringIds()) return excluded;
+  // A smaller number is its string's integer id, which the nodes have excluded.
+  if (!exclude_ids.empty() && index::IsHashedId(exclude_ids.back())) {
+    for (const Hit& hit : hits) {
+      const std::string_view string_id = GetField(hit, 0);
+      uint64_t number = 0;
+      std::from_chars(string_id.data(), string_id.data() + string_id.size(), number);
+      if (std::ranges::binary_search(exclude_ids, number) && string_id == std::to_string(number)) {
+        excluded.insert(string_id);
+      }
+    }
+  }
+  if (options_.request.exclude_string_ids().empty()) return excluded;
+  StringIdSet string_ids(hits.size());
+  for (const Hit& hit : hits) string_ids.insert(GetField(hit, 0));
+  for (const std::string& text : options_.request.exclude_string_ids()) {
+    const std::string_view string_id = TrimText(text);
+    if (string_ids.contains(string_id)) excluded.insert(string_id);
+  }
+  return excluded;
+}
+
+bool HitSelector::IsBlocked(const Hit& hit) const {
+  return options_.blocklist != nullptr && options_.blocklist->BlocksStringId(GetField(hit, 0));
+}
+
+bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t> missing_shards,
+                             std::vector<uint64_t>& exclude_ids) {
+  missing_shards_.insert(missing_shards_.end(), missing_shards.begin(), missing_shards.end());
+  std::ranges::sort(missing_shards_);
+  missing_shards_.erase(std::ranges::unique(missing_shards_).begin(), missing_shards_.end());
+
+  const size_t k = options_.request.k();
+  const int max_count = options_.request.group_limit().max_count();
+  absl::flat_hash_map<std::string_view, int> group_counts(max_count > 0 ? hits.size() : 0);
+  absl::flat_hash_set<std::string_view> overfull_groups;
+  const StringIdSet excluded = FindExcludedStringIds(hits, exclude_ids);
+  selected_hits_.clear();
+  selected_hits_.reserve(std::min(k, hits.size() + full_group_hits_.size()));
+  auto next_kept = full_group_hits_.begin();
+  for (const Hit& hit : hits) {
+    for (; next_kept != full_group_hits_.end() && RanksBefore(*next_kept, hit); ++next_kept) {
+      selected_hits_.push_back(*next_kept);
+    }
+    if (selected_hits_.size() >= k) break;
+    if (IsBlocked(hit) || (!excluded.empty() && excluded.contains(GetField(hit, 0)))) {
+      exclude_ids.push_back(hit.id);
+    } else if (max_count > 0 && !GetGroup(hit).empty() &&
+               ++group_counts[GetGroup(hit)] > max_count) {
+      overfull_groups.insert(GetGroup(hit));
+    } else {
+      selected_hits_.push_back(hit);
+    }
+  }
+  // Unless the pass has found all remaining items, unseen ones may rank before these.
+  const bool is_final = selected_hits_.size() >= k || hits.size() < pass_k_;
+  selected_hits_.insert(selected_hits_.end(), next_kept, full_group_hits_.end());
+  if (!is_final) PrepareNextPass(overfull_groups);
+  if (selected_hits_.size() > k) selected_hits_.resize(k);
+  return is_final;
+}
+
+void HitSelector::PrepareNextPass(const absl::flat_hash_set<std::string_view>& overfull_groups) {
+  pass_k_ = std::min(index::kMaxK, 2 * pass_k_);
+  auto& full_groups = *options_.attribute_query.mutable_full_groups();
+  for (const std::string_view group : overfull_groups) full_groups.Add(std::string(group));
+  const absl::flat_hash_set<std::string_view> full_group_set(full_groups.begin(),
+                                                             full_groups.end());
+  // Only the records of the kept hits outlive the pass.
+  std::deque<std::string> buffers;
+  std::vector<std::string_view> fields;
+  full_group_hits_.clear();
+  for (const Hit& hit : selected_hits_) {
+    if (full_groups.empty() || !full_group_set.contains(GetGroup(hit))) continue;
+    full_group_hits_.push_back({hit.id, hit.score, static_cast<uint32_t>(fields.size())});
+    for (size_t field = 0; field < field_count_; ++field) {
+      fields.emplace_back(buffers.emplace_back(GetField(hit, field)));
+    }
+  }
+  buffers_ = std::move(buffers);
+  fields_ = std::move(fields);
+}
+
+void HitSelector::WriteValues(v1::SearchResponse& response) const {
+  if (HasStringIds()) {
+    response.mutable_string_ids()->Reserve(selected_hits_.size());
+    for (const Hit& hit : selected_hits_) {
+      response.add_string_ids(GetField(hit, 0).data(), GetField(hit, 0).size());
+    }
+  }
+  size_t field = field_count_ - options_.request.return_attributes_size();
+  for (const std::string& name : options_.request.return_attributes()) {
+    v1::AttributeValues& values = *response.add_attributes();
+    values.set_attribute(name);
+    const index::ValueType type = manifest::GetAttributeType(options_.schema, name).value();
+    for (uint32_t index = 0; index < selected_hits_.size(); ++index) {
+      AppendAttributeValue(GetField(selected_hits_[index], field), type, index, values);
+    }
+    ++field;
+  }
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,44 @@
+#include "router/core/queries/query_errors.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace lockstep::router {
+namespace {
+
+std::string DescribeShards(const Query& query, std::vector<uint32_t> shards) {
+  constexpr size_t kMaxListedCount = 48;
+  std::ranges::sort(shards);
+  const size_t listed_count = std::min(shards.size(), kMaxListedCount);
+  return fmt::format(
+      R"(shard {}{} of version "{}")", fmt::join(std::span(shards).first(listed_count), ", "),
+      listed_count < shards.size() ? ", ..." : "", query.task.version->entry->name());
+}
+
+}  // namespace
+
+absl::Status MakeUnreachableError(const Query& query, std::span<const uint32_t> shards) {
+  const std::string description = DescribeShards(query, {shards.begin(), shards.end()});
+  return query.was_shed_by_node
+             ? absl::ResourceExhaustedError(
+                   fmt::format("the reachable replicas of {} are overloaded", description))
+             : absl::UnavailableError(fmt::format("no reachable replica of {}", description));
+}
+
+absl::Status MakeDeadlineError(const Query& query) {
+  std::vector<uint32_t> shards;
+  for (AttemptIndex index = 0; index < query.attempts.GetAttemptCount(); ++index) {
+    if (query.attempts[index].IsOpenLeaf()) {
+      std::ranges::copy(query.attempts.GetShards(index), std::back_inserter(shards));
+    }
+  }
+  return absl::DeadlineExceededError(
+      fmt::format("the deadline passed after {} without an answer from {}",
+                  FormatDuration(query.task.deadline - query.task.start_time),
+                  DescribeShards(query, std::move(shards))));
+}
+
+}  // namespace lockstep::router

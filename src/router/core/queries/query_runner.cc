@@ -1,0 +1,257 @@
+#include "router/core/queries/query_runner.h"
+
+#include <algorithm>
+
+#include "common/text.h"
+#include "router/core/calls/request_checks.h"
+#include "router/core/queries/query_errors.h"
+#include "router/core/queries/query_setup.h"
+
+namespace lockstep::router {
+namespace {
+
+// Enough for a lookup and two more passes of a selector. Further passes are bulk work.
+constexpr int kMaxOrdinaryReplanCount = 3;
+// Larger arrays are freed when their query ends, so that a burst does not keep its memory.
+constexpr size_t kMaxRetainedHitCount = 2048;
+// Of the catalog's rows, and of k. More omitted ids lower the k-th score below the planner's.
+constexpr double kMaxOmittedFraction = 0.01;
+
+std::string FormatItemId(const v1::SearchRequest& request) {
+  return request.has_string_item_id() ? QuoteText(request.string_item_id())
+                                      : fmt::to_string(request.item_id());
+}
+
+// See PlanRequest::node_count.
+float GetPlannedNodeCount(const Query& query) {
+  const VersionRoutes& version = *query.task.version;
+  if (version.prepared->hit_predictor != nullptr || query.task.request->has_group_limit() ||
+      static_cast<double>(query.exclude_ids.size()) > kMaxOmittedFraction * query.GetK() ||
+      static_cast<double>(query.task.routes->blocklist->GetIds().size()) >
+          kMaxOmittedFraction * static_cast<double>(version.row_count)) {
+    return 1;
+  }
+  return static_cast<float>(version.replicas.size()) / static_cast<float>(version.max_shard_count);
+}
+
+// See SearchResponse.was_forwarded.
+bool WasForwarded(const Query& query, const NodeMonitor& monitor) {
+  if (!monitor.IsServer()) return false;
+  const VersionRoutes& version = *query.task.version;
+  const NodeIndex local_node = monitor.GetLocalNode().value_or(kNoNode);
+  if (local_node >= version.nodes.size() || version.nodes[local_node].shards.empty()) return true;
+  return !version.whole_nodes.empty() && !version.IsWholeOn(local_node);
+}
+
+}  // namespace
+
+QueryRunner::QueryRunner(const EngineOptions& options, NodeMonitor& monitor, Outbox& outbox,
+                         Statistics& statistics)
+    : monitor_(monitor),
+      statistics_(statistics),
+      dispatcher_(options, monitor, outbox, statistics),
+      rounds_(dispatcher_, monitor, statistics,
+              std::bind_front(&QueryRunner::ConcludeRound, this)) {}
+
+void QueryRunner::StartQuery(const QueryTask& task) {
+  if (free_queries_.empty()) free_queries_.push_back(&queries_.emplace_back());
+  Query& query = *free_queries_.back();
+  free_queries_.pop_back();
+
+  const v1::SearchRequest& request = *task.request;
+  query.task = task;
+  query.is_running = true;
+  if (!task.is_bulk) ++ordinary_count_;
+  query.replan_count = 0;
+  query.search_depth_factor =
+      task.version->prepared->hit_predictor != nullptr ? 1 / (1 - kSkippedMissShare) : 1;
+  query.plan = {};
+  query.item_vector.clear();
+  query.excluded_replicas.clear();
+  query.was_shed_by_node = false;
+  query.partial_time = request.allow_partial()
+                           ? task.start_time + (task.deadline - task.start_time) / 2
+                           : TimePoint::max();
+  query.queue_delay = {};
+  query.plan_time = TimePoint::max();
+  query.stages = {};
+  query.last_node = kNoNode;
+  if (absl::Status status = ApplyRequest(query); !status.ok()) {
+    query.attempts.ResetTree(task.version->replicas.size());
+    return FinishQuery(query, std::move(status), task.start_time);
+  }
+  unsent_queries_.push_back(&query);
+}
+
+void QueryRunner::RunDueWork(TimePoint now) {
+  // An owner without a clock never calls RecordPlanDuration.
+  if (!planned_queries_.empty() && planned_queries_.front()->plan_time != now)
+    planned_queries_.clear();
+  PlanQueries(now);
+  rounds_.HandleTimers(now);
+}
+
+// Consecutive queries of one version are planned together, which shares the reads of its quantizer.
+void QueryRunner::PlanQueries(TimePoint now) {
+  const auto get_planner = [](const Query* query) {
+    return query->is_lookup ? nullptr : query->task.version->prepared->planner.get();
+  };
+  for (size_t first = 0; first < unsent_queries_.size(); first += plan_requests_.size()) {
+    const index::QueryPlanner* planner = get_planner(unsent_queries_[first]);
+    plan_requests_.clear();
+    for (const Query* query : std::span(unsent_queries_).subspan(first)) {
+      if (get_planner(query) != planner) break;
+      plan_requests_.push_back({query->task.vector, query->GetK(),
+                                query->has_filter ? &query->filter : nullptr,
+                                query->search_depth_factor, IsItemSearch(*query->task.request),
+                                GetPlannedNodeCount(*query)});
+    }
+    if (planner == nullptr) continue;
+    std::vector<index::QueryPlan> plans = planner->PlanQueries(plan_requests_);
+    for (size_t offset = 0; offset < plans.size(); ++offset) {
+      unsent_queries_[first + offset]->plan = std::move(plans[offset]);
+    }
+  }
+  // A query that has just been scattered has no reply, so it cannot join this list again.
+  dispatcher_.EndSharedChoice();
+  for (Query* query : unsent_queries_) ScatterQuery(*query, now);
+  unsent_queries_.clear();
+  dispatcher_.EndSharedChoice();
+}
+
+void QueryRunner::RecordPlanDuration(Duration duration) {
+  for (Query* query : planned_queries_) query->stages.plan = duration;
+  planned_queries_.clear();
+}
+
+void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
+  if (query.plan_time == TimePoint::max()) {
+    query.plan_time = now;
+    query.stages.wait = now - query.task.start_time;
+    planned_queries_.push_back(&query);
+  }
+  query.hits.clear();
+  query.attempts.ResetTree(query.task.version->replicas.size());
+  skipper_.SkipShards(query);
+  rounds_.DispatchLeaves(query, now);
+}
+
+void QueryRunner::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
+  for (const uint64_t request_id : frame.demoted_request_ids()) {
+    if (const auto attempt = dispatcher_.FindAttempt(node, request_id))
+      DemoteQuery(*attempt->query);
+  }
+  rounds_.HandleReplies(node, frame, now);
+}
+
+void QueryRunner::DemoteQuery(Query& query) {
+  if (std::exchange(query.task.is_bulk, true)) return;
+  --ordinary_count_;
+  for (AttemptIndex index = 0; index < query.attempts.GetAttemptCount(); ++index) {
+    dispatcher_.DemoteAttempt(query.attempts[index]);
+  }
+}
+
+void QueryRunner::ReplanQuery(Query& query, TimePoint now) {
+  if (++query.replan_count > kMaxOrdinaryReplanCount) DemoteQuery(query);
+  rounds_.CancelAttempts(query, now);
+  unsent_queries_.push_back(&query);
+}
+
+void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now) {
+  if (!status.ok()) return FinishQuery(query, std::move(status), now);
+  if (query.is_lookup) return ConcludeLookup(query, now);
+  merger_.MergeReplies(query);
+  const std::span<const uint32_t> missing_shards = merger_.GetMissingShards();
+  if (missing_shards.size() == query.task.version->replicas.size()) {
+    return FinishQuery(query, MakeUnreachableError(query, missing_shards), now);
+  }
+
+  const bool is_full = merger_.GetHits().size() == query.GetK();
+  if (!merger_.GetIncompleteAttempts().empty()) {
+    float minimum_score = kNoMinimumScore;
+    if (is_full) minimum_score = merger_.GetHits().back().score;
+    for (const AttemptIndex index : merger_.GetIncompleteAttempts()) {
+      // A bound that has proved too high is not tried again, so that the rounds end.
+      query.attempts.ReopenAttempt(
+          index, query.attempts[index].round == 0 ? minimum_score : kNoMinimumScore);
+    }
+    ++statistics_.second_round_count;
+    rounds_.DispatchLeaves(query, now);
+  } else if (skipper_.ReopenShards(query, merger_.GetHits(), !missing_shards.empty())) {
+    ++statistics_.reopened_round_count;
+    rounds_.DispatchLeaves(query, now);
+  } else if (query.selector != nullptr &&
+             PrepareNextPass(query, merger_.GetHits(), missing_shards)) {
+    ++statistics_.replan_count;
+    ReplanQuery(query, now);
+  } else {
+    merger_.WriteResponse(query);
+    if (WasForwarded(query, monitor_)) {
+      query.task.response->set_was_forwarded(true);
+      ++statistics_.forwarded_count;
+    }
+    FinishQuery(query, absl::OkStatus(), now);
+  }
+}
+
+void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
+  if (!query.item_vector.empty()) {
+    query.task.vector = query.item_vector;
+    query.is_lookup = false;
+    query.exclude_ids.push_back(query.item_id);
+    query.SortExcludedIds();
+    return ReplanQuery(query, now);
+  }
+  merger_.MergeReplies(query);
+  if (merger_.GetMissingShards().empty() && PrepareStringLookup(query))
+    return ReplanQuery(query, now);
+  FinishQuery(query,
+              merger_.GetMissingShards().empty()
+                  ? absl::NotFoundError(fmt::format(R"(item_id {} is not in version "{}")",
+                                                    FormatItemId(*query.task.request),
+                                                    query.task.version->entry->name()))
+                  : MakeUnreachableError(query, merger_.GetMissingShards()),
+              now);
+}
+
+void QueryRunner::FinishQuery(Query& query, absl::Status status, TimePoint now) {
+  // The time since the last reply, or without one, was spent waiting for a node.
+  query.stages.network += now - query.task.start_time - query.stages.GetTotal();
+  for (AttemptIndex index = 0; !status.ok() && index < query.attempts.GetAttemptCount(); ++index) {
+    if (query.attempts[index].state == Attempt::State::kInFlight)
+      query.last_node = query.attempts[index].node;
+  }
+  outcomes_.push_back({query.task.call, query.task.request_index, std::move(status), query.stages,
+                       query.last_node, query.queue_delay, query.task.is_bulk});
+  ReleaseQuery(query, now);
+}
+
+void QueryRunner::ReleaseQuery(Query& query, TimePoint now) {
+  rounds_.CancelAttempts(query, now);
+  query.is_running = false;
+  if (!query.task.is_bulk) --ordinary_count_;
+  query.selector.reset();
+  if (query.hits.capacity() + query.exclude_ids.capacity() > kMaxRetainedHitCount ||
+      query.has_filter) {
+    query = Query();
+  }
+  free_queries_.push_back(&query);
+}
+
+void QueryRunner::AbortQueries(const PinnedCall* call, TimePoint now) {
+  std::erase_if(unsent_queries_, [&](const Query* query) { return query->task.call == call; });
+  std::erase_if(outcomes_, [&](const QueryOutcome& outcome) { return outcome.call == call; });
+  for (Query& query : queries_) {
+    if (query.is_running && query.task.call == call) ReleaseQuery(query, now);
+  }
+}
+
+std::optional<QueryOutcome> QueryRunner::TakeOutcome() {
+  if (outcomes_.empty()) return std::nullopt;
+  QueryOutcome outcome = std::move(outcomes_.front());
+  outcomes_.pop_front();
+  return outcome;
+}
+
+}  // namespace lockstep::router

@@ -1,0 +1,243 @@
+// The correctness of one query's answer: rounds, coverage and failed replicas.
+
+#include "common/testing/assertions.h"
+#include "router/testing/fake_cluster.h"
+
+namespace lockstep::router {
+namespace {
+
+using namespace std::chrono_literals;
+using absl::StatusCode;
+using internal::SubQuery;
+using internal::SubReply;
+
+class QueryRunnerTest : public ::testing::Test {
+ protected:
+  void ExpectTrueAnswer(int k) {
+    const absl::StatusOr<v1::SearchResponse> response = cluster_.RunSearch(MakeRequest(k));
+    ASSERT_OK(response);
+    EXPECT_EQ(ListIds(*response), cluster_.SearchByBruteForce("v1", k));
+  }
+
+  void EditAllReplies(const std::function<void(const SubQuery&, SubReply&)>& edit_reply) {
+    for (FakeNode& node : cluster_.nodes) node.edit_reply = edit_reply;
+  }
+
+  FakeCluster cluster_{{.rows_per_shard = 100}, {}};
+};
+
+TEST_F(QueryRunnerTest, RefusesMalformedHitValues) {
+  v1::SearchRequest request = MakeRequest(10);
+  request.mutable_filter()->add_any_of_groups()->add_tags("a");
+  ASSERT_OK(cluster_.RunSearch(request));
+  EditAllReplies([](const SubQuery&, SubReply& reply) { reply.set_hit_values("not a record"); });
+  EXPECT_EQ(cluster_.RunSearch(request).status().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(QueryRunnerTest, ReturnsTheTopKForAnyK) {
+  for (const int k : {1, 2, 17, 300, 1200, 10'000}) ExpectTrueAnswer(k);
+}
+
+TEST_F(QueryRunnerTest, AsksAgainWhenOneShardHoldsTheWholeAnswer) {
+  for (index::Hit& item : cluster_.items["v1"][5]) item.score += 1000;
+  ExpectTrueAnswer(90);
+  const Statistics statistics = cluster_.engine.TakeStatistics();
+  EXPECT_EQ(statistics.second_round_count, 1);
+  EXPECT_EQ(statistics.sub_query_count, 5);
+}
+
+class MinimumScorePlanner final : public index::QueryPlanner {
+ public:
+  std::vector<index::QueryPlan> PlanQueries(
+      std::span<const index::PlanRequest> requests) const override {
+    if (requests.front().node_count == 1) return {{"ranking"}};
+    return {{"ranking", "lists", minimum_score}};
+  }
+
+  float minimum_score = -1e9;
+};
+
+TEST_F(QueryRunnerTest, RepeatsAQueryWhoseChosenListsMissTheMinimumScore) {
+  const auto planner = std::make_shared<MinimumScorePlanner>();
+  cluster_.prepared_versions["v1"] = std::make_shared<PreparedVersion>(
+      PreparedVersion{cluster_.prepared_versions["v1"]->row_counts, planner});
+  cluster_.PublishTable();
+  std::map<std::string, int> plan_counts;
+  EditAllReplies([&](const SubQuery& query, SubReply&) {
+    ++plan_counts[query.plan()];
+    EXPECT_LT(query.limit(), 50);
+  });
+  using ::testing::ElementsAre;
+  using ::testing::Pair;
+  ExpectTrueAnswer(100);
+  EXPECT_THAT(std::exchange(plan_counts, {}), ElementsAre(Pair("lists", 4)));
+
+  planner->minimum_score = 1e9;
+  ExpectTrueAnswer(100);
+  EXPECT_THAT(std::exchange(plan_counts, {}), ElementsAre(Pair("lists", 4), Pair("ranking", 4)));
+
+  for (uint64_t id = 0; id < 100; ++id) cluster_.blocked_ids.insert(1'000'000 + id);
+  cluster_.PublishTable();
+  ExpectTrueAnswer(100);
+  EXPECT_THAT(plan_counts, ElementsAre(Pair("ranking", 4)));
+}
+
+TEST_F(QueryRunnerTest, DropsIdsThatTheNodesHaveNotBlockedYet) {
+  for (const uint64_t id : cluster_.SearchByBruteForce("v1", 200)) cluster_.blocked_ids.insert(id);
+  cluster_.PublishTable();
+  ExpectTrueAnswer(10);
+  EXPECT_GE(cluster_.engine.TakeStatistics().blocked_hit_count, 200);
+}
+
+TEST_F(QueryRunnerTest, SearchesByItemIdAndOmitsTheItem) {
+  const std::vector<uint64_t> best = cluster_.SearchByBruteForce("v1", 12);
+  v1::SearchRequest request;
+  request.set_k(10);
+  request.set_item_id(best[0]);
+  request.add_exclude_ids(best[1]);
+  EXPECT_EQ(ListIds(cluster_.RunSearch(request).value()),
+            std::vector(best.begin() + 2, best.end()));
+  request.set_item_id(7);
+  EXPECT_THAT(cluster_.RunSearch(request), HasError(StatusCode::kNotFound, "item_id 7"));
+
+  for (const NodeIndex node : cluster_.ListReplicas(0)) cluster_.KillNode(node);
+  request.set_allow_partial(true);
+  EXPECT_THAT(cluster_.RunSearch(request), HasError(StatusCode::kUnavailable, "shard 0"));
+}
+
+TEST_F(QueryRunnerTest, NeverMergesAReplyThatFailsACheck) {
+  const std::vector<std::function<void(SubReply&)>> corruptions = {
+      [](SubReply& reply) { reply.set_manifest_digest("v0"); },
+      [](SubReply& reply) { reply.mutable_shards()->RemoveLast(); },
+      [](SubReply& reply) { reply.set_shards(0, 99); },
+      [](SubReply& reply) { reply.mutable_scores()->RemoveLast(); },
+      [](SubReply& reply) { reply.set_scores(1, 1e9); },
+      [](SubReply& reply) { reply.set_scores(0, NAN); },
+      [](SubReply& reply) { reply.set_code(internal::SUB_REPLY_CODE_INVALID); }};
+  for (const auto& corrupt_reply : corruptions) {
+    EditAllReplies([&](const SubQuery&, SubReply& reply) { corrupt_reply(reply); });
+    EXPECT_THAT(cluster_.RunSearch(MakeRequest(10)), HasError(StatusCode::kUnavailable, "shard"));
+    EXPECT_GT(cluster_.engine.TakeStatistics().invalid_reply_count, 0);
+    for (NodeIndex node = 8; node < 12; ++node) cluster_.nodes[node].edit_reply = nullptr;
+    ExpectTrueAnswer(10);
+  }
+}
+
+TEST_F(QueryRunnerTest, StillUsesTheOtherShardsOfANodeThatLacksOne) {
+  for (NodeIndex node = 0; node < 12; ++node) {
+    cluster_.nodes[node].edit_reply = [node](const SubQuery& query, SubReply& reply) {
+      for (const uint32_t shard : query.shards()) {
+        if (shard % 3 == node / 4) continue;
+        reply.set_code(internal::SUB_REPLY_CODE_NOT_RESIDENT);
+        reply.add_absent_shards(shard);
+      }
+    };
+  }
+  ExpectTrueAnswer(50);
+  EXPECT_GT(cluster_.engine.TakeStatistics().not_resident_count, 0);
+}
+
+TEST_F(QueryRunnerTest, ReportsOverloadWhenEveryReplicaSheds) {
+  EditAllReplies([](const SubQuery&, SubReply& reply) {
+    reply.set_code(internal::SUB_REPLY_CODE_OVERLOADED);
+  });
+  EXPECT_THAT(cluster_.RunSearch(MakeRequest(1)),
+              HasError(StatusCode::kResourceExhausted, "overloaded"));
+  EXPECT_GT(cluster_.engine.TakeStatistics().node_overloaded_count, 0);
+}
+
+TEST_F(QueryRunnerTest, NamesAShardWhoseReplicasAreDeadAndRecovers) {
+  for (const NodeIndex node : cluster_.ListReplicas(7)) cluster_.KillNode(node);
+  v1::SearchRequest request = MakeRequest(40);
+  const CallResult& result = cluster_.WaitForCall(cluster_.StartCall({request}));
+  EXPECT_THAT(result.status, HasError(StatusCode::kUnavailable, "shard 7"));
+  EXPECT_LT(result.latency, 20ms);
+
+  request.set_allow_partial(true);
+  const v1::SearchResponse partial = cluster_.RunSearch(request).value();
+  EXPECT_THAT(partial.missing_shards(), ::testing::ElementsAre(7));
+  EXPECT_EQ(ListIds(partial), cluster_.SearchByBruteForce("v1", 40, {7}));
+  EXPECT_EQ(cluster_.engine.TakeStatistics().partial_count, 1);
+
+  cluster_.nodes[cluster_.ListReplicas(7)[0]].state = FakeNode::State::kRunning;
+  cluster_.AdvanceTime(200ms);
+  ExpectTrueAnswer(40);
+}
+
+TEST_F(QueryRunnerTest, GivesUpOnAShardWhoseReplicasArePaused) {
+  for (const NodeIndex node : cluster_.ListReplicas(7)) {
+    cluster_.nodes[node].state = FakeNode::State::kPaused;
+  }
+  v1::SearchRequest request = MakeRequest(40);
+  request.set_allow_partial(true);
+  EXPECT_EQ(ListIds(cluster_.RunSearch(request).value()),
+            cluster_.SearchByBruteForce("v1", 40, {7}));
+  request.set_allow_partial(false);
+  request.set_timeout_ms(100);
+  EXPECT_THAT(cluster_.RunSearch(request), HasError(StatusCode::kDeadlineExceeded, "shard 7"));
+  cluster_.AdvanceTime(1s);
+  EXPECT_THAT(cluster_.RunSearch(request), HasError(StatusCode::kUnavailable, "shard 7"));
+}
+
+TEST_F(QueryRunnerTest, PartialAnswerNeedsAtLeastOneShard) {
+  for (NodeIndex node = 0; node < 12; ++node) cluster_.KillNode(node);
+  v1::SearchRequest request = MakeRequest(1);
+  request.set_allow_partial(true);
+  EXPECT_THAT(cluster_.RunSearch(request), HasError(StatusCode::kUnavailable, "shard 0, 1, 2"));
+}
+
+TEST_F(QueryRunnerTest, FailsOverWhenANodeLeavesTheTable) {
+  for (NodeIndex node = 0; node < 8; ++node) cluster_.nodes[node].state = FakeNode::State::kPaused;
+  std::vector<const CallResult*> results(10);
+  for (const CallResult*& result : results) result = &cluster_.StartCall({MakeRequest(5)});
+  cluster_.table.mutable_nodes()->DeleteSubrange(0, 8);
+  cluster_.PublishTable();
+  for (const CallResult* result : results) {
+    EXPECT_OK(cluster_.WaitForCall(*result).status);
+    EXPECT_LT(result->latency, 10ms);
+  }
+}
+
+TEST_F(QueryRunnerTest, SendsTheRemainingTimeToTheNodes) {
+  v1::SearchRequest request = MakeRequest(1);
+  request.set_timeout_ms(70);
+  EditAllReplies(
+      [](const SubQuery& query, SubReply&) { EXPECT_EQ(query.timeout_microseconds(), 70'000); });
+  EXPECT_OK(cluster_.RunSearch(request));
+}
+
+// Hedges split and overlap shard sets while second rounds, refusals and lost connections occur.
+TEST(QueryRunnerRandomTest, EveryAnswerIsTheTopKOfTheShardsThatItCovers) {
+  const uint64_t first_seed = std::random_device()();
+  for (uint64_t seed = first_seed; seed < first_seed + 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    FakeCluster cluster({}, {.hedging = static_cast<HedgingMode>(seed % 2),
+                             .hedge_budget = 2,
+                             .truncation_margin = 0,
+                             .seed = seed});
+    cluster.blocked_ids.insert(cluster.SearchByBruteForce("v1", 1).front());
+    cluster.PublishTable();
+    for (NodeIndex node = 0; node < cluster.nodes.size(); ++node) {
+      cluster.nodes[node].straggler_probability = 0.3;
+      cluster.nodes[node].edit_reply = [&](const SubQuery&, SubReply& reply) {
+        if (cluster.random() % 8 == 0) reply.set_code(internal::SUB_REPLY_CODE_NOT_RESIDENT);
+      };
+      const Duration failure_time = cluster.random() % 1000 * 1ms;
+      cluster.ScheduleEvent(failure_time, [&, node] { cluster.KillNode(node); });
+      cluster.ScheduleEvent(failure_time + 50ms,
+                            [&, node] { cluster.nodes[node].state = FakeNode::State::kRunning; });
+    }
+    v1::SearchRequest request = MakeRequest(1 + static_cast<int>(seed % 60));
+    request.set_allow_partial(true);
+    request.set_timeout_ms(5000);
+    for (const CallResult* result : cluster.RunLoad(request, 100, 1s)) {
+      ASSERT_OK(result->status);
+      const v1::SearchResponse& response = result->batch.responses(0);
+      const std::set missing(response.missing_shards().begin(), response.missing_shards().end());
+      ASSERT_EQ(ListIds(response), cluster.SearchByBruteForce("v1", request.k(), missing));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::router

@@ -1,0 +1,146 @@
+#include "router/core/queries/sub_query.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/blocklist/blocklist.h"
+
+namespace lockstep::router {
+namespace {
+
+double EstimateHitShare(const Query& query, std::span<const uint32_t> shards) {
+  if (!query.hit_shares.empty()) {
+    double share = 0;
+    for (const uint32_t shard : shards) share += query.hit_shares[shard];
+    return std::min(1.0, share);
+  }
+  const VersionRoutes& version = *query.task.version;
+  uint64_t row_count = 0;
+  for (const uint32_t shard : shards) row_count += version.prepared->row_counts[shard];
+  return static_cast<double>(row_count) /
+         static_cast<double>(std::max<uint64_t>(1, version.row_count));
+}
+
+template <typename Field, typename Range>
+void AppendValues(Field& field, const Range& values) {
+  if (values.empty()) return;
+  field.Reserve(values.size());
+  std::ranges::copy(values, field.AddNAlreadyReserved(values.size()));
+}
+
+// Also false if a score is NaN.
+bool IsOrdered(const internal::SubReply& reply) {
+  const float* scores = reply.scores().data();
+  const uint64_t* ids = reply.ids().data();
+  bool is_ordered = reply.scores().empty() || !std::isnan(scores[0]);
+  for (int position = 1; position < reply.ids_size(); ++position) {
+    is_ordered &= index::RanksBefore({ids[position - 1], scores[position - 1]},
+                                     {ids[position], scores[position]});
+  }
+  return is_ordered;
+}
+
+// Returns whether the node omitted the ids of the table's blocklist, which is at least as new as
+// the one that the router has loaded.
+bool AppliedBlocklist(const internal::SubReply& reply, const internal::RoutingTable& table) {
+  return reply.blocklist_fingerprint() != 0 &&
+         reply.blocklist_fingerprint() ==
+             cluster::GetBlocklistFingerprint(cluster::GetBlocklistDigest(table));
+}
+
+}  // namespace
+
+uint32_t ComputeLimit(uint32_t k, double share, double margin) {
+  const double mean = k * share;
+  // The second term corrects for the skew of the binomial distribution, which matters for small
+  // means. One more hit lets the router verify that the node omitted none of the top k.
+  const double limit = mean + margin * std::sqrt(mean * (1 - share)) + margin * margin / 6 + 1;
+  return static_cast<uint32_t>(std::min<double>(k, std::ceil(limit)));
+}
+
+void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, TimePoint now,
+                   internal::SubQuery& message) {
+  const QueryTask& task = query.task;
+  Attempt& attempt = query.attempts[index];
+  const std::span<const uint32_t> shards = query.attempts.GetShards(index);
+  // A minimum score that proved too high says nothing about a hashed shard's share of the hits.
+  const bool repeats_first_round = attempt.round == 1 && attempt.minimum_score == kNoMinimumScore &&
+                                   query.plan.minimum_score != kNoMinimumScore;
+  attempt.limit =
+      attempt.round > 0 && !repeats_first_round
+          ? query.GetK()
+          : ComputeLimit(query.GetK(), EstimateHitShare(query, shards), truncation_margin);
+  message.set_request_id(attempt.request_id);
+  message.set_manifest_digest(task.version->entry->manifest().digest());
+  AppendValues(*message.mutable_shards(), shards);
+  message.set_limit(attempt.limit);
+  message.set_is_bulk(task.is_bulk);
+  message.set_timeout_microseconds(
+      std::max<int64_t>(1, (task.deadline - now) / std::chrono::microseconds(1)));
+  if (query.is_lookup) {
+    message.set_lookup_id(query.item_id);
+    if (!query.item_string_id.empty())
+      message.set_lookup_string_id(std::string(query.item_string_id));
+    return;
+  }
+  message.set_blocklist_removal_count(task.routes->blocklist->GetRecord().removal_count());
+  AppendValues(*message.mutable_vector(), task.vector);
+  const std::string& plan = attempt.round == 0 && !query.plan.first_round_bytes.empty()
+                                ? query.plan.first_round_bytes
+                                : query.plan.bytes;
+  if (!plan.empty()) message.set_plan(plan);
+  if (attempt.minimum_score != kNoMinimumScore) message.set_minimum_score(attempt.minimum_score);
+  if (query.has_filter) *message.mutable_filter() = task.request->filter();
+  if (query.selector != nullptr)
+    *message.mutable_attribute_query() = query.selector->GetAttributeQuery();
+  AppendValues(*message.mutable_exclude_ids(), query.exclude_ids);
+}
+
+bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubReply& reply) {
+  const internal::VersionEntry& version = *query.task.version->entry;
+  if (reply.manifest_digest() != version.manifest().digest() ||
+      !std::ranges::is_permutation(reply.shards(), query.attempts.GetShards(index))) {
+    return false;
+  }
+  if (query.is_lookup) {
+    return reply.item_vector().empty() ||
+           static_cast<uint32_t>(reply.item_vector_size()) == version.dimension();
+  }
+  if (query.selector != nullptr && !query.selector->HasValidRecords(reply)) return false;
+  return reply.ids_size() == reply.scores_size() &&
+         static_cast<uint32_t>(reply.ids_size()) <= query.attempts[index].limit && IsOrdered(reply);
+}
+
+size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& reply) {
+  const size_t offset = query.hits.size();
+  query.hits.resize(offset + reply.ids_size());
+  std::ranges::transform(reply.ids(), reply.scores(), query.hits.begin() + offset,
+                         [](uint64_t id, float score) { return index::Hit{id, score}; });
+  if (query.selector != nullptr)
+    query.selector->StoreRecords(reply, std::span(query.hits).subspan(offset));
+
+  const size_t excluded_count = query.exclude_ids.size();
+  const Routes& routes = *query.task.routes;
+  if (const index::IdSet* id_set = routes.blocklist->GetIdSet();
+      id_set != nullptr && !AppliedBlocklist(reply, *routes.table)) {
+    const auto& blocked_ids = id_set->GetIds();
+    for (const uint64_t id : reply.ids()) blocked_ids.prefetch(id);
+    const auto kept_end =
+        std::remove_if(query.hits.begin() + offset, query.hits.end(), [&](const index::Hit& hit) {
+          if (!blocked_ids.contains(hit.id)) return false;
+          query.exclude_ids.push_back(hit.id);
+          return true;
+        });
+    query.hits.erase(kept_end, query.hits.end());
+  }
+  const size_t blocked_count = query.exclude_ids.size() - excluded_count;
+  if (blocked_count > 0) query.SortExcludedIds();
+
+  Attempt& attempt = query.attempts[index];
+  attempt.hits = {static_cast<uint32_t>(offset), static_cast<uint32_t>(query.hits.size() - offset)};
+  attempt.is_truncated = reply.truncated();
+  attempt.had_blocked_hits = blocked_count > 0;
+  return blocked_count;
+}
+
+}  // namespace lockstep::router

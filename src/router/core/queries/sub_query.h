@@ -1,0 +1,26 @@
+// The messages between a query and the nodes.
+
+#pragma once
+
+#include "lockstep/internal/frames.pb.h"
+#include "router/core/queries/query.h"
+
+namespace lockstep::router {
+
+// Returns how many hits to request from shards that hold `share` of the rows: their expected part
+// of the top `k`, plus `margin` standard deviations.
+uint32_t ComputeLimit(uint32_t k, double share, double margin);
+
+// Sets the attempt's limit, and describes the attempt in the empty `message`.
+void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, TimePoint now,
+                   internal::SubQuery& message);
+
+// Returns whether a successful reply is for the query's manifest and exactly the attempt's shards,
+// and is well formed.
+bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubReply& reply);
+
+// Stores the hits of a valid reply, except those that the router's blocklist has and the node's did
+// not. Later sub-queries exclude those. Returns their number.
+size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& reply);
+
+}  // namespace lockstep::router

@@ -1,0 +1,94 @@
+#include "router/core/reporting/report_builder.h"
+
+#include <algorithm>
+
+#include "common/logging.h"
+#include "manifest/format_version.h"
+
+namespace lockstep::router {
+namespace {
+
+constexpr Duration kWindow = std::chrono::seconds(1);
+constexpr Duration kLoadWindow = std::chrono::seconds(5);
+constexpr size_t kMaxFailureBytes = 300;
+
+}  // namespace
+
+ReportBuilder::ReportBuilder(size_t engine_count, TimePoint now)
+    : statuses_(engine_count), fallback_time_(now), window_start_(now), load_window_start_(now) {
+  report_.set_max_format_version(manifest::kMaxFormatVersion);
+}
+
+void ReportBuilder::SetStatus(size_t engine_index, EngineStatus status) {
+  statuses_[engine_index] = std::move(status);
+}
+
+void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
+  window_latency_seconds_.insert(window_latency_seconds_.end(), statistics.latency_seconds.begin(),
+                                 statistics.latency_seconds.end());
+  for (size_t index = 0; index < statistics.query_counts.size(); ++index) {
+    const auto code = static_cast<absl::StatusCode>(index);
+    const uint64_t count = statistics.query_counts[index] - statistics.retry_counts[index];
+    if (IsServiceFailure(code)) window_errors_.failed_count += count;
+    if (code == absl::StatusCode::kFailedPrecondition) window_errors_.wrong_space_count += count;
+    if (code == absl::StatusCode::kInvalidArgument) window_errors_.rejected_count += count;
+  }
+  window_errors_.last_failure.Update(statistics.observations.last_failure);
+  window_shard_searches_.MergeCounts(statistics.shard_searches);
+  if (statistics.fallback_count == 0) return;
+  window_fallback_count_ += statistics.fallback_count;
+  fallback_time_ = now;
+  report_.set_fallback_idle_seconds(0);
+}
+
+const internal::RouterReport& ReportBuilder::BuildReport(const internal::RoutingTable& table,
+                                                         const std::string& blocklist_digest,
+                                                         TimePoint now) {
+  if (std::exchange(epoch_, table.epoch()) != table.epoch()) {
+    fallback_time_ = now;
+    report_.set_fallback_idle_seconds(0);
+  }
+  if (now - window_start_ >= kWindow) FinishWindow(now);
+  if (window_start_ - load_window_start_ >= kLoadWindow) {
+    const double seconds = ToSeconds(now - std::exchange(load_window_start_, now));
+    *report_.mutable_shard_loads() =
+        std::exchange(window_shard_searches_, {}).ComputeRates(table.active(), seconds);
+    if (report_.shard_loads().loads().empty()) report_.clear_shard_loads();
+  }
+  report_.set_cluster_id(table.cluster_id());
+  report_.set_table_number(table.number());
+  report_.set_blocklist_digest(blocklist_digest);
+  report_.set_drained_table_number(std::min(
+      table.number(),
+      std::ranges::min(statuses_, {}, &EngineStatus::drained_table_number).drained_table_number));
+  report_.clear_prepared_manifest_digests();
+  for (const std::string& digest : statuses_.front().prepared_manifest_digests) {
+    const auto has_prepared = [&](const EngineStatus& status) {
+      return std::ranges::count(status.prepared_manifest_digests, digest) > 0;
+    };
+    if (std::ranges::all_of(statuses_, has_prepared)) report_.add_prepared_manifest_digests(digest);
+  }
+  return report_;
+}
+
+void ReportBuilder::FinishWindow(TimePoint now) {
+  const double seconds = ToSeconds(now - std::exchange(window_start_, now));
+  std::vector<float>& latencies = window_latency_seconds_;
+  report_.set_query_qps(static_cast<double>(latencies.size()) / seconds);
+  report_.set_fallback_qps(static_cast<double>(std::exchange(window_fallback_count_, 0)) / seconds);
+  const ErrorCounts errors = std::exchange(window_errors_, {});
+  report_.set_failed_qps(static_cast<double>(errors.failed_count) / seconds);
+  report_.set_wrong_space_qps(static_cast<double>(errors.wrong_space_count) / seconds);
+  report_.set_rejected_qps(static_cast<double>(errors.rejected_count) / seconds);
+  report_.set_last_failure(
+      errors.last_failure.ok()
+          ? ""
+          : EscapeControlCharacters(errors.last_failure.ToString().substr(0, kMaxFailureBytes)));
+  const auto p99 = latencies.begin() + std::ssize(latencies) * 99 / 100;
+  std::ranges::nth_element(latencies, p99);
+  report_.set_p99_seconds(latencies.empty() ? 0 : *p99);
+  report_.set_fallback_idle_seconds(ToSeconds(now - fallback_time_));
+  latencies.clear();
+}
+
+}  // namespace lockstep::router
