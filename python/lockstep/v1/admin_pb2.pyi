@@ -460,6 +460,7 @@ class UpdateBlocklistRequest(google.protobuf.message.Message):
     ADDED_IDS_FIELD_NUMBER: builtins.int
     REMOVED_IDS_FIELD_NUMBER: builtins.int
     REPLACE_FIELD_NUMBER: builtins.int
+    REPLACE_WITHOUT_UNBLOCKING_FIELD_NUMBER: builtins.int
     ADDED_STRING_IDS_FIELD_NUMBER: builtins.int
     REMOVED_STRING_IDS_FIELD_NUMBER: builtins.int
     @property
@@ -473,6 +474,11 @@ class UpdateBlocklistRequest(google.protobuf.message.Message):
     replace: builtins.bool
     """Start from an empty list. This also works if the current list is lost."""
 
+    replace_without_unblocking: builtins.bool
+    """Like `replace`, which must not be set too, but fails with FAILED_PRECONDITION if that would
+    unblock an id. A controller that ignores this field adds the ids, which unblocks none either.
+    """
+
     @property
     def added_string_ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     @property
@@ -483,11 +489,12 @@ class UpdateBlocklistRequest(google.protobuf.message.Message):
         added_ids: typing.Optional[typing.Iterable[builtins.int]] = ...,
         removed_ids: typing.Optional[typing.Iterable[builtins.int]] = ...,
         replace: builtins.bool = ...,
+        replace_without_unblocking: builtins.bool = ...,
         added_string_ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
         removed_string_ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["added_ids",b"added_ids","added_string_ids",b"added_string_ids","header",b"header","removed_ids",b"removed_ids","removed_string_ids",b"removed_string_ids","replace",b"replace"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["added_ids",b"added_ids","added_string_ids",b"added_string_ids","header",b"header","removed_ids",b"removed_ids","removed_string_ids",b"removed_string_ids","replace",b"replace","replace_without_unblocking",b"replace_without_unblocking"]) -> None: ...
 global___UpdateBlocklistRequest = UpdateBlocklistRequest
 
 class UpdateBlocklistResponse(google.protobuf.message.Message):
