@@ -270,3 +270,55 @@ def test_upsert_without_rows_equals_its_base(store, tmp_path, ids):
         store.uri, "v4", "a", empty_source, delete_ids=ids[:1], **options
     )
     assert "0 added, 0 replaced, 1 deleted" in summary
+
+
+def run_parquet_command(store, *arguments):
+    flags = [f"--binary={BINARY}", f"--store={store.uri}", "--version=v1", "--space=a"]
+    return subprocess.run(
+        [sys.executable, "-m", "lockstep.parquet", *flags, *map(str, arguments)],
+        env=os.environ | {"PYTHONPATH": str(REPOSITORY / "python")},
+        capture_output=True,
+        text=True,
+    )
+
+
+def test_repeated_source_flag_reads_each_source(tmp_path, store):
+    source = write_parts(tmp_path / "first", {}, {})
+    second_part = (source / "part-1.parquet").rename(tmp_path / "second.parquet")
+    result = run_parquet_command(store, "--source", source, "--source", second_part)
+    assert "4 items" in result.stdout, result.stderr
+
+
+def test_list_from_a_shell_pattern_skips_only_markers(tmp_path, store):
+    source = write_parts(tmp_path / "parts", {}, {})
+    write_parts(source / "_temporary", {})
+    pq.write_metadata(pa.schema([("id", pa.int64())]), source / "_common_metadata")
+    (source / "part-1.parquet").rename(source / "_second")
+    check_equal_versions(store, sorted(source.iterdir()), {})
+
+
+def test_partition_directory_may_start_with_an_underscore(tmp_path, store, caplog):
+    source = write_parts(tmp_path / "parts", {}, {})
+    (source / "_day=2").mkdir()
+    (source / "part-1.parquet").rename(source / "_day=2" / "part-1.parquet")
+    write_parts(source / "_temporary", {})
+    write_parts(source / "_backup", {})
+    check_equal_versions(store, source, {})
+    assert caplog.messages == [f"skipping the hidden directory {source}/_backup"]
+
+
+@pytest.mark.parametrize("name", ["part-9.parquet", "day=9"])
+def test_link_without_a_target_is_an_error(tmp_path, store, name):
+    source = write_parts(tmp_path / "parts", {}, {})
+    (source / name).symlink_to(tmp_path / "missing")
+    with pytest.raises(ValueError, match=name):
+        parquet.build_version_from_parquet(store.uri, "v1", "a", source, **OPTIONS)
+
+
+def test_wrong_page_checksum_is_an_error(tmp_path, store):
+    options = {"write_page_checksum": True, "compression": "none", "write_statistics": False}
+    source = write_parts(tmp_path / "parts", {"id": ["sku-a", "sku-b"]}, **options)
+    part = source / "part-0.parquet"
+    part.write_bytes(part.read_bytes().replace(b"sku-b", b"sku-c"))
+    with pytest.raises(ValueError, match=r"part-0.parquet.*checksum"):
+        parquet.build_version_from_parquet(store.uri, "v1", "a", source, **OPTIONS)

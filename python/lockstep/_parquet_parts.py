@@ -1,6 +1,7 @@
 """The files of a Parquet dataset, read in batches of bounded size."""
 
 import bisect
+import logging
 import os
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -8,7 +9,7 @@ from typing import Any
 from urllib.parse import unquote
 
 import pyarrow
-import pyarrow.dataset
+import pyarrow.fs
 import pyarrow.parquet
 
 from lockstep._arrays import RowError
@@ -16,6 +17,11 @@ from lockstep._connection import FilePath
 
 _READ_BUFFER_BYTES = 1 << 20
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+# Holds the uncommitted output of a Spark or Hadoop job.
+_TEMPORARY_DIRECTORY = "_temporary"
+# In the format of Parquet, but without the rows that they describe.
+_SUMMARY_FILES = ("_metadata", "_common_metadata")
+_PARQUET_MAGIC = b"PAR1"
 
 
 @dataclass(frozen=True)
@@ -108,17 +114,80 @@ def _open_file(filesystem: Any, path: str) -> Any:
         buffer_size=_READ_BUFFER_BYTES,
         pre_buffer=False,
         coerce_int96_timestamp_unit="us",
+        page_checksum_verification=True,
     )
 
 
+def _is_hidden(name: str) -> bool:
+    return name.startswith(("_", "."))
+
+
+def _list_directory(filesystem: Any, directory: str) -> Iterator[str]:
+    """Yields the paths of the files below directory, without those that writers hide."""
+    if isinstance(filesystem, pyarrow.fs.LocalFileSystem):
+        # Arrow omits the links whose target is missing.
+        entries = [(entry.name, entry.is_dir()) for entry in os.scandir(directory)]
+    else:
+        infos = filesystem.get_file_info(pyarrow.fs.FileSelector(directory))
+        entries = [(info.base_name, not info.is_file) for info in infos]
+    for name, is_directory in entries:
+        path = os.path.join(directory, name)
+        is_partition = name.startswith("_") and "=" in name
+        if _is_hidden(name) and not is_partition:
+            if is_directory and name != _TEMPORARY_DIRECTORY:
+                logging.getLogger("lockstep").warning("skipping the hidden directory %s", path)
+        elif is_directory:
+            yield from _list_directory(filesystem, path)
+        else:
+            yield path
+
+
+def _is_marker_file(filesystem: Any, path: str) -> bool:
+    """Returns whether a file is one like _SUCCESS, which a shell pattern matches too."""
+    name = os.path.basename(path)
+    if not _is_hidden(name) or name.endswith(".parquet"):
+        return False
+    with filesystem.open_input_file(path) as file:
+        return name in _SUMMARY_FILES or file.read(len(_PARQUET_MAGIC)) != _PARQUET_MAGIC
+
+
+def _list_files(source: FilePath | Sequence[FilePath]) -> list[tuple[Any, str]]:
+    """Returns the file system and the path of each part."""
+    sources = [source] if isinstance(source, str | os.PathLike) else list(source)
+    files: list[tuple[Any, str]] = []
+    has_success_marker = False
+    for location in (os.fspath(entry) for entry in sources):
+        if "://" in location:
+            filesystem, path = pyarrow.fs.FileSystem.from_uri(location)
+        else:
+            filesystem, path = pyarrow.fs.LocalFileSystem(), os.path.expanduser(location)
+        file_type = filesystem.get_file_info(path).type
+        name = os.path.basename(path.rstrip("/"))
+        if file_type == pyarrow.fs.FileType.NotFound:
+            raise FileNotFoundError(f"{location} does not exist")
+        if file_type != pyarrow.fs.FileType.Directory:
+            has_success_marker |= name == "_SUCCESS"
+            files += [] if _is_marker_file(filesystem, path) else [(filesystem, path)]
+        elif name != _TEMPORARY_DIRECTORY:
+            paths = sorted(_list_directory(filesystem, path))
+            # For a partitioned table without rows, Spark writes only this marker.
+            if filesystem.get_file_info(os.path.join(path, "_SUCCESS")).is_file:
+                has_success_marker = True
+            elif not paths:
+                raise ValueError(f"{location} has no Parquet files")
+            files += [(filesystem, file_path) for file_path in paths]
+    if not files and not has_success_marker:
+        raise ValueError(f"{source} has no Parquet files")
+    return files
+
+
 def list_parts(source: FilePath | Sequence[FilePath]) -> list[Part]:
-    """Returns the files that have rows. Names that start with _ or . in a directory are skipped."""
-    dataset = pyarrow.dataset.dataset(source, format="parquet", schema=pyarrow.schema([]))
+    """Returns the files that have rows, or raises if one cannot be read."""
     parts: list[Part] = []
     row_count = 0
-    for path in dataset.files:
+    for filesystem, path in _list_files(source):
         try:
-            with _open_file(dataset.filesystem, path) as file:
+            with _open_file(filesystem, path) as file:
                 schema, metadata = file.schema_arrow, file.metadata
         except (pyarrow.ArrowException, OSError) as error:
             raise ValueError(f"{path}: {error}") from None
@@ -130,13 +199,8 @@ def list_parts(source: FilePath | Sequence[FilePath]) -> list[Part]:
         }
         counts = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
         if metadata.num_rows > 0:
-            parts.append(
-                Part(dataset.filesystem, path, schema, partition_values, row_count, counts)
-            )
+            parts.append(Part(filesystem, path, schema, partition_values, row_count, counts))
         row_count += metadata.num_rows
-    # For a partitioned table without rows, Spark writes only this marker.
-    if not dataset.files and not dataset.filesystem.get_file_info(f"{source}/_SUCCESS").is_file:
-        raise ValueError(f"{source} has no Parquet files")
     return parts
 
 

@@ -147,7 +147,7 @@ def build_version_from_parquet(
     attribute_columns: Sequence[str] = (),
     **build_options: Any,
 ) -> str:
-    """Publishes a version from a Parquet file, a list of files or a directory of files.
+    """Publishes a version from a Parquet file, a directory of files, or a list of those.
 
     The values of tag_column are tags, and those of prefixed_tag_columns give the tags COLUMN=VALUE.
     An upsert keeps the tags of the other columns, and needs no space without vector_column. The
@@ -183,7 +183,11 @@ def _create_parser() -> argparse.ArgumentParser:
         allow_abbrev=False,
     )
     parser.add_argument(
-        "--source", required=True, nargs="+", help="A directory of parts, or Parquet files"
+        "--source",
+        required=True,
+        nargs="+",
+        action="extend",
+        help="Parquet files, or directories of parts; repeatable",
     )
     parser.add_argument(
         "--vector-column", default="vector", help="Default: vector. Empty for no vectors"
@@ -228,8 +232,7 @@ def run_command() -> None:
     except BuildError:
         sys.exit(1)
     except (ValueError, TypeError, OSError) as error:
-        cause = f"{error} does not exist" if error.args == (flags.source[0],) else error
-        sys.exit(f"lockstep-parquet: {cause}")
+        sys.exit(f"lockstep-parquet: {error}")
 
 
 if __name__ == "__main__":
