@@ -2,7 +2,7 @@
 
 import datetime
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, MappingView, Set
 from decimal import Decimal
 from typing import Any
 
@@ -29,6 +29,22 @@ def list_values(values: Any) -> list[Any]:
         if hasattr(values, method):
             return list(getattr(values, method)())
     return list(values)
+
+
+def check_column(values: Any, parameter: str, *, is_ordered: bool) -> None:
+    """Refuses the containers whose iteration does not give their values.
+
+    is_ordered means that the values correspond to the rows of other inputs.
+    """
+    kind = type(values).__name__
+    if isinstance(values, str | bytes | bytearray):
+        raise TypeError(f"{parameter} is the string {values!r:.60}; expected a sequence")
+    if isinstance(values, Mapping):
+        raise TypeError(f"{parameter} is a {kind}; pass its keys() or its values()")
+    if hasattr(type(values), "columns"):
+        raise TypeError(f"{parameter} is a {kind}; expected one of its columns")
+    if is_ordered and isinstance(values, Set) and not isinstance(values, MappingView):
+        raise TypeError(f"{parameter} is a {kind}, which has no order; expected a value per row")
 
 
 def convert_timestamps(timestamps: NDArray[Any]) -> NDArray[np.int64]:
@@ -69,23 +85,33 @@ def convert_scalar(value: Any) -> Any:
     return value.item() if isinstance(value, np.integer | np.bool_) else value
 
 
+def convert_id(value: Any, parameter: str) -> int:
+    if isinstance(value, bool | np.bool_):
+        raise TypeError(f"{parameter} has the boolean {value}; expected ids, not a mask")
+    return operator.index(value)
+
+
 def convert_ids(ids: Ids, parameter: str) -> NDArray[Any] | list[str]:
     """Returns strings, int64 values if an id is negative, or else uint64 values.
 
-    Refuses floats, which a cast would turn into other ids.
+    Refuses floats and booleans, which a cast would turn into other ids.
     """
-    if isinstance(ids, str | bytes):
-        raise TypeError(f"{parameter} is the string {ids!r}; expected a sequence of ids")
+    check_column(ids, parameter, is_ordered=False)
+    if isinstance(ids, np.ma.MaskedArray):
+        if np.ma.is_masked(ids):
+            raise ValueError(f"{parameter} has masked elements; expected an id in each")
+        ids = ids.data
     if isinstance(ids, np.ndarray) and ids.dtype.kind in "iu":
         is_signed = ids.size > 0 and ids.min() < 0
         return ids.astype(np.int64 if is_signed else np.uint64, copy=False).ravel()
     if isinstance(ids, np.ndarray) and ids.size > 0 and ids.dtype.kind not in "OUT":
         raise TypeError(f"{parameter} has dtype {ids.dtype}; expected integers or strings")
     values = list_values(ids.ravel() if isinstance(ids, np.ndarray) else ids)
-    if values and all(issubclass(kind, str) for kind in set(map(type, values))):
+    kinds = set(map(type, values))
+    if values and all(issubclass(kind, str) for kind in kinds):
         return values
     # NumPy would infer float64 for a list that holds values on both sides of 2^63.
-    integers = list(map(operator.index, values))
+    integers = values if kinds == {int} else [convert_id(value, parameter) for value in values]
     lowest, highest = min(integers, default=0), max(integers, default=0)
     if lowest < -(2**63) or highest >= (2**63 if lowest < 0 else 2**64):
         raise ValueError(f"{parameter} fits neither int64 nor uint64")

@@ -14,6 +14,7 @@ import numpy as np
 from lockstep._arrays import (
     Ids,
     RowError,
+    check_column,
     convert_ids,
     convert_scalar,
     convert_timestamps,
@@ -44,10 +45,11 @@ def _save_lines(values: Sequence[str], path: Path) -> Path:
     return path
 
 
-def save_ids(ids: Ids | FilePath, path: Path) -> FilePath:
+def save_ids(ids: Ids | FilePath, path: Path, *, is_ordered: bool = True) -> FilePath:
     """Writes integers to path with the suffix .npy, and strings with the suffix .csv."""
     if isinstance(ids, str | os.PathLike):
         return ids
+    check_column(ids, path.stem, is_ordered=is_ordered)
     values = convert_ids(ids, path.stem)
     if isinstance(values, list):
         return _save_lines(values, path)
@@ -57,6 +59,7 @@ def save_ids(ids: Ids | FilePath, path: Path) -> FilePath:
 def save_string_ids(ids: Iterable[str] | FilePath, path: Path) -> FilePath:
     if isinstance(ids, str | os.PathLike):
         return ids
+    check_column(ids, path.stem, is_ordered=True)
     values = convert_ids(ids, path.stem)
     return _save_lines(values if isinstance(values, list) else list(map(str, values)), path)
 
@@ -73,6 +76,7 @@ def _format_tag(tag: str, row: int) -> str:
 def save_tags(tags: Iterable[Sequence[str]] | FilePath, path: Path) -> FilePath:
     if isinstance(tags, str | os.PathLike):
         return tags
+    check_column(tags, "tags", is_ordered=True)
     fields: dict[str, str] = {}
     with path.open("w", encoding="utf-8") as file:
         for row, row_tags in enumerate(tags):
@@ -117,6 +121,7 @@ def save_attribute(name: str, values: Any, path: Path) -> str:
         raise ValueError(f"the attribute name {name!r} has an equals sign")
     if isinstance(values, str | os.PathLike):
         return f"{name}={os.fspath(values)}"
+    check_column(values, f"attribute {name!r}", is_ordered=True)
     try:
         converted = _convert_attribute(values)
     except RowError as error:

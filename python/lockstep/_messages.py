@@ -1,6 +1,7 @@
 """Conversion between NumPy arrays and the messages of SearchService."""
 
 import math
+import sys
 from collections.abc import Mapping
 from fractions import Fraction
 from typing import Any
@@ -98,6 +99,8 @@ def _set_bound(message: Any, name: str, bound: Any) -> None:
         raise ValueError(
             f"{name} of attribute {message.attribute!r} is {bound!r}; expected a number"
         )
+    if isinstance(number, int) and abs(number) > sys.float_info.max:
+        raise ValueError(f"{name} of attribute {message.attribute!r} does not fit float64")
     if 2**53 <= abs(float(number)) <= 2**63:
         exact = (
             Fraction(*number.as_integer_ratio())

@@ -1,6 +1,8 @@
 """Builds versions by running `lockstep build`."""
 
+import functools
 import hashlib
+import logging
 import os
 import re
 import subprocess
@@ -15,7 +17,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from lockstep import _input_files
-from lockstep._arrays import Ids, convert_ids, parse_plain_id
+from lockstep._arrays import Ids, check_column, convert_id, convert_ids, parse_plain_id
 from lockstep._connection import FilePath
 from lockstep.errors import BuildError, IndexFallbackWarning
 
@@ -44,7 +46,10 @@ def get_default_shards(ids: Ids, shard_count: int) -> NDArray[np.uint64]:
 def run_build(
     binary: FilePath, arguments: Sequence[str], show_message: Callable[[str], object] | None
 ) -> str:
-    """Runs `lockstep build` and returns its summary. show_message gets each line of its log."""
+    """Runs `lockstep build` and returns its summary.
+
+    show_message gets each line of its log. Without it, the warnings go to the logger "lockstep".
+    """
     with subprocess.Popen(
         [binary, "build", *arguments],
         stdin=subprocess.DEVNULL,
@@ -58,6 +63,8 @@ def run_build(
             messages.append(line)
             if show_message:
                 show_message(line)
+            elif warning := re.match(r"\S+ warning (.*)", line):
+                logging.getLogger("lockstep").warning("%s", warning[1])
         summary = process.stdout.read()
     if process.returncode != 0:
         cause = "".join(messages[-5:]).strip()
@@ -103,6 +110,11 @@ def build_version(
     ids may hold strings too, but a path in it names a .npy file. Only an upsert may omit vectors,
     and then space. binary is the lockstep executable, by default the one on PATH.
     """
+    check_column(tag_fields, "tag_fields", is_ordered=False)
+    if refresh_shards is not None:
+        check_column(refresh_shards, "refresh_shards", is_ordered=False)
+        refresh_shards = [convert_id(shard, "refresh_shards") for shard in refresh_shards]
+    save_id_set = functools.partial(_input_files.save_ids, is_ordered=False)
     flags: dict[str, object] = {
         "store": os.fspath(store),
         "version": version,
@@ -128,7 +140,7 @@ def build_version(
         for name, values, save, suffix in (
             ("string-ids", string_ids, _input_files.save_string_ids, ".csv"),
             ("shard-assignment", shard_assignment, _input_files.save_ids, ".npy"),
-            ("delete-ids", delete_ids, _input_files.save_ids, ".npy"),
+            ("delete-ids", delete_ids, save_id_set, ".npy"),
             ("tags", tags, _input_files.save_tags, ".txt"),
             ("vectors", vectors, _input_files.save_array, ".npy"),
             ("queries", queries, _input_files.save_array, ".npy"),

@@ -1,6 +1,6 @@
 """The values that searches take and return."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -29,6 +29,13 @@ class GroupLimit:
     max_count: int
 
 
+def _make_reusable(values: Any, parameter: str) -> Any:
+    """Returns a collection unchanged, and a tuple for an iterator, which can be read only once."""
+    if values is None or isinstance(values, str | bytes | Mapping):
+        raise TypeError(f"{parameter} is {values!r}; expected a sequence")
+    return values if isinstance(values, Collection) else tuple(values)
+
+
 @dataclass(frozen=True, slots=True)
 class TagFilter:
     """Conditions on the tags and attributes given at build time. An item must meet all of them."""
@@ -42,9 +49,15 @@ class TagFilter:
     ranges: Sequence[Range] = ()
 
     def __post_init__(self) -> None:
-        for tags in (self.all_of, self.any_of, self.none_of, *self.any_of_groups):
-            if isinstance(tags, str):
-                raise TypeError(f"expected a sequence of tags, got the string {tags!r}")
+        for name in ("all_of", "any_of", "none_of", "any_of_groups", "ranges"):
+            values = getattr(self, name)
+            object.__setattr__(self, name, () if values is None else _make_reusable(values, name))
+        groups = [_make_reusable(tags, "a group of any_of_groups") for tags in self.any_of_groups]
+        if not all(isinstance(tags, Collection) for tags in self.any_of_groups):
+            object.__setattr__(self, "any_of_groups", tuple(groups))
+        for bounds in self.ranges:
+            if not isinstance(bounds, Range):
+                raise TypeError(f"ranges holds {bounds!r}; expected a Range")
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -1,0 +1,123 @@
+"""Containers whose iteration would give the Python package other values than the caller means."""
+
+import logging
+import math
+
+import lockstep
+import numpy as np
+import pytest
+from harness.binary import BINARY
+from lockstep import _messages
+
+VECTORS = np.eye(3, dtype=np.float32)
+OPTIONS = {"binary": BINARY}
+
+
+class DataFrame:
+    """Iterates over its column names, as that of pandas does."""
+
+    columns = ("id",)
+
+    def __iter__(self):
+        return iter(self.columns)
+
+
+def serialize_filter(tag_filter):
+    request = _messages.SearchRequest()
+    _messages.set_filter(request.filter, tag_filter)
+    return request.SerializeToString()
+
+
+@pytest.mark.parametrize("convert_outer", [list, iter])
+@pytest.mark.parametrize("convert_inner", [list, iter])
+def test_filter_from_iterators_equals_one_from_lists_in_each_search(convert_outer, convert_inner):
+    def make_filter(convert_list, convert_group):
+        return lockstep.TagFilter(
+            all_of=convert_list(["a"]),
+            any_of=convert_list(["b"]),
+            none_of=convert_list(["c"]),
+            any_of_groups=convert_list([convert_group(["d", "e"]), ["f"]]),
+            ranges=convert_list([lockstep.Range("price", max=5)]),
+        )
+
+    tag_filter = make_filter(convert_outer, convert_inner)
+    for _ in range(2):
+        assert serialize_filter(tag_filter) == serialize_filter(make_filter(list, list))
+
+
+@pytest.mark.parametrize(
+    "conditions",
+    [
+        {"none_of": {"adult": False}},
+        {"all_of": b"shoes"},
+        {"any_of_groups": [None]},
+        {"any_of_groups": {"color": ["red"]}},
+        {"ranges": [("price", 1, 2)]},
+    ],
+)
+def test_malformed_filter_is_refused(conditions):
+    with pytest.raises(TypeError):
+        lockstep.TagFilter(**conditions)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"item_id": True},
+        {"item_id": 2**64},
+        {"exclude_ids": [False, True]},
+        {"exclude_ids": np.array([True], dtype=object)},
+        {"exclude_ids": np.ma.masked_array([1, 2], [False, True])},
+        {"exclude_ids": {0: 17}},
+        {"exclude_ids": DataFrame()},
+        {"filter": {"all_of": ["a"]}},
+        {"filter": lockstep.TagFilter(ranges=[lockstep.Range("price", max=10**400)])},
+        {"group_limit": ("seller", 1)},
+        {"timeout_s": math.inf},
+    ],
+    ids=lambda arguments: next(iter(arguments)),
+)
+def test_malformed_search_argument_is_refused_before_any_call(arguments, monkeypatch):
+    monkeypatch.setattr(lockstep.Client, "_get_method", lambda *_: pytest.fail("a call started"))
+    with lockstep.Client("127.0.0.1:0") as client, pytest.raises((TypeError, ValueError)):
+        client.search_similar(**({"item_id": 1, "k": 1} | arguments))
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"attributes": {"price": {0: 9.5, 1: 2.0, 2: 7.0}}},
+        {"attributes": {"price": {9.5, 2.0, 7.0}}},
+        {"attributes": {"price": b"abc"}},
+        {"ids": {15, 16, 17}},
+        {"ids": {0: 15, 1: 16, 2: 17}},
+        {"string_ids": frozenset("abc")},
+        {"shard_assignment": [False, True, True]},
+        {"tags": {("a",), ("b",), ("c",)}},
+        {"tag_fields": "color"},
+        {"delete_ids": [False, False, True]},
+        {"delete_ids": DataFrame()},
+        {"refresh_shards": "12"},
+    ],
+    ids=lambda arguments: next(iter(arguments)),
+)
+def test_malformed_build_input_is_refused(store, arguments):
+    with pytest.raises(TypeError):
+        lockstep.build_version(store.uri, "v1", "a", VECTORS, **arguments, **OPTIONS)
+
+
+def test_views_of_a_dict_and_sets_of_deleted_ids_are_accepted(store):
+    prices = {17: 1.5, 15: 2.5, 16: 3.5}
+    for ids, values in ((prices.keys(), prices.values()), (list(prices), list(prices.values()))):
+        inputs = {"ids": ids, "attributes": {"price": values}}
+        lockstep.build_version(store.uri, "v1", "a", VECTORS, **inputs, **OPTIONS)
+    changes = {"base": "v1", "upsert": True, "delete_ids": {15}}
+    assert "2 items" in lockstep.build_version(store.uri, "v2", **changes, **OPTIONS)
+
+
+def test_warning_of_the_builder_is_logged(store, caplog):
+    lockstep.build_version(store.uri, "v1", "a", VECTORS, **OPTIONS)
+    lockstep.build_version(store.uri, "v2", base="v1", upsert=True, delete_ids=[1, 99], **OPTIONS)
+    [(logger, level, message)] = caplog.record_tuples
+    assert (logger, level) == ("lockstep", logging.WARNING)
+    assert message.startswith("1 of the 2 ids")
