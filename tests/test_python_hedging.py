@@ -1,5 +1,7 @@
 """The Python client's router policy, on a simulated clock."""
 
+import heapq
+import itertools
 import json
 from pathlib import Path
 
@@ -178,3 +180,53 @@ def test_ends_at_the_deadline_when_every_router_is_silent():
     with pytest.raises(LockstepError, match="DEADLINE_EXCEEDED"):
         simulation.run_call()
     assert simulation.now == pytest.approx(TIMEOUT_S)
+
+
+def run_concurrent_calls(get_latency_s, call_count=3000, interval_s=0.005):
+    """Returns the counts of attempts and of answers, for calls that start at a fixed rate."""
+    now = 0.0
+    pool = RouterPool(["a", "b"], True, lambda: now)
+    sequence_numbers = itertools.count()
+    events, timer_numbers = [], {}
+    attempt_count = answer_count = 0
+
+    def schedule_event(time, operation, reply):
+        number = next(sequence_numbers)
+        heapq.heappush(events, (time, number, operation, reply))
+        return number
+
+    for index in range(call_count):
+        operation = pool.call_routers("Search", b"", TIMEOUT_S)
+        timer_numbers[operation] = schedule_event(index * interval_s, operation, None)
+    while events:
+        now, number, operation, reply = heapq.heappop(events)
+        if operation not in timer_numbers or (reply is None and timer_numbers[operation] != number):
+            continue
+        try:
+            step = operation.send(reply)
+        except (StopIteration, LockstepError) as end:
+            answer_count += isinstance(end, StopIteration)
+            del timer_numbers[operation]
+            continue
+        timer_numbers[operation] = None
+        if step.timeout_s is not None:
+            timer_numbers[operation] = schedule_event(now + step.timeout_s, operation, None)
+        if call := step.new_call:
+            attempt_count += 1
+            latency_s = get_latency_s(call.address, now)
+            outcome = b"" if latency_s < call.timeout_s else make_error("DEADLINE_EXCEEDED", "")
+            schedule_event(now + min(latency_s, call.timeout_s), operation, Reply(call, outcome))
+    return attempt_count, answer_count
+
+
+@pytest.mark.parametrize("latency_s", [0.45, 0.9, 100])
+def test_budget_limits_attempts_when_overloaded_routers_answer_late(latency_s):
+    attempt_count, _ = run_concurrent_calls(lambda _, now: latency_s if now > 0.2 else 0.001)
+    assert attempt_count <= 1.05 * 3000 + MAX_TOKEN_COUNT
+
+
+def test_failover_from_a_paused_router_needs_no_token():
+    _, answer_count = run_concurrent_calls(
+        lambda address, now: 100 if address == "a" and now > 1 else 0.005, interval_s=0.0005
+    )
+    assert answer_count == 3000

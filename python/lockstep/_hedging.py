@@ -4,7 +4,7 @@ import collections
 import random
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from lockstep._operation import Call, Operation, Reply, Wait
@@ -28,8 +28,12 @@ MIN_HEDGE_DELAY_S = 0.002
 # A hedge and a retry of a shed call take one token. Each call earns TOKENS_PER_CALL.
 TOKENS_PER_CALL = 0.05
 MAX_TOKEN_COUNT = 100.0
-# After this fraction of the timeout, a silent router counts as failed, whatever the budget.
+# After this fraction of the timeout, an attempt is repeated on the next router. That takes no token
+# if the attempt's router has answered no call for that long, and the next one is neither as silent
+# nor overloaded.
 SILENCE_FRACTION = 1 / 3
+# The fraction by which a timer may expire early.
+TIMER_TOLERANCE = 0.01
 # How long a router that failed or lost a hedge is tried last.
 PENALTY_S = 1.0
 # A server that forwards is tried after the others while it is slower than those that do not. After
@@ -62,6 +66,14 @@ class Response(NamedTuple):
     payload: bytes
     address: str
     latency_s: float
+
+
+# Returns the outcome that stands for a reply, or raises to end the call.
+ReplyFilter = Callable[[Reply], bytes | LockstepError]
+
+
+def get_outcome(reply: Reply) -> bytes | LockstepError:
+    return reply.outcome
 
 
 class LatencyWindow:
@@ -100,6 +112,11 @@ class RouterPool:
         # Only of the routers whose last answer was forwarded.
         self._forwarded_latencies_s: dict[str, float] = {}
         self._first_attempt_times = dict.fromkeys(addresses, float("-inf"))
+        self._running_counts = dict.fromkeys(addresses, 0)
+        # Since when each router has had running attempts without answering or shedding one.
+        self._silence_start_times = dict.fromkeys(addresses, float("inf"))
+        # When each router last shed a call.
+        self._shed_times = dict.fromkeys(addresses, float("-inf"))
 
     def record_answer(self, response: Response, was_forwarded: bool) -> None:
         """was_forwarded is the field of the response's SearchResponse."""
@@ -112,7 +129,14 @@ class RouterPool:
             else:
                 self._direct_latency_s += (latency_s - self._direct_latency_s) / DIRECT_SAMPLE_COUNT
 
-    def call_routers(self, method: str, request: bytes, timeout_s: float) -> Operation[Response]:
+    def call_routers(
+        self,
+        method: str,
+        request: bytes,
+        timeout_s: float,
+        filter_reply: ReplyFilter = get_outcome,
+        is_retry: bool = False,
+    ) -> Operation[Response]:
         """Returns the first response. Repeats the attempts while the routers are unavailable."""
         start_time = self._get_time()
         deadline = start_time + timeout_s
@@ -122,9 +146,18 @@ class RouterPool:
         delay_s = FIRST_ROUND_DELAY_S
         while True:
             round_errors: list[LockstepError] = []
-            response = yield from self._call_each_router(
-                method, request, deadline, round_errors, bool(errors)
-            )
+            start_times: dict[Call, float] = {}
+            try:
+                response = yield from self._call_each_router(
+                    Call("", method, request, 0, RETRY_METADATA if is_retry or errors else ()),
+                    deadline,
+                    filter_reply,
+                    start_times,
+                    round_errors,
+                )
+            finally:
+                for call in start_times:
+                    self._record_attempt_end(call.address)
             if response is not None:
                 return response
             errors += round_errors
@@ -141,26 +174,30 @@ class RouterPool:
 
     def _call_each_router(
         self,
-        method: str,
-        request: bytes,
+        template: Call,
         deadline: float,
+        filter_reply: ReplyFilter,
+        start_times: dict[Call, float],
         errors: list[LockstepError],
-        is_retry: bool,
     ) -> Operation[Response | None]:
-        """Gives each router at most one attempt. Returns None if they all fail, with `errors`."""
+        """Gives each router at most one attempt. Returns None if they all fail, with `errors`.
+
+        start_times holds the running attempts.
+        """
+        method, request = template.method, template.request
         now = self._get_time()
         untried_addresses, hedge_delay_s = self._plan_attempts(
             _classify_request(method, request), now
         )
         silence_s = SILENCE_FRACTION * (deadline - now)
-        start_times: dict[Call, float] = {}
         starts_attempt = True
         while True:
             call = None
             if starts_attempt:
-                metadata = RETRY_METADATA if is_retry or errors else ()
+                metadata = RETRY_METADATA if errors else template.metadata
                 call = Call(untried_addresses.pop(0), method, request, deadline - now, metadata)
                 start_times[call] = now
+                self._record_attempt_start(call.address, now)
                 silence_time = now + silence_s
                 next_attempt_time = min(now + hedge_delay_s, silence_time)
             may_add_attempt = untried_addresses and now < deadline
@@ -169,32 +206,76 @@ class RouterPool:
             now = self._get_time()
 
             if reply is None:
+                starts_attempt = False
+                if next_attempt_time == silence_time:
+                    silence_time = now + silence_s / 2
+                    starts_attempt = self._plan_failover(start_times, untried_addresses, silence_s)
                 was_shed = any(error.code == SHED_CODE for error in errors)
-                is_silent = next_attempt_time == silence_time
-                starts_attempt = is_silent or (not was_shed and self._take_token())
+                starts_attempt = starts_attempt or (not was_shed and self._take_token())
                 next_attempt_time = silence_time
             elif reply.call not in start_times:
                 # The redundant attempt of an earlier hedge in the same operation.
                 starts_attempt = False
-            elif isinstance(reply.outcome, LockstepError):
+            else:
+                self._record_reply(reply, now)
+                outcome = filter_reply(reply)
+                if not isinstance(outcome, LockstepError):
+                    self._record_success(reply.call, start_times, now)
+                    return Response(outcome, reply.call.address, now - start_times[reply.call])
                 del start_times[reply.call]
-                errors.append(reply.outcome)
-                starts_attempt = self._decide_retry(
-                    reply.call, reply.outcome, bool(untried_addresses)
-                )
+                self._record_attempt_end(reply.call.address)
+                errors.append(outcome)
+                starts_attempt = self._decide_retry(outcome, bool(untried_addresses))
                 if not starts_attempt and not start_times:
                     return None
-            else:
-                self._record_success(reply.call, start_times, now)
-                return Response(reply.outcome, reply.call.address, now - start_times[reply.call])
 
-    def _decide_retry(self, call: Call, error: LockstepError, has_untried_router: bool) -> bool:
+    def _plan_failover(
+        self, running_calls: Iterable[Call], untried_addresses: list[str], silence_s: float
+    ) -> bool:
+        """Returns whether only silent routers have the call, and an untried one can take it.
+
+        It then moves that one to the front.
+        """
+        now = self._get_time()
+
+        def is_silent(address: str) -> bool:
+            return now - self._silence_start_times[address] >= silence_s * (1 - TIMER_TOLERANCE)
+
+        def is_unusable(address: str) -> bool:
+            return is_silent(address) or now - self._shed_times[address] < PENALTY_S + silence_s
+
+        with self._lock:
+            if not all(is_silent(call.address) for call in running_calls):
+                return False
+            untried_addresses.sort(key=is_unusable)
+            return not is_unusable(untried_addresses[0])
+
+    def _record_attempt_start(self, address: str, now: float) -> None:
+        with self._lock:
+            self._running_counts[address] += 1
+            self._silence_start_times[address] = min(self._silence_start_times[address], now)
+
+    def _record_attempt_end(self, address: str) -> None:
+        with self._lock:
+            self._running_counts[address] -= 1
+            if self._running_counts[address] == 0:
+                self._silence_start_times[address] = float("inf")
+
+    def _record_reply(self, reply: Reply, now: float) -> None:
+        code = reply.outcome.code if isinstance(reply.outcome, LockstepError) else "OK"
+        if code in FAILOVER_CODES:
+            self._penalize_router(reply.call.address, now)
+        if code in ("OK", SHED_CODE):
+            with self._lock:
+                self._silence_start_times[reply.call.address] = now
+                if code == SHED_CODE:
+                    self._shed_times[reply.call.address] = now
+
+    def _decide_retry(self, error: LockstepError, has_untried_router: bool) -> bool:
         """Returns whether the next router gets an attempt. Raises an error that is final."""
         if error.code == "DEADLINE_EXCEEDED":
             return False
-        if error.code in FAILOVER_CODES:
-            self._penalize_router(call.address, self._get_time())
-        elif error.code not in STALE_TABLE_CODES:
+        if error.code not in FAILOVER_CODES | STALE_TABLE_CODES:
             raise error
         return has_untried_router and (error.code != SHED_CODE or self._take_token())
 

@@ -2,25 +2,33 @@
 
 import functools
 import math
-import operator
 import threading
+import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from numpy.typing import ArrayLike
 
 from lockstep import _messages
-from lockstep._arrays import Ids
+from lockstep._arrays import Ids, convert_id
 from lockstep._connection import Connection, FilePath
-from lockstep._hedging import RouterPool
+from lockstep._hedging import SILENCE_FRACTION, ReplyFilter, RouterPool, get_outcome
 from lockstep._messages import Vectors
-from lockstep._operation import Invoke, Operation
-from lockstep.errors import FailedPreconditionError, make_error
+from lockstep._operation import Call, Invoke, Operation, Reply, Wait
+from lockstep.errors import LockstepError, make_error
 from lockstep.types import Answer, EpochInfo, GroupLimit, TagFilter
 
 SERVICE = "/lockstep.v1.SearchService/"
+# A router refuses a vector with these codes if its space is retired, or staged again.
+UNSERVED_SPACE_CODES = frozenset({"FAILED_PRECONDITION", "UNAVAILABLE"})
 
 Query = TypeVar("Query")
+
+
+def _check_timeout(timeout_s: float) -> float:
+    if not 0 < timeout_s < math.inf:
+        raise ValueError(f"timeout_s is {timeout_s}; expected a positive, finite number")
+    return timeout_s
 
 
 class SearchSession(Connection):
@@ -41,7 +49,7 @@ class SearchSession(Connection):
         router too.
         """
         super().__init__(router_addresses, token, tls_ca)
-        self._timeout_s = timeout_s
+        self._timeout_s = _check_timeout(timeout_s)
         self._routers = RouterPool(self._addresses, hedging)
         self._epoch_lock = threading.Lock()
         self._min_epoch = 0
@@ -49,7 +57,7 @@ class SearchSession(Connection):
 
     @property
     def min_epoch(self) -> int:
-        """The highest epoch that this client has seen. No later search is routed by a lower one."""
+        """The highest epoch that this client has seen. No later call returns a lower one."""
         return self._min_epoch
 
     def observe_epoch(self, epoch: int) -> None:
@@ -58,9 +66,49 @@ class SearchSession(Connection):
             self._min_epoch = max(self._min_epoch, epoch)
 
     def _observe_epoch_info(self, payload: bytes) -> EpochInfo:
-        self._epoch_info = epoch_info = _messages.parse_epoch_info(payload)
-        self.observe_epoch(epoch_info.epoch)
+        epoch_info = _messages.parse_epoch_info(payload)
+        with self._epoch_lock:
+            if epoch_info.epoch >= self._min_epoch:
+                self._epoch_info, self._min_epoch = epoch_info, epoch_info.epoch
         return epoch_info
+
+    def _fetch_epoch_info(
+        self, timeout_s: float, encoders: Mapping[str, object] | None = None
+    ) -> Operation[EpochInfo]:
+        """Skips the routers that are behind min_epoch, or serve none of the encoders' spaces."""
+        min_epoch = self._min_epoch
+
+        def refuse_stale_reply(reply: Reply) -> bytes | LockstepError:
+            if isinstance(reply.outcome, LockstepError):
+                return reply.outcome
+            epoch_info = self._observe_epoch_info(reply.outcome)
+            if epoch_info.epoch < min_epoch:
+                return make_error(
+                    "UNAVAILABLE",
+                    f"the router is at epoch {epoch_info.epoch}, behind min_epoch {min_epoch} "
+                    f"(from {reply.call.address})",
+                )
+            spaces = _list_served_spaces(epoch_info)
+            if encoders is not None and not any(space in encoders for space in spaces):
+                return make_error(
+                    "FAILED_PRECONDITION",
+                    f"encoders has the spaces {list(encoders)}, but the cluster serves {spaces}",
+                )
+            return reply.outcome
+
+        response = yield from self._routers.call_routers(
+            SERVICE + "GetEpoch", b"", timeout_s, refuse_stale_reply
+        )
+        return _messages.parse_epoch_info(response.payload)
+
+    def _poll_router_epoch(self, address: str, timeout_s: float) -> Operation[None]:
+        """Observes the EpochInfo of one router, if it answers."""
+        call = Call(address, SERVICE + "GetEpoch", b"", timeout_s)
+        reply = yield Wait(None, call)
+        while reply.call is not call:
+            reply = yield Wait(None)
+        if not isinstance(reply.outcome, LockstepError):
+            self._observe_epoch_info(reply.outcome)
 
     def _make_request(
         self,
@@ -73,9 +121,13 @@ class SearchSession(Connection):
         allow_partial: bool,
         timeout_s: float | None,
     ) -> Any:
-        timeout_s = self._timeout_s if timeout_s is None else timeout_s
-        if timeout_s <= 0:
-            raise ValueError(f"timeout_s is {timeout_s}; expected a positive number")
+        timeout_s = self._timeout_s if timeout_s is None else _check_timeout(timeout_s)
+        for name, value, expected_type in (
+            ("filter", filter, TagFilter),
+            ("group_limit", group_limit, GroupLimit),
+        ):
+            if value is not None and not isinstance(value, expected_type):
+                raise TypeError(f"{name} is {value!r}; expected a {expected_type.__name__}")
         request = _messages.SearchRequest(
             k=k,
             min_epoch=self._min_epoch,
@@ -96,9 +148,15 @@ class SearchSession(Connection):
             request.return_attributes.extend(return_attributes)
         return request
 
-    def _send_request(self, request: Any) -> Operation[Answer]:
+    def _send_request(
+        self, request: Any, filter_reply: ReplyFilter = get_outcome, is_retry: bool = False
+    ) -> Operation[Answer]:
         response = yield from self._routers.call_routers(
-            SERVICE + "Search", request.SerializeToString(), request.timeout_ms / 1000
+            SERVICE + "Search",
+            request.SerializeToString(),
+            request.timeout_ms / 1000,
+            filter_reply,
+            is_retry,
         )
         message = _messages.SearchResponse.FromString(response.payload)
         self._routers.record_answer(response, message.was_forwarded)
@@ -146,10 +204,12 @@ def search_similar(
     request = session._make_request(
         k, filter, exclude_ids, group_limit, return_attributes, version, allow_partial, timeout_s
     )
-    if isinstance(item_id, str) or operator.index(item_id) < 0:
-        request.string_item_id = str(item_id)
+    if isinstance(item_id, str):
+        request.string_item_id = item_id
+    elif (number := convert_id(item_id, "item_id")) < 0:
+        request.string_item_id = str(number)
     else:
-        request.item_id = operator.index(item_id)
+        request.item_id = number
     return (yield from session._send_request(request))
 
 
@@ -185,22 +245,25 @@ def search_batch(
 
 
 def get_epoch(session: SearchSession) -> Operation[EpochInfo]:
-    """Returns the epoch and the active, next and previous versions."""
-    response = yield from session._routers.call_routers(
-        SERVICE + "GetEpoch", b"", session._timeout_s
-    )
-    return session._observe_epoch_info(response.payload)
+    """Returns the epoch, which is at least min_epoch, and the active, next and previous version."""
+    return (yield from session._fetch_epoch_info(session._timeout_s))
 
 
-def _choose_space(epoch_info: EpochInfo, encoders: Mapping[str, object]) -> str:
-    served_spaces = [entry.space for entry in (epoch_info.active, epoch_info.previous) if entry]
-    for space in served_spaces:
-        if space in encoders:
-            return space
-    raise make_error(
-        "FAILED_PRECONDITION",
-        f"encoders has the spaces {list(encoders)}, but the cluster serves {served_spaces}",
-    )
+def _list_served_spaces(epoch_info: EpochInfo) -> list[str]:
+    return [entry.space for entry in (epoch_info.active, epoch_info.previous) if entry]
+
+
+def _choose_space(epoch_info: EpochInfo, encoders: Mapping[str, object]) -> str | None:
+    return next((space for space in _list_served_spaces(epoch_info) if space in encoders), None)
+
+
+class _RefusedSearchError(Exception):
+    """Interrupts a search so that the epoch of the router that refused it can be read."""
+
+    def __init__(self, address: str, error: LockstepError) -> None:
+        super().__init__(address, error)
+        self.address = address
+        self.error = error
 
 
 def encode_and_search(
@@ -220,24 +283,48 @@ def encode_and_search(
 
     encoders maps each space to a function from a query to a vector; AsyncClient also accepts
     coroutine functions. The client follows an activation as soon as one answer has shown it.
+    timeout_s covers all calls to routers, and not the time in the encoder.
     """
     request = session._make_request(
         k, filter, exclude_ids, group_limit, return_attributes, None, allow_partial, timeout_s
     )
+    deadline: float = time.monotonic() + request.timeout_ms / 1000
+    polled_addresses: set[str] = set()
+    encoded_space = None
 
-    def search_in_epoch(epoch_info: EpochInfo) -> Operation[Answer]:
-        space = _choose_space(epoch_info, encoders)
-        vector = yield Invoke(functools.partial(encoders[space], query))
-        del request.vectors[:]
-        _messages.add_vectors(request, _messages.convert_vectors(vector, space, axis_count=1))
+    def get_remaining_s() -> float:
+        return max(0.001, deadline - time.monotonic())
+
+    def interrupt_at_refusal(reply: Reply) -> bytes | LockstepError:
+        outcome, address = reply.outcome, reply.call.address
+        is_refusal = isinstance(outcome, LockstepError) and outcome.code in UNSERVED_SPACE_CODES
+        if is_refusal and address not in polled_addresses:
+            raise _RefusedSearchError(address, cast(LockstepError, outcome))
+        return outcome
+
+    while True:
+        min_epoch, epoch_info = session.min_epoch, session._epoch_info
+        space = None
+        if epoch_info is not None and epoch_info.epoch >= min_epoch:
+            space = _choose_space(epoch_info, encoders)
+        if space is None:
+            epoch_info = yield from session._fetch_epoch_info(get_remaining_s(), encoders)
+            space = cast(str, _choose_space(epoch_info, encoders))
+        if space != encoded_space:
+            start_time = time.monotonic()
+            vector = yield Invoke(functools.partial(encoders[space], query))
+            deadline += time.monotonic() - start_time
+            del request.vectors[:]
+            _messages.add_vectors(request, _messages.convert_vectors(vector, space, axis_count=1))
+            encoded_space = space
         request.min_epoch = session.min_epoch
-        return (yield from session._send_request(request))
-
-    epoch_info = session._epoch_info
-    if epoch_info is None or epoch_info.epoch < session.min_epoch:
-        epoch_info = yield from get_epoch(session)
-    try:
-        return (yield from search_in_epoch(epoch_info))
-    except FailedPreconditionError:
-        # The space may have been retired since epoch_info was read.
-        return (yield from search_in_epoch((yield from get_epoch(session))))
+        request.timeout_ms = math.ceil(1000 * get_remaining_s())
+        try:
+            is_retry = bool(polled_addresses)
+            return (yield from session._send_request(request, interrupt_at_refusal, is_retry))
+        except _RefusedSearchError as refusal:
+            address = refusal.address
+            polled_addresses.add(address)
+            yield from session._poll_router_epoch(address, SILENCE_FRACTION * get_remaining_s())
+            if time.monotonic() >= deadline:
+                raise refusal.error from None

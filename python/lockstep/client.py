@@ -3,6 +3,8 @@
 import asyncio
 import functools
 import itertools
+import queue
+import threading
 import time
 from collections.abc import AsyncIterator, Iterator
 from typing import Any
@@ -14,9 +16,13 @@ from lockstep._asyncio_driver import AsyncConnection, make_async
 from lockstep._blocking_driver import BlockingConnection, make_blocking
 from lockstep._connection import convert_rpc_error
 from lockstep._hedging import FAILOVER_CODES
+from lockstep._operation import Operation
+from lockstep.errors import LockstepError
 from lockstep.types import EpochInfo
 
 _RECONNECT_DELAY_S = 0.1
+# The stream of a router that is cut off stays open, so an idle watch polls the routers.
+_POLL_INTERVAL_S = 1.0
 
 
 def _open_epoch_stream(session: _search.SearchSession, address: str) -> Any:
@@ -31,24 +37,63 @@ class _EpochWatch:
         self._session = session
         self._addresses = itertools.cycle(session._addresses)
         self._address = ""
+        self._channel: Any = None
+        self._stream_epoch = -1
         self._latest: EpochInfo | None = None
 
     def open_next_stream(self) -> Any:
         self._address = next(self._addresses)
+        self._channel = self._session._get_channel(self._address)
+        self._stream_epoch = -1
         return _open_epoch_stream(self._session, self._address)
 
     def parse_change(self, payload: bytes) -> EpochInfo | None:
-        """Returns None for a repetition, and for the state of a router that is behind."""
+        """Returns None for a repetition, and for an epoch below the client's min_epoch."""
         epoch_info = self._session._observe_epoch_info(payload)
-        if self._latest and (epoch_info == self._latest or epoch_info.epoch < self._latest.epoch):
+        self._stream_epoch = epoch_info.epoch
+        if epoch_info == self._latest or epoch_info.epoch < self._session.min_epoch:
             return None
         self._latest = epoch_info
         return epoch_info
 
+    def poll_routers(self) -> Operation[EpochInfo | None]:
+        """Returns the state of any router whose epoch is above that of the last change."""
+        try:
+            epoch_info = yield from self._session._fetch_epoch_info(_POLL_INTERVAL_S)
+        except LockstepError:
+            # The stream reports an error that is permanent.
+            return None
+        if epoch_info.epoch < self._session.min_epoch or (
+            self._latest and epoch_info.epoch <= self._latest.epoch
+        ):
+            return None
+        self._latest = epoch_info
+        return epoch_info
+
+    def is_stream_behind(self) -> bool:
+        return self._stream_epoch < self._session.min_epoch
+
     def raise_if_permanent(self, rpc_error: Any) -> None:
         error = convert_rpc_error(self._address, rpc_error)
-        if error.code not in FAILOVER_CODES or not self._session._channels:
+        is_closed = self._session._channels.get(self._address) is not self._channel
+        if error.code not in FAILOVER_CODES or is_closed:
             raise error from None
+
+
+def _poll_routers(
+    _session: _search.SearchSession, watch: _EpochWatch
+) -> Operation[EpochInfo | None]:
+    return watch.poll_routers()
+
+
+def _read_stream(stream: Any, events: queue.SimpleQueue[Any]) -> None:
+    """Puts each payload into events, and then the error or None."""
+    try:
+        for payload in stream:
+            events.put(payload)
+        events.put(None)
+    except grpc.RpcError as error:
+        events.put(error)
 
 
 class Client(_search.SearchSession, BlockingConnection):
@@ -69,12 +114,27 @@ class Client(_search.SearchSession, BlockingConnection):
         while True:
             stream = watch.open_next_stream()
             try:
-                yield from filter(None, map(watch.parse_change, stream))
-            except grpc.RpcError as error:
-                watch.raise_if_permanent(error)
+                yield from filter(None, self._follow_stream(watch, stream))
             finally:
                 stream.cancel()
             time.sleep(_RECONNECT_DELAY_S)
+
+    def _follow_stream(self, watch: _EpochWatch, stream: Any) -> Iterator[EpochInfo | None]:
+        events: queue.SimpleQueue[Any] = queue.SimpleQueue()
+        threading.Thread(target=_read_stream, args=(stream, events), daemon=True).start()
+        while True:
+            try:
+                event = events.get(timeout=_POLL_INTERVAL_S)
+            except queue.Empty:
+                yield make_blocking(_poll_routers)(self, watch)
+                if watch.is_stream_behind() and events.empty():
+                    return
+                continue
+            if not isinstance(event, bytes):
+                break
+            yield watch.parse_change(event)
+        if event is not None:
+            watch.raise_if_permanent(event)
 
     @functools.cached_property
     def _idle_streams(self) -> dict[str, Any]:
@@ -103,12 +163,23 @@ class AsyncClient(_search.SearchSession, AsyncConnection):
         watch = _EpochWatch(self)
         while True:
             stream = watch.open_next_stream()
+            read_task = asyncio.ensure_future(stream.read())
             try:
-                async for payload in stream:
+                while True:
+                    if not (await asyncio.wait([read_task], timeout=_POLL_INTERVAL_S))[0]:
+                        if change := await make_async(_poll_routers)(self, watch):
+                            yield change
+                        if watch.is_stream_behind() and not read_task.done():
+                            break
+                        continue
+                    if not isinstance(payload := read_task.result(), bytes):
+                        break
                     if change := watch.parse_change(payload):
                         yield change
+                    read_task = asyncio.ensure_future(stream.read())
             except grpc.RpcError as error:
                 watch.raise_if_permanent(error)
             finally:
+                read_task.cancel()
                 stream.cancel()
             await asyncio.sleep(_RECONNECT_DELAY_S)
