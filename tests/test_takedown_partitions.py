@@ -31,6 +31,7 @@ def pause_until_lease_ends(cluster, router):
     )
 
 
+@pytest.mark.slow
 def test_fails_while_a_server_without_a_lease_may_be_running(start_serving_cluster):
     cluster = start_serving_cluster(servers=3)
     paused, killed = cluster.servers[1:]
@@ -44,10 +45,15 @@ def test_fails_while_a_server_without_a_lease_may_be_running(start_serving_clust
     cluster.run_command("remove-node", paused.name)
     cluster.run_command("blocklist", "add", "7")
     paused.kill()
+    # A refused connection could come from a firewall.
     killed.kill()
+    error = cluster.run_command("blocklist", "add", "8", expected_status=BUSY_EXIT_STATUS).stderr
+    assert f"routers {killed.name} and nodes {killed.name} have not confirmed" in error
+    killed.restart()
     cluster.run_command("blocklist", "add", "8")
 
 
+@pytest.mark.slow
 def test_nodes_confirm_integer_ids_for_a_router_without_a_lease(start_serving_cluster):
     cluster = start_serving_cluster()
     best_id, second_id = cluster.search(QUERY, 2).ids

@@ -148,6 +148,8 @@ def test_lost_list_must_be_replaced(cluster, store):
         path.unlink()
     cluster.controllers[0].restart()
     assert "blocklist replace" in update_list(cluster, "add", [1], expected_status=1).stderr
+    for process in cluster.nodes + cluster.routers:
+        process.restart(wait_until_ready=False)
     update_list(cluster, "replace", [1, 2])
     assert "holds no id" in update_list(cluster, "replace", [], expected_status=1).stderr
     assert list_blocked_ids(cluster) == [1, 2]

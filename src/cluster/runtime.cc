@@ -2,16 +2,33 @@
 
 #include <spdlog/spdlog.h>
 
+#include "absl/random/random.h"
 #include "cluster/blobs/loaded_manifest.h"
 #include "cluster/membership/table_file.h"
+#include "common/digest.h"
 #include "common/process.h"
+#include "net/acceptor.h"
 #include "store/store.h"
 
 namespace lockstep::cluster {
 namespace {
 
 constexpr Duration kPeerCallGracePeriod = std::chrono::milliseconds(100);
+constexpr size_t kInstanceIdLength = 16;
 constexpr Duration kHttpDrainTimeout = std::chrono::seconds(10);
+
+// See Runtime::ChooseQueryPort.
+uint16_t ChoosePort(const ServerOptions& server, uint16_t configured_port,
+                    const std::string& (internal::NodeEntry::*get_address)() const) {
+  if (configured_port != 0) return configured_port;
+  const internal::RoutingTable table =
+      LoadSavedTable(server.data_directory).value_or(internal::RoutingTable());
+  const internal::NodeEntry* node = FindNode(table, server.name);
+  if (node == nullptr) return 0;
+  const uint16_t port = ParseAddress((node->*get_address)()).value_or(Address()).port;
+  boost::asio::io_context context;
+  return Acceptor::Open(context, server.GetListenAddress(port)).ok() ? port : 0;
+}
 
 }  // namespace
 
@@ -21,10 +38,12 @@ absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(RuntimeOptions options) {
   std::unique_ptr<Runtime> runtime(
       new Runtime(std::move(options), std::move(lock), std::move(store)));
   const ServerOptions& server = runtime->GetServerOptions();
+  const uint16_t peer_port =
+      ChoosePort(server, runtime->options_.peer_port, &internal::NodeEntry::grpc_address);
   LOCKSTEP_ASSIGN_OR_RETURN(
       runtime->peer_server_,
-      StartGrpcServer(server.GetListenAddress(runtime->options_.peer_port), server.security,
-                      Audience::kCluster, [&](grpc::ServerBuilder& builder) {
+      StartGrpcServer(server.GetListenAddress(peer_port), server.security, Audience::kCluster,
+                      [&](grpc::ServerBuilder& builder) {
                         builder.RegisterService(&runtime->peer_service_);
                         builder.RegisterService(&runtime->diagnostic_service_);
                       }));
@@ -117,6 +136,21 @@ std::string Runtime::GetPeerAddress() const {
   return options_.server.GetAdvertisedAddress(peer_server_.port);
 }
 
+std::string Runtime::LoadInstanceId() const {
+  const std::filesystem::path path = options_.server.data_directory / "instance-id";
+  if (absl::IsNotFound(ReadFile(path).status())) {
+    WriteFileAtomically(path, fmt::format("{:016x}", absl::Uniform<uint64_t>(absl::BitGen())))
+        .IgnoreError();
+  }
+  const std::string id = ReadFile(path).value_or("");
+  // A machine image may give the file to routers of several names.
+  return id.empty() ? "" : ComputeDigest(id + options_.server.name).substr(0, kInstanceIdLength);
+}
+
+uint16_t Runtime::ChooseQueryPort(uint16_t configured_port) const {
+  return ChoosePort(options_.server, configured_port, &internal::NodeEntry::query_address);
+}
+
 void Runtime::CatchUpFromPeer(const std::string& peer_address) {
   if (has_joined_) member_->CatchUpFromPeer(peer_address);
 }
@@ -141,6 +175,7 @@ void Runtime::PaceUpload(size_t chunk_bytes) {
 }
 
 absl::Status Runtime::CheckReadiness() const {
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterConflict(*GetTable()));
   for (const Role* role : roles_) LOCKSTEP_RETURN_IF_ERROR(role->CheckReadiness());
   return absl::OkStatus();
 }

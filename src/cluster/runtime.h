@@ -69,6 +69,11 @@ class Runtime {
   const ServerOptions& GetServerOptions() const { return options_.server; }
   BlobCache& GetBlobCache() { return blob_cache_; }
   std::string GetPeerAddress() const;
+  // See RouterReport.instance_id. Empty if the data directory is not writable.
+  std::string LoadInstanceId() const;
+  // Returns `configured_port`, or in place of 0 the port at which the saved table lists this node,
+  // if that is free: only a controller can publish another.
+  uint16_t ChooseQueryPort(uint16_t configured_port) const;
   // Valid from Role::StartServing to Role::StopServing.
   Member& GetMember() { return *member_; }
   // Member::CatchUpFromPeer, or nothing before the process has joined.

@@ -37,12 +37,13 @@ class NodeRole final : public Node {
       std::vector<boost::asio::io_context*> shared_contexts) override {
     LOCKSTEP_ASSIGN_OR_RETURN(
         query_server_,
-        QueryServer::Start({.address = server_.GetListenAddress(options_.query_port),
-                            .security = server_.security,
-                            .thread_count = options_.thread_count,
-                            .on_newer_table = std::bind_front(&NodeRole::RecordNewerTable, this),
-                            .shared_contexts = std::move(shared_contexts)},
-                           catalog_, faults_, statistics_));
+        QueryServer::Start(
+            {.address = server_.GetListenAddress(runtime_.ChooseQueryPort(options_.query_port)),
+             .security = server_.security,
+             .thread_count = options_.thread_count,
+             .on_newer_table = std::bind_front(&NodeRole::RecordNewerTable, this),
+             .shared_contexts = std::move(shared_contexts)},
+            catalog_, faults_, statistics_));
     return query_server_.get();
   }
 
@@ -102,8 +103,17 @@ class NodeRole final : public Node {
     if (stopping_) return absl::UnavailableError("the node is stopping");
     if (!runtime_.GetMember().IsInitialized())
       return absl::UnavailableError("the node has not reached etcd");
-    if (manager_.GetTable()->has_active() && !manager_.HasCaughtUp()) {
+    const cluster::TablePointer table = manager_.GetTable();
+    if (table->has_active() && !manager_.HasCaughtUp()) {
       return absl::UnavailableError("the node is loading its replicas of the versions in use");
+    }
+    const internal::NodeEntry* entry = cluster::FindNode(*table, server_.name);
+    if (entry != nullptr &&
+        entry->query_address() != server_.GetAdvertisedAddress(query_server_->GetPort())) {
+      return absl::UnavailableError(
+          fmt::format("routers send this node's sub-queries to {} until a controller publishes "
+                      "its new address",
+                      entry->query_address()));
     }
     return absl::OkStatus();
   }

@@ -43,6 +43,11 @@ void Reporter::AnnounceStop() {
   changed_.NotifyAll();
 }
 
+bool Reporter::HasReachableNode() const {
+  const absl::MutexLock lock(&mutex_);
+  return builder_.HasReachableNode();
+}
+
 void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSource& routes_source,
                               cluster::Member& member, const std::stop_token& stop_token) {
   prometheus::Gauge& epoch_gauge = GetGauge("lockstep_router_epoch", "The router's epoch.");

@@ -23,6 +23,8 @@ class Reporter {
   void NotifyChange();
   // Reports that the process is shutting down.
   void AnnounceStop();
+  // See ReportBuilder.
+  bool HasReachableNode() const;
   QueryMonitor& GetQueryMonitor() { return query_monitor_; }
 
   // `identity` has the name and the addresses. Returns when `stop_token` is stopped.
@@ -32,7 +34,7 @@ class Reporter {
  private:
   QueryMonitor query_monitor_;
   SlowQueryLog slow_query_log_;
-  absl::Mutex mutex_;
+  mutable absl::Mutex mutex_;
   StoppableCondition changed_;
   bool has_changed_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;

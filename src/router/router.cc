@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <random>
 
 #include "common/process.h"
@@ -84,7 +85,15 @@ void Router::AdoptBlocklist(const cluster::BlocklistPointer& blocklist, bool is_
 
 absl::Status Router::CheckReadiness() const {
   if (is_stopping_) return absl::UnavailableError("the router is stopping");
-  return routes_source_.GetEpochInfo().status();
+  LOCKSTEP_RETURN_IF_ERROR(routes_source_.CheckReadiness());
+  // With one node, it can answer requests that have allow_partial. If all nodes are down, no other
+  // router can do better, and routers may start before the nodes.
+  const cluster::TablePointer table = routes_source_.GetSnapshot().routes->table;
+  if (table->has_active() && !reporter_.HasReachableNode() &&
+      !std::ranges::all_of(table->nodes(), &internal::NodeEntry::suspect)) {
+    return absl::UnavailableError("the router has no connection to any node");
+  }
+  return absl::OkStatus();
 }
 
 void Router::StartReports() {
@@ -92,6 +101,7 @@ void Router::StartReports() {
   internal::RouterReport identity;
   identity.set_name(server.name);
   identity.set_grpc_address(server.GetAdvertisedAddress(grpc_api_->GetPort()));
+  identity.set_instance_id(runtime_.LoadInstanceId());
   identity.set_peer_address(runtime_.GetPeerAddress());
   report_thread_ = std::jthread([this, identity](const std::stop_token& stop_token) {
     SetThreadName("report");

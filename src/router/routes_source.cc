@@ -4,6 +4,7 @@
 
 #include "cluster/blobs/loaded_manifest.h"
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/membership/member.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "manifest/cell_shards.h"
@@ -48,6 +49,7 @@ RoutesSource::Snapshot RoutesSource::GetSnapshot() const {
 absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
   const RoutesPointer routes = GetSnapshot().routes;
   if (routes == nullptr) return absl::UnavailableError("the router has no routing table yet");
+  LOCKSTEP_RETURN_IF_ERROR(cluster::CheckClusterConflict(*routes->table));
   if (routes->blocklist == nullptr && routes->table->epoch() > 0) {
     return absl::UnavailableError(
         "the router has not verified its blocklist against the store, or against a node that has");
@@ -55,22 +57,35 @@ absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
   return DescribeEpoch(*routes->table);
 }
 
+absl::Status RoutesSource::CheckReadiness() const {
+  LOCKSTEP_RETURN_IF_ERROR(GetEpochInfo().status());
+  const RoutesPointer routes = GetSnapshot().routes;
+  for (const std::optional<VersionRoutes>* version : {&routes->active, &routes->previous}) {
+    if (*version && (*version)->prepared == nullptr) {
+      return absl::UnavailableError(
+          fmt::format("the router has not loaded version {:?}", (*version)->entry->name()));
+    }
+  }
+  return absl::OkStatus();
+}
+
 void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
   {
     const absl::MutexLock lock(&mutex_);
     change();
-    snapshot_.routes =
-        BuildRoutes(table_, prepared_versions_, blocklist_, snapshot_.routes.get(), Clock::now());
+    const bool has_blocklist = blocklist_ != nullptr &&
+                               blocklist_->GetClusterId() == table_->cluster_id() &&
+                               table_->conflicting_cluster_id().empty();
+    snapshot_.blocklist_digest = has_blocklist ? blocklist_->GetDigest() : "";
+    snapshot_.routes = BuildRoutes(table_, prepared_versions_, has_blocklist ? blocklist_ : nullptr,
+                                   snapshot_.routes.get(), Clock::now());
     revision_.fetch_add(1, std::memory_order_release);
   }
   on_change_();
 }
 
 void RoutesSource::SetBlocklist(cluster::BlocklistPointer blocklist) {
-  UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    snapshot_.blocklist_digest = blocklist ? blocklist->GetDigest() : "";
-    blocklist_.swap(blocklist);
-  });
+  UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { blocklist_.swap(blocklist); });
 }
 
 bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {

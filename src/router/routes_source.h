@@ -36,8 +36,11 @@ class RoutesSource {
   void FollowEmptyTable();
 
   Snapshot GetSnapshot() const;
-  // Fails with UNAVAILABLE before the first table, and while there is an epoch but no blocklist.
+  // Fails with UNAVAILABLE before the first table, while etcd holds another cluster, and while
+  // there is an epoch but no blocklist.
   absl::StatusOr<v1::EpochInfo> GetEpochInfo() const;
+  // Fails as GetEpochInfo does, and while the active or the previous version is not loaded.
+  absl::Status CheckReadiness() const;
   // Changes with each snapshot, and is cheap enough to read for every query.
   uint64_t GetRevision() const { return revision_.load(std::memory_order_acquire); }
 

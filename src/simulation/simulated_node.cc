@@ -79,7 +79,10 @@ std::string SimulatedNode::SerializeReport() {
   report.set_zone(options_.zone);
   report.set_query_address(GetName());
   report.set_grpc_address(GetName());
-  if (GetBlocklist() != nullptr) report.set_blocklist_digest(GetBlocklist()->GetDigest());
+  if (GetBlocklist() != nullptr) {
+    report.set_blocklist_digest(GetBlocklist()->GetDigest());
+    report.set_blocklist_sequence(GetBlocklist()->GetRecord().sequence());
+  }
   for (const internal::VersionEntry* version : cluster::ListVersions(*GetTable())) {
     const auto query_time = manifests_.find(version->name());
     if (query_time == manifests_.end()) continue;

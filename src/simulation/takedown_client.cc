@@ -40,15 +40,11 @@ void TakedownClient::ScheduleChange() {
 
 void TakedownClient::SendChange(const v1::UpdateBlocklistRequest& request, uint64_t change_number) {
   if (change_number != change_count_) return;
-  const auto is_stopped = [this](const std::string& address) {
-    return !cluster_.members.at(address)->IsAlive();
-  };
-  const auto handler = [request, is_stopped](
-                           controller::Leader& leader,
-                           controller::Archive& archive) -> absl::StatusOr<uint64_t> {
+  const auto handler = [request](controller::Leader& leader,
+                                 controller::Archive& archive) -> absl::StatusOr<uint64_t> {
     LOCKSTEP_RETURN_IF_ERROR(archive.UpdateBlocklist(request));
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const auto response, controller::WaitForBlocklistConfirmation(leader, request, is_stopped));
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto response,
+                              controller::WaitForBlocklistConfirmation(leader, request));
     return response.blocked_id_count();
   };
   const auto on_response = [this, request,

@@ -40,8 +40,8 @@ bool HasIdChanges(const internal::BlocklistDelta& delta) {
 
 }  // namespace
 
-Blocklist::Blocklist(BlockedItems items, internal::BlocklistRecord record)
-    : record_(std::move(record)), ids_(std::move(items.ids)) {
+Blocklist::Blocklist(BlockedItems items, internal::BlocklistRecord record, std::string cluster_id)
+    : record_(std::move(record)), cluster_id_(std::move(cluster_id)), ids_(std::move(items.ids)) {
   string_ids_.reserve(items.string_ids.size());
   for (std::string& string_id : items.string_ids) {
     const std::optional<uint64_t> id = ParseDecimalId(string_id);
@@ -132,6 +132,12 @@ uint64_t GetBlocklistFingerprint(std::string_view digest) {
   uint64_t fingerprint = 0;
   std::from_chars(prefix.data(), prefix.data() + prefix.size(), fingerprint, 16);
   return fingerprint;
+}
+
+bool AppliesBlocklist(const internal::RouterReport& report, const internal::RoutingTable& table) {
+  return report.blocklist_digest() == GetBlocklistDigest(table) &&
+         (!report.has_blocklist_sequence() ||
+          report.blocklist_sequence() >= table.controller().blocklist_sequence());
 }
 
 uint64_t CountBlockedItems(const internal::RoutingTable& table) {

@@ -16,6 +16,7 @@
 #include "common/status.h"
 #include "index/filter/id_set.h"
 #include "lockstep/internal/frames.pb.h"
+#include "lockstep/internal/reports.pb.h"
 #include "lockstep/internal/table.pb.h"
 
 namespace lockstep::cluster {
@@ -37,9 +38,11 @@ struct BlockedItems {
 // id, whichever of them the list holds. Immutable.
 class Blocklist {
  public:
-  explicit Blocklist(BlockedItems items = {}, internal::BlocklistRecord record = {});
+  explicit Blocklist(BlockedItems items = {}, internal::BlocklistRecord record = {},
+                     std::string cluster_id = "");
 
   const internal::BlocklistRecord& GetRecord() const { return record_; }
+  const std::string& GetClusterId() const { return cluster_id_; }
   // Empty for the empty blocklist of a table without one.
   const std::string& GetDigest() const;
   // Ascending.
@@ -56,6 +59,7 @@ class Blocklist {
 
  private:
   internal::BlocklistRecord record_;
+  std::string cluster_id_;
   std::vector<uint64_t> ids_;
   std::optional<index::IdSet> id_set_;
   absl::flat_hash_set<std::string> string_ids_;
@@ -82,6 +86,9 @@ const std::string& GetBlocklistDigest(const internal::BlocklistRecord& record);
 const std::string& GetBlocklistDigest(const internal::RoutingTable& table);
 // Returns the first 64 bits of a blocklist's digest, or 0 for an empty digest.
 uint64_t GetBlocklistFingerprint(std::string_view digest);
+
+// Returns whether the router has the content of the table's list, and will load no older list.
+bool AppliesBlocklist(const internal::RouterReport& report, const internal::RoutingTable& table);
 
 uint64_t CountBlockedItems(const internal::RoutingTable& table);
 std::vector<internal::BlobReference> ListBlocklistBlobs(const internal::BlocklistRecord& record);

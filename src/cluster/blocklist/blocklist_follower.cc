@@ -92,10 +92,7 @@ absl::Status BlocklistFollower::ApplyNewestList(const RoutingTable& table) {
   if (saved_list_ && list.controller().blocklist_sequence() > 0 &&
       list.SerializeAsString() != saved_list_->SerializeAsString()) {
     saved_list_ = list;
-    // A full disk must not keep a takedown from applying.
-    if (const absl::Status status = storage.save_table(list); !status.ok()) {
-      spdlog::warn("cannot save the blocklist: {}", status);
-    }
+    saver_.SaveNow(std::make_shared<const RoutingTable>(list));
   }
   {
     const absl::MutexLock lock(&mutex_);
@@ -111,7 +108,8 @@ absl::Status BlocklistFollower::ApplyNewestList(const RoutingTable& table) {
 absl::StatusOr<BlocklistPointer> BlocklistFollower::LoadList(const RoutingTable& list,
                                                              const RoutingTable& table) {
   const internal::BlocklistRecord record = GetBlocklistRecord(list);
-  if (blocklist_ && blocklist_->GetRecord().SerializeAsString() == record.SerializeAsString()) {
+  if (blocklist_ && blocklist_->GetClusterId() == list.cluster_id() &&
+      blocklist_->GetRecord().SerializeAsString() == record.SerializeAsString()) {
     return blocklist_;
   }
   const auto read_blob = [&](const internal::BlobReference& blob) -> absl::StatusOr<std::string> {
@@ -120,7 +118,7 @@ absl::StatusOr<BlocklistPointer> BlocklistFollower::LoadList(const RoutingTable&
   };
   LOCKSTEP_ASSIGN_OR_RETURN(BlockedItems items, ReadBlocklistBlobs(record, read_blob));
   return std::make_shared<const Blocklist>(ApplyBlocklistChanges(std::move(items), record.delta()),
-                                           record);
+                                           record, list.cluster_id());
 }
 
 // A record that is corrupt, or whose blob is lost, verifies nothing until the leader supersedes it.

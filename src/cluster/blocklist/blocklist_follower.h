@@ -7,6 +7,7 @@
 #include "cluster/blocklist/blocklist.h"
 #include "cluster/latest_value_worker.h"
 #include "cluster/membership/member.h"
+#include "cluster/membership/table_saver.h"
 #include "common/backoff.h"
 #include "store/store.h"
 
@@ -79,6 +80,7 @@ class BlocklistFollower {
   BlocklistPointer blocklist_;
   bool is_verified_ = false;
 
+  TableSaver saver_{scheduler_, sources_.saved_list.save_table};
   Worker list_loader_;
   Worker store_reader_;
   Worker peer_reader_;

@@ -14,6 +14,7 @@
 #include "cluster/membership/report_key.h"
 #include "cluster/membership/report_publisher.h"
 #include "cluster/membership/table_file.h"
+#include "cluster/membership/table_saver.h"
 #include "common/file.h"
 #include "common/metrics.h"
 #include "lockstep/internal/reports.pb.h"
@@ -23,12 +24,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSaveInterval = 100ms;
 constexpr Duration kPeerFetchInterval = 20ms;
 
 EtcdPriority GetEtcdPriority(const MemberOptions& options) {
   if (!options.server.reserves_etcd_member) return EtcdPriority::kNone;
   return options.is_router ? EtcdPriority::kHigh : EtcdPriority::kLow;
+}
+
+// Returns the new conflicting_cluster_id of `own_table`. Two clusters that both have an epoch never
+// adopt each other's table.
+std::string FindConflictingClusterId(const internal::RoutingTable& etcd_table,
+                                     const internal::RoutingTable& own_table) {
+  if (etcd_table.cluster_id() == own_table.cluster_id() || own_table.epoch() == 0) return "";
+  return etcd_table.epoch() > 0 ? etcd_table.cluster_id() : own_table.conflicting_cluster_id();
 }
 
 class CoordinatedMember final : public Member {
@@ -39,13 +47,7 @@ class CoordinatedMember final : public Member {
         coordinator_(std::move(coordinator)),
         scheduler_(coordinator_->GetScheduler()),
         storage_(std::move(storage)),
-        saver_(
-            [this](const TablePointer& table, const std::stop_token& stop_token) {
-              scheduler_.SleepFor(DrawDelay(scheduler_, GetSpreadPeriod(*table)), stop_token);
-              SaveIfNewer(GetTable());
-              scheduler_.SleepFor(kSaveInterval, stop_token);
-            },
-            scheduler_),
+        saver_(scheduler_, storage_.save_table),
         peer_fetcher_(
             [this](const std::string& address, const std::stop_token& stop_token) {
               if (!stop_token.stop_requested()) FetchFromPeer(address);
@@ -92,11 +94,15 @@ class CoordinatedMember final : public Member {
         listing.ok()) {
       for (const EtcdEntry& entry : listing->entries) {
         internal::RoutingTable current = ParseEntry(entry);
+        table.set_conflicting_cluster_id(FindConflictingClusterId(current, table));
         if (SupersedesTable(current, table)) table = std::move(current);
       }
       has_read_etcd_ = true;
     }
-    AdoptTable(std::move(table));
+    const TaskMutexLock adoption_lock(&adoption_mutex_);
+    if (table.number() > 0) {
+      InstallTable(std::make_shared<const internal::RoutingTable>(std::move(table)));
+    }
   }
 
   using Registration = ReportPublisher::Registration;
@@ -123,9 +129,10 @@ class CoordinatedMember final : public Member {
     // router.
     LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, coordinator_->ListPrefix(kTableKey));
     AdoptListing(listing);
+    const TablePointer own_table = GetTable();
     internal::RouterReport router;
-    if (entry.lease_id != lease_id && router.ParseFromString(report) &&
-        router.blocklist_digest() != GetBlocklistDigest(*GetTable())) {
+    if (entry.lease_id != lease_id && own_table->conflicting_cluster_id().empty() &&
+        router.ParseFromString(report) && !AppliesBlocklist(router, *own_table)) {
       return std::nullopt;
     }
     const auto table = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);
@@ -136,9 +143,12 @@ class CoordinatedMember final : public Member {
 
   void FetchFromPeer(const std::string& address) {
     absl::StatusOr<internal::RoutingTable> table = coordinator_->FetchPeerTable(address);
-    if (table.ok() && AdoptTable(*std::move(table))) {
-      GetCounter("lockstep_peer_tables_total", "Routing tables adopted from a peer.").Increment();
-    }
+    if (!table.ok()) return;
+    const TaskMutexLock adoption_lock(&adoption_mutex_);
+    table->set_conflicting_cluster_id(GetTable()->conflicting_cluster_id());
+    if (!SupersedesTable(*table, *GetTable())) return;
+    InstallTable(std::make_shared<const internal::RoutingTable>(*std::move(table)));
+    GetCounter("lockstep_peer_tables_total", "Routing tables adopted from a peer.").Increment();
   }
 
   // Returns an empty table, which supersedes none, for a foreign or malformed entry.
@@ -160,37 +170,40 @@ class CoordinatedMember final : public Member {
     has_read_etcd_ = true;
   }
 
-  bool AdoptTable(internal::RoutingTable table) {
-    return AdoptTable(std::make_shared<const internal::RoutingTable>(std::move(table)));
+  void AdoptTable(internal::RoutingTable table) {
+    AdoptTable(std::make_shared<const internal::RoutingTable>(std::move(table)));
   }
 
-  bool AdoptTable(const TablePointer& table) ABSL_LOCKS_EXCLUDED(adoption_mutex_) {
-    const absl::MutexLock adoption_lock(&adoption_mutex_);
+  // `table` comes from etcd.
+  void AdoptTable(const TablePointer& table) ABSL_LOCKS_EXCLUDED(adoption_mutex_) {
+    const TaskMutexLock adoption_lock(&adoption_mutex_);
     const TablePointer current = GetTable();
-    if (!SupersedesTable(*table, *current)) return false;
-    // An epoch or a blocklist reaches the disk before it is used, so that a restart cannot undo it.
-    const bool saves_first = table->epoch() != current->epoch() ||
-                             GetBlocklistDigest(*table) != GetBlocklistDigest(*current);
-    if (saves_first) SaveIfNewer(table);
+    if (SupersedesTable(*table, *current)) return InstallTable(table);
+    const std::string cluster_id = FindConflictingClusterId(*table, *current);
+    if (cluster_id == current->conflicting_cluster_id()) return;
+    auto marked = std::make_shared<internal::RoutingTable>(*current);
+    marked->set_conflicting_cluster_id(cluster_id);
+    InstallTable(marked);
+  }
+
+  void InstallTable(const TablePointer& table) ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_) {
+    const TablePointer current = GetTable();
+    const absl::Status conflict = CheckClusterConflict(*table);
+    if (!conflict.ok()) spdlog::error("{}", conflict);
+    // An epoch or a blocklist reaches a working disk before it is used, so that a restart cannot
+    // undo it.
+    if (table->epoch() != current->epoch() || !conflict.ok() ||
+        GetBlocklistDigest(*table) != GetBlocklistDigest(*current)) {
+      saver_.SaveNow(table);
+    } else {
+      saver_.SaveLater(table, DrawDelay(scheduler_, GetSpreadPeriod(*table)));
+    }
     {
       const absl::MutexLock lock(&table_mutex_);
       table_ = table;
     }
-    if (!saves_first) saver_.SubmitValue(table);
     coordinator_->SetSpreadPeriod(GetSpreadPeriod(*table));
     options_.on_table(table);
-    return true;
-  }
-
-  // A failed save is not fatal: the table can be read again from etcd or a peer.
-  void SaveIfNewer(const TablePointer& table) {
-    const absl::MutexLock lock(&save_mutex_);
-    if (!SupersedesTable(*table, *saved_table_)) return;
-    saved_table_ = table;
-    if (const absl::Status status = storage_.save_table(*table); !status.ok()) {
-      spdlog::warn("cannot save routing table {}: {}", table->number(), status);
-      GetCounter("lockstep_failed_table_saves_total", "Routing tables not saved.").Increment();
-    }
   }
 
   const MemberOptions options_;
@@ -202,22 +215,27 @@ class CoordinatedMember final : public Member {
   bool has_name_conflict_ = false;
 
   // Orders the calls of `on_table`.
-  absl::Mutex adoption_mutex_ ABSL_ACQUIRED_BEFORE(table_mutex_, save_mutex_);
+  TaskMutex adoption_mutex_{scheduler_};
   mutable absl::Mutex table_mutex_;
   TablePointer table_ ABSL_GUARDED_BY(table_mutex_) =
       std::make_shared<const internal::RoutingTable>();
-  absl::Mutex save_mutex_;
-  TablePointer saved_table_ ABSL_GUARDED_BY(save_mutex_) =
-      std::make_shared<const internal::RoutingTable>();
 
   // Each task uses only the members declared before it.
-  LatestValueWorker<TablePointer> saver_;
+  TableSaver saver_;
   LatestValueWorker<std::string> peer_fetcher_;
   ReportPublisher publisher_;
   std::unique_ptr<Task> watcher_;
 };
 
 }  // namespace
+
+absl::Status CheckClusterConflict(const internal::RoutingTable& table) {
+  if (table.conflicting_cluster_id().empty()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("the data directory belongs to cluster {}, but etcd holds cluster {}; correct "
+                  "--etcd-endpoints, or stop the process and delete its data directory",
+                  table.cluster_id(), table.conflicting_cluster_id()));
+}
 
 absl::StatusOr<std::unique_ptr<Member>> Member::Start(MemberOptions options) {
   LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(options.server.data_directory));

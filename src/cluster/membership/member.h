@@ -16,7 +16,8 @@ struct MemberOptions {
   // Selects the etcd member with ServerOptions::reserves_etcd_member.
   bool is_router = false;
   // Called with the first table, if there is one, before Start returns, and then with each table
-  // that supersedes it. Calls do not overlap and come in order. It must return promptly.
+  // that supersedes it or changes its conflicting_cluster_id. Calls do not overlap and come in
+  // order. It must return promptly.
   //
   // A router's key appears only after this callback has returned for etcd's current table.
   std::function<void(TablePointer)> on_table;
@@ -25,6 +26,10 @@ struct MemberOptions {
   // If set, replaces DecodeTable, so that the members of a simulation decode each table once.
   std::function<TablePointer(const std::string&)> decode_shared_table;
 };
+
+// Fails with UNAVAILABLE if the member that holds `table` has found another cluster in its etcd. No
+// takedown or activation reaches such a process, so it must not answer queries.
+absl::Status CheckClusterConflict(const internal::RoutingTable& table);
 
 // Where a member keeps the table between restarts. The errors are those of
 // cluster/membership/table_file.h.

@@ -13,7 +13,6 @@
 #include "manifest/column_schema.h"
 #include "manifest/names.h"
 #include "manifest/upsert_history.h"
-#include "net/port_probe.h"
 
 namespace lockstep::controller {
 namespace {
@@ -21,7 +20,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxWaitTimeout = 10s;
-constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kIdlePollInterval = 50ms;
 // Routers report their idle time once per second.
 constexpr Duration kIdleReportDelay = 2s;
@@ -217,10 +215,7 @@ absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
     LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateStringId(string_id));
   }
   LOCKSTEP_RETURN_IF_ERROR(archive_.UpdateBlocklist(request));
-  const auto is_stopped = [](const std::string& address) {
-    return IsConnectionRefused(address, kProbeTimeout);
-  };
-  LOCKSTEP_ASSIGN_OR_RETURN(response, WaitForBlocklistConfirmation(leader_, request, is_stopped));
+  LOCKSTEP_ASSIGN_OR_RETURN(response, WaitForBlocklistConfirmation(leader_, request));
   return absl::OkStatus();
 }
 

@@ -1,21 +1,15 @@
 #pragma once
 
-#include <functional>
-#include <string>
-
 #include "controller/leader/leader.h"
 #include "lockstep/v1/admin.pb.h"
 
 namespace lockstep::controller {
 
-// Returns whether no process listens at a host:port. Blocks briefly; false if that is unknown.
-using StoppedProcessProbe = std::function<bool(const std::string& address)>;
-
 // Waits until every router that holds a lease applies the current blocklist or a later one. If
-// `request` adds ids, it also waits until no router without a lease can answer from an older one.
-// Fails with ABORTED and the names of the processes otherwise.
+// `request` adds ids, it also waits until every other known router does, or until the nodes keep
+// the ids out of its answers. Only a report counts: a process that is silent or refuses connections
+// may still have clients. Fails with ABORTED and the names of the processes otherwise.
 absl::StatusOr<v1::UpdateBlocklistResponse> WaitForBlocklistConfirmation(
-    Leader& leader, const v1::UpdateBlocklistRequest& request,
-    const StoppedProcessProbe& is_stopped);
+    Leader& leader, const v1::UpdateBlocklistRequest& request);
 
 }  // namespace lockstep::controller

@@ -60,8 +60,8 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
   TableUpdate update{*snapshot.table, snapshot.reports, observations_,
                      options_,        snapshot.now,     snapshot.wall_time_ms};
   update.table.set_number(update.table.number() + 1);
-  UpdateNodes(update);
   UpdateKnownRouters(update);
+  UpdateNodes(update);
   UpdateRoutability(update);
   if (!IsFrozen(update.table)) RemoveDrainedAssignments(update);
   RecordPeakLoad(update);

@@ -1,36 +1,80 @@
 #include "controller/core/known_routers.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
-#include <set>
+#include <ranges>
 
 namespace lockstep::controller {
 namespace {
 
-// Bounds the list where routers are killed and return under new names.
-constexpr int64_t kMaxAbsenceMs = int64_t{24} * 3'600'000;
+// Bounds the table where routers return under new names. One entry stands for all older ones.
+constexpr size_t kMaxAbsentRouterCount = 100;
+constexpr const char* kOlderRoutersName = "older-routers";
+
+bool HasReplacedNode(const TableUpdate& update) {
+  return std::ranges::any_of(update.table.nodes(), [&](const internal::NodeEntry& node) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    return report != nullptr && report->query_address() != node.query_address();
+  });
+}
+
+void MergeOlderRouters(std::vector<internal::KnownRouter>& routers) {
+  std::ranges::stable_sort(routers, std::greater(), &internal::KnownRouter::lease_end_time_ms);
+  for (; routers.size() > kMaxAbsentRouterCount; routers.pop_back()) {
+    const internal::KnownRouter& oldest = routers.back();
+    internal::KnownRouter& merged = routers[routers.size() - 2];
+    merged.set_name(kOlderRoutersName);
+    merged.clear_grpc_address();
+    merged.clear_instance_id();
+    // Keeps the entry last.
+    merged.set_lease_end_time_ms(1);
+    merged.set_has_stopped(merged.has_stopped() && oldest.has_stopped());
+    merged.set_reads_blocked_ids(merged.reads_blocked_ids() && oldest.reads_blocked_ids());
+    merged.set_may_use_replaced_node(merged.may_use_replaced_node() ||
+                                     oldest.may_use_replaced_node());
+  }
+}
 
 }  // namespace
 
+internal::KnownRouter MakeKnownRouter(const std::string& name,
+                                      const internal::RouterReport& report) {
+  internal::KnownRouter router;
+  router.set_name(name);
+  router.set_grpc_address(report.grpc_address());
+  router.set_instance_id(report.instance_id());
+  router.set_has_stopped(report.stopping());
+  router.set_reads_blocked_ids(report.has_blocklist_sequence());
+  return router;
+}
+
+bool IsSameRouter(const internal::KnownRouter& router, const internal::RouterReport& report) {
+  return router.grpc_address() == report.grpc_address() ||
+         (!router.instance_id().empty() && router.instance_id() == report.instance_id());
+}
+
 void UpdateKnownRouters(TableUpdate& update) {
   std::map<std::string, internal::KnownRouter> routers;
-  std::set<std::string> live_addresses;
   for (const auto& [name, report] : update.reports.routers) {
-    live_addresses.insert(report->grpc_address());
-    if (report->stopping()) continue;
-    routers[name].set_name(name);
-    routers[name].set_grpc_address(report->grpc_address());
+    routers[name] = MakeKnownRouter(name, *report);
   }
+  const bool has_replaced_node = HasReplacedNode(update);
+  std::vector<internal::KnownRouter> absent_routers;
   for (internal::KnownRouter router : update.GetState().routers()) {
-    if (update.reports.routers.contains(router.name()) ||
-        live_addresses.contains(router.grpc_address())) {
-      continue;
+    const auto is_same = [&](const auto& report) { return IsSameRouter(router, *report); };
+    if (std::ranges::any_of(update.reports.routers | std::views::values, is_same)) continue;
+    if (routers.contains(router.name())) {
+      if (router.has_stopped()) continue;
+      router.set_name(fmt::format("{}@{}", router.name(), router.grpc_address()));
     }
     if (router.lease_end_time_ms() == 0) router.set_lease_end_time_ms(update.wall_time_ms);
-    if (update.wall_time_ms - router.lease_end_time_ms() < kMaxAbsenceMs) {
-      routers[router.name()] = router;
-    }
+    if (has_replaced_node && !router.has_stopped()) router.set_may_use_replaced_node(true);
+    absent_routers.push_back(std::move(router));
   }
+  MergeOlderRouters(absent_routers);
+  for (const internal::KnownRouter& router : absent_routers) routers[router.name()] = router;
   auto& stored = *update.GetMutableState().mutable_routers();
   stored.Clear();
   for (auto& [name, router] : routers) *stored.Add() = std::move(router);

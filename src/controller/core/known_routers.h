@@ -1,5 +1,5 @@
-// Remembers the routers that lost their lease. They may still answer from an old blocklist, so a
-// takedown has to account for them.
+// Remembers the routers without a lease. They may still answer from an old blocklist, or restart
+// without etcd, so a takedown has to account for them.
 
 #pragma once
 
@@ -9,8 +9,16 @@
 
 namespace lockstep::controller {
 
-// Updates ControllerState.routers from the reports. A router is forgotten when it announces its
-// shutdown, when another one has its address, and a day after it lost its lease.
+// `name` is the key of `report`.
+internal::KnownRouter MakeKnownRouter(const std::string& name,
+                                      const internal::RouterReport& report);
+
+// Returns whether `report` comes from `router`, or from a process that cannot run beside it: one
+// with its address or its data directory.
+bool IsSameRouter(const internal::KnownRouter& router, const internal::RouterReport& report);
+
+// Updates ControllerState.routers from the reports. Must precede UpdateNodes. A router whose name
+// another has taken becomes NAME@ADDRESS, unless it had announced its shutdown.
 void UpdateKnownRouters(TableUpdate& update);
 
 // Forgets the router `name` if it holds no lease, and returns whether it did.

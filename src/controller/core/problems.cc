@@ -1,6 +1,7 @@
 #include "controller/core/problems.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/status.h"
 #include "controller/core/failure_domains.h"
@@ -133,6 +134,17 @@ void AddNodeProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
              fmt::format("{} cannot load a replica: {}", FormatNames(names), error));
 }
 
+void AddForeignProcesses(const Reports& reports, v1::ClusterStatus& status) {
+  std::set<std::string> names;
+  for (const auto& [name, report] : reports.foreign_nodes) names.insert(name);
+  for (const auto& [name, report] : reports.foreign_routers) names.insert(name);
+  if (names.empty()) return;
+  AddProblem(status, "other_cluster", Severity::kWarning,
+             fmt::format("{} have the data directory of another cluster; correct their "
+                         "--etcd-endpoints, or stop them, delete that directory and start them",
+                         FormatNames(std::vector(names.begin(), names.end()))));
+}
+
 }  // namespace
 
 void AddProblem(v1::ClusterStatus& status, const std::string& name, Severity severity,
@@ -154,6 +166,7 @@ void AddClusterProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
   AddReplicaProblems(snapshot, table.previous(), /*is_active=*/false, status);
   AddNodeProblems(snapshot, status);
   AddZoneProblems(table, status);
+  AddForeignProcesses(snapshot.reports, status);
   if (const absl::Status support = CheckFormatSupport(snapshot.reports, table.active());
       !support.ok()) {
     AddProblem(status, "old_release", Severity::kWarning, std::string(support.message()));

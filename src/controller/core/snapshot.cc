@@ -8,6 +8,11 @@ Reports SelectValidReports(Reports reports, const internal::RoutingTable& table)
   const auto is_foreign = [&](const auto& entry) {
     return !entry.second->cluster_id().empty() && entry.second->cluster_id() != table.cluster_id();
   };
+  std::ranges::copy_if(
+      reports.nodes, std::inserter(reports.foreign_nodes, reports.foreign_nodes.end()), is_foreign);
+  std::ranges::copy_if(reports.routers,
+                       std::inserter(reports.foreign_routers, reports.foreign_routers.end()),
+                       is_foreign);
   std::erase_if(reports.nodes, [&](const auto& entry) {
     return is_foreign(entry) ||
            entry.second->table_number() < table.controller().adoption_table_number();

@@ -29,6 +29,9 @@ struct CoreOptions {
 struct Reports {
   std::map<std::string, std::shared_ptr<const internal::NodeReport>> nodes;
   std::map<std::string, std::shared_ptr<const internal::RouterReport>> routers;
+  // Those of another cluster, which SelectValidReports takes out of the maps above.
+  decltype(nodes) foreign_nodes;
+  decltype(routers) foreign_routers;
 };
 
 // The table and the reports at one revision of etcd. That is why a router that is missing from
@@ -41,8 +44,8 @@ struct Snapshot {
   int64_t wall_time_ms = 0;
 };
 
-// Returns `reports` without those of another cluster's processes, and without the node reports that
-// may have come from a restored backup of etcd.
+// Returns `reports` with those of another cluster's processes set aside, and without the node
+// reports that may have come from a restored backup of etcd.
 Reports SelectValidReports(Reports reports, const internal::RoutingTable& table);
 
 // Returns null unless the node holds a lease and is not shutting down.

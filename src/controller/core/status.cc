@@ -142,8 +142,7 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     router.set_grpc_address(report->grpc_address());
     router.set_epoch_confirmed(report->table_number() >=
                                table.controller().activation_table_number());
-    router.set_blocklist_confirmed(report->blocklist_digest() ==
-                                   cluster::GetBlocklistDigest(table));
+    router.set_blocklist_confirmed(cluster::AppliesBlocklist(*report, table));
     router.set_query_qps(report->query_qps());
     router.set_fallback_qps(report->fallback_qps());
     router.set_p99_ms(report->p99_seconds() * 1e3);
@@ -157,7 +156,7 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     status.set_fallback_qps(status.fallback_qps() + report->fallback_qps());
   }
   for (const internal::KnownRouter& known : table.controller().routers()) {
-    if (snapshot.reports.routers.contains(known.name())) continue;
+    if (known.has_stopped() || snapshot.reports.routers.contains(known.name())) continue;
     v1::RouterStatus& router = *status.add_missing_routers();
     router.set_name(known.name());
     router.set_grpc_address(known.grpc_address());

@@ -147,9 +147,7 @@ class LeaderThreadsTest : public ::testing::Test {
     request.add_added_ids(id);
     EXPECT_OK(CallLeader([&](TestController& controller) {
       LOCKSTEP_RETURN_IF_ERROR(controller.archive.UpdateBlocklist(request));
-      return WaitForBlocklistConfirmation(controller.leader, request,
-                                          [](const std::string&) { return false; })
-          .status();
+      return WaitForBlocklistConfirmation(controller.leader, request).status();
     }));
     for (const StubServer& server : servers_) {
       EXPECT_THAT(server.GetBlocklist()->GetIds(), testing::Contains(id));

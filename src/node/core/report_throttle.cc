@@ -51,6 +51,9 @@ bool ReportThrottle::IsUrgent(internal::NodeReport report,
   report.set_table_number(published_.table_number());
   report.set_resident_set_bytes(published_.resident_set_bytes());
   report.set_blocklist_digest(published_.blocklist_digest());
+  if (published_.has_blocklist_sequence()) {
+    report.set_blocklist_sequence(published_.blocklist_sequence());
+  }
   // An idle time that is too low only delays a retirement, but one that is too high permits it.
   for (internal::ManifestReport& manifest : *report.mutable_manifests()) {
     const auto published = std::ranges::find(published_.manifests(), manifest.manifest_digest(),

@@ -185,7 +185,10 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
         ReportManifest(*version, *table_, now);
     manifest.set_delta_error(reconciler_.FindDeltaError(version->manifest));
   }
-  if (blocklist_ != nullptr) report.set_blocklist_digest(blocklist_->GetDigest());
+  if (blocklist_ != nullptr) {
+    report.set_blocklist_digest(blocklist_->GetDigest());
+    report.set_blocklist_sequence(blocklist_->GetRecord().sequence());
+  }
   report.set_fetched_segment_count(fetched_segment_count_);
   step.has_caught_up = blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_) &&
                        !list_merger_.IsAwaitingMerge(table_->active());
@@ -278,6 +281,7 @@ bool ReplicaManager::LoadAssignedVersions(const internal::RoutingTable& table,
     if (version.ok()) {
       retention.RecordManifest((*version)->digest, (*version)->manifest);
       if (!known) ApplyChange([] {});
+      if (known) versions_.RestoreCachedBlobs(entry->manifest(), (*version)->manifest, table);
     } else {
       loaded = false;
       GetCounter("lockstep_node_manifest_errors_total", "Failed manifest loads.").Increment();

@@ -1,5 +1,7 @@
 #include "node/replicas/version_cache.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "index/kernels/score.h"
@@ -123,6 +125,17 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> VersionCache::LoadVersion(
   const absl::MutexLock lock(&mutex_);
   slots_[manifest_blob.digest()].version = version;
   return version;
+}
+
+void VersionCache::RestoreCachedBlobs(const internal::BlobReference& manifest_blob,
+                                      const internal::Manifest& manifest,
+                                      const internal::RoutingTable& table) {
+  for (const auto* blob : {&manifest_blob, &manifest.quantizer(), &manifest.samples()}) {
+    if (blob->digest().empty() || blob_cache_.OpenCachedBlob(blob->digest()).ok()) continue;
+    const absl::Status status =
+        blob_cache_.LoadBlob({*blob, cluster::ChoosePeers(table, node_name_)}).status();
+    if (!status.ok()) spdlog::warn("cannot cache blob {}: {}", blob->digest(), status);
+  }
 }
 
 std::vector<std::shared_ptr<const LoadedVersion>> VersionCache::RetainVersions(

@@ -29,6 +29,11 @@ class VersionCache {
   absl::StatusOr<std::shared_ptr<const LoadedVersion>> LoadVersion(
       const internal::BlobReference& manifest_blob, const internal::RoutingTable& table);
 
+  // Fetches those of a loaded version's manifest, quantizer and samples that the disk cache lacks,
+  // as it does for a version that left the table and returned. A restart needs them. Blocks.
+  void RestoreCachedBlobs(const internal::BlobReference& manifest_blob,
+                          const internal::Manifest& manifest, const internal::RoutingTable& table);
+
   // Evicts departed versions and returns the rest, the table's own first.
   std::vector<std::shared_ptr<const LoadedVersion>> RetainVersions(
       const internal::RoutingTable& table, TimePoint now);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/query_filter.h"
+#include "index/columns/hit_record.h"
 #include "index/columns/hit_values.h"
 #include "index/columns/segment_columns.h"
 #include "index/kernels/score.h"
@@ -99,6 +100,24 @@ void FillHitValues(const SearchTask& task, internal::SubReply& reply) {
   reply.set_hit_values(
       index::EncodeHitValues(ListSegments(task), task.result.hits, has_string_ids,
                              std::vector<std::string_view>(names.begin(), names.end())));
+}
+
+// Only routers omit blocked string ids, and one without a lease may lack the node's list.
+void FillBlockedIds(const SearchTask& task, internal::SubReply& reply) {
+  const cluster::Blocklist& blocklist = *task.catalog->blocklist;
+  if (task.version->loaded->manifest.columns().id_type() != v1::ID_TYPE_STRING ||
+      task.query.blocklist_sequence() >= blocklist.GetRecord().sequence()) {
+    return;
+  }
+  std::string_view records = reply.hit_values();
+  for (const uint64_t id : reply.ids()) {
+    if (blocklist.BlocksStringId(index::ConsumeField(records).value_or(""))) {
+      reply.add_blocked_ids(id);
+    }
+    for (int field = 0; field < task.query.attribute_query().returned_attributes_size(); ++field) {
+      index::ConsumeField(records);
+    }
+  }
 }
 
 void FillHits(const index::SearchResult& result, internal::SubReply& reply) {
@@ -215,6 +234,7 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   reply.set_applied_tag_groups(!task.query.filter().any_of_groups().empty());
   FillHits(task.result, reply);
   FillHitValues(task, reply);
+  FillBlockedIds(task, reply);
 }
 
 std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(

@@ -25,7 +25,7 @@ GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
       bulk_runner_(bulk_runner),
       on_unready_search_(std::move(on_unready_search)),
       health_(GetSearchService()->full_name(),
-              [this] { return !is_stopping_ && routes_source_.GetEpochInfo().ok(); }) {
+              [this] { return !is_stopping_ && routes_source_.CheckReadiness().ok(); }) {
   using enum rpc::MethodKind;
   const auto bind_method = [this](auto method, auto... arguments) {
     return std::bind_front(method, this, arguments...);

@@ -21,13 +21,24 @@ constexpr Duration kSurveyCheckInterval = std::chrono::milliseconds(5);
 // Per Statistics, so that a stall does not flood the log.
 constexpr size_t kMaxSlowQueryCount = 4;
 
+size_t CountResponseBytes(const PinnedCall& pinned, int request_index) {
+  const v1::SearchResponse& response = pinned.responses.responses(request_index);
+  const bool has_values = !response.string_ids().empty() || !response.attributes().empty();
+  return pinned.call.is_batch && has_values ? response.ByteSizeLong() : 0;
+}
+
 // Returns false if the batch has become too large.
 bool AddResponseBytes(PinnedCall& pinned, int request_index) {
-  const v1::SearchResponse& response = pinned.responses.responses(request_index);
-  if (pinned.call.is_batch && !(response.string_ids().empty() && response.attributes().empty())) {
-    pinned.response_bytes += response.ByteSizeLong();
-  }
+  pinned.response_bytes += CountResponseBytes(pinned, request_index);
   return pinned.response_bytes <= kMaxBatchResponseBytes;
+}
+
+bool HasBlockedHit(const v1::SearchResponse& response, const cluster::Blocklist& blocklist) {
+  const index::IdSet* id_set = blocklist.GetIdSet();
+  const auto blocks_id = [&](uint64_t id) { return id_set->GetIds().contains(id); };
+  const auto blocks_string_id = [&](const std::string& id) { return blocklist.BlocksStringId(id); };
+  return (id_set != nullptr && std::ranges::any_of(response.ids(), blocks_id)) ||
+         std::ranges::any_of(response.string_ids(), blocks_string_id);
 }
 
 }  // namespace
@@ -171,18 +182,21 @@ void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
 
 void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
   const SearchCall& call = pinned.call;
-  const int index = pinned.started_count++;
+  const int index = pinned.GetNextRequestIndex();
+  const bool is_repeated = pinned.started_count++ >= call.batch.requests_size();
   runner_.StartQuery({.call = &pinned,
                       .request_index = index,
                       .request = &call.batch.requests(index),
-                      .response = pinned.responses.add_responses(),
+                      .response = is_repeated ? pinned.responses.mutable_responses(index)
+                                              : pinned.responses.add_responses(),
                       .routes = pinned.routes.get(),
                       .version = pinned.choices[index].version,
                       .vector = pinned.choices[index].vector,
                       .start_time = call.is_batch ? now : call.arrival_time,
                       .deadline = GetQueryDeadline(call, index, now),
                       .may_restart = pinned.restart_count < kMaxRestartCount,
-                      .is_bulk = pinned.is_bulk});
+                      .is_bulk = pinned.is_bulk,
+                      .blocklist_routes = pinned.blocklist_routes.get()});
 }
 
 void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
@@ -241,8 +255,8 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
       const absl::Status status = pinned.call.reserve_response_bytes(pinned.response_bytes);
       if (!status.ok()) return FinishCall(pinned, status, now);
     }
-    if (pinned.finished_count < pinned.call.batch.requests_size()) return;
-    return FinishCall(pinned, outcome.status, now);
+    if (pinned.finished_count < pinned.GetQueryCount()) return;
+    return CompleteCall(pinned, now);
   }
   const uint64_t table_number = pinned.routes->table->number();
   const bool depends_on_table =
@@ -261,6 +275,27 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   pinned.awaited_table_number = table_number + 1;
   pinned.wait_start = now;
   RouteCall(pinned, now);
+}
+
+void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
+  if (routes_->blocklist == nullptr) {
+    return FinishCall(pinned, absl::UnavailableError("the router has no verified blocklist"), now);
+  }
+  const Routes& applied = pinned.blocklist_routes ? *pinned.blocklist_routes : *pinned.routes;
+  if (applied.blocklist != routes_->blocklist) {
+    pinned.blocklist_routes = routes_;
+    for (int index = 0; index < pinned.responses.responses_size(); ++index) {
+      if (!HasBlockedHit(pinned.responses.responses(index), *routes_->blocklist)) continue;
+      pinned.response_bytes -= CountResponseBytes(pinned, index);
+      pinned.repeated_indexes.push_back(index);
+    }
+  }
+  if (pinned.finished_count == pinned.GetQueryCount()) {
+    return FinishCall(pinned, absl::OkStatus(), now);
+  }
+  while (!pinned.is_bulk && pinned.started_count < pinned.GetQueryCount()) {
+    StartNextQuery(pinned, now);
+  }
 }
 
 void Engine::RecordOutcome(const QueryOutcome& outcome, TimePoint now) {
@@ -303,7 +338,8 @@ void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
     if (count->first != routes_->table->number()) ++status_revision_;
     pinned_counts_.erase(count);
   }
-  pinned.routes = nullptr;
+  pinned.routes = pinned.blocklist_routes = nullptr;
+  pinned.repeated_indexes.clear();
   waiting_calls_.splice(waiting_calls_.end(), running_calls_, pinned.position);
 }
 
@@ -350,6 +386,10 @@ EngineStatus Engine::GetStatus() const {
   if (!pinned_counts_.empty()) {
     status.drained_table_number =
         std::min(status.drained_table_number, pinned_counts_.begin()->first);
+  }
+  if (routes_->blocklist) status.blocklist_sequence = routes_->blocklist->GetRecord().sequence();
+  for (NodeIndex node = 0; node < routes_->nodes.size(); ++node) {
+    status.has_reachable_node |= monitor_.GetState(node).reachability == Reachability::kUp;
   }
   for (const auto* version : {&routes_->active, &routes_->previous, &routes_->next,
                               &routes_->previous_upsert, &routes_->next_upsert}) {

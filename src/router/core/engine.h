@@ -22,6 +22,9 @@ struct EngineStatus {
   uint64_t drained_table_number = 0;
   // The loaded manifests whose every shard has a replica on a node that is up.
   std::vector<std::string> prepared_manifest_digests;
+  // See RouterReport.
+  uint64_t blocklist_sequence = 0;
+  bool has_reachable_node = false;
 
   bool operator==(const EngineStatus&) const = default;
 };
@@ -73,6 +76,9 @@ class Engine {
   void PinCall(PinnedCall& pinned, TimePoint now);
   void StartNextQuery(PinnedCall& pinned, TimePoint now);
   void HandleOutcome(const QueryOutcome& outcome, TimePoint now);
+  // Finishes a call whose queries have all succeeded, or repeats those whose responses hold an item
+  // that has been blocked since their start.
+  void CompleteCall(PinnedCall& pinned, TimePoint now);
   void UnpinCall(PinnedCall& pinned, TimePoint now);
   void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
 

@@ -38,8 +38,8 @@ PinnedCall* BulkWindow::ReserveQuery(TimePoint now) {
   for (size_t step = 0; step < calls_.size() && cost_ < window_cost; ++step) {
     PinnedCall& pinned = *calls_.front();
     calls_.splice(calls_.end(), calls_, calls_.begin());
-    if (pinned.started_count == pinned.call.batch.requests_size()) continue;
-    AddLoad(pinned, EstimateRequestCost(pinned.call.batch.requests(pinned.started_count)));
+    if (pinned.started_count == pinned.GetQueryCount()) continue;
+    AddLoad(pinned, EstimateRequestCost(pinned.call.batch.requests(pinned.GetNextRequestIndex())));
     return &pinned;
   }
   return nullptr;
@@ -63,7 +63,7 @@ std::vector<std::pair<PinnedCall*, absl::Status>> BulkWindow::ListAbandonedCalls
     if (call.is_cancelled != nullptr && *call.is_cancelled) {
       abandoned_calls.emplace_back(pinned, absl::CancelledError("the client cancelled the call"));
     } else if (pinned->started_count == pinned->finished_count &&
-               now >= GetQueryDeadline(call, pinned->started_count, now)) {
+               now >= GetQueryDeadline(call, pinned->GetNextRequestIndex(), now)) {
       abandoned_calls.emplace_back(
           pinned,
           absl::DeadlineExceededError(fmt::format(

@@ -16,6 +16,11 @@ struct PinnedCall {
   RoutesPointer routes;
   // One per request.
   std::vector<VersionChoice> choices;
+  // The requests that run again after all others, because a takedown has hit their responses, and
+  // the routes with its blocklist. Null for those of `routes`.
+  std::vector<int> repeated_indexes;
+  RoutesPointer blocklist_routes;
+  // Of queries: the requests, and then those of `repeated_indexes`.
   int started_count = 0;
   int finished_count = 0;
   int restart_count = 0;
@@ -30,6 +35,16 @@ struct PinnedCall {
   bool is_bulk = false;
   // For a bulk call: the cost of its queries in flight.
   int64_t running_cost = 0;
+
+  int GetQueryCount() const {
+    return call.batch.requests_size() + static_cast<int>(repeated_indexes.size());
+  }
+  // Requires started_count < GetQueryCount().
+  int GetNextRequestIndex() const {
+    const int request_count = call.batch.requests_size();
+    return started_count < request_count ? started_count
+                                         : repeated_indexes[started_count - request_count];
+  }
 };
 
 }  // namespace lockstep::router

@@ -40,6 +40,12 @@ struct QueryTask {
   // Nodes search it at a lower priority, so its latency says nothing about them. Set for a bulk
   // call, and for a query that has proved costly.
   bool is_bulk = false;
+  // If not null, newer routes whose blocklist replaces that of `routes`.
+  const Routes* blocklist_routes = nullptr;
+
+  const Routes& GetBlocklistRoutes() const {
+    return blocklist_routes ? *blocklist_routes : *routes;
+  }
 };
 
 // The state of a running query. QueryRunner reuses these objects and their memory.

@@ -42,7 +42,7 @@ absl::Status CreateSelector(Query& query, const internal::ColumnSchema& schema) 
   }
   LOCKSTEP_RETURN_IF_ERROR(AddContext(ResolveExclusions(query, schema.id_type()), "excluded ids"));
   if (schema.id_type() == v1::ID_TYPE_STRING) {
-    options.blocklist = task.routes->blocklist.get();
+    options.blocklist = task.GetBlocklistRoutes().blocklist.get();
   }
   options.row_count = task.version->row_count;
   query.selector = std::make_unique<HitSelector>(std::move(options));

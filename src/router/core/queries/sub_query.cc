@@ -83,7 +83,9 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
       message.set_lookup_string_id(std::string(query.item_string_id));
     return;
   }
-  message.set_blocklist_removal_count(task.routes->blocklist->GetRecord().removal_count());
+  const internal::BlocklistRecord& record = task.GetBlocklistRoutes().blocklist->GetRecord();
+  message.set_blocklist_removal_count(record.removal_count());
+  message.set_blocklist_sequence(record.sequence());
   AppendValues(*message.mutable_vector(), task.vector);
   const std::string& plan = attempt.round == 0 && !query.plan.first_round_bytes.empty()
                                 ? query.plan.first_round_bytes
@@ -112,6 +114,16 @@ bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubRep
 }
 
 size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& reply) {
+  Attempt& attempt = query.attempts[index];
+  if (!reply.blocked_ids().empty()) {
+    // A blocked hit may have displaced any other of its group, so the reply counts as empty.
+    query.exclude_ids.insert(query.exclude_ids.end(), reply.blocked_ids().begin(),
+                             reply.blocked_ids().end());
+    query.SortExcludedIds();
+    attempt.hits = {};
+    attempt.is_truncated = attempt.had_blocked_hits = true;
+    return reply.blocked_ids_size();
+  }
   const size_t offset = query.hits.size();
   query.hits.resize(offset + reply.ids_size());
   std::ranges::transform(reply.ids(), reply.scores(), query.hits.begin() + offset,
@@ -120,7 +132,7 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
     query.selector->StoreRecords(reply, std::span(query.hits).subspan(offset));
 
   const size_t excluded_count = query.exclude_ids.size();
-  const Routes& routes = *query.task.routes;
+  const Routes& routes = query.task.GetBlocklistRoutes();
   if (const index::IdSet* id_set = routes.blocklist->GetIdSet();
       id_set != nullptr && !AppliedBlocklist(reply, *routes.table)) {
     const auto& blocked_ids = id_set->GetIds();
@@ -136,7 +148,6 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
   const size_t blocked_count = query.exclude_ids.size() - excluded_count;
   if (blocked_count > 0) query.SortExcludedIds();
 
-  Attempt& attempt = query.attempts[index];
   attempt.hits = {static_cast<uint32_t>(offset), static_cast<uint32_t>(query.hits.size() - offset)};
   attempt.is_truncated = reply.truncated();
   attempt.had_blocked_hits = blocked_count > 0;

@@ -58,6 +58,8 @@ const internal::RouterReport& ReportBuilder::BuildReport(const internal::Routing
   report_.set_cluster_id(table.cluster_id());
   report_.set_table_number(table.number());
   report_.set_blocklist_digest(blocklist_digest);
+  report_.set_blocklist_sequence(
+      std::ranges::min(statuses_, {}, &EngineStatus::blocklist_sequence).blocklist_sequence);
   report_.set_drained_table_number(std::min(
       table.number(),
       std::ranges::min(statuses_, {}, &EngineStatus::drained_table_number).drained_table_number));
@@ -69,6 +71,10 @@ const internal::RouterReport& ReportBuilder::BuildReport(const internal::Routing
     if (std::ranges::all_of(statuses_, has_prepared)) report_.add_prepared_manifest_digests(digest);
   }
   return report_;
+}
+
+bool ReportBuilder::HasReachableNode() const {
+  return std::ranges::all_of(statuses_, &EngineStatus::has_reachable_node);
 }
 
 void ReportBuilder::FinishWindow(TimePoint now) {

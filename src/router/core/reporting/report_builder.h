@@ -23,6 +23,8 @@ class ReportBuilder {
   // second, so equal states give equal reports in between.
   const internal::RouterReport& BuildReport(const internal::RoutingTable& table,
                                             const std::string& blocklist_digest, TimePoint now);
+  // Returns whether each engine has a connection to some node.
+  bool HasReachableNode() const;
 
  private:
   struct ErrorCounts {

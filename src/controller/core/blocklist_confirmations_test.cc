@@ -1,0 +1,143 @@
+#include "controller/core/blocklist_confirmations.h"
+
+#include "common/testing/assertions.h"
+#include "controller/core/core.h"
+#include "controller/core/known_routers.h"
+
+namespace lockstep::controller {
+namespace {
+
+using ::testing::HasSubstr;
+
+// The table has list 3, and a version with string ids.
+class BlocklistConfirmationsTest : public testing::Test {
+ protected:
+  BlocklistConfirmationsTest() {
+    auto table = std::make_shared<internal::RoutingTable>();
+    table->set_number(10);
+    table->mutable_controller()->set_blocklist_sequence(3);
+    table->mutable_blocklist()->set_digest("current");
+    table->mutable_active()->mutable_columns()->set_id_type(v1::ID_TYPE_STRING);
+    snapshot_.table = table;
+    request_.add_added_string_ids("sku-1");
+  }
+
+  internal::RouterReport& AddRouter(const std::string& name, const std::string& address) {
+    auto report = std::make_shared<internal::RouterReport>();
+    report->set_grpc_address(address);
+    report->set_blocklist_sequence(3);
+    report->set_blocklist_digest("current");
+    snapshot_.reports.routers[name] = report;
+    return *report;
+  }
+
+  internal::NodeReport& AddNode(const std::string& name, const std::string& address) {
+    auto report = std::make_shared<internal::NodeReport>();
+    report->set_query_address(address);
+    report->set_blocklist_sequence(3);
+    report->set_blocklist_digest("current");
+    snapshot_.reports.nodes[name] = report;
+    return *report;
+  }
+
+  void UpdateTable() {
+    snapshot_.wall_time_ms += 1000;
+    snapshot_.table = std::make_shared<internal::RoutingTable>(core_.BeginUpdate(snapshot_).table);
+  }
+
+  // Returns an empty string for a confirmed change.
+  std::string DescribeUnconfirmed() {
+    UpdateTable();
+    const BlocklistConfirmations confirmations(snapshot_, request_);
+    return confirmations.IsComplete() ? "" : confirmations.DescribeUnconfirmed();
+  }
+
+  Core core_{CoreOptions()};
+  Snapshot snapshot_;
+  v1::UpdateBlocklistRequest request_;
+};
+
+TEST_F(BlocklistConfirmationsTest, NeedsBothTheSequenceAndTheDigest) {
+  internal::RouterReport& router = AddRouter("r", "r:1");
+  router.set_table_number(1000);
+  router.set_drained_table_number(1000);
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+  // It may still load list 2, which lacks the id.
+  router.set_blocklist_sequence(1);
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("have not applied it: r;"));
+  // A list from before a restore.
+  router.set_blocklist_sequence(9);
+  router.set_blocklist_digest("other");
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("have not applied it: r;"));
+}
+
+TEST_F(BlocklistConfirmationsTest, AbsentRouterNeedsEveryNodeHoweverItLeft) {
+  for (const bool is_stopping : {false, true}) {
+    AddRouter("r", "r:1").set_stopping(is_stopping);
+    AddNode("n", "n:1");
+    UpdateTable();
+    snapshot_.reports.routers.clear();
+    EXPECT_EQ(DescribeUnconfirmed(), "");
+    snapshot_.reports.nodes.clear();
+    snapshot_.wall_time_ms += int64_t{1000} * 3'600'000;
+    EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("routers r and nodes n have not"));
+    AddRouter("r", "r:1");
+    EXPECT_EQ(DescribeUnconfirmed(), "");
+  }
+}
+
+TEST_F(BlocklistConfirmationsTest, ReplacementUnderTheSameNameConfirmsNothing) {
+  AddRouter("s", "old:1").set_instance_id("old");
+  AddNode("s", "old:2");
+  UpdateTable();
+  AddRouter("s", "new:1").set_instance_id("new");
+  AddNode("s", "new:2");
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("routers s@old:1 have not"));
+  TableUpdate update = core_.BeginUpdate(snapshot_);
+  ASSERT_TRUE(RemoveKnownRouter(update, "s@old:1"));
+  snapshot_.table = std::make_shared<internal::RoutingTable>(update.table);
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+
+  // One data directory has one process.
+  AddRouter("s", "moved:1").set_instance_id("new");
+  AddNode("s", "moved:2");
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+}
+
+TEST_F(BlocklistConfirmationsTest, ManyStoppedRoutersTakeBoundedSpaceAndStillCount) {
+  AddNode("n", "n:1");
+  for (int index = 0; index < 300; ++index) {
+    internal::RouterReport& router = AddRouter(fmt::to_string(index), fmt::to_string(index));
+    router.set_stopping(true);
+    if (index == 0) router.clear_blocklist_sequence();
+    UpdateTable();
+    snapshot_.reports.routers.clear();
+  }
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("routers older-routers have not"));
+  EXPECT_EQ(snapshot_.table->controller().routers_size(), 100);
+}
+
+TEST_F(BlocklistConfirmationsTest, RouterOfThePreviousReleaseConfirmsOnlyWhatItApplies) {
+  internal::RouterReport& router = AddRouter("r", "r:1");
+  router.clear_blocklist_sequence();
+  router.set_table_number(1000);
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("have not applied it: r;"));
+  router.set_drained_table_number(1000);
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+  // It does not match this integer with the string "-5".
+  request_.add_added_ids(-5);
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("have not applied it: r;"));
+  request_.add_added_string_ids("-5");
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+}
+
+TEST_F(BlocklistConfirmationsTest, NodeOfThePreviousReleaseCoversNoRouter) {
+  AddRouter("r", "r:1");
+  AddNode("n", "n:1").clear_blocklist_sequence();
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+  snapshot_.reports.routers.clear();
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("routers r and nodes n have not"));
+}
+
+}  // namespace
+}  // namespace lockstep::controller
