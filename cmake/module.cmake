@@ -1,12 +1,14 @@
-# lockstep_add_module(<name> DEPENDENCIES ... [TEST_DEPENDENCIES ...] [TEST_SHARD_COUNT <n>])
+include(GoogleTest)
+
+# lockstep_add_module(<name> DEPENDENCIES ... [TEST_DEPENDENCIES ...])
 #
 # Defines targets from the sources below the current directory:
 #   lockstep_<name>          the library
 #   lockstep_<name>_testing  testing/*.cc, support code for tests
-#   <name>_test              *_test.cc, which CTest runs as <n> processes with the label <name>
+#   <name>_test              *_test.cc, whose cases CTest runs one by one with the label <name>
 #   <stem>                   one executable per *_benchmark.cc (release) and *_fuzz.cc (asan)
 function(lockstep_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" TEST_SHARD_COUNT "DEPENDENCIES;TEST_DEPENDENCIES")
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDENCIES;TEST_DEPENDENCIES")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
   foreach(source IN LISTS sources)
     if(source MATCHES "_(test|benchmark|fuzz)\\.cc$")
@@ -36,15 +38,8 @@ function(lockstep_add_module name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE ${test_libraries} GTest::gmock_main)
     lockstep_use_precompiled_headers(${name}_test test)
-    if(NOT module_TEST_SHARD_COUNT)
-      set(module_TEST_SHARD_COUNT 1)
-    endif()
-    math(EXPR last_shard "${module_TEST_SHARD_COUNT} - 1")
-    foreach(shard RANGE ${last_shard})
-      add_test(NAME ${name}.${shard} COMMAND ${name}_test)
-      set_tests_properties(${name}.${shard} PROPERTIES LABELS ${name} ENVIRONMENT
-        "GTEST_TOTAL_SHARDS=${module_TEST_SHARD_COUNT};GTEST_SHARD_INDEX=${shard}")
-    endforeach()
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES PROPERTIES LABELS ${name}
+                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300)
   endif()
   if(LOCKSTEP_SANITIZERS)
     set(benchmark_sources "")

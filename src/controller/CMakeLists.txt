@@ -1,3 +1,2 @@
 lockstep_add_module(controller DEPENDENCIES lockstep_cluster lockstep_status_page
-  TEST_DEPENDENCIES lockstep_cluster_testing lockstep_store_testing
-  TEST_SHARD_COUNT 12)
+  TEST_DEPENDENCIES lockstep_cluster_testing lockstep_store_testing)
