@@ -23,7 +23,7 @@ A share of the provisioned cores was the first idea. A cluster at a tenth of its
 ten times that share of its real work on checks. The budget is 2% of the CPU time of the searches, with 2% of
 one core as the least, so that a small cluster still gets a figure.
 
-The exact search runs under `SCHED_IDLE`. A thread of that class can be starved while it holds a replica that
+The exact search runs at [low priority](bug-live-recall-on-busy-host.md). It can be slow while it holds a replica that
 a rollout needs to free, so it pins the catalog for one shard at a time.
 
 ## The alert

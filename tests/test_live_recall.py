@@ -1,7 +1,12 @@
 """The recall of real queries, and the fallback from ivf to exact, as operators see them."""
 
+import contextlib
 import json
+import os
+import random
+import subprocess
 from dataclasses import replace
+from functools import partial
 
 import lockstep
 import numpy as np
@@ -43,10 +48,15 @@ def get_live_recall(status, kind):
     return next((entry for entry in status["live_recall"] if entry["kind"] == kind), None)
 
 
+def call_batch_method(process, method, batch):
+    serializers = (batch.__class__.SerializeToString, search_pb2.BatchSearchResponse.FromString)
+    return process.get_channel().unary_unary(f"/lockstep.v1.{method}", *serializers)(batch)
+
+
 def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, browser, tmp_path):
     version, queries = build_ivf_version(store, "v1", tmp_path / "data")
     cluster = start_cluster(servers=3, controller_flag=["--live-recall-cpu-share=1"])
-    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
     query, tag_filter = queries[0], {"all_of": ["even"]}
     # The arguments of the search, and the query and the conditions of the reference.
     cases = {
@@ -67,8 +77,9 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
             cluster.search(k=K, **arguments), version, vector, K, **conditions
         )
         assert get_live_recall(status, kind)["mean"] == pytest.approx(expected, abs=0.01), kind
-        metric = cluster.controllers[0].get_metric("lockstep_controller_live_recall", kind=kind)
-        assert metric in (0, pytest.approx(expected, abs=0.01))
+        get_metric = cluster.controllers[0].get_metric
+        metric = wait_until(partial(get_metric, "lockstep_controller_live_recall", kind=kind))
+        assert metric == pytest.approx(expected, abs=0.01), kind
 
     np.save(tmp_path / "queries.npy", queries[:16])
     arguments = ["compare", "v1", "--json", f"--queries={tmp_path}/queries.npy"]
@@ -85,11 +96,10 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
     # Traffic of only the hardest queries has a lower recall than the calibrated mean.
     worst = np.array(sorted(queries, key=count_true_hits)[:3])
     assert max(measure_recall(cluster.search(row, K), version, row, K) for row in worst) < 0.9
-    # The first cluster's window holds samples of all queries, and replaces them only as fast as
-    # exact searches at idle priority run.
+    # The first cluster's window holds samples of all queries.
     cluster.stop()
     cluster = start_cluster(servers=3, controller_flag=["--live-recall-cpu-share=1"])
-    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
     with (
         watch_cluster(cluster, browser, tmp_path) as view,
         BackgroundLoad(cluster, {"model-a": worst}, K),
@@ -98,6 +108,23 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
         wait_for_text(browser, "#recall .warning", "0.")
         assert "live recall  0." in view.read_status()
         assert view.prometheus.evaluate_query('lockstep_controller_live_recall{kind="plain"} < 0.9')
+
+
+def test_exact_search_proceeds_without_an_idle_core(store, start_cluster):
+    store.build_version("v1", make_catalog(ITEM_COUNT, DIMENSION))
+    cluster = start_cluster(servers=1, replicas=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    requests = [make_request(query, K, version="v1") for query in make_queries(32, DIMENSION)]
+    batch = search_pb2.BatchSearchRequest(requests=requests)
+    core = str(random.choice(sorted(os.sched_getaffinity(0))))
+    affinity_command = ["taskset", "--all-tasks", "--cpu-list", "--pid", core]
+    subprocess.run([*affinity_command, str(cluster.servers[0].pid)], check=True)
+    with contextlib.ExitStack() as stack:
+        for _ in range(3):
+            busy_loop = ["taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done"]
+            stack.callback(stack.enter_context(subprocess.Popen(busy_loop)).kill)
+        answer = call_batch_method(cluster.get_leader(), "AdminService/SearchExactly", batch)
+    assert [len(response.ids) for response in answer.responses] == [K] * len(requests)
 
 
 def test_exact_search_applies_every_condition_of_a_request(store, start_cluster):
@@ -125,16 +152,13 @@ def test_exact_search_applies_every_condition_of_a_request(store, start_cluster)
     requests.append(make_request(None, 50, version="v1", string_item_id=best_ids[1]))
     batch = search_pb2.BatchSearchRequest(requests=requests)
 
-    def call_method(process, method):
-        serializers = (batch.__class__.SerializeToString, search_pb2.BatchSearchResponse.FromString)
-        return process.get_channel().unary_unary(f"/lockstep.v1.{method}", *serializers)(batch)
-
     def search_exactly_without_blocked_id():
-        responses = call_method(cluster.get_leader(), "AdminService/SearchExactly").responses
+        leader = cluster.get_leader()
+        responses = call_batch_method(leader, "AdminService/SearchExactly", batch).responses
         return all(blocked_hash not in response.ids for response in responses) and responses
 
     # The version is exact, so the router's answers are the true ones.
-    expected = call_method(cluster.routers[0], "SearchService/BatchSearch").responses
+    expected = call_batch_method(cluster.routers[0], "SearchService/BatchSearch", batch).responses
     assert len({tuple(response.ids) for response in expected}) == len(requests)
     # `blocklist add` waits for the routers, but an exact search uses the lists of the nodes.
     actual = wait_until(search_exactly_without_blocked_id, "the nodes to apply the blocklist")

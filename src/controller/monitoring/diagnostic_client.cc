@@ -14,7 +14,7 @@ namespace lockstep::controller {
 namespace {
 
 constexpr Duration kSampleTimeout = std::chrono::seconds(1);
-// Within the deadline of an admin call. A search at idle priority is slow on a busy node.
+// Within the deadline of an admin call. A search at low priority is slow on a busy node.
 constexpr Duration kSearchTimeout = std::chrono::seconds(50);
 // Restarted processes may have new ports, so the stubs of old addresses accumulate.
 constexpr size_t kMaxStubCount = 4096;

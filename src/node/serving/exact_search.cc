@@ -10,7 +10,7 @@
 namespace lockstep::node {
 namespace {
 
-// Idle priority does not keep a scan from slowing the other thread of its core, or from using the
+// A low priority does not keep a scan from slowing the other thread of its core, or from using the
 // memory bandwidth. Without pauses, a busy server's queue grows for as long as the scan lasts.
 class ScanPacer {
  public:
@@ -104,7 +104,8 @@ absl::Status SearchExactly(const internal::ExactSearchRequest& request,
   for (int count = 0; count < request.queries_size(); ++count) response.add_replies();
   const auto search_shards = [&]() -> absl::Status {
     SetThreadName("exact-search");
-    SetIdleThreadPriority();
+    // At idle priority, a search on a busy host would never end.
+    LowerThreadPriority();
     const FaultInjector no_faults;
     TaskSearcher searcher(no_faults);
     ScanPacer pacer(request.is_paced());
