@@ -7,15 +7,19 @@ from pathlib import Path
 
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries, wait_until
+from harness.binary import skip_outside_ci
 from harness.etcd import run_etcdctl
 from harness.files import get_file_sizes
+from harness.process import list_threads
 
 VERSION_COUNT = 4
 SPACES = [f"model-{index}" for index in range(VERSION_COUNT)]
-# The routing table grows until it lists this many commands.
-TABLE_HISTORY_LENGTH = 128
-# Over 200 later cutovers: 20 kB per cutover.
-ALLOWED_STEADY_GROWTH = {("resident_bytes", "controller-0"): 4 << 20}
+# Free memory in the allocator's caches would add up to 8 MiB of noise to a resident set.
+ALLOCATOR_SETTINGS = {"MALLOC_CONF": "tcache:false,dirty_decay_ms:0"}
+# In the second half of the long form, which is 10 kB per cutover for each process.
+ALLOWED_STEADY_GROWTH_BYTES = 2_000_000
+# The name of an admin call's thread, which the workers that it starts inherit.
+CALL_THREAD_NAME = "grpc-call"
 # etcd keeps up to 10 s of history.
 MAX_HISTORY_AGE_S = 20
 
@@ -42,22 +46,38 @@ def test_refresh_of_6_shards_fetches_6_segments_per_replica(store, start_cluster
     assert count_fetched_segments(cluster) == (48 + 6) * 3
 
 
+def test_controller_keeps_its_workers_between_validations(store, start_cluster):
+    """Shutting them down can crash it; see journal/bug-controller-worker-shutdown.md."""
+    if len(os.sched_getaffinity(0)) == 1:
+        skip_outside_ci("a controller on one core has no workers")
+    for seed, space in enumerate(SPACES[:2]):
+        store.build_version(space, make_catalog(seed=seed, space=space))
+    cluster = start_cluster()
+    cluster.run_command("rollout", SPACES[0])
+    cluster.run_command("rollout", SPACES[1], "--dry-run")
+    threads = list_threads(cluster.controllers[0].pid, CALL_THREAD_NAME)
+    cluster.run_command("rollout", SPACES[1], "--wait-for=complete", "--retain=0s")
+    assert threads & list_threads(cluster.controllers[0].pid, CALL_THREAD_NAME)
+
+
 def measure_resources(cluster):
     """Returns figures by (resource, process name)."""
     figures = {}
     for process in cluster.nodes + cluster.routers + cluster.controllers:
         status = Path(f"/proc/{process.pid}/status").read_text()
         figures["resident_bytes", process.name] = int(re.search(r"VmRSS:\s+(\d+)", status)[1]) << 10
-        figures["threads", process.name] = int(re.search(r"Threads:\s+(\d+)", status)[1])
+        call_thread_count = len(list_threads(process.pid, CALL_THREAD_NAME))
+        # The controller's workers start on demand, up to one per core.
+        worker_count = min(call_thread_count, len(os.sched_getaffinity(0)) - 1)
+        figures["threads", process.name] = len(list_threads(process.pid)) - worker_count
         figures["descriptors", process.name] = len(os.listdir(f"/proc/{process.pid}/fd"))
         figures["disk_bytes", process.name] = sum(
             get_file_sizes(process.data_directory / "blobs").values()
         )
     etcd = cluster.etcd_members[0]
-    # The file also holds up to 10 s of history, which grows with the machine's speed. etcd updates
-    # the pages in use with a write.
-    run_etcdctl(etcd, "put", "/test/key", "")
-    figures["etcd_bytes", etcd.name] = etcd.get_metric("etcd_mvcc_db_total_size_in_use_in_bytes")
+    # The current keys and values. check_etcd_history bounds the rest of etcd's file.
+    listing = run_etcdctl(etcd, "get", "--prefix", "", "--write-out=json").stdout
+    figures["etcd_bytes", etcd.name] = len(listing)
     return figures
 
 
@@ -65,6 +85,7 @@ def measure_resources(cluster):
 def test_resources_are_flat_over_cutovers(store, start_cluster, cutover_count):
     for seed, space in enumerate(SPACES):
         store.build_version(space, make_catalog(item_count=40_000, seed=seed, space=space))
+    store.environment |= ALLOCATOR_SETTINGS
     cluster = start_cluster(controller_flag=["--idle-period=0s"])
     cluster.run_command("rollout", SPACES[0])
     # A leak of one version per cutover would be 100 MB in the short form.
@@ -89,27 +110,33 @@ def test_resources_are_flat_over_cutovers(store, start_cluster, cutover_count):
             cluster.run_command("rollout", name, "--wait-for=complete", "--retain=0s")
             check_etcd_history()
 
-    def list_grown_resources():
-        return {
-            key: (baseline[key], figure)
-            for key, figure in measure_resources(cluster).items()
-            if figure - baseline[key] > allowed_growth.get(key[0], float("inf"))
-        }
+    def measure_minimum():
+        """Omits what a process holds only briefly, such as the buffers of a call."""
+        readings = [measure_resources(cluster) for _ in range(10)]
+        return {key: min(reading[key] for reading in readings) for key in readings[0]}
+
+    def wait_for_flat_resources(earlier, allowed):
+        def list_grown_resources():
+            return {
+                key: (earlier[key], figure)
+                for key, figure in measure_resources(cluster).items()
+                if figure - earlier[key] > allowed.get(key[0], float("inf"))
+            }
+
+        try:
+            wait_until(lambda: not list_grown_resources(), "flat resources", 20, interval_s=0.5)
+        finally:
+            print("grown:", list_grown_resources())
 
     with BackgroundLoad(cluster, dict.fromkeys(SPACES, make_queries(20)), interval_s=0.05) as load:
         run_cutovers(range(1, 2 * VERSION_COUNT + 1))
         baseline = measure_resources(cluster)
         run_cutovers(range(2 * VERSION_COUNT + 1, cutover_count // 2 + 1))
-        halfway = measure_resources(cluster)
+        halfway = measure_minimum()
         run_cutovers(range(cutover_count // 2 + 1, cutover_count + 1))
-        final = measure_resources(cluster)
+        final = measure_minimum()
     assert load.check_answers() == set(SPACES)
     print("before:", baseline, "halfway:", halfway, "final:", final, sep="\n")
-    try:
-        wait_until(lambda: not list_grown_resources(), "flat resources", 20, interval_s=0.5)
-    finally:
-        print("grown:", list_grown_resources())
-    if cutover_count // 2 > TABLE_HISTORY_LENGTH:
-        for key, allowed_bytes in ALLOWED_STEADY_GROWTH.items():
-            if key[0] in allowed_growth:
-                assert final[key] - halfway[key] <= allowed_bytes, key
+    wait_for_flat_resources(baseline, allowed_growth)
+    if "resident_bytes" in allowed_growth and cutover_count == 400:
+        wait_for_flat_resources(halfway, {"resident_bytes": ALLOWED_STEADY_GROWTH_BYTES})

@@ -1,5 +1,6 @@
 #include "controller/server.h"
 
+#include <oneapi/tbb/global_control.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/etcd/etcd_client.h"
@@ -20,6 +21,10 @@ constexpr Duration kShutdownGracePeriod = 200ms;
 }  // namespace
 
 absl::Status RunController(const ControllerOptions& options, const std::stop_token& stop_token) {
+  // Without this reference, oneTBB detaches its workers whenever a validation's thread ends, and
+  // pthread_detach can read the unmapped stack of a worker that has just exited.
+  static const auto* const worker_pool [[maybe_unused]] =
+      new tbb::task_scheduler_handle(tbb::attach());
   const ServerOptions& server = options.server;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(server.store_uri));
   cluster::EtcdClient etcd(

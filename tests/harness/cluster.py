@@ -9,7 +9,7 @@ from pathlib import Path
 from lockstep.v1 import search_pb2
 
 from harness.binary import format_flags, run_lockstep, start_lockstep
-from harness.process import Process
+from harness.process import CRASH_SIGNALS, Process
 from harness.search import (
     SearchError,
     call_search_service,
@@ -64,6 +64,14 @@ class Cluster:
             log = process.read_log()
             crash = process.role != "etcd" and CRASH_PATTERN.search(log)
             assert not crash, f"{process} crashed:\n{log[crash.start() :][:6000]}"
+        killed = re.findall(r"(\S+) was killed by signal (\d+)", self.read_launcher_log())
+        for name, signal_number in killed:
+            assert int(signal_number) not in CRASH_SIGNALS, (
+                f"{name} died of signal {signal_number}:\n{self.processes[name].read_log()[-6000:]}"
+            )
+
+    def read_launcher_log(self):
+        return (self.directory / "up.log").read_text(errors="replace")
 
     def start(self):
         """Runs `up`, which resumes the cluster after stop, and waits for cluster.json."""
@@ -100,9 +108,13 @@ class Cluster:
         for process in self.processes.values():
             process.close_channel()
             if process.was_restarted():
-                process.kill()
+                process.send_signal(signal.SIGKILL)
         self.launcher.send_signal(signal_number)
-        return self.launcher.wait(timeout=60)
+        exit_status = self.launcher.wait(timeout=60)
+        for process in self.processes.values():
+            if process.was_restarted():
+                process.kill()
+        return exit_status
 
     def add_process(self, name, role, argv, directory, grpc_address, http_address):
         """Starts argv, whose data is in directory/name, and stops it with the cluster."""

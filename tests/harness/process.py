@@ -14,6 +14,7 @@ from harness.waiting import wait_until
 
 # Without these variables, a restarted process of a sanitizer build would use other settings.
 SANITIZER_VARIABLES = {key: value for key, value in os.environ.items() if "SAN_OPTIONS" in key}
+CRASH_SIGNALS = {signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
 
 
 def is_process_running(pid):
@@ -32,6 +33,16 @@ def read_thread_states(pid):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             states.add(path.read_text().rpartition(")")[2].split()[0])
     return states
+
+
+def list_threads(pid, name=None):
+    """Returns the ids of the process's threads, or of those with the given name."""
+    thread_ids = set()
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if name in (None, (path / "comm").read_text().strip()):
+                thread_ids.add(int(path.name))
+    return thread_ids
 
 
 class Process:
@@ -162,6 +173,9 @@ class Process:
 
     def _wait_for_exit(self):
         wait_until(lambda: not self.is_running(), f"{self} to exit", interval_s=0.005)
-        if self._restarted_child is not None:
-            self._restarted_child.wait()
         self.pid = None
+        if self._restarted_child is not None:
+            signal_number = -self._restarted_child.wait()
+            assert signal_number not in CRASH_SIGNALS, (
+                f"{self} died of signal {signal_number}:\n{self.read_log()[-6000:]}"
+            )
