@@ -40,8 +40,13 @@ class DirectoryStore final : public Store {
     LOCKSTEP_RETURN_IF_ERROR(CheckMounted());
     LOCKSTEP_ASSIGN_OR_RETURN(AtomicFile file, AtomicFile::Create(root_ / key));
     LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(bytes));
-    return ClassifyError(mode == PutMode::kReplace ? file.CommitReplacing()
-                                                   : file.CommitIfAbsent());
+    const absl::Status status =
+        mode == PutMode::kReplace ? file.CommitReplacing() : file.CommitIfAbsent();
+    // The writer of an existing file or directory may have failed before it synced the entry.
+    if (status.ok() || absl::IsAlreadyExists(status)) {
+      LOCKSTEP_RETURN_IF_ERROR(ClassifyError(SyncDirectories(key)));
+    }
+    return ClassifyError(status);
   }
 
   absl::StatusOr<ObjectInfo> GetObjectInfo(const std::string& key) override {
@@ -64,7 +69,8 @@ class DirectoryStore final : public Store {
 
   absl::Status DeleteObject(const std::string& key) override {
     const std::filesystem::path path = root_ / key;
-    if (unlink(path.c_str()) == 0) return absl::OkStatus();
+    // Otherwise a power loss could restore the name of a version whose blobs are deleted.
+    if (unlink(path.c_str()) == 0) return SyncDirectories(key);
     return errno == ENOENT ? CheckMounted() : MakeErrnoStatus("cannot delete " + path.string());
   }
 
@@ -80,6 +86,17 @@ class DirectoryStore final : public Store {
   }
 
  private:
+  // Syncs each directory from that of `key` up to the root.
+  absl::Status SyncDirectories(std::filesystem::path key) const {
+    while (key.has_relative_path()) {
+      key = key.parent_path();
+      LOCKSTEP_ASSIGN_OR_RETURN(const File directory,
+                                File::Open(root_ / key, O_RDONLY | O_DIRECTORY));
+      LOCKSTEP_RETURN_IF_ERROR(directory.SyncToDisk());
+    }
+    return absl::OkStatus();
+  }
+
   absl::StatusOr<std::vector<ObjectInfo>> ListFiles(const std::string& prefix) {
     std::vector<ObjectInfo> objects;
     const std::filesystem::path directory = root_ / prefix;
