@@ -299,19 +299,22 @@ def test_split_build_equals_a_single_build(store, tmp_path):
     with pytest.raises(AssertionError, match="prepared for space"):
         store.run_build("v1", replace(first, space="model-b"), step="shards", only_shards="0-3")
     store.run_build("v1", first, step="shards", only_shards="0-3")
-    assert "shards 4,5 of" in run_build(store, "v1", 1, step="publish").stderr
+    assert "shards 4,5 of" in run_build(store, "v1", 1, step="publish", shards=6).stderr
 
     store.run_build("v1", first, step="shards", only_shards="4,5")
-    assert "prepared for 3000" in run_build(store, "v1", 1, step="publish").stderr
+    assert "prepared for 3000" in run_build(store, "v1", 1, step="publish", shards=6).stderr
 
     misplaced_ids = replace_element(second.ids.astype(int), 0, int(first.ids[0]))
     misplaced = replace(second, ids=misplaced_ids, shards=shards[shards >= 4])
     store.run_build("v1", misplaced, step="shards", only_shards="4,5")
-    assert f"duplicate id {first.ids[0]} is in" in run_build(store, "v1", 1, step="publish").stderr
+    assert (
+        f"duplicate id {first.ids[0]} is in"
+        in run_build(store, "v1", 1, step="publish", shards=6).stderr
+    )
 
     store.run_build("v1", second, step="shards", only_shards="4,5")
-    run_build(store, step="publish")
-    run_build(store, step="publish")
+    run_build(store, step="publish", shards=6)
+    run_build(store, step="publish", shards=6)
     assert not list((store.path / "builds").rglob("*.json"))
     store.build_version("v1", catalog, make_queries(50))
 
@@ -337,7 +340,7 @@ def test_ivf_records_its_recall_and_a_refresh_measures_it_again(store, tmp_path)
     store.run_build("v1", catalog, queries, step="prepare", index="ivf", shards=6)
     for shards in ("0-2", "3-5"):
         store.run_build("v1", catalog, step="shards", only_shards=shards)
-    run_build(store, step="publish")
+    run_build(store, step="publish", shards=6)
 
 
 @pytest.mark.parametrize("item_count", [1, 100, 20_000])

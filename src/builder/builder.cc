@@ -11,9 +11,11 @@
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
 #include "builder/upsert/hashed_refresh.h"
+#include "builder/upsert/string_id_resolver.h"
 #include "builder/upsert/upsert.h"
 #include "builder/version_calibration.h"
 #include "common/process.h"
+#include "manifest/cell_shards.h"
 #include "manifest/id_list.h"
 
 namespace lockstep::builder {
@@ -47,7 +49,8 @@ absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& stor
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
   LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
-                            CalibrateVersion(store, ListAllShards(version.shard_count), builder));
+                            CalibrateVersion(store, ListAllShards(version.shard_count),
+                                             options.memory_limit_bytes, builder));
   if (calibration.beats_exact) return builder;
   fallback_reason =
       fmt::format("ivf cannot beat exact on this catalog at recall {}", version.target_recall);
@@ -55,15 +58,41 @@ absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& stor
 }
 
 absl::Status VerifyRefreshRecall(store::Store& store, std::span<const uint32_t> shards,
-                                 ManifestBuilder& builder) {
+                                 uint64_t memory_limit_bytes, ManifestBuilder& builder) {
   LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
-                            CalibrateVersion(store, shards, builder));
+                            CalibrateVersion(store, shards, memory_limit_bytes, builder));
   if (calibration.meets_gates) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("with the quantizer of base \"{}\" and at a similar cost, the refresh cannot "
                   "reach recall {}; "
                   "build a full version",
                   builder.manifest.base_name(), builder.manifest.recall().target()));
+}
+
+// Returns where `base` has the items of `input`, whose string ids get the integer ids of those
+// items.
+absl::StatusOr<manifest::RowLocations> LocateInputRows(store::Store& store,
+                                                       const internal::Manifest& base,
+                                                       BuildInput& input) {
+  if (!input.columns.string_ids) return manifest::LocateRows(store, base, input.ids);
+  std::vector<std::string_view> string_ids;
+  string_ids.reserve(input.ids.size());
+  for (size_t row = 0; row < input.ids.size(); ++row)
+    string_ids.push_back(input.columns.string_ids->GetValue(row));
+  LOCKSTEP_ASSIGN_OR_RETURN(ResolvedIds resolved, ResolveStringIds(store, base, string_ids));
+  input.ids = std::move(resolved.ids);
+  manifest::RowLocations locations;
+  for (const uint64_t id : input.ids) locations.push_back(resolved.base_locations[id]);
+  return locations;
+}
+
+void SetRefreshScope(std::span<const uint32_t> shards, ManifestBuilder& builder) {
+  internal::RefreshScope& scope = *builder.samples.mutable_refresh_scope();
+  for (const uint32_t shard : shards) {
+    scope.add_shards(shard);
+    scope.set_base_item_count(scope.base_item_count() +
+                              manifest::GetLiveRowCount(builder.manifest.segments(shard)));
+  }
 }
 
 // Adds `input.shard_rows` as deltas. None of their ids is in the version yet.
@@ -126,7 +155,9 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::RowLocations base_locations,
-                            manifest::LocateRows(store, base.manifest, input.ids));
+                            LocateInputRows(store, base.manifest, input));
+  LOCKSTEP_RETURN_IF_ERROR(CheckEmptyAttributes(store, base.manifest, input));
+  if (manifest::HasCellShards(base.manifest)) SetRefreshScope(shards, builder);
   LOCKSTEP_RETURN_IF_ERROR(AssignRefreshedRows(builder, base_locations, shards, input));
   LOCKSTEP_RETURN_IF_ERROR(CheckRefresh(store, base.manifest, builder.manifest, input,
                                         base_locations, shards, trust_space));
@@ -138,7 +169,8 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
     LOCKSTEP_RETURN_IF_ERROR(ReplaceSampleQueries(options.version.queries_file, builder));
   }
   if (builder.quantizer != nullptr)
-    LOCKSTEP_RETURN_IF_ERROR(VerifyRefreshRecall(store, shards, builder));
+    LOCKSTEP_RETURN_IF_ERROR(
+        VerifyRefreshRecall(store, shards, options.memory_limit_bytes, builder));
   if (!std::ranges::all_of(moved_rows, &std::vector<uint32_t>::empty)) {
     input.shard_rows = std::move(moved_rows);
     LOCKSTEP_RETURN_IF_ERROR(AddRowsAsDeltas(store, options, std::move(input), builder));

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kChunkRowCount = 2048;
 // For the outliers of one segment per shard. The manifest holds them, and a router scores them all.
 constexpr size_t kMaxOutlierBytes = 3 << 20;
+// The same for all layers of each shard. As base64, they take half of manifest::kMaxManifestBytes.
+constexpr size_t kMaxTotalOutlierBytes = 6 << 20;
 
 bool AssignsByCell(const ManifestBuilder& builder, const BuildInput& input) {
   return manifest::HasCellShards(builder.manifest) && input.files.shard_assignment.empty() &&
@@ -161,10 +163,20 @@ absl::StatusOr<std::vector<std::vector<uint32_t>>> MoveRefreshedRows(
   return moved_rows;
 }
 
-std::string DescribeSegmentCells(const ManifestBuilder& builder, const index::Segment& segment) {
+std::string DescribeSegmentCells(const ManifestBuilder& builder, const index::Segment& segment,
+                                 const internal::SegmentReference& older_layers) {
   if (!manifest::HasCellShards(builder.manifest)) return "";
-  const size_t max_outlier_count = kMaxOutlierBytes / sizeof(float) / builder.manifest.dimension() /
-                                   builder.manifest.segments_size();
+  const size_t shard_count = builder.manifest.segments_size();
+  size_t free_bytes = kMaxTotalOutlierBytes / shard_count;
+  const auto subtract_layer = [&](const auto& layer) {
+    internal::SegmentCells cells;
+    if (cells.ParseFromString(layer.cells()))
+      free_bytes -= std::min(free_bytes, cells.outlier_values_size() * sizeof(float));
+  };
+  subtract_layer(older_layers);
+  std::ranges::for_each(older_layers.changes().deltas(), subtract_layer);
+  const size_t max_outlier_count = std::min(free_bytes, kMaxOutlierBytes / shard_count) /
+                                   sizeof(float) / builder.manifest.dimension();
   return manifest::SerializeSegmentCells(
       index::ListSegmentCells(builder.quantizer->GetModel(), segment, max_outlier_count));
 }

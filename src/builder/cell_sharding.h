@@ -33,7 +33,8 @@ absl::StatusOr<std::vector<std::vector<uint32_t>>> MoveRefreshedRows(
     const ManifestBuilder& builder, manifest::RowLocations base_locations,
     std::span<const uint32_t> shards, BuildInput& input);
 
-// Returns the `cells` of the segment's reference.
-std::string DescribeSegmentCells(const ManifestBuilder& builder, const index::Segment& segment);
+// Returns the `cells` of the segment's reference. A delta follows the `older_layers` of its shard.
+std::string DescribeSegmentCells(const ManifestBuilder& builder, const index::Segment& segment,
+                                 const internal::SegmentReference& older_layers = {});
 
 }  // namespace lockstep::builder

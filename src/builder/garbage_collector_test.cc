@@ -153,7 +153,7 @@ TEST_F(GarbageCollectorTest, KeepsASplitBuildUntilItIsAbandoned) {
   ASSERT_OK(BuildSplitShards(*store_, build, {"1"}));
 
   ASSERT_OK(RunCollector());
-  ASSERT_OK(PublishSplitBuild(*store_, "split"));
+  ASSERT_OK(PublishSplitBuild(*store_, build));
   EXPECT_OK(ReadWholeVersion("split"));
   EXPECT_THAT(store_->ListObjects("builds/").value(), IsEmpty());
 }

@@ -14,7 +14,6 @@
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/training/training.h"
 #include "index/kernels/score.h"
-#include "manifest/fingerprint.h"
 #include "manifest/id_list.h"
 
 namespace lockstep::builder {
@@ -66,17 +65,6 @@ absl::Status TrainVersionQuantizer(const BuildInput& input, uint64_t total_row_c
   return absl::OkStatus();
 }
 
-// The name of a single column without a prefix is not recorded, and nor is kOtherTagsField alone.
-void AddTagFields(std::span<const std::string> fields, internal::SampleSet& samples) {
-  const bool keeps_names = std::ranges::count_if(fields, HasNoPrefix) > 1;
-  std::set<std::string> all_fields(samples.tag_fields().begin(), samples.tag_fields().end());
-  for (const std::string& field : fields) {
-    all_fields.insert(keeps_names || !HasNoPrefix(field) ? field : std::string(kOtherTagsField));
-  }
-  if (all_fields.size() == 1) all_fields.erase(std::string(kOtherTagsField));
-  *samples.mutable_tag_fields() = {all_fields.begin(), all_fields.end()};
-}
-
 absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference& blob) {
   const auto object = store.GetObjectInfo(store::GetBlobKey(blob.digest()));
   if (absl::IsNotFound(object.status()) ||
@@ -88,6 +76,17 @@ absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference&
 }
 
 }  // namespace
+
+// The name of a single column without a prefix is not recorded, and nor is kOtherTagsField alone.
+void AddTagFields(std::span<const std::string> fields, internal::SampleSet& samples) {
+  const bool keeps_names = std::ranges::count_if(fields, HasNoPrefix) > 1;
+  std::set<std::string> all_fields(samples.tag_fields().begin(), samples.tag_fields().end());
+  for (const std::string& field : fields) {
+    all_fields.insert(keeps_names || !HasNoPrefix(field) ? field : std::string(kOtherTagsField));
+  }
+  if (all_fields.size() == 1) all_fields.erase(std::string(kOtherTagsField));
+  *samples.mutable_tag_fields() = {all_fields.begin(), all_fields.end()};
+}
 
 absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& options,
                                                       const BuildInput& input,
@@ -155,13 +154,7 @@ absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
   builder.manifest.set_name(options.name);
-  if (options.vector_type) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
-                              manifest::ReadFingerprint(store, base.manifest, 0));
-    LOCKSTEP_RETURN_IF_ERROR(SetVectorType(options.vector_type,
-                                           std::span(sample.values().data(), sample.values_size()),
-                                           builder.manifest));
-  }
+  builder.samples.clear_refresh_scope();
   builder.manifest.set_base_name(base.manifest.name());
   builder.manifest.set_base_manifest_digest(base.blob.digest());
   builder.manifest.clear_upsert();

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "builder/input/build_input.h"
@@ -34,7 +35,7 @@ struct VersionOptions {
   uint32_t shard_count = 48;
   index::Metric metric = index::Metric::kDot;
   index::IndexType index_type = index::IndexType::kExact;
-  // A full version without one never loses precision, and a refresh keeps that of its base.
+  // A full version without one never loses precision.
   std::optional<index::VectorType> vector_type;
   // Required for ivf. Without it, the sample queries are drawn from the items.
   std::string queries_file;
@@ -59,6 +60,9 @@ struct ManifestBuilder {
   }
 };
 
+// Adds `fields` to `samples.tag_fields`.
+void AddTagFields(std::span<const std::string> fields, internal::SampleSet& samples);
+
 // Returns a builder without segments. Chooses the sample queries and, for ivf, trains the quantizer
 // on `input`, which is all or a uniform sample of the `total_row_count` items.
 absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& options,
@@ -70,7 +74,7 @@ absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
                                                     const internal::Manifest& manifest);
 
 // Returns a builder with the content of `base`, for a refresh or an upsert. Of `options`, only the
-// name and, if set, the space, the vector type and the tag fields are used.
+// name and, if set, the space and the tag fields are used.
 absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
                                                       const VersionOptions& options,
                                                       const manifest::StoredManifest& base);

@@ -4,12 +4,15 @@
 #include <map>
 #include <optional>
 #include <ranges>
+#include <set>
 
 #include "builder/row_metadata.h"
+#include "manifest/cell_shards.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
 #include "manifest/space_check.h"
 #include "manifest/stored_shard.h"
+#include "manifest/vector_comparison.h"
 
 namespace lockstep::builder {
 namespace {
@@ -27,6 +30,18 @@ absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInpu
                     input.files.ids, row, input.FormatId(row), base.name(), location->shard));
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<bool> HasAttributeValues(store::Store& store, const internal::Manifest& manifest,
+                                        std::string_view name) {
+  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardSample sample,
+                              manifest::ReadSummarizedSample(store, manifest, shard));
+    for (const auto& attribute : sample.fingerprint.summary().attribute_counts()) {
+      if (attribute.name() == name && attribute.row_count() > 0) return true;
+    }
+  }
+  return false;
 }
 
 // Returns a hash-chosen sample of those `rows` whose ids are in the base. It is limited to
@@ -65,15 +80,21 @@ absl::Status AddShardVectors(store::Store& store, const internal::SegmentReferen
 // Returns the sampled pairs by the shard of the refresh.
 absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
     store::Store& store, const internal::Manifest& base, const BuildInput& input,
-    std::span<const uint32_t> shards, const manifest::RowLocations& base_locations) {
-  LOCKSTEP_ASSIGN_OR_RETURN(manifest::VectorsById base_vectors,
-                            manifest::ReadFingerprints(store, base, shards));
+    std::span<const std::vector<uint32_t>> shard_rows,
+    const manifest::RowLocations& base_locations) {
+  std::set<uint32_t> base_shards;
+  for (const uint32_t row : shard_rows | std::views::join) {
+    if (base_locations[row]) base_shards.insert(base_locations[row]->shard);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      manifest::VectorsById base_vectors,
+      manifest::ReadFingerprints(store, base, std::vector(base_shards.begin(), base_shards.end())));
   std::vector<uint32_t> rows;
   std::vector<uint32_t> row_shards;
   std::map<uint32_t, std::vector<uint64_t>> unknown_ids;
-  for (const uint32_t shard : shards) {
+  for (uint32_t shard = 0; shard < shard_rows.size(); ++shard) {
     for (const uint32_t row :
-         SampleCommonRows(input, input.shard_rows[shard], base_locations, base_vectors)) {
+         SampleCommonRows(input, shard_rows[shard], base_locations, base_vectors)) {
       rows.push_back(row);
       row_shards.push_back(shard);
       const uint64_t id = input.ids[row];
@@ -89,8 +110,9 @@ absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
   std::vector<std::vector<manifest::VectorPair>> shard_pairs(base.segments_size());
   for (size_t index = 0; index < rows.size(); ++index) {
     const auto vector = index::MatrixView{values, base.dimension()}.GetRow(index);
+    const uint64_t id = input.ids[rows[index]];
     shard_pairs[row_shards[index]].push_back(
-        {std::move(base_vectors[input.ids[rows[index]]]), {vector.begin(), vector.end()}});
+        {std::move(base_vectors[id]), {vector.begin(), vector.end()}, id});
   }
   return shard_pairs;
 }
@@ -130,11 +152,52 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
   return absl::OkStatus();
 }
 
-absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInput& input) {
-  return absl::FailedPreconditionError(
-      fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
-                  "pass --trust-space if the vectors come from the same model",
-                  input.files.ids, base.name(), base.space()));
+absl::Status CheckEmptyAttributes(store::Store& store, const internal::Manifest& base,
+                                  const BuildInput& input) {
+  for (size_t position = 0; position < input.has_numbers_as_strings.size(); ++position) {
+    if (input.has_numbers_as_strings[position] == 0) continue;
+    const AttributeFile& file = input.files.attributes[position];
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_values, HasAttributeValues(store, base, file.name));
+    if (has_values) continue;
+    return absl::InvalidArgumentError(fmt::format(
+        "{0} has numbers, but attribute \"{1}\" has type string in base \"{2}\", where it has no "
+        "value; declare a numeric type in a full build, as in --attribute {1}:float64=FILE, or "
+        "store strings with --attribute {1}:string=FILE",
+        file.path, file.name, base.name()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& base,
+                               const internal::Manifest& refresh, const BuildInput& input,
+                               std::span<const std::vector<uint32_t>> shard_rows,
+                               const manifest::RowLocations& base_locations, bool trust_space) {
+  if (input.ids.empty()) return absl::OkStatus();
+  const auto is_in_base = [](const auto& location) { return location.has_value(); };
+  if (!trust_space &&
+      std::ranges::none_of(std::span(base_locations).first(input.ids.size()), is_in_base)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
+                    "pass --trust-space if the vectors come from the same model",
+                    input.files.ids, base.name(), base.space()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
+                            CollectPairs(store, base, input, shard_rows, base_locations));
+  if (!manifest::HasCellShards(base) || base.refreshes_by_hash()) {
+    return manifest::CheckVectorPairs(base, refresh, std::move(shard_pairs),
+                                      /*min_pooled_count=*/1);
+  }
+  // All items of a shard of cells may really change, but they then lose their similarities.
+  std::vector<manifest::VectorPair> pooled_pairs;
+  for (uint32_t shard = 0; shard < shard_pairs.size(); ++shard) {
+    if (manifest::IsFromAnotherModel(shard_pairs[shard])) {
+      LOCKSTEP_RETURN_IF_ERROR(manifest::CheckPooledPairs(base, refresh, shard_pairs[shard],
+                                                          fmt::format("shard {}", shard)));
+    }
+    std::ranges::move(shard_pairs[shard], std::back_inserter(pooled_pairs));
+  }
+  if (pooled_pairs.empty()) return absl::OkStatus();
+  return manifest::CheckPooledPairs(base, refresh, std::move(pooled_pairs), "the refreshed shards");
 }
 
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
@@ -142,15 +205,9 @@ absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const manifest::RowLocations& base_locations,
                           std::span<const uint32_t> shards, bool trust_space) {
   LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base, input, shards));
-  if (input.ids.empty()) return absl::OkStatus();
   LOCKSTEP_RETURN_IF_ERROR(CheckNoDuplicateIds(base, input, base_locations, shards));
-  const auto is_in_base = [](const auto& location) { return location.has_value(); };
-  if (!trust_space && std::ranges::none_of(base_locations, is_in_base)) {
-    return MakeNoCommonIdError(base, input);
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
-                            CollectPairs(store, base, input, shards, base_locations));
-  return manifest::CheckVectorPairs(base, refresh, std::move(shard_pairs), /*min_pooled_count=*/1);
+  return CheckRefreshSpace(store, base, refresh, input, input.shard_rows, base_locations,
+                           trust_space);
 }
 
 }  // namespace lockstep::builder

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "builder/input/build_input.h"
 #include "common/status.h"
@@ -19,8 +20,18 @@ absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput&
 absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest& base,
                                    std::span<const std::string> tag_fields);
 
-// The error for an input whose space cannot be compared with that of `base`.
-absl::Status MakeNoCommonIdError(const internal::Manifest& base, const BuildInput& input);
+// Fails if `input`, of a refresh or an upsert, has numbers for a string attribute without any value
+// in `base`, whose type may be only the default for an empty file.
+absl::Status CheckEmptyAttributes(store::Store& store, const internal::Manifest& base,
+                                  const BuildInput& input);
+
+// The check of CheckRefresh that the vectors are in the base's space. `shard_rows` has the rows of
+// `input` by the shard that --refresh-shards lists for them, and `base_locations` starts with
+// theirs.
+absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& base,
+                               const internal::Manifest& refresh, const BuildInput& input,
+                               std::span<const std::vector<uint32_t>> shard_rows,
+                               const manifest::RowLocations& base_locations, bool trust_space);
 
 // Checks that `input` can replace the ascending `shards` of `base` to make `refresh`: it has the
 // base's use of tags, all of its rows are in those shards, none of its ids is in

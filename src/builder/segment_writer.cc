@@ -111,14 +111,14 @@ absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
   return absl::OkStatus();
 }
 
-absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
-                                                  const EncodedSegment& encoded,
-                                                  std::span<const uint64_t> deleted_ids,
-                                                  const ManifestBuilder& builder) {
+absl::Status PutDelta(store::Store& store, const EncodedSegment& encoded,
+                      std::span<const uint64_t> deleted_ids, ManifestBuilder& builder) {
   const index::Segment& segment = *encoded.segment;
-  internal::DeltaReference delta;
+  internal::SegmentReference& reference = *builder.manifest.mutable_segments(segment.GetShard());
+  std::string cells = DescribeSegmentCells(builder, segment, reference);
+  internal::DeltaReference& delta = *reference.mutable_changes()->add_deltas();
   delta.set_row_count(segment.GetRowCount());
-  delta.set_cells(DescribeSegmentCells(builder, segment));
+  delta.set_cells(std::move(cells));
   delta.set_merged_size_bytes(
       index::MergedLists::EstimateSizeBytes(segment, builder.quantizer.get()));
   delta.set_deleted_id_count(deleted_ids.size());
@@ -139,7 +139,7 @@ absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
                                                               trailer.answers(), deleted_ids));
   LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_fingerprint(),
                             store::PutBlob(store, fingerprint.SerializeAsString()));
-  return delta;
+  return absl::OkStatus();
 }
 
 }  // namespace lockstep::builder

@@ -33,10 +33,9 @@ absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uin
 absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
                             ManifestBuilder& builder);
 
-// `deleted_ids` is ascending, and has no id of the segment.
-absl::StatusOr<internal::DeltaReference> PutDelta(store::Store& store,
-                                                  const EncodedSegment& encoded,
-                                                  std::span<const uint64_t> deleted_ids,
-                                                  const ManifestBuilder& builder);
+// Appends the segment to the deltas of its shard, whose live_row_count is already the new one.
+// `deleted_ids` is ascending, and has no id of the segment. As concurrent as PutBaseSegment.
+absl::Status PutDelta(store::Store& store, const EncodedSegment& encoded,
+                      std::span<const uint64_t> deleted_ids, ManifestBuilder& builder);
 
 }  // namespace lockstep::builder

@@ -4,7 +4,10 @@
 #include <oneapi/tbb/parallel_sort.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
+#include "absl/random/random.h"
 #include "builder/cell_sharding.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
@@ -12,6 +15,7 @@
 #include "common/digest.h"
 #include "common/parallel.h"
 #include "manifest/id_list.h"
+#include "manifest/space_check.h"
 #include "net/json.h"
 
 namespace lockstep::builder {
@@ -19,11 +23,14 @@ namespace {
 
 constexpr std::string_view kPlanFileName = "plan.json";
 constexpr uint64_t kMaxRecordBytes = 16 << 20;
+// A worker with 1 of 48 shards has about 20 rows of a sample of the whole catalog.
+constexpr size_t kInputSampleRowCount = 1024;
 
 struct LoadedPlan {
   std::string digest;
   uint64_t total_row_count = 0;
   ManifestBuilder builder;
+  internal::StepInput input;
 };
 
 std::string GetBuildDirectory(const std::string& name) {
@@ -49,8 +56,8 @@ absl::StatusOr<Record> ReadRecord(store::Store& store, const std::string& key) {
   return record;
 }
 
-absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name) {
-  const auto plan = ReadRecord<internal::BuildPlan>(store, GetPlanKey(name));
+absl::StatusOr<internal::BuildPlan> ReadPlan(store::Store& store, const std::string& name) {
+  auto plan = ReadRecord<internal::BuildPlan>(store, GetPlanKey(name));
   if (absl::IsNotFound(plan.status())) {
     return absl::NotFoundError(
         fmt::format("store {} has no unfinished build of version \"{}\"; run --step prepare first",
@@ -59,15 +66,133 @@ absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name
   LOCKSTEP_RETURN_IF_ERROR(plan.status());
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(manifest::ValidateManifestHeader(plan->manifest()), GetPlanKey(name)));
-  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, plan->manifest()));
-  return LoadedPlan{ComputeDigest(plan->SerializeAsString()), plan->total_row_count(),
-                    std::move(builder)};
+  if (plan->manifest().has_quantizer() &&
+      plan->manifest().format_version() < manifest::kMaxFormatVersion) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the ivf build of version \"{}\" was prepared in format {}, and this release builds format "
+        "{}; repeat it from --step prepare",
+        name, plan->manifest().format_version(), manifest::kMaxFormatVersion));
+  }
+  return plan;
+}
+
+absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::BuildPlan plan, ReadPlan(store, name));
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, plan.manifest()));
+  return LoadedPlan{ComputeDigest(plan.SerializeAsString()), plan.total_row_count(),
+                    std::move(builder), plan.input()};
+}
+
+// Stores a sample of the vectors, if `has_item_ids`.
+absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const BuildOptions& options,
+                                                  const BuildInput& input, index::Metric metric,
+                                                  bool has_item_ids) {
+  internal::StepInput description;
+  description.set_has_ids(!input.files.ids.empty());
+  description.set_has_tags(input.tags.has_value());
+  description.set_has_shard_assignment(!input.files.shard_assignment.empty());
+  const std::set tag_fields(options.version.tag_fields.begin(), options.version.tag_fields.end());
+  description.mutable_tag_fields()->Assign(tag_fields.begin(), tag_fields.end());
+  if (!has_item_ids || input.ids.empty()) return description;
+  const std::vector<uint32_t> rows = manifest::SelectSample(input.ids, kInputSampleRowCount);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
+  internal::Fingerprint sample;
+  for (const uint32_t row : rows) sample.add_ids(input.ids[row]);
+  sample.mutable_values()->Assign(values.begin(), values.end());
+  LOCKSTEP_ASSIGN_OR_RETURN(*description.mutable_sample(),
+                            store::PutBlob(store, sample.SerializeAsString()));
+  return description;
+}
+
+absl::StatusOr<manifest::VectorsById> ReadInputSample(store::Store& store,
+                                                      const internal::StepInput& input,
+                                                      uint32_t dimension) {
+  manifest::VectorsById vectors;
+  if (!input.has_sample()) return vectors;
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
+                            manifest::ReadFingerprintBlob(store, input.sample(), dimension));
+  manifest::AddVectors(sample, dimension, vectors);
+  return vectors;
+}
+
+bool AreInDifferentSpaces(const internal::Manifest& manifest,
+                          std::vector<manifest::VectorPair> pairs) {
+  return pairs.size() >= manifest::kMinPairCount &&
+         !manifest::CheckPooledPairs(manifest, manifest, std::move(pairs), "the input").ok();
+}
+
+absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan,
+                              const BuildInput& input) {
+  const internal::Manifest& manifest = plan.builder.manifest;
+  for (const auto& [flag, is_omitted] :
+       {std::pair("--ids", plan.input.has_ids() && input.files.ids.empty()),
+        std::pair("--tags", plan.input.has_tags() && !input.tags.has_value()),
+        std::pair("--shard-assignment",
+                  plan.input.has_shard_assignment() && input.files.shard_assignment.empty())}) {
+    if (!is_omitted) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("the build of version \"{0}\" was prepared with {1}, so {1} is required",
+                    manifest.name(), flag));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, manifest));
+  if (plan.input.has_ids() == input.files.ids.empty()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(manifest::VectorsById prepared_vectors,
+                            ReadInputSample(store, plan.input, manifest.dimension()));
+  std::vector<uint32_t> rows;
+  for (uint32_t row = 0; row < input.ids.size(); ++row) {
+    if (prepared_vectors.contains(input.ids[row])) rows.push_back(row);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
+                            ReadVectors(input, manifest::GetSchema(manifest).metric, rows));
+  std::vector<manifest::VectorPair> pairs;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const auto vector = index::MatrixView{values, manifest.dimension()}.GetRow(index);
+    const uint64_t id = input.ids[rows[index]];
+    pairs.push_back({std::move(prepared_vectors[id]), {vector.begin(), vector.end()}, id});
+  }
+  if (!AreInDifferentSpaces(manifest, std::move(pairs))) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} is in another space than the input of --step prepare of version \"{}\": {} "
+                  "common ids have unrelated vectors",
+                  input.files.vectors, manifest.name(), rows.size()));
+}
+
+// `inputs` are those of the workers, by shard. Those of an earlier release are not recorded.
+absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& manifest,
+                                 const std::map<uint32_t, internal::StepInput>& inputs) {
+  std::set<std::string> sample_digests;
+  manifest::VectorsById earlier_vectors;
+  for (const auto& [shard, input] : inputs) {
+    const auto& [first_shard, first_input] = *inputs.begin();
+    const bool has_same_fields = std::ranges::equal(input.tag_fields(), first_input.tag_fields());
+    if (input.has_ids() != first_input.has_ids() || !has_same_fields) {
+      return absl::FailedPreconditionError(
+          fmt::format("shards {} and {} were built with {}", first_shard, shard,
+                      has_same_fields ? "and without --ids" : "different values of --tag-field"));
+    }
+    if (!sample_digests.insert(input.sample().digest()).second) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::VectorsById vectors,
+                              ReadInputSample(store, input, manifest.dimension()));
+    std::vector<manifest::VectorPair> pairs;
+    for (const auto& [id, vector] : vectors) {
+      const auto [earlier, is_new] = earlier_vectors.try_emplace(id, vector);
+      if (!is_new) pairs.push_back({earlier->second, vector, id});
+    }
+    if (AreInDifferentSpaces(manifest, std::move(pairs))) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the --vectors of shard {} are in another space than those of lower shards; build the "
+          "shards of the wrong input again",
+          shard));
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& plan) {
   internal::Manifest& manifest = plan.builder.manifest;
   std::vector<uint32_t> missing_shards;
   std::vector<uint32_t> untagged_shards;
+  std::map<uint32_t, internal::StepInput> inputs;
   for (const uint32_t shard : ListAllShards(manifest.segments_size())) {
     const auto part = ReadRecord<internal::BuildPart>(store, GetPartKey(name, shard));
     if (absl::IsNotFound(part.status()) || (part.ok() && part->plan_digest() != plan.digest)) {
@@ -77,6 +202,7 @@ absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& 
     LOCKSTEP_RETURN_IF_ERROR(part.status());
     *manifest.mutable_segments(shard) = part->segment();
     *plan.builder.samples.mutable_segment_answers(shard) = part->answers();
+    if (part->has_input()) inputs[shard] = part->input();
     if (part->has_tags()) {
       manifest.set_has_tags(true);
     } else {
@@ -92,6 +218,11 @@ absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& 
     return absl::FailedPreconditionError(
         fmt::format("shards {} were built without --tags, and the others with it",
                     fmt::join(untagged_shards, ",")));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs));
+  if (!inputs.empty()) {
+    const auto& fields = inputs.begin()->second.tag_fields();
+    AddTagFields(std::vector(fields.begin(), fields.end()), plan.builder.samples);
   }
   if (manifest::GetRowCount(manifest) != plan.total_row_count) {
     return absl::FailedPreconditionError(
@@ -122,6 +253,19 @@ absl::Status CheckUniqueIds(store::Store& store, const internal::Manifest& manif
       fmt::format("duplicate id {} is in shards {}", *duplicate, fmt::join(shards, " and ")));
 }
 
+// A column without values gets the type string, which the rest of the catalog may not have.
+absl::Status CheckSampledAttributes(const BuildInput& sample) {
+  for (size_t position = 0; position < sample.files.attributes.size(); ++position) {
+    const AttributeFile& file = sample.files.attributes[position];
+    const index::Attribute& attribute = sample.columns.attributes[position];
+    if (file.type || attribute.type != index::ValueType::kString || HasValues(attribute)) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("the sample {} has no value, so the type is required: --attribute {}:TYPE=FILE",
+                    file.path, file.name));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status DeleteBuildRecords(store::Store& store, const std::string& name) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(GetBuildDirectory(name)));
   return RunInParallel(objects.size(),
@@ -136,45 +280,69 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
                             LoadBuildInput(options.files, options.version.shard_count));
   internal::BuildPlan plan;
   plan.set_total_row_count(total_row_count.value_or(input.ids.size()));
+  plan.set_nonce(absl::Uniform<uint64_t>(absl::BitGen()));
+  const bool is_sample = plan.total_row_count() != input.ids.size();
+  if (is_sample) LOCKSTEP_RETURN_IF_ERROR(CheckSampledAttributes(input));
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             CreateManifestBuilder(options.version, input, plan.total_row_count()));
   LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
   *plan.mutable_manifest() = builder.manifest;
-  // Shards of an abandoned build of this name may come from other vectors, even with an equal plan.
+  LOCKSTEP_ASSIGN_OR_RETURN(*plan.mutable_input(),
+                            DescribeInput(store, options, input, options.version.metric,
+                                          /*has_item_ids=*/!is_sample || !input.files.ids.empty()));
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, options.version.name));
   return store.PutObject(GetPlanKey(options.version.name), FormatJson(plan),
                          store::PutMode::kReplace);
+}
+
+absl::StatusOr<internal::Manifest> ReadSplitBuildManifest(store::Store& store,
+                                                          const std::string& name) {
+  const absl::StatusOr<internal::BuildPlan> plan = ReadPlan(store, name);
+  if (plan.ok()) return plan->manifest();
+  if (absl::IsNotFound(plan.status())) {
+    if (auto published = manifest::ReadManifest(store, name); published.ok())
+      return std::move(published->manifest);
+  }
+  return plan.status();
 }
 
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list) {
   LOCKSTEP_ASSIGN_OR_RETURN(LoadedPlan plan, LoadPlan(store, options.version.name));
   const internal::Manifest& manifest = plan.builder.manifest;
-  if (!options.version.space.empty() && options.version.space != manifest.space()) {
-    return absl::InvalidArgumentError(
-        fmt::format("the space is \"{}\", but the build was prepared for space \"{}\"",
-                    options.version.space, manifest.space()));
-  }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, manifest));
+  LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const internal::StepInput description,
+      DescribeInput(store, options, input, manifest::GetSchema(manifest).metric,
+                    /*has_item_ids=*/true));
   LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(plan.builder, input));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, shards, options.memory_limit_bytes, plan.builder));
+  // The parts of an abandoned attempt are never published, but would replace those of the next.
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::BuildPlan current_plan,
+                            ReadPlan(store, manifest.name()));
+  if (ComputeDigest(current_plan.SerializeAsString()) != plan.digest) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the build of version \"{}\" was prepared again after this step started", manifest.name()));
+  }
   return RunInParallel(shards.size(), [&](size_t index) {
     internal::BuildPart part;
     part.set_plan_digest(plan.digest);
     *part.mutable_segment() = manifest.segments(shards[index]);
     *part.mutable_answers() = plan.builder.samples.segment_answers(shards[index]);
     part.set_has_tags(input.tags.has_value());
+    *part.mutable_input() = description;
     return store.PutObject(GetPartKey(options.version.name, shards[index]), FormatJson(part),
                            store::PutMode::kReplace);
   });
 }
 
 absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
-                                                           const std::string& name) {
+                                                           const BuildOptions& options) {
+  const std::string& name = options.version.name;
   absl::StatusOr<LoadedPlan> plan = LoadPlan(store, name);
   if (absl::IsNotFound(plan.status())) {
     if (auto published = manifest::ReadManifest(store, name); published.ok()) return published;
@@ -186,7 +354,7 @@ absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
     LOCKSTEP_ASSIGN_OR_RETURN(
         const index::Calibration calibration,
         CalibrateVersion(store, ListAllShards(plan->builder.manifest.segments_size()),
-                         plan->builder));
+                         options.memory_limit_bytes, plan->builder));
     if (!calibration.beats_exact) {
       return absl::FailedPreconditionError(fmt::format(
           "ivf cannot beat exact on this catalog at recall {}; repeat the build with --index exact",
@@ -203,12 +371,19 @@ absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
 
 absl::StatusOr<std::vector<internal::BlobReference>> ListSplitBuildBlobs(store::Store& store,
                                                                          const std::string& key) {
+  std::vector<internal::BlobReference> blobs;
+  internal::StepInput input;
   if (key.ends_with(kPlanFileName)) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto plan, ReadRecord<internal::BuildPlan>(store, key));
-    return std::vector{plan.manifest().samples(), plan.manifest().quantizer()};
+    blobs = {plan.manifest().samples(), plan.manifest().quantizer()};
+    input = plan.input();
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto part, ReadRecord<internal::BuildPart>(store, key));
+    blobs = manifest::ListBlobs(part.segment());
+    input = part.input();
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto part, ReadRecord<internal::BuildPart>(store, key));
-  return manifest::ListBlobs(part.segment());
+  if (input.has_sample()) blobs.push_back(input.sample());
+  return blobs;
 }
 
 }  // namespace lockstep::builder

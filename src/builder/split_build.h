@@ -22,15 +22,20 @@ inline constexpr std::string_view kBuildPrefix = "builds/";
 absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
                                std::optional<uint64_t> total_row_count);
 
+// Returns the schema that PrepareSplitBuild fixed for version `name`, or else its manifest.
+absl::StatusOr<internal::Manifest> ReadSplitBuildManifest(store::Store& store,
+                                                          const std::string& name);
+
 // Builds the shards of `shard_list` (see ParseShardList) from an input that has all of their rows;
-// other rows are ignored. Of `options.version`, only the name and, if set, the space are used.
+// other rows are ignored. Of `options.version`, only the name and the tag fields are used. Fails if
+// the input lacks a file that PrepareSplitBuild had, or is in another space.
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list);
 
-// Checks that every shard was built from the current plan, that the rows add up, and that no id is
-// in two shards. Then calibrates and publishes.
+// Checks that every shard was built from the current plan and from the same kind of input, that the
+// rows add up, and that no id is in two shards. Then calibrates and publishes.
 absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
-                                                           const std::string& name);
+                                                           const BuildOptions& options);
 
 // Returns the blobs that the object `key` below kBuildPrefix refers to.
 absl::StatusOr<std::vector<internal::BlobReference>> ListSplitBuildBlobs(store::Store& store,

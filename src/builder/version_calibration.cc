@@ -8,7 +8,6 @@
 #include "builder/hashed_sample.h"
 #include "builder/input/vector_file.h"
 #include "common/parallel.h"
-#include "common/process.h"
 #include "index/kernels/score.h"
 #include "manifest/cell_shards.h"
 #include "manifest/id_hash.h"
@@ -18,6 +17,8 @@ namespace lockstep::builder {
 namespace {
 
 constexpr uint64_t kMaxCalibrationBytes = uint64_t{3} << 30;
+// Building one shard takes this many times its size, whatever the memory limit.
+constexpr uint64_t kMinCalibrationShardCount = 3;
 
 // Returns those of the ascending `shards` that fit in `remaining_bytes`, evenly spaced, and
 // subtracts their size. The first is returned even if it does not fit, if `needs_one`.
@@ -137,15 +138,21 @@ absl::Status ReplaceSampleQueries(const std::string& path, ManifestBuilder& buil
 
 absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
                                                     std::span<const uint32_t> new_shards,
+                                                    uint64_t memory_limit_bytes,
                                                     ManifestBuilder& builder) {
   internal::Manifest& manifest = builder.manifest;
   std::vector<uint32_t> filled_shards;
   std::vector<uint32_t> kept_shards;
+  uint64_t largest_shard_bytes = 0;
   for (uint32_t shard = 0; shard < static_cast<uint32_t>(manifest.segments_size()); ++shard) {
     if (manifest.segments(shard).row_count() == 0) continue;
+    largest_shard_bytes =
+        std::max(largest_shard_bytes, manifest.segments(shard).blob().size_bytes());
     (std::ranges::binary_search(new_shards, shard) ? filled_shards : kept_shards).push_back(shard);
   }
-  const uint64_t max_bytes = std::min(kMaxCalibrationBytes, GetAvailableMemoryBytes() / 4);
+  const uint64_t max_bytes =
+      std::min(kMaxCalibrationBytes,
+               std::max(memory_limit_bytes / 2, kMinCalibrationShardCount * largest_shard_bytes));
   CalibrationSegments loaded;
   LOCKSTEP_RETURN_IF_ERROR((manifest::HasCellShards(manifest) ? SampleRows : LoadShards)(
       store, builder, filled_shards, kept_shards, max_bytes, loaded));

@@ -25,10 +25,11 @@ absl::StatusOr<std::vector<float>> ReadSampleQueries(const std::string& path, si
 absl::Status ReplaceSampleQueries(const std::string& path, ManifestBuilder& builder);
 
 // Sets the calibration and the measured recall of an ivf version that has all of its segments. It
-// searches the `new_shards`, or evenly spaced ones of them, and then others, as far as a bounded
-// amount of memory allows. A calibration that the version has from its base is only tightened.
+// searches the `new_shards`, or evenly spaced ones of them, and then others, as far as half of
+// `memory_limit_bytes` allows. A calibration that the version has from its base is only tightened.
 absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
                                                     std::span<const uint32_t> new_shards,
+                                                    uint64_t memory_limit_bytes,
                                                     ManifestBuilder& builder);
 
 }  // namespace lockstep::builder

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <memory>
 #include <optional>
@@ -65,6 +67,8 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
                manifest.base_name(), upsert.added_count(), upsert.replaced_count(),
                upsert.deleted_count(), upsert.merged_shards_size(),
                FormatSize(upsert.written_bytes()));
+  } else if (manifest.refreshes_by_hash() && manifest::IsRefresh(manifest)) {
+    fmt::print("recall was not measured: the refresh keeps the calibration of its base\n");
   } else if (manifest.has_recall()) {
     const internal::MeasuredRecall& recall = manifest.recall();
     fmt::print(
@@ -76,32 +80,65 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
   return absl::OkStatus();
 }
 
-template <typename Value>
-absl::Status CheckInheritedFlag(std::string_view flag, const std::optional<Value>& value,
-                                const Value& base_value) {
-  if (value.value_or(base_value) == base_value) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format(
-      "{} is {}, but a refresh or an upsert keeps its base's value, {}", flag, *value, base_value));
+// Fails if a flag contradicts `manifest`, from which this build takes its schema. `source`
+// introduces the value of `manifest` in the message.
+absl::Status CheckInheritedFlags(const BuildFlags& flags, const internal::Manifest& manifest,
+                                 std::string_view source) {
+  const auto check_flag = [&]<typename Value>(std::string_view flag,
+                                              const std::optional<Value>& value,
+                                              const Value& inherited_value) {
+    if (value.value_or(inherited_value) == inherited_value) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        fmt::format("{} is {}, but {} {}", flag, *value, source, inherited_value));
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      check_flag("--shards", flags.shard_count, static_cast<uint32_t>(manifest.segments_size())));
+  LOCKSTEP_RETURN_IF_ERROR(check_flag("--metric", flags.metric, manifest.metric()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      check_flag("--sharding", flags.sharding,
+                 std::string(manifest::HasCellShards(manifest) ? "cells" : "hash")));
+  // A version that uses float16 only where that is lossless has the values of float32.
+  LOCKSTEP_RETURN_IF_ERROR(
+      check_flag("--vector-type", flags.vector_type,
+                 std::string(manifest.vector_type() == "float16" ? "float16" : "float32")));
+  // A base may be an exact fallback of ivf, so a pipeline can pass the same flags to all of its
+  // builds.
+  if (manifest.has_quantizer() || flags.options.requires_index || !flags.base_name) {
+    LOCKSTEP_RETURN_IF_ERROR(check_flag("--index", flags.index_type, manifest.index_type()));
+  }
+  if (!manifest.has_quantizer()) return absl::OkStatus();
+  return check_flag("--recall", flags.target_recall, manifest.recall().target());
+}
+
+void WarnOfUnusedQueries(const BuildFlags& flags, std::string_view source) {
+  if (flags.options.version.queries_file.empty()) return;
+  spdlog::warn("--queries is not used: the version keeps the sample queries of {}", source);
+}
+
+absl::Status ContinueSplitBuild(store::Store& store, const BuildFlags& flags) {
+  const builder::VersionOptions& version = flags.options.version;
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest prepared,
+                            builder::ReadSplitBuildManifest(store, version.name));
+  if (!version.space.empty() && version.space != prepared.space()) {
+    return absl::InvalidArgumentError(
+        fmt::format("--space is \"{}\", but the build was prepared for space \"{}\"", version.space,
+                    prepared.space()));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlags(flags, prepared, "the build was prepared with"));
+  WarnOfUnusedQueries(flags, "--step prepare");
+  if (flags.step == "shards")
+    return builder::BuildSplitShards(store, flags.options, flags.only_shards);
+  return PrintPublished(builder::PublishSplitBuild(store, flags.options));
 }
 
 absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest base,
                             manifest::ReadManifest(store, *flags.base_name));
   const uint32_t shard_count = base.manifest.segments_size();
-  LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--shards", flags.shard_count, shard_count));
-  LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlag("--metric", flags.metric, base.manifest.metric()));
   LOCKSTEP_RETURN_IF_ERROR(
-      CheckInheritedFlag("--sharding", flags.sharding,
-                         std::string(manifest::HasCellShards(base.manifest) ? "cells" : "hash")));
-  // The base may be an exact fallback of ivf, so a pipeline can pass the same flags to all of its
-  // builds.
-  if (base.manifest.has_quantizer() || flags.options.requires_index) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        CheckInheritedFlag("--index", flags.index_type, base.manifest.index_type()));
-    LOCKSTEP_RETURN_IF_ERROR(
-        CheckInheritedFlag("--recall", flags.target_recall, base.manifest.recall().target()));
-  }
+      CheckInheritedFlags(flags, base.manifest, "a refresh or an upsert keeps its base's value,"));
   if (flags.is_upsert) {
+    WarnOfUnusedQueries(flags, "its base");
     flags.upsert.trust_space = flags.trust_space;
     return PrintPublished(builder::BuildUpsert(store, flags.options, base, flags.upsert));
   }
@@ -147,12 +184,7 @@ absl::Status RunBuild(BuildFlags& flags) {
   if (flags.step == "prepare") {
     return builder::PrepareSplitBuild(*store, flags.options, flags.total_row_count);
   }
-  if (flags.step == "shards") {
-    return builder::BuildSplitShards(*store, flags.options, flags.only_shards);
-  }
-  if (flags.step == "publish") {
-    return PrintPublished(builder::PublishSplitBuild(*store, flags.options.version.name));
-  }
+  if (!flags.step.empty()) return ContinueSplitBuild(*store, flags);
   return PrintPublished(builder::BuildVersion(*store, flags.options));
 }
 
@@ -218,7 +250,9 @@ void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
 }
 
 void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
-  command.add_option("--space", flags.options.version.space, "Name of the embedding model's space");
+  // An unset shell variable must not skip the comparison with the space of a base or a plan.
+  command.add_option("--space", flags.options.version.space, "Name of the embedding model's space")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
       ->check(CLI::Range(1U, manifest::kMaxShardCount));
   command

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "manifest/answer_check.h"
+#include "manifest/cell_shards.h"
 #include "manifest/column_schema.h"
 #include "manifest/content_profile.h"
 #include "manifest/id_hash.h"
@@ -18,8 +19,6 @@ namespace {
 constexpr double kMaxLostItemShare = 0.25;
 constexpr double kMaxLostShareOfChangedShards = 0.5;
 constexpr double kMaxMovedShare = 0.25;
-// An item has moved if its displacement exceeds this share of the distance between different items.
-constexpr double kMovedDistanceRatio = 0.5;
 constexpr double kMaxScaledShare = 0.005;
 constexpr double kToleratedScaledCount = 2;
 // Retrained models, also of another kind, have up to 0.07.
@@ -55,6 +54,60 @@ std::optional<uint32_t> FindEmptiedShard(const internal::Manifest& active,
   return emptied;
 }
 
+// The part of the catalog that the input of the candidate replaces.
+struct ChangedItems {
+  uint64_t active_count = 0;
+  uint64_t candidate_count = 0;
+  std::vector<uint64_t> sampled_ids;
+};
+
+// `active` omits `omitted_count` of the items of `scope`.
+ChangedItems FindRefreshedItems(const internal::RefreshScope& scope, bool is_by_hash,
+                                const ContentProfile& active, uint64_t omitted_count,
+                                uint64_t candidate_item_count) {
+  // The rows of the refresh may be in any shard, and all other items stay.
+  const uint64_t kept_count =
+      active.item_count - std::min(active.item_count, scope.base_item_count() - omitted_count);
+  ChangedItems items{
+      .active_count = active.item_count - kept_count,
+      .candidate_count = candidate_item_count - std::min(candidate_item_count, kept_count)};
+  const uint32_t shard_count = active.shard_sampled_ids.size();
+  for (uint32_t shard = 0; shard < shard_count; ++shard) {
+    for (const uint64_t id : active.shard_sampled_ids[shard]) {
+      const uint32_t listed_shard = is_by_hash ? GetDefaultShard(id, shard_count) : shard;
+      if (std::ranges::binary_search(scope.shards(), listed_shard)) items.sampled_ids.push_back(id);
+    }
+  }
+  return items;
+}
+
+ChangedItems FindChangedItems(const internal::Manifest& active,
+                              const ContentProfile& active_profile,
+                              const internal::Manifest& candidate,
+                              const ContentProfile& candidate_profile,
+                              std::optional<uint32_t> emptied_shard) {
+  if (const auto& scope = candidate_profile.refresh_scope;
+      scope && candidate.base_name() == active.name()) {
+    return FindRefreshedItems(*scope, candidate.refreshes_by_hash(), active_profile,
+                              GetRowCount(active) - active_profile.item_count,
+                              candidate_profile.item_count);
+  }
+  // A refresh of cells from an earlier release has no scope, so its changed shards stand for it.
+  const auto list_shards = IsRefresh(candidate) && !candidate_profile.refresh_scope
+                               ? ListUnsharedShards
+                               : ListComparedShards;
+  ChangedItems items;
+  for (const uint32_t shard : list_shards(active, candidate)) {
+    if (shard != emptied_shard) items.active_count += GetLiveRowCount(active.segments(shard));
+  }
+  for (const uint32_t shard : list_shards(candidate, active)) {
+    items.candidate_count += GetLiveRowCount(candidate.segments(shard));
+    std::ranges::copy(candidate_profile.shard_sampled_ids[shard],
+                      std::back_inserter(items.sampled_ids));
+  }
+  return items;
+}
+
 class ContentComparison {
  public:
   ContentComparison(ContentProfile active, ContentProfile candidate)
@@ -72,17 +125,17 @@ class ContentComparison {
   }
 
   // `active_item_count` includes an emptied shard.
-  void CompareItemCounts(uint64_t active_item_count) {
+  void CompareItemCounts(uint64_t active_item_count, const ChangedItems& changed) {
     AddCheck("lost_items", ComputeLostShare(active_item_count, candidate_.item_count),
              kMaxLostItemShare,
              fmt::format("it has {} items, and active version {} has {}", candidate_.item_count,
                          active_.name, active_item_count));
-    if (active_.changed_item_count == active_.item_count) return;
+    if (changed.active_count == active_.item_count) return;
     AddCheck("lost_items_of_changed_shards",
-             ComputeLostShare(active_.changed_item_count, candidate_.changed_item_count),
+             ComputeLostShare(changed.active_count, changed.candidate_count),
              kMaxLostShareOfChangedShards,
-             fmt::format("the changed shards have {} items instead of {}",
-                         candidate_.changed_item_count, active_.changed_item_count));
+             fmt::format("the changed shards have {} items instead of {}", changed.candidate_count,
+                         changed.active_count));
   }
 
   // Below both hash limits, an id that the candidate's sample lacks is not in the candidate.
@@ -102,18 +155,21 @@ class ContentComparison {
   }
 
   // Requires one space.
-  void CompareVectors(bool normalize) {
+  void CompareVectors(std::span<const uint64_t> changed_ids, bool normalize) {
     std::vector<VectorPair> pairs;
-    for (const uint64_t id : candidate_.changed_sampled_ids) {
-      const auto entry = active_.sampled_vectors.find(id);
-      if (entry == active_.sampled_vectors.end()) continue;
-      pairs.push_back({entry->second, candidate_.sampled_vectors.at(id)});
+    for (const uint64_t id : changed_ids) {
+      const auto before = active_.sampled_vectors.find(id);
+      const auto after = candidate_.sampled_vectors.find(id);
+      if (before == active_.sampled_vectors.end() || after == candidate_.sampled_vectors.end())
+        continue;
+      pairs.push_back({before->second, after->second, id});
     }
     if (pairs.empty() || !IsSufficientSample(pairs.size())) return;
+    SortPairs(pairs);
     const Displacements displacements = MeasureDisplacements(pairs, normalize);
-    const auto moved_count = std::ranges::count_if(displacements.distances, [&](double distance) {
-      return distance > kMovedDistanceRatio * displacements.spread;
-    });
+    size_t moved_count = 0;
+    for (size_t index = 0; index < pairs.size(); ++index)
+      moved_count += displacements.HasMoved(index) ? 1 : 0;
     AddCheck("changed_vectors", ComputeShare(moved_count, pairs.size()), kMaxMovedShare,
              fmt::format("{} of {} sampled ids of the changed shards have an unrelated vector",
                          moved_count, pairs.size()));
@@ -166,7 +222,8 @@ class ContentComparison {
         fmt::format("{} known vectors have over 128 times the norm of the largest others", count));
   }
 
-  void CompareTagCounts() {
+  // An upsert names the items that it deletes, so with `is_upsert` only the others can lose a tag.
+  void CompareTagCounts(bool is_upsert) {
     if (active_.tags.empty()) return;
     const auto count_per_item = [](const ContentProfile& profile) {
       double count = 0;
@@ -179,7 +236,7 @@ class ContentComparison {
                          count_per_item(candidate_), count_per_item(active_)));
     std::vector<ShareChange> changes;
     for (const auto& [name, tag] : active_.tags) {
-      const double share = GetTagShare(active_, name);
+      const double share = GetTagShare(active_, name) * (is_upsert ? EstimateKeptShare(tag) : 1);
       if (name.empty() || share < kMinCheckedTagShare || tag.item_count < kMinSampleCount) continue;
       changes.push_back({name, share, GetTagShare(candidate_, name)});
     }
@@ -220,11 +277,14 @@ class ContentComparison {
                     lost_count, lost_count_by_chance));
   }
 
-  void CompareAttributes() {
+  void CompareAttributes(bool is_upsert) {
     std::vector<ShareChange> changes;
-    for (const auto& [name, item_count] : active_.attribute_item_counts) {
-      const auto entry = candidate_.attribute_item_counts.find(name);
-      const double count = entry == candidate_.attribute_item_counts.end() ? 0 : entry->second;
+    for (const auto& [name, attribute] : active_.attributes) {
+      const double item_count =
+          attribute.item_count * (is_upsert ? EstimateKeptShare(attribute) : 1);
+      if (!IsSufficientSample(static_cast<size_t>(item_count))) continue;
+      const auto entry = candidate_.attributes.find(name);
+      const double count = entry == candidate_.attributes.end() ? 0 : entry->second.item_count;
       changes.push_back({name, ComputeShare(item_count, active_.item_count),
                          ComputeShare(count, candidate_.item_count)});
     }
@@ -245,6 +305,19 @@ class ContentComparison {
     const auto entry = profile.tags.find(name);
     return entry == profile.tags.end() ? 0
                                        : ComputeShare(entry->second.item_count, profile.item_count);
+  }
+
+  // Returns the share of the items with `tag` of the active version that the candidate has too.
+  double EstimateKeptShare(const ContentProfile::Tag& tag) const {
+    size_t sampled_count = 0;
+    size_t kept_count = 0;
+    for (const uint64_t id : tag.sampled_ids) {
+      const bool is_kept = candidate_.sampled_vectors.contains(id);
+      kept_count += is_kept ? 1 : 0;
+      sampled_count += is_kept || GetSamplingHash(id) <= candidate_.complete_hash_limit ? 1 : 0;
+    }
+    // Ids above the limit count only if kept, which errs towards checking the tag.
+    return sampled_count == 0 ? 1 : ComputeShare(kept_count, sampled_count);
   }
 
   bool IsSufficientSample(size_t sampled_count) const {
@@ -271,14 +344,15 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
                                                              const internal::Manifest& candidate) {
   const std::optional<uint32_t> emptied_shard = FindEmptiedShard(active, candidate);
   LOCKSTEP_ASSIGN_OR_RETURN(ContentProfile active_profile,
-                            ReadContentProfile(store, active, candidate, emptied_shard));
-  LOCKSTEP_ASSIGN_OR_RETURN(ContentProfile candidate_profile,
-                            ReadContentProfile(store, candidate, active));
+                            ReadContentProfile(store, active, emptied_shard));
+  LOCKSTEP_ASSIGN_OR_RETURN(ContentProfile candidate_profile, ReadContentProfile(store, candidate));
+  const ChangedItems changed =
+      FindChangedItems(active, active_profile, candidate, candidate_profile, emptied_shard);
   ContentComparison comparison(std::move(active_profile), std::move(candidate_profile));
   const index::Metric metric = GetSchema(candidate).metric;
   const bool has_same_space =
       active.space() == candidate.space() && active.dimension() == candidate.dimension();
-  comparison.CompareItemCounts(GetRowCount(active));
+  comparison.CompareItemCounts(GetRowCount(active), changed);
   comparison.CompareIds();
   if (active.has_columns() || candidate.has_columns()) {
     comparison.AddCheck(
@@ -290,15 +364,16 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
     comparison.AddCheck("changed_metric", active.metric() == candidate.metric() ? 0 : 1, 0,
                         fmt::format("its metric is {}, and that of the active version is {}",
                                     candidate.metric(), active.metric()));
-    comparison.CompareVectors(/*normalize=*/metric == index::Metric::kCosine);
+    comparison.CompareVectors(changed.sampled_ids, /*normalize=*/metric == index::Metric::kCosine);
   } else {
     comparison.CompareNeighbours();
   }
   comparison.CompareDegenerateVectors();
   comparison.CompareAnswers(has_same_space);
-  comparison.CompareTagCounts();
+  const bool is_upsert = candidate.has_upsert() && candidate.base_name() == active.name();
+  comparison.CompareTagCounts(is_upsert);
   comparison.CompareTagsOfIds(has_same_space);
-  comparison.CompareAttributes();
+  comparison.CompareAttributes(is_upsert);
   return comparison.TakeChecks();
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/parallel.h"
-#include "manifest/id_hash.h"
+#include "common/text.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::manifest {
@@ -11,37 +11,32 @@ namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 8;
 
-// Adds the counts of `summary`, which describes `summarized_count` rows, scaled to `item_count`.
-void AddSummary(const internal::ContentSummary& summary, uint64_t summarized_count,
-                uint64_t item_count, ContentProfile& profile) {
-  const double scale = static_cast<double>(item_count) / std::max<uint64_t>(1, summarized_count);
+void AddSummary(const internal::ContentSummary& summary, ContentProfile& profile) {
   for (const auto& tag : summary.tag_counts()) {
-    ContentProfile::Tag& entry = profile.tags[tag.name()];
-    entry.item_count += scale * tag.row_count();
+    // The stored form of one input depends on the release that built it.
+    ContentProfile::Tag& entry = profile.tags[NormalizeText(tag.name(), /*strips_selectors=*/true)];
+    entry.item_count += tag.row_count();
     entry.sampled_ids.insert(tag.sampled_ids().begin(), tag.sampled_ids().end());
   }
   for (const auto& attribute : summary.attribute_counts()) {
-    profile.attribute_item_counts[attribute.name()] += scale * attribute.row_count();
+    ContentProfile::Tag& entry = profile.attributes[attribute.name()];
+    entry.item_count += attribute.row_count();
+    entry.sampled_ids.insert(attribute.sampled_ids().begin(), attribute.sampled_ids().end());
   }
 }
 
-void AddShard(const internal::SegmentReference& segment, const internal::Fingerprint& fingerprint,
+void AddShard(const internal::SegmentReference& segment, const ShardSample& sample,
               uint32_t dimension, ContentProfile& profile) {
+  const internal::Fingerprint& fingerprint = sample.fingerprint;
   const uint64_t item_count = GetLiveRowCount(segment);
-  const auto sampled_count = static_cast<uint64_t>(fingerprint.ids_size());
-  uint64_t summarized_count = segment.row_count();
-  for (const auto& delta : segment.changes().deltas()) summarized_count += delta.row_count();
   profile.item_count += item_count;
-  AddSummary(fingerprint.summary(), summarized_count, item_count, profile);
+  AddSummary(fingerprint.summary(), profile);
   AddVectors(fingerprint, dimension, profile.sampled_vectors);
   AddVectors(fingerprint, dimension, profile.known_vectors);
   AddVectors(fingerprint.hits(), dimension, profile.known_vectors);
   profile.hit_ids.insert(fingerprint.hits().ids().begin(), fingerprint.hits().ids().end());
-  if (sampled_count < item_count) {
-    uint64_t largest_hash = 0;
-    for (const uint64_t id : fingerprint.ids())
-      largest_hash = std::max(largest_hash, GetSamplingHash(id));
-    profile.complete_hash_limit = std::min(profile.complete_hash_limit, largest_hash);
+  if (static_cast<uint64_t>(fingerprint.ids_size()) < item_count) {
+    profile.complete_hash_limit = std::min(profile.complete_hash_limit, sample.hash_limit);
   }
 }
 
@@ -67,28 +62,27 @@ void AddAnswers(const internal::SampleSet& samples, uint32_t dimension, ContentP
 
 absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
                                                   const internal::Manifest& manifest,
-                                                  const internal::Manifest& other,
                                                   std::optional<uint32_t> omitted_shard) {
-  std::vector<internal::Fingerprint> fingerprints(manifest.segments_size());
+  std::vector<ShardSample> shard_samples(manifest.segments_size());
   const auto read_shard = [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(fingerprints[shard], ReadFingerprint(store, manifest, shard));
+    LOCKSTEP_ASSIGN_OR_RETURN(shard_samples[shard], ReadSummarizedSample(store, manifest, shard));
     return absl::OkStatus();
   };
   LOCKSTEP_RETURN_IF_ERROR(
-      AddContext(RunInParallel(fingerprints.size(), read_shard, kMaxConcurrentReadCount),
+      AddContext(RunInParallel(shard_samples.size(), read_shard, kMaxConcurrentReadCount),
                  fmt::format("cannot compare the content of version \"{}\"", manifest.name())));
 
   ContentProfile profile{.name = manifest.name(), .metric = GetSchema(manifest).metric};
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, ReadSamples(store, manifest));
   AddAnswers(samples, manifest.dimension(), profile);
-  const std::vector<uint32_t> changed_shards = ListUnsharedShards(manifest, other);
-  for (uint32_t shard = 0; shard < fingerprints.size(); ++shard) {
+  if (samples.has_refresh_scope()) profile.refresh_scope = samples.refresh_scope();
+  profile.shard_sampled_ids.resize(shard_samples.size());
+  for (uint32_t shard = 0; shard < shard_samples.size(); ++shard) {
     if (shard == omitted_shard) continue;
-    const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
-    AddShard(segment, fingerprints[shard], manifest.dimension(), profile);
-    if (!std::ranges::binary_search(changed_shards, shard)) continue;
-    profile.changed_item_count += GetLiveRowCount(segment);
-    std::ranges::copy(fingerprints[shard].ids(), std::back_inserter(profile.changed_sampled_ids));
+    AddShard(manifest.segments(static_cast<int>(shard)), shard_samples[shard], manifest.dimension(),
+             profile);
+    const auto& ids = shard_samples[shard].fingerprint.ids();
+    profile.shard_sampled_ids[shard].assign(ids.begin(), ids.end());
   }
   return profile;
 }

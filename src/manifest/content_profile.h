@@ -17,6 +17,7 @@
 namespace lockstep::manifest {
 
 struct ContentProfile {
+  // The items that have a tag, or a value of an attribute.
   struct Tag {
     double item_count = 0;
     absl::flat_hash_set<uint64_t> sampled_ids;
@@ -31,9 +32,10 @@ struct ContentProfile {
   std::string name;
   index::Metric metric = index::Metric::kDot;
   uint64_t item_count = 0;
-  // The items of the shards that the other version does not share, and the sampled ones of those.
-  uint64_t changed_item_count = 0;
-  std::vector<uint64_t> changed_sampled_ids;
+  // By shard.
+  std::vector<std::vector<uint64_t>> shard_sampled_ids;
+  // Set for a refresh of shards of cells.
+  std::optional<internal::RefreshScope> refresh_scope;
   // It holds every item whose sampling hash is at most `complete_hash_limit`, and possibly others.
   VectorsById sampled_vectors;
   uint64_t complete_hash_limit = std::numeric_limits<uint64_t>::max();
@@ -42,16 +44,15 @@ struct ContentProfile {
   absl::flat_hash_set<uint64_t> hit_ids;
   // The sampled rows, and the hits whose vectors are in the fingerprints.
   VectorsById known_vectors;
-  // The entry without a name is the sum of the infrequent tags.
+  // By normalized name. The entry without a name is the sum of the infrequent tags.
   std::map<std::string, Tag> tags;
-  std::map<std::string, double> attribute_item_counts;
+  std::map<std::string, Tag> attributes;
 };
 
-// Returns the profile of `manifest` without `omitted_shard`, for a comparison with `other`. Fails
-// with DATA_LOSS if a blob is missing or corrupt. Other errors are transient.
+// Returns the profile of the live rows of `manifest` without `omitted_shard`. Fails with DATA_LOSS
+// if a blob is missing or corrupt. Other errors are transient.
 absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
                                                   const internal::Manifest& manifest,
-                                                  const internal::Manifest& other,
                                                   std::optional<uint32_t> omitted_shard = {});
 
 // Returns the share of the items that are zero or repeat the most frequent other vector.

@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "manifest/id_hash.h"
 #include "manifest/id_list.h"
+#include "manifest/manifest.h"
 #include "manifest/stored_shard.h"
 
 namespace lockstep::manifest {
@@ -17,28 +18,40 @@ constexpr uint64_t kMaxHash = std::numeric_limits<uint64_t>::max();
 // Bounds the number of listed tags to 200 times the mean number of tags per row.
 constexpr double kMinListedTagShare = 0.005;
 
-// `sampled_rows` are the rows of the segment's fingerprint.
+// `sampled_rows` are the rows of the segment's fingerprint. `dead_rows` are unique, and not
+// counted.
 internal::ContentSummary SummarizeSegment(const index::Segment& segment,
-                                          std::span<const uint32_t> sampled_rows) {
+                                          std::span<const uint32_t> sampled_rows,
+                                          std::span<const uint32_t> dead_rows = {}) {
   internal::ContentSummary summary;
   for (const index::AttributeIndex& attribute : segment.GetAttributes()) {
     internal::ContentSummary::NamedCount& entry = *summary.add_attribute_counts();
     entry.set_name(std::string(attribute.GetName()));
-    entry.set_row_count(attribute.CountValues());
+    const auto has_value = [&](uint32_t row) {
+      return attribute.GetCodes()[row] != index::AttributeIndex::kMissingCode;
+    };
+    entry.set_row_count(attribute.CountValues() - std::ranges::count_if(dead_rows, has_value));
+    for (const uint32_t row : sampled_rows) {
+      if (has_value(row)) entry.add_sampled_ids(segment.GetIds()[row]);
+    }
   }
   std::vector<bool> is_sampled(segment.GetRowCount());
   for (const uint32_t row : sampled_rows) is_sampled[row] = true;
+  std::vector<bool> is_dead(segment.GetRowCount());
+  for (const uint32_t row : dead_rows) is_dead[row] = true;
   const index::TagIndex& tags = segment.GetTags();
   uint64_t unlisted_count = 0;
   for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
     const index::TaggedRows rows = tags.GetRows(tag);
-    if (rows.row_count < kMinListedTagShare * segment.GetRowCount()) {
-      unlisted_count += rows.row_count;
+    size_t live_count = rows.row_count;
+    if (!dead_rows.empty()) rows.VisitRows([&](size_t row) { live_count -= is_dead[row] ? 1 : 0; });
+    if (live_count < kMinListedTagShare * segment.GetRowCount()) {
+      unlisted_count += live_count;
       continue;
     }
     internal::ContentSummary::NamedCount& entry = *summary.add_tag_counts();
     entry.set_name(std::string(tags.GetName(tag)));
-    entry.set_row_count(rows.row_count);
+    entry.set_row_count(live_count);
     rows.VisitRows([&](size_t row) {
       if (is_sampled[row]) entry.add_sampled_ids(segment.GetIds()[row]);
     });
@@ -58,6 +71,38 @@ absl::Status AddSummary(store::Store& store, internal::SegmentReference segment,
   for (const auto& layer : layers)
     *fingerprint.mutable_summary() = SummarizeSegment(*layer.segment, layer.rows);
   return absl::OkStatus();
+}
+
+// Whether the summaries of the layers of `segment` count tags or values that are not live.
+bool NeedsLiveSummary(const internal::Manifest& manifest,
+                      const internal::SegmentReference& segment) {
+  uint64_t row_count = segment.row_count();
+  for (const auto& delta : segment.changes().deltas()) row_count += delta.row_count();
+  return row_count > GetLiveRowCount(segment) &&
+         (manifest.has_tags() || !manifest.columns().attributes().empty());
+}
+
+absl::StatusOr<internal::ContentSummary> SummarizeLiveRows(
+    store::Store& store, const internal::SegmentReference& segment) {
+  internal::ContentSummary summary;
+  StoredShard stored(store, segment);
+  absl::flat_hash_set<uint64_t> later_ids;
+  for (size_t layer = stored.GetLayerCount(); layer-- > 0;) {
+    const absl::StatusOr<const index::Segment*> rows = stored.LoadMetadata(layer);
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(rows.status(), "blob " + stored.GetBlob(layer).digest()));
+    std::vector<uint32_t> dead_rows;
+    for (const uint64_t id : later_ids) {
+      if (const auto row = (*rows)->FindRow(id)) dead_rows.push_back(*row);
+    }
+    summary.MergeFrom(SummarizeSegment(**rows, {}, dead_rows));
+    if (layer == 0) break;
+    const internal::DeltaReference& delta = segment.changes().deltas(static_cast<int>(layer) - 1);
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::vector<uint64_t> ids,
+        ReadIds(store, delta.ids(), delta.row_count() + delta.deleted_id_count()));
+    later_ids.insert(ids.begin(), ids.end());
+  }
+  return summary;
 }
 
 void AddRow(const index::Segment& segment, size_t row, internal::Fingerprint& fingerprint) {
@@ -83,22 +128,6 @@ internal::Fingerprint SampleRows(const index::Segment& segment,
   return fingerprint;
 }
 
-absl::StatusOr<internal::Fingerprint> ReadFingerprintBlob(store::Store& store,
-                                                          const internal::BlobReference& blob,
-                                                          uint32_t dimension) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
-  internal::Fingerprint fingerprint;
-  const auto is_complete = [&](const internal::Fingerprint& rows) {
-    return rows.values_size() == int64_t{rows.ids_size()} * dimension;
-  };
-  if (!fingerprint.ParseFromString(bytes) || !is_complete(fingerprint) ||
-      !is_complete(fingerprint.hits())) {
-    return absl::DataLossError(
-        fmt::format("blob {} is not a fingerprint of dimension {}", blob.digest(), dimension));
-  }
-  return fingerprint;
-}
-
 // Returns the hash above which a full sample may lack rows of its segment of `row_count` rows.
 uint64_t GetHashLimit(const internal::Fingerprint& fingerprint, uint64_t row_count) {
   const auto sampled_count = static_cast<uint64_t>(fingerprint.ids_size());
@@ -119,15 +148,65 @@ void AddLiveRows(internal::Fingerprint part, uint64_t hash_limit,
     const auto values = part.values().begin() + (row * dimension);
     result.mutable_values()->Add(values, values + dimension);
   }
-  for (auto& tag : *part.mutable_summary()->mutable_tag_counts()) {
-    auto& ids = *tag.mutable_sampled_ids();
-    ids.erase(std::remove_if(ids.begin(), ids.end(), is_omitted), ids.end());
+  internal::ContentSummary& summary = *part.mutable_summary();
+  for (auto* const counts : {summary.mutable_tag_counts(), summary.mutable_attribute_counts()}) {
+    for (auto& count : *counts) {
+      auto& ids = *count.mutable_sampled_ids();
+      ids.erase(std::remove_if(ids.begin(), ids.end(), is_omitted), ids.end());
+    }
   }
   result.mutable_summary()->MergeFrom(part.summary());
   result.mutable_hits()->MergeFrom(part.hits());
 }
 
+// Returns the fingerprints of the base segment and the deltas, oldest first.
+absl::StatusOr<std::vector<internal::Fingerprint>> ReadLayerFingerprints(
+    store::Store& store, const internal::SegmentReference& segment, uint32_t dimension) {
+  std::vector<internal::Fingerprint> parts(1);
+  LOCKSTEP_ASSIGN_OR_RETURN(parts.front(),
+                            ReadFingerprintBlob(store, segment.fingerprint(), dimension));
+  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(parts.emplace_back(),
+                              ReadFingerprintBlob(store, delta.fingerprint(), dimension));
+  }
+  return parts;
+}
+
+// The counts of the result's summary include dead rows.
+ShardSample MergeFingerprints(const internal::SegmentReference& segment,
+                              std::span<const internal::Fingerprint> parts, uint32_t dimension) {
+  ShardSample sample{.hash_limit = GetHashLimit(parts.front(), segment.row_count())};
+  for (int index = 0; index < segment.changes().deltas_size(); ++index) {
+    sample.hash_limit =
+        std::min(sample.hash_limit,
+                 GetHashLimit(parts[index + 1], segment.changes().deltas(index).row_count()));
+  }
+  absl::flat_hash_set<uint64_t> later_ids;
+  for (const internal::Fingerprint& part : std::views::reverse(parts)) {
+    AddLiveRows(part, sample.hash_limit, later_ids, dimension, sample.fingerprint);
+    later_ids.insert(part.ids().begin(), part.ids().end());
+    later_ids.insert(part.deleted_ids().begin(), part.deleted_ids().end());
+  }
+  return sample;
+}
+
 }  // namespace
+
+absl::StatusOr<internal::Fingerprint> ReadFingerprintBlob(store::Store& store,
+                                                          const internal::BlobReference& blob,
+                                                          uint32_t dimension) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
+  internal::Fingerprint fingerprint;
+  const auto is_complete = [&](const internal::Fingerprint& rows) {
+    return rows.values_size() == int64_t{rows.ids_size()} * dimension;
+  };
+  if (!fingerprint.ParseFromString(bytes) || !is_complete(fingerprint) ||
+      !is_complete(fingerprint.hits())) {
+    return absl::DataLossError(
+        fmt::format("blob {} is not a fingerprint of dimension {}", blob.digest(), dimension));
+  }
+  return fingerprint;
+}
 
 internal::Fingerprint ComputeFingerprint(const index::Segment& segment,
                                          const internal::SegmentAnswers& answers) {
@@ -145,6 +224,9 @@ absl::StatusOr<internal::Fingerprint> ComputeDeltaFingerprint(
   for (const uint64_t id : deleted_ids) {
     if (GetSamplingHash(id) <= hash_limit) fingerprint.add_deleted_ids(id);
   }
+  if (NeedsLiveSummary(manifest, base)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*fingerprint.mutable_live_summary(), SummarizeLiveRows(store, base));
+  }
   return fingerprint;
 }
 
@@ -152,27 +234,34 @@ absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
                                                       const internal::Manifest& manifest,
                                                       uint32_t shard) {
   const internal::SegmentReference& segment = manifest.segments(shard);
-  std::vector<internal::Fingerprint> parts(1);
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      parts.front(), ReadFingerprintBlob(store, segment.fingerprint(), manifest.dimension()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto parts,
+                            ReadLayerFingerprints(store, segment, manifest.dimension()));
+  internal::Fingerprint fingerprint =
+      MergeFingerprints(segment, parts, manifest.dimension()).fingerprint;
+  fingerprint.clear_summary();
+  return fingerprint;
+}
+
+absl::StatusOr<ShardSample> ReadSummarizedSample(store::Store& store,
+                                                 const internal::Manifest& manifest,
+                                                 uint32_t shard) {
+  const internal::SegmentReference& segment = manifest.segments(shard);
+  LOCKSTEP_ASSIGN_OR_RETURN(auto parts,
+                            ReadLayerFingerprints(store, segment, manifest.dimension()));
   if (manifest.has_tags() && !parts.front().has_summary()) {
     LOCKSTEP_RETURN_IF_ERROR(AddSummary(store, segment, parts.front()));
   }
-  if (!segment.has_changes()) return std::move(parts.front());
-  uint64_t hash_limit = GetHashLimit(parts.front(), segment.row_count());
-  for (const internal::DeltaReference& delta : segment.changes().deltas()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(parts.emplace_back(), ReadFingerprintBlob(store, delta.fingerprint(),
-                                                                        manifest.dimension()));
-    hash_limit = std::min(hash_limit, GetHashLimit(parts.back(), delta.row_count()));
+  ShardSample sample = MergeFingerprints(segment, parts, manifest.dimension());
+  if (!NeedsLiveSummary(manifest, segment)) return sample;
+  if (!parts.back().has_live_summary()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*parts.back().mutable_live_summary(),
+                              SummarizeLiveRows(store, segment));
   }
-  internal::Fingerprint result;
-  absl::flat_hash_set<uint64_t> later_ids;
-  for (const internal::Fingerprint& part : std::views::reverse(parts)) {
-    AddLiveRows(part, hash_limit, later_ids, manifest.dimension(), result);
-    later_ids.insert(part.ids().begin(), part.ids().end());
-    later_ids.insert(part.deleted_ids().begin(), part.deleted_ids().end());
-  }
-  return result;
+  internal::ContentSummary& summary = *sample.fingerprint.mutable_summary();
+  for (auto& attribute : *summary.mutable_attribute_counts()) attribute.clear_row_count();
+  for (auto& tag : *summary.mutable_tag_counts()) tag.clear_row_count();
+  summary.MergeFrom(parts.back().live_summary());
+  return sample;
 }
 
 }  // namespace lockstep::manifest

@@ -17,16 +17,34 @@ inline constexpr size_t kFingerprintRowCount = 256;
 internal::Fingerprint ComputeFingerprint(const index::Segment& segment,
                                          const internal::SegmentAnswers& answers);
 
-// Returns the fingerprint of a delta of `manifest`. It samples only those rows and `deleted_ids`
-// whose hashes are in the range of the base segment's sample, which it reads.
+// Returns the fingerprint of the newest delta of a shard of `manifest`. It samples only those rows
+// and `deleted_ids` whose hashes are in the range of the base segment's sample, which it reads. It
+// reads the tags and attributes of a shard that has dead rows.
 absl::StatusOr<internal::Fingerprint> ComputeDeltaFingerprint(
     store::Store& store, const internal::Manifest& manifest, const index::Segment& segment,
     const internal::SegmentAnswers& answers, std::span<const uint64_t> deleted_ids);
 
-// The result has every live row of the shard up to the largest sampling hash in it. Its hits and
-// its summary include dead rows. Fails with DATA_LOSS if a blob is missing or corrupt.
+// Fails with DATA_LOSS if `blob` is missing, or is not a fingerprint of `dimension`.
+absl::StatusOr<internal::Fingerprint> ReadFingerprintBlob(store::Store& store,
+                                                          const internal::BlobReference& blob,
+                                                          uint32_t dimension);
+
+// Returns the sampled live rows of `shard`, without a summary. Its hits include dead rows. Fails
+// with DATA_LOSS if a blob is missing or corrupt.
 absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
                                                       const internal::Manifest& manifest,
                                                       uint32_t shard);
+
+struct ShardSample {
+  internal::Fingerprint fingerprint;
+  // `fingerprint` has every live row of the shard up to this sampling hash.
+  uint64_t hash_limit = 0;
+};
+
+// Like ReadFingerprint, with the summary of the live rows. If that was not stored, it is computed
+// from the tags and attributes of the shard.
+absl::StatusOr<ShardSample> ReadSummarizedSample(store::Store& store,
+                                                 const internal::Manifest& manifest,
+                                                 uint32_t shard);
 
 }  // namespace lockstep::manifest

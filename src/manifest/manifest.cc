@@ -84,6 +84,14 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
   return ValidateName("base version", manifest.base_name());
 }
 
+std::string SerializeWithoutCalibration(internal::Manifest manifest) {
+  const double target_recall = manifest.recall().target();
+  manifest.clear_calibration();
+  manifest.clear_recall();
+  manifest.mutable_recall()->set_target(target_recall);
+  return SerializeManifest(manifest);
+}
+
 }  // namespace
 
 std::string GetVersionKey(std::string_view name) {
@@ -219,23 +227,34 @@ absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,
                                                const internal::Manifest& manifest) {
   LOCKSTEP_RETURN_IF_ERROR(ValidateManifest(manifest));
   const std::string bytes = SerializeManifest(manifest);
+  if (bytes.size() > kMaxManifestBytes) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the manifest of version \"{}\" would have {} bytes, and the limit is {}; build a full "
+        "version, which has no deltas, or use fewer shards",
+        manifest.name(), bytes.size(), kMaxManifestBytes));
+  }
   const std::string key = GetVersionKey(manifest.name());
   LOCKSTEP_ASSIGN_OR_RETURN(internal::BlobReference blob, store::PutBlob(store, bytes));
   const absl::Status status = store.PutObject(key, bytes, store::PutMode::kIfAbsent);
-  if (absl::IsAlreadyExists(status)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string existing_bytes,
-                              store::ReadWholeObject(store, key, kMaxManifestBytes));
-    if (existing_bytes != bytes) {
-      return absl::AlreadyExistsError(fmt::format(
-          "version \"{}\" already exists in store {} with different content; a version is "
-          "immutable, so choose another name, or delete {} if that file is corrupt",
-          manifest.name(), store.GetUri(), key));
-    }
-  } else {
+  if (!absl::IsAlreadyExists(status)) {
     LOCKSTEP_RETURN_IF_ERROR(status);
+    LOCKSTEP_ASSIGN_OR_RETURN(internal::Manifest published, ParseManifest(bytes));
+    return StoredManifest{std::move(published), std::move(blob)};
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(internal::Manifest published, ParseManifest(bytes));
-  return StoredManifest{std::move(published), std::move(blob)};
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string existing_bytes,
+                            store::ReadWholeObject(store, key, kMaxManifestBytes));
+  const absl::StatusOr<internal::Manifest> existing = ParseManifest(existing_bytes);
+  if (!existing.ok() ||
+      SerializeWithoutCalibration(*existing) != SerializeWithoutCalibration(manifest)) {
+    return absl::AlreadyExistsError(fmt::format(
+        "version \"{}\" already exists in store {} with different content; a version is "
+        "immutable, so choose another name, or delete {} if that file is corrupt",
+        manifest.name(), store.GetUri(), key));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(StoredManifest stored, ReadManifest(store, manifest.name()));
+  // Renews the age by which garbage collection keeps the version.
+  LOCKSTEP_RETURN_IF_ERROR(store.PutObject(key, existing_bytes, store::PutMode::kReplace));
+  return stored;
 }
 
 }  // namespace lockstep::manifest

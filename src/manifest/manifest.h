@@ -40,6 +40,9 @@ absl::Status ValidateManifestHeader(const internal::Manifest& manifest);
 
 // Requires a manifest from ParseManifest.
 index::Schema GetSchema(const internal::Manifest& manifest);
+inline bool IsRefresh(const internal::Manifest& manifest) {
+  return !manifest.base_name().empty() && !manifest.has_upsert();
+}
 // Both count the rows that a search can return.
 uint64_t GetLiveRowCount(const internal::SegmentReference& segment);
 uint64_t GetRowCount(const internal::Manifest& manifest);
@@ -67,8 +70,9 @@ absl::StatusOr<internal::SampleSet> ReadSamples(store::Store& store,
 absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,
                                 const std::set<std::string>& verified_digests = {});
 
-// Makes the version visible under its name. Succeeds if the same manifest is already published,
-// and fails with ALREADY_EXISTS if another one is.
+// Makes the version visible under its name, unless the manifest exceeds kMaxManifestBytes. If the
+// name exists, returns its version provided that only the calibration differs, which depends on the
+// builder's memory, and otherwise fails with ALREADY_EXISTS.
 absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,
                                                const internal::Manifest& manifest);
 

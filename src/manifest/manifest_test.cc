@@ -36,10 +36,19 @@ TEST_F(ManifestTest, ReadReturnsTheDigestOfThePublishedBlob) {
   EXPECT_THAT(ReadManifest(*store_, "v2"), HasError(StatusCode::kNotFound, "does not exist"));
 }
 
-TEST_F(ManifestTest, AManifestDerivedFromFormat1IsWrittenInFormat2) {
+TEST_F(ManifestTest, ManifestThatIsTooLargeToReadIsNotPublished) {
+  Manifest manifest = published_.manifest;
+  manifest.set_name("v2");
+  manifest.mutable_segments(0)->set_cells(std::string(kMaxManifestBytes, 'x'));
+  EXPECT_THAT(PublishManifest(*store_, manifest),
+              HasError(StatusCode::kResourceExhausted, "the limit is"));
+  EXPECT_THAT(ReadManifest(*store_, "v2"), HasError(StatusCode::kNotFound, "does not exist"));
+}
+
+TEST_F(ManifestTest, AManifestDerivedFromFormat1IsWrittenInALaterFormat) {
   Manifest manifest = published_.manifest;
   manifest.set_format_version(1);
-  EXPECT_EQ(ParseManifest(SerializeManifest(manifest))->format_version(), 2);
+  EXPECT_EQ(ParseManifest(SerializeManifest(manifest))->format_version(), kMinWrittenFormatVersion);
 }
 
 TEST_F(ManifestTest, EditedOrCopiedManifestIsDataLoss) {

@@ -2,8 +2,11 @@
 
 #include <Eigen/Core>
 #include <algorithm>
+#include <numeric>
 
 #include "common/median.h"
+#include "manifest/cell_shards.h"
+#include "manifest/id_hash.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::manifest {
@@ -46,6 +49,10 @@ std::vector<float> CopyVector(const internal::Fingerprint& fingerprint, int row,
 
 }  // namespace
 
+void SortPairs(std::vector<VectorPair>& pairs) {
+  std::ranges::sort(pairs, {}, [](const VectorPair& pair) { return GetSamplingHash(pair.id); });
+}
+
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize) {
   std::vector<double> distances;
   std::vector<double> spreads;
@@ -78,31 +85,46 @@ absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
   return vectors;
 }
 
+absl::Status CheckPooledPairs(const internal::Manifest& reference,
+                              const internal::Manifest& candidate, std::vector<VectorPair> pairs,
+                              std::string_view location) {
+  const bool normalize = GetSchema(reference).metric == index::Metric::kCosine ||
+                         GetSchema(candidate).metric == index::Metric::kCosine;
+  SortPairs(pairs);
+  const double ratio = ComputeDisplacementRatio(pairs, normalize);
+  if (ratio <= kMaxDisplacementRatio) return absl::OkStatus();
+  return MakeMislabelledError(
+      reference, candidate,
+      fmt::format("in {}, the vectors of {} common ids moved by a median of {:.2f} times the "
+                  "distance between different items (limit {:.2f})",
+                  location, pairs.size(), ratio, kMaxDisplacementRatio));
+}
+
 absl::Status CheckVectorPairs(const internal::Manifest& reference,
                               const internal::Manifest& candidate,
                               std::vector<std::vector<VectorPair>> shard_pairs,
                               size_t min_pooled_count) {
-  const bool normalize = GetSchema(reference).metric == index::Metric::kCosine ||
-                         GetSchema(candidate).metric == index::Metric::kCosine;
-  const auto check_pairs = [&](std::span<const VectorPair> pairs, std::string_view location) {
-    const double ratio = ComputeDisplacementRatio(pairs, normalize);
-    if (ratio <= kMaxDisplacementRatio) return absl::OkStatus();
-    return MakeMislabelledError(
-        reference, candidate,
-        fmt::format("in {}, the vectors of {} common ids moved by a median of {:.2f} times the "
-                    "distance between different items (limit {:.2f})",
-                    location, pairs.size(), ratio, kMaxDisplacementRatio));
-  };
   std::vector<VectorPair> pooled_pairs;
   for (size_t shard = 0; shard < shard_pairs.size(); ++shard) {
     if (shard_pairs[shard].size() >= kMinPairCount) {
-      LOCKSTEP_RETURN_IF_ERROR(check_pairs(shard_pairs[shard], fmt::format("shard {}", shard)));
+      LOCKSTEP_RETURN_IF_ERROR(CheckPooledPairs(reference, candidate, std::move(shard_pairs[shard]),
+                                                fmt::format("shard {}", shard)));
     } else {
       std::ranges::move(shard_pairs[shard], std::back_inserter(pooled_pairs));
     }
   }
   if (pooled_pairs.empty() || pooled_pairs.size() < min_pooled_count) return absl::OkStatus();
-  return check_pairs(pooled_pairs, "the shards with few common ids");
+  return CheckPooledPairs(reference, candidate, std::move(pooled_pairs),
+                          "the shards with few common ids");
+}
+
+std::vector<uint32_t> ListComparedShards(const internal::Manifest& manifest,
+                                         const internal::Manifest& other) {
+  std::vector<uint32_t> shards = ListUnsharedShards(manifest, other);
+  if (!HasCellShards(manifest) || shards.empty()) return shards;
+  shards.resize(manifest.segments_size());
+  std::iota(shards.begin(), shards.end(), 0);
+  return shards;
 }
 
 absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,
@@ -113,24 +135,31 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
         reference, candidate,
         fmt::format("its dimension is {}, not {}", candidate.dimension(), reference.dimension()));
   }
-  // A shard that both versions have shows nothing about their spaces.
   LOCKSTEP_ASSIGN_OR_RETURN(
       VectorsById reference_vectors,
-      ReadFingerprints(store, reference, ListUnsharedShards(reference, candidate)));
+      ReadFingerprints(store, reference, ListComparedShards(reference, candidate)));
+  // The pairs of shards of cells are judged together, or by the shards that a refresh lists.
+  const bool is_hashed_refresh = candidate.refreshes_by_hash() && IsRefresh(candidate);
+  const bool is_pooled = HasCellShards(candidate) && !is_hashed_refresh;
   std::vector<std::vector<VectorPair>> shard_pairs(candidate.segments_size());
   bool sampled_all_rows = true;
-  for (const uint32_t shard : ListUnsharedShards(candidate, reference)) {
+  for (const uint32_t shard : ListComparedShards(candidate, reference)) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, candidate, shard));
     sampled_all_rows &= GetLiveRowCount(candidate.segments(shard)) <= kFingerprintRowCount;
     for (int row = 0; row < fingerprint.ids_size(); ++row) {
-      if (auto entry = reference_vectors.extract(fingerprint.ids(row))) {
-        shard_pairs[shard].push_back(
-            {std::move(entry.mapped()), CopyVector(fingerprint, row, candidate.dimension())});
-      }
+      const uint64_t id = fingerprint.ids(row);
+      auto entry = reference_vectors.extract(id);
+      if (!entry) continue;
+      const uint32_t group = is_hashed_refresh ? GetDefaultShard(id, shard_pairs.size()) : shard;
+      shard_pairs[is_pooled ? 0 : group].push_back(
+          {std::move(entry.mapped()), CopyVector(fingerprint, row, candidate.dimension()), id});
     }
   }
-  return CheckVectorPairs(reference, candidate, std::move(shard_pairs),
-                          sampled_all_rows ? 1 : kMinPairCount);
+  const size_t min_pooled_count = sampled_all_rows ? 1 : kMinPairCount;
+  if (is_pooled && shard_pairs[0].size() >= min_pooled_count) {
+    return CheckPooledPairs(reference, candidate, std::move(shard_pairs[0]), "all shards");
+  }
+  return CheckVectorPairs(reference, candidate, std::move(shard_pairs), min_pooled_count);
 }
 
 }  // namespace lockstep::manifest

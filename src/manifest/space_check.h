@@ -23,16 +23,25 @@ using VectorsById = absl::flat_hash_map<uint64_t, std::vector<float>>;
 struct VectorPair {
   std::vector<float> reference;
   std::vector<float> candidate;
+  uint64_t id = 0;
 };
+
+// Orders `pairs` by the sampling hashes of their ids, which makes any range of them a random
+// sample.
+void SortPairs(std::vector<VectorPair>& pairs);
 
 struct Displacements {
   // By pair: the distance between its two vectors.
   std::vector<double> distances;
   // The median distance between the reference vectors of different items.
   double spread = 0;
+
+  // Whether the candidate vector of the pair `index` is unrelated to its reference vector.
+  bool HasMoved(size_t index) const { return distances[index] > spread / 2; }
 };
 
-// `pairs` is not empty. With `normalize`, only the directions of the vectors count.
+// `pairs` is not empty, and consecutive pairs are no more alike than others. With `normalize`, only
+// the directions of the vectors count.
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize);
 
 // Adds the rows of `fingerprint` whose ids `vectors` lacks.
@@ -43,13 +52,24 @@ absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
                                              const internal::Manifest& manifest,
                                              std::span<const uint32_t> shards);
 
-// `shard_pairs` is indexed by the shard of `candidate`. Judges each shard that has kMinPairCount
-// pairs, and the other shards together if they have `min_pooled_count`. Fails with
+// Judges `pairs`, which is not empty, as one sample of the items of `location`. Fails with
 // FAILED_PRECONDITION.
+absl::Status CheckPooledPairs(const internal::Manifest& reference,
+                              const internal::Manifest& candidate, std::vector<VectorPair> pairs,
+                              std::string_view location);
+
+// `shard_pairs` is indexed by shard. Judges each shard that has kMinPairCount pairs, and the other
+// shards together if they have `min_pooled_count`. Not for shards of cells, one of which may hold
+// only items that really changed. Fails with FAILED_PRECONDITION.
 absl::Status CheckVectorPairs(const internal::Manifest& reference,
                               const internal::Manifest& candidate,
                               std::vector<std::vector<VectorPair>> shard_pairs,
                               size_t min_pooled_count);
+
+// Returns the shards of `manifest` whose samples a comparison with `other` needs. Only a changed
+// shard shows anything, but changed shards of cells are no random sample of the catalog.
+std::vector<uint32_t> ListComparedShards(const internal::Manifest& manifest,
+                                         const internal::Manifest& other);
 
 // Fails with FAILED_PRECONDITION if `candidate` has the space label of `reference` and the
 // fingerprints contradict it, and with DATA_LOSS if a fingerprint is missing or corrupt. Other

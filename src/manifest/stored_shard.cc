@@ -31,20 +31,27 @@ uint64_t StoredShard::GetRowCount(size_t layer) const {
                     : reference_.changes().deltas(static_cast<int>(layer) - 1).row_count();
 }
 
-// Removes the ids that the layer has from `ids`.
-absl::StatusOr<StoredShard::LayerRows> StoredShard::TakeLayerRows(size_t layer,
-                                                                  std::vector<uint64_t>& ids,
-                                                                  bool needs_vectors) {
+absl::StatusOr<const index::Segment*> StoredShard::LoadMetadata(size_t layer) {
   Layer& loaded = layers_[layer];
-  const bool is_partial = loaded.segment == nullptr;
-  if (is_partial && !loaded.partial.has_value()) {
+  if (loaded.segment != nullptr) return loaded.segment.get();
+  if (!loaded.partial.has_value()) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         loaded.partial,
         index::PartialSegment::Open(
             std::bind_front(store::ReadBlobRange, std::ref(store_), GetBlob(layer).digest()),
             GetBlob(layer).size_bytes()));
   }
-  LayerRows found{.segment = is_partial ? &loaded.partial->GetSegment() : loaded.segment.get()};
+  return &loaded.partial->GetSegment();
+}
+
+// Removes the ids that the layer has from `ids`.
+absl::StatusOr<StoredShard::LayerRows> StoredShard::TakeLayerRows(size_t layer,
+                                                                  std::vector<uint64_t>& ids,
+                                                                  bool needs_vectors) {
+  Layer& loaded = layers_[layer];
+  const bool is_partial = loaded.segment == nullptr;
+  LayerRows found;
+  LOCKSTEP_ASSIGN_OR_RETURN(found.segment, LoadMetadata(layer));
   std::erase_if(ids, [&](uint64_t id) {
     const std::optional<size_t> row = found.segment->FindRow(id);
     if (row.has_value()) found.rows.push_back(*row);

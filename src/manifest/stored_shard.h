@@ -29,6 +29,9 @@ class StoredShard {
   // The result is valid as long as this object.
   absl::StatusOr<ShardLayer> LoadLayer(size_t layer);
 
+  // The same for the ids, tags and attributes of the layer, without its vectors and its index.
+  absl::StatusOr<const index::Segment*> LoadMetadata(size_t layer);
+
   struct LayerRows {
     const index::Segment* segment = nullptr;
     std::vector<uint32_t> rows;

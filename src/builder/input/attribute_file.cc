@@ -21,9 +21,11 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, Va
   if (std::isnan(number)) return "";
   const auto rounded = static_cast<double>(number);
   if (type == ValueType::kString) {
-    if (is_integer)
+    if (is_integer && number >= -0x1p63 && number < 0x1p64)
       return number < 0 ? fmt::to_string(static_cast<int64_t>(number))
                         : fmt::to_string(static_cast<uint64_t>(number));
+    return absl::InvalidArgumentError(
+        fmt::format("{} is a number, but the attribute has type string", rounded));
   } else if (type == ValueType::kInt64) {
     if (is_integer && number >= -0x1p63 && number < 0x1p63) return index::EncodeInteger(number);
     if (!is_integer && std::isfinite(number) && std::abs(number) >= kExactDoubleLimit) {
@@ -61,8 +63,24 @@ absl::Status EncodeRows(const std::string& path, size_t row_count, Encode encode
   return absl::OkStatus();
 }
 
-// Codes such as 007, +49, 12E4 or 30 digits stay strings, because as numbers they could equal
-// others. Integers with a decimal point are float64, unless that would round one.
+bool IsNanText(std::string_view text) { return text == "nan" || text == "NaN"; }
+
+std::string_view RemoveMinusSign(std::string_view text) {
+  return text.substr(text.starts_with('-') ? 1 : 0);
+}
+
+// For the text of a number: whether it is a code such as 007, +49 or 12E4, which as a number could
+// equal another code.
+bool IsCode(std::string_view text) {
+  const std::string_view digits = RemoveMinusSign(text);
+  return digits.starts_with('+') ||
+         (digits.size() > 1 && digits[0] == '0' && absl::ascii_isdigit(digits[1])) ||
+         (digits.find_first_of(".+-") == std::string_view::npos &&
+          !std::ranges::all_of(digits, absl::ascii_isdigit));
+}
+
+// Codes and integers of 30 digits stay strings. Integers with a decimal point are float64, unless
+// that would round one.
 ValueType InferTextType(const index::ValueList& lines) {
   bool has_number = false;
   bool has_float_syntax = false;
@@ -70,18 +88,14 @@ ValueType InferTextType(const index::ValueList& lines) {
   bool has_large_integer = false;
   for (size_t row = 0; row < lines.GetRowCount(); ++row) {
     const std::string_view text = lines.GetValue(row);
-    if (text.empty() || text == "nan" || text == "NaN") continue;
-    const std::string_view digits = text.substr(text.starts_with('-') ? 1 : 0);
+    if (text.empty()) continue;
     const std::optional<long double> number = ParseNumber(text);
-    const bool is_code = digits.starts_with('+') ||
-                         (digits.size() > 1 && digits[0] == '0' && absl::ascii_isdigit(digits[1]));
-    if (!number || is_code) return ValueType::kString;
+    if (!number || IsCode(text)) return ValueType::kString;
     has_number = true;
-    if (digits.find_first_of(".+-") != std::string_view::npos) {
+    if (RemoveMinusSign(text).find_first_of(".+-") != std::string_view::npos) {
       has_float_syntax = true;
       has_fraction |= !IsExactInteger(*number, text);
-    } else if (!std::ranges::all_of(digits, absl::ascii_isdigit) || *number < -0x1p63 ||
-               *number >= 0x1p63) {
+    } else if (*number < -0x1p63 || *number >= 0x1p63) {
       return ValueType::kString;
     }
     has_large_integer |= *number != static_cast<double>(*number);
@@ -90,20 +104,36 @@ ValueType InferTextType(const index::ValueList& lines) {
   return has_number ? ValueType::kInt64 : ValueType::kString;
 }
 
-absl::StatusOr<index::Attribute> ReadTextAttribute(const AttributeFile& file) {
+absl::StatusOr<ConvertedAttribute> ReadTextAttribute(const AttributeFile& file,
+                                                     std::optional<ValueType> stored_type) {
   index::ValueList lines;
   LOCKSTEP_RETURN_IF_ERROR(ReadTextValues(file.path, [&](std::string_view value) {
-    lines.AppendValue(value);
+    lines.AppendValue(file.type != ValueType::kString && IsNanText(value) ? "" : value);
     return value.empty() ? absl::OkStatus()
                          : manifest::ValidateText("the value", value, index::kMaxValueBytes);
   }));
-  const ValueType type = file.type ? *file.type : InferTextType(lines);
-  if (type == ValueType::kString) return index::Attribute{file.name, type, std::move(lines)};
-  index::Attribute attribute = {file.name, type};
-  LOCKSTEP_RETURN_IF_ERROR(EncodeRows(
-      file.path, lines.GetRowCount(),
-      [&](size_t row) { return EncodeNumberText(lines.GetValue(row), type); }, attribute.values));
-  return attribute;
+  const ValueType file_type = file.type ? *file.type : InferTextType(lines);
+  const ValueType type = stored_type.value_or(file_type);
+  const bool has_numbers_as_strings = type == ValueType::kString && file_type != type;
+  if (type == ValueType::kString && file.type.value_or(type) == type) {
+    return ConvertedAttribute{{file.name, type, std::move(lines)}, has_numbers_as_strings};
+  }
+  // Text without a declared type may have any notation of a float.
+  const bool may_have_codes =
+      file_type == ValueType::kString && (file.type || type == ValueType::kInt64);
+  const auto encode_row = [&](size_t row) -> absl::StatusOr<std::string> {
+    const std::string_view text = lines.GetValue(row);
+    LOCKSTEP_ASSIGN_OR_RETURN(std::string value, EncodeNumberText(text, type));
+    if (!may_have_codes || value.empty() || !IsCode(text)) return value;
+    return absl::InvalidArgumentError(fmt::format(
+        "{0} is a string, but the attribute has type {1}; only a full build changes the type, and "
+        "--attribute {2}:{1}=FILE reads the value as a number",
+        QuoteText(text), index::GetValueTypeName(type), file.name));
+  };
+  ConvertedAttribute result{{file.name, type}, has_numbers_as_strings};
+  LOCKSTEP_RETURN_IF_ERROR(
+      EncodeRows(file.path, lines.GetRowCount(), encode_row, result.attribute.values));
+  return result;
 }
 
 ValueType GetArrayType(const NumberArray& array) {
@@ -117,9 +147,11 @@ ValueType GetArrayType(const NumberArray& array) {
   return fits ? ValueType::kInt64 : ValueType::kString;
 }
 
-absl::StatusOr<index::Attribute> ReadArrayAttribute(const AttributeFile& file) {
+absl::StatusOr<ConvertedAttribute> ReadArrayAttribute(const AttributeFile& file,
+                                                      std::optional<ValueType> stored_type) {
   LOCKSTEP_ASSIGN_OR_RETURN(const NumberArray array, ReadNumberFile(file.path));
-  index::Attribute attribute = {file.name, file.type.value_or(GetArrayType(array))};
+  const ValueType file_type = file.type.value_or(GetArrayType(array));
+  index::Attribute attribute = {file.name, stored_type.value_or(file_type)};
   const auto encode_values = [&]<typename Number>(const std::vector<Number>& values) {
     const auto encode_row = [&](size_t row) {
       const long double number = values[row];
@@ -130,7 +162,15 @@ absl::StatusOr<index::Attribute> ReadArrayAttribute(const AttributeFile& file) {
     return EncodeRows(file.path, values.size(), encode_row, attribute.values);
   };
   LOCKSTEP_RETURN_IF_ERROR(std::visit(encode_values, array.values));
-  return attribute;
+  const bool has_numbers_as_strings =
+      attribute.type == ValueType::kString && file_type != attribute.type;
+  return ConvertedAttribute{std::move(attribute), has_numbers_as_strings};
+}
+
+absl::StatusOr<ConvertedAttribute> ReadAttribute(const AttributeFile& file,
+                                                 std::optional<ValueType> stored_type) {
+  return absl::EndsWithIgnoreCase(file.path, ".npy") ? ReadArrayAttribute(file, stored_type)
+                                                     : ReadTextAttribute(file, stored_type);
 }
 
 }  // namespace
@@ -156,8 +196,12 @@ absl::StatusOr<AttributeFile> ParseAttributeArgument(std::string_view argument) 
 }
 
 absl::StatusOr<index::Attribute> ReadAttributeFile(const AttributeFile& file) {
-  return absl::EndsWithIgnoreCase(file.path, ".npy") ? ReadArrayAttribute(file)
-                                                     : ReadTextAttribute(file);
+  LOCKSTEP_ASSIGN_OR_RETURN(ConvertedAttribute result, ReadAttribute(file, std::nullopt));
+  return std::move(result.attribute);
+}
+
+absl::StatusOr<ConvertedAttribute> ReadAttributeFile(const AttributeFile& file, ValueType type) {
+  return ReadAttribute(file, type);
 }
 
 }  // namespace lockstep::builder

@@ -1,5 +1,5 @@
 // The file of one attribute: a numeric .npy array, or UTF-8 text with one value per line. NaN and
-// an empty line are missing values.
+// an empty line are missing values, but the text nan is a value if the declared type is string.
 
 #pragma once
 
@@ -25,5 +25,16 @@ struct AttributeFile {
 absl::StatusOr<AttributeFile> ParseAttributeArgument(std::string_view argument);
 
 absl::StatusOr<index::Attribute> ReadAttributeFile(const AttributeFile& file);
+
+struct ConvertedAttribute {
+  index::Attribute attribute;
+  // The type is string, and the file has numbers, which are stored as their digits.
+  bool has_numbers_as_strings = false;
+};
+
+// Reads values for an attribute that has `type` already. Fails for one that this would change: a
+// code such as 007 in a numeric type, or a fraction of a numeric type in a string.
+absl::StatusOr<ConvertedAttribute> ReadAttributeFile(const AttributeFile& file,
+                                                     index::ValueType type);
 
 }  // namespace lockstep::builder

@@ -93,12 +93,17 @@ absl::Status LoadTags(BuildInput& input) {
 }
 
 absl::Status LoadAttribute(BuildInput& input, size_t position, const internal::ColumnSchema* base) {
-  AttributeFile file = input.files.attributes[position];
-  if (base != nullptr) {
-    LOCKSTEP_ASSIGN_OR_RETURN(file.type, manifest::GetAttributeType(*base, file.name));
-  }
+  const AttributeFile& file = input.files.attributes[position];
   index::Attribute& attribute = input.columns.attributes[position];
-  LOCKSTEP_ASSIGN_OR_RETURN(attribute, ReadAttributeFile(file));
+  if (base == nullptr) {
+    LOCKSTEP_ASSIGN_OR_RETURN(attribute, ReadAttributeFile(file));
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto type, manifest::GetAttributeType(*base, file.name));
+    LOCKSTEP_ASSIGN_OR_RETURN(ConvertedAttribute converted, ReadAttributeFile(file, type));
+    attribute = std::move(converted.attribute);
+    input.has_numbers_as_strings[position] =
+        converted.has_numbers_as_strings && HasValues(attribute) ? 1 : 0;
+  }
   return CheckRowCount(input, file.path, attribute.values.GetRowCount());
 }
 
@@ -123,6 +128,7 @@ absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, uint32_t shard_cou
   LOCKSTEP_RETURN_IF_ERROR(LoadIds(input, base));
   std::ranges::sort(input.files.attributes, {}, &AttributeFile::name);
   input.columns.attributes.resize(files.attributes.size());
+  input.has_numbers_as_strings.resize(files.attributes.size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(2 + files.attributes.size(), [&](size_t task) {
     if (task == 0) return AssignShards(input, shard_count);
     return task == 1 ? LoadTags(input) : LoadAttribute(input, task - 2, base);
@@ -184,6 +190,13 @@ absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const interna
 void SetColumnSchema(const BuildInput& input, internal::Manifest& manifest) {
   if (input.id_type == v1::ID_TYPE_UNSIGNED && input.columns.attributes.empty()) return;
   *manifest.mutable_columns() = MakeColumnSchema(input);
+}
+
+bool HasValues(const index::Attribute& attribute) {
+  for (size_t row = 0; row < attribute.values.GetRowCount(); ++row) {
+    if (!attribute.values.GetValue(row).empty()) return true;
+  }
+  return false;
 }
 
 absl::Status CheckAllAttributesGiven(const BuildInput& input, const internal::Manifest& base) {

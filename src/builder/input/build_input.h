@@ -41,6 +41,8 @@ struct BuildInput {
   std::vector<std::vector<uint32_t>> shard_rows;
   std::optional<index::RowTags> tags;
   index::Columns columns;
+  // By attribute of `columns`: ConvertedAttribute::has_numbers_as_strings.
+  std::vector<uint8_t> has_numbers_as_strings;
   v1::IdType id_type = v1::ID_TYPE_UNSIGNED;
   // If not empty, the row-major sample queries of a version without a query file.
   std::vector<float> default_queries;
@@ -57,6 +59,8 @@ absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const interna
 
 // Sets `manifest.columns`, unless the input has only unsigned ids.
 void SetColumnSchema(const BuildInput& input, internal::Manifest& manifest);
+// Returns whether a row of `attribute` has a value.
+bool HasValues(const index::Attribute& attribute);
 // Fails if `input` has rows, but lacks an attribute of `base`.
 absl::Status CheckAllAttributesGiven(const BuildInput& input, const internal::Manifest& base);
 

@@ -3,6 +3,7 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "builder/input/text_lines.h"
 #include "builder/input/vector_file.h"
@@ -86,9 +87,14 @@ absl::StatusOr<IdList> ReadStringIdFile(const std::string& path) {
 }
 
 absl::Status CheckIdType(const IdList& list, const std::string& path, v1::IdType id_type) {
-  if (list.type == id_type || list.ids.empty() ||
-      (list.type == v1::ID_TYPE_UNSIGNED && id_type == v1::ID_TYPE_SIGNED)) {
-    return absl::OkStatus();
+  if (list.type == id_type || list.ids.empty()) return absl::OkStatus();
+  if (list.type == v1::ID_TYPE_UNSIGNED && id_type == v1::ID_TYPE_SIGNED) {
+    const auto id = std::ranges::find_if_not(list.ids, std::in_range<int64_t, uint64_t>);
+    if (id == list.ids.end()) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        fmt::format("{}: row {}: id {} is above 2^63 - 1, but the version has signed ids; only a "
+                    "full build changes the id type",
+                    path, id - list.ids.begin(), *id));
   }
   return absl::InvalidArgumentError(fmt::format(
       "{} has {} ids, but the version has {} ids; only a full build changes the id type", path,

@@ -7,6 +7,7 @@
 #include "absl/strings/str_join.h"
 #include "builder/cell_sharding.h"
 #include "builder/input/id_file.h"
+#include "builder/refresh_check.h"
 #include "builder/upsert/string_id_resolver.h"
 #include "manifest/cell_shards.h"
 #include "manifest/id_list.h"
@@ -156,6 +157,7 @@ absl::StatusOr<ChangeSet> MakeChangeSet(store::Store& store, const internal::Man
                                         const ManifestBuilder& builder, BuildInput input,
                                         IdList deleted, const std::string& delete_ids_file,
                                         TagFields tag_fields) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckEmptyAttributes(store, base, input));
   ChangeSet changes{.input = std::move(input),
                     .tag_fields = std::move(tag_fields),
                     .updates = std::vector<ShardUpdate>(base.segments_size())};

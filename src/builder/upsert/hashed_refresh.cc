@@ -52,14 +52,18 @@ absl::StatusOr<manifest::StoredManifest> BuildHashedRefresh(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
   LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base.manifest, input, shards));
   LOCKSTEP_ASSIGN_OR_RETURN(IdList removed, ListRemovedIds(store, base.manifest, shards, input));
+  const std::vector<std::vector<uint32_t>> default_shard_rows = input.shard_rows;
   LOCKSTEP_ASSIGN_OR_RETURN(ChangeSet changes,
                             MakeChangeSet(store, base.manifest, builder, std::move(input),
                                           std::move(removed), "the refresh"));
-  if (!trust_space && changes.summary.added_count() > 0 && changes.summary.replaced_count() == 0) {
-    return MakeNoCommonIdError(base.manifest, changes.input);
-  }
-  // As in any refresh, `trust_space` does not override a disagreement.
-  LOCKSTEP_RETURN_IF_ERROR(ApplyChanges(store, options, base.manifest, {}, changes, builder));
+  LOCKSTEP_RETURN_IF_ERROR(CheckRefreshSpace(store, base.manifest, builder.manifest, changes.input,
+                                             default_shard_rows, changes.rows.base_locations,
+                                             trust_space));
+  internal::RefreshScope& scope = *builder.samples.mutable_refresh_scope();
+  scope.mutable_shards()->Assign(shards.begin(), shards.end());
+  scope.set_base_item_count(changes.summary.replaced_count() + changes.summary.deleted_count());
+  LOCKSTEP_RETURN_IF_ERROR(
+      ApplyChanges(store, options, base.manifest, {.trust_space = true}, changes, builder));
   if (!options.version.queries_file.empty()) {
     LOCKSTEP_RETURN_IF_ERROR(ReplaceSampleQueries(options.version.queries_file, builder));
   }

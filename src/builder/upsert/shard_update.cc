@@ -207,15 +207,11 @@ absl::Status UpdateShard(store::Store& store, ChangeSet& changes, uint32_t shard
         fmt::format("the merged segment has {} rows, but the id lists give {}",
                     encoded.segment->GetRowCount(), live_row_count));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      internal::DeltaReference delta,
-      PutDelta(store, encoded, manifest::SubtractIds(rows.deleted_ids, ids), builder));
   auto& deltas = *reference.mutable_changes()->mutable_deltas();
   deltas.erase(deltas.end() - static_cast<ptrdiff_t>(update.merge.merged_delta_count),
                deltas.end());
-  deltas.Add(std::move(delta));
   reference.mutable_changes()->set_live_row_count(live_row_count);
-  return absl::OkStatus();
+  return PutDelta(store, encoded, manifest::SubtractIds(rows.deleted_ids, ids), builder);
 }
 
 }  // namespace lockstep::builder

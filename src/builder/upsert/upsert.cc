@@ -14,14 +14,20 @@ namespace {
 
 constexpr size_t kMaxComparedRowCount = 512;
 
-// Compares the input with the base where the base's fingerprints have the same ids.
-absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
-                        const BuildInput& input) {
-  if (input.vectors == nullptr) return absl::OkStatus();
+// Returns the rows of the input whose ids are in the base's fingerprints, in random order. A row
+// may leave the shard that has its id.
+absl::StatusOr<std::vector<manifest::VectorPair>> CollectSampledPairs(
+    store::Store& store, const internal::Manifest& base, const ChangeSet& changes) {
+  const BuildInput& input = changes.input;
+  std::vector<std::vector<uint32_t>> base_shard_rows(base.segments_size());
+  for (uint32_t row = 0; row < input.ids.size(); ++row) {
+    if (const auto& location = changes.rows.base_locations[row])
+      base_shard_rows[location->shard].push_back(row);
+  }
   std::vector<manifest::VectorsById> fingerprints(base.segments_size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(fingerprints.size(), [&](size_t index) -> absl::Status {
     const uint32_t shard = index;
-    if (input.shard_rows[shard].empty()) return absl::OkStatus();
+    if (base_shard_rows[shard].empty()) return absl::OkStatus();
     LOCKSTEP_ASSIGN_OR_RETURN(fingerprints[shard],
                               manifest::ReadFingerprints(store, base, {&shard, 1}));
     return absl::OkStatus();
@@ -29,11 +35,11 @@ absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
   std::vector<uint32_t> rows;
   std::vector<manifest::VectorPair> pairs;
   for (size_t shard = 0; shard < fingerprints.size(); ++shard) {
-    for (const uint32_t row : input.shard_rows[shard]) {
+    for (const uint32_t row : base_shard_rows[shard]) {
       const auto found = fingerprints[shard].find(input.ids[row]);
-      if (found == fingerprints[shard].end() || rows.size() == kMaxComparedRowCount) continue;
+      if (found == fingerprints[shard].end()) continue;
       rows.push_back(row);
-      pairs.push_back({.reference = std::move(found->second)});
+      pairs.push_back({.reference = std::move(found->second), .id = input.ids[row]});
     }
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values,
@@ -42,12 +48,34 @@ absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
     const auto vector = index::MatrixView{values, base.dimension()}.GetRow(index);
     pairs[index].candidate.assign(vector.begin(), vector.end());
   }
-  if (!manifest::IsFromAnotherModel(pairs)) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "{} is in another space than base \"{}\" (space \"{}\"): {} sampled items are as similar to "
-      "one another as before, but their vectors are unrelated to their old ones; the vectors of a "
-      "new model need a new space name and a full build, and --trust-space overrides this check",
-      input.files.vectors, base.name(), base.space(), pairs.size()));
+  manifest::SortPairs(pairs);
+  return pairs;
+}
+
+absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
+                        const ChangeSet& changes) {
+  if (changes.input.vectors == nullptr) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(auto pairs, CollectSampledPairs(store, base, changes));
+  if (pairs.empty()) return absl::OkStatus();
+  // Unchanged rows would hide the others in an input of which only a part is from another model.
+  const manifest::Displacements displacements = manifest::MeasureDisplacements(
+      pairs, /*normalize=*/manifest::GetSchema(base).metric == index::Metric::kCosine);
+  std::vector<manifest::VectorPair> moved_pairs;
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    if (displacements.HasMoved(index)) moved_pairs.push_back(pairs[index]);
+  }
+  for (std::span<const manifest::VectorPair> sample : {std::span(pairs), std::span(moved_pairs)}) {
+    sample = sample.first(std::min(sample.size(), kMaxComparedRowCount));
+    if (!manifest::IsFromAnotherModel(sample)) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "{} is in another space than base \"{}\" (space \"{}\"): {} sampled items are as similar "
+        "to "
+        "one another as before, but their vectors are unrelated to their old ones; the vectors of "
+        "a new model need a new space name and a full build, and --trust-space overrides this "
+        "check",
+        changes.input.files.vectors, base.name(), base.space(), sample.size()));
+  }
+  return absl::OkStatus();
 }
 
 void ChooseMerges(const internal::Manifest& base, const UpsertOptions& options,
@@ -103,7 +131,7 @@ uint64_t CountNewBytes(const internal::Manifest& base, const internal::Manifest&
 absl::Status ApplyChanges(store::Store& store, const BuildOptions& options,
                           const internal::Manifest& base, const UpsertOptions& upsert,
                           ChangeSet& changes, ManifestBuilder& builder) {
-  if (!upsert.trust_space) LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base, changes.input));
+  if (!upsert.trust_space) LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base, changes));
   ChooseMerges(base, upsert, changes);
   if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
   return UpdateShards(store, changes, options.memory_limit_bytes, builder);

@@ -29,7 +29,7 @@ absl::Status ApplyChanges(store::Store& store, const BuildOptions& options,
 // Adds or replaces the rows of `options.files`, which may name no file. A row keeps the vector,
 // tags and attributes that the input omits, so it must then exist in `base`. A row stays in its
 // shard unless the input has a shard assignment. Of `options.version`, only the name and, if set,
-// the space and the vector type are used.
+// the space and the tag fields are used.
 absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
                                                      const BuildOptions& options,
                                                      const manifest::StoredManifest& base,

@@ -1,0 +1,121 @@
+"""The steps of a split build must agree on their attempt, their flags and their input."""
+
+import json
+import shutil
+import tarfile
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import make_catalog, make_queries, run_lockstep
+from harness.binary import format_flags
+from harness.upserts import read_manifest
+
+CATALOG = make_catalog(6000, ids=np.arange(6000) + 10**6, tags=[["shoes"]] * 6000)
+OTHER_MODEL = replace(CATALOG, vectors=make_catalog(6000, seed=1).vectors)
+SAMPLE = CATALOG.select_rows(np.arange(0, 6000, 7))
+
+
+def run_prepare(store, catalog=CATALOG, **flags):
+    flags |= {"step": "prepare", "shards": 6, "total_items": 6000}
+    return store.run_build("v1", catalog, make_queries(50), **flags)
+
+
+def run_worker(store, catalog, shards, **flags):
+    return store.run_build("v1", catalog, step="shards", only_shards=shards, **flags)
+
+
+def run_publish(store, expected_status=0, **flags):
+    flags |= {"store": store.uri, "version": "v1", "step": "publish"}
+    return run_lockstep("build", *format_flags(flags), expected_status=expected_status)
+
+
+def test_part_of_an_abandoned_attempt_is_not_published(store):
+    run_prepare(store)
+    run_worker(store, CATALOG.perturb_shards([0]), "0")
+    part_path = store.path / "builds/v1/shard-0.json"
+    late_part = part_path.read_bytes()
+    run_prepare(store)
+    run_worker(store, CATALOG, "0-5")
+    part_path.write_bytes(late_part)
+    assert "shards 0 of" in run_publish(store, 1).stderr
+    run_worker(store, CATALOG, "0")
+    run_publish(store)
+    store.build_version("v1", CATALOG, make_queries(50))
+
+
+@pytest.mark.parametrize(
+    ("field", "flag"), [("ids", "--ids"), ("tags", "--tags"), ("shards", "--shard-assignment")]
+)
+def test_worker_needs_the_files_of_prepare(store, field, flag):
+    run_prepare(store)
+    result = run_worker(store, replace(CATALOG, **{field: None}), "0-5", expected_status=1)
+    assert f"{flag} is required" in result.stderr
+
+
+def test_worker_needs_the_space_of_prepare(store):
+    run_prepare(store, SAMPLE)
+    shard_rows = np.flatnonzero(CATALOG.shards == 2)
+    result = run_worker(store, OTHER_MODEL.select_rows(shard_rows), "2", expected_status=1)
+    assert "is in another space" in result.stderr
+    run_worker(store, CATALOG.perturb_shards(range(6)), "0-5")
+    run_publish(store)
+
+
+@pytest.mark.parametrize(
+    ("catalog", "flags", "message"),
+    [
+        (replace(CATALOG, ids=None), {}, "with and without --ids"),
+        (CATALOG, {"tag_field": "brand"}, "different values of --tag-field"),
+        (OTHER_MODEL, {}, "shard 4 are in another space"),
+    ],
+)
+def test_workers_must_agree_if_prepare_had_only_vectors(store, catalog, flags, message):
+    run_prepare(store, replace(SAMPLE, ids=None, tags=None, shards=None))
+    run_worker(store, CATALOG, "0-3")
+    run_worker(store, catalog, "4-5", **flags)
+    assert message in run_publish(store, 1).stderr
+    run_worker(store, CATALOG, "4-5")
+    run_publish(store)
+    store.build_version("v1", CATALOG, make_queries(50))
+
+
+def test_flag_that_contradicts_prepare_is_refused(store):
+    run_prepare(store, metric="l2")
+    run_worker(store, CATALOG, "0-5", metric="l2", index="exact", vector_type="float32")
+    for flag, value in [
+        ("metric", "dot"),
+        ("index", "ivf"),
+        ("sharding", "cells"),
+        ("vector_type", "float16"),
+    ]:
+        for result in [
+            run_worker(store, CATALOG, "0-5", expected_status=1, **{flag: value}),
+            run_publish(store, 1, **{flag: value}),
+        ]:
+            assert f"is {value}, but the build was prepared with" in result.stderr
+    assert "--shards is 7" in run_publish(store, 1, shards=7).stderr
+    assert "prepared for space" in run_publish(store, 1, space="model-b").stderr
+    arguments = ["--store", store.uri, "--version", "v1", "--step", "publish", "--space", ""]
+    assert "the name is empty" in run_lockstep("build", *arguments, expected_status=2).stderr
+    run_publish(store, shards=6, space=CATALOG.space)
+
+
+def test_attribute_without_values_in_the_sample_needs_a_type(store, tmp_path):
+    path = tmp_path / "prices.txt"
+    path.write_text("\n" * len(SAMPLE.ids))
+    result = run_prepare(store, SAMPLE, attribute=f"price={path}", expected_status=1)
+    assert "--attribute price:TYPE=FILE" in result.stderr
+    run_prepare(store, SAMPLE, attribute=f"price:float32={path}")
+
+
+def test_ivf_plan_of_an_earlier_format_is_refused_before_any_shard(store, tmp_path):
+    with tarfile.open(Path(__file__).parent / "compatibility/0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path / "fixture")
+    shutil.copytree(tmp_path / "fixture/store", store.path)
+    plan = {"manifest": read_manifest(store, "ivf") | {"name": "v1"}, "total_row_count": 6000}
+    (store.path / "builds/v1").mkdir(parents=True)
+    (store.path / "builds/v1/plan.json").write_text(json.dumps(plan))
+    result = run_worker(store, make_catalog(6000, 8, shards=None), "0", expected_status=1)
+    assert "repeat it from --step prepare" in result.stderr
