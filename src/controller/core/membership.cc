@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/core/failure_domains.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -112,11 +113,15 @@ void RemoveDrainedAssignments(TableUpdate& update) {
 }
 
 bool IsFrozen(const internal::RoutingTable& table) {
-  std::set<std::string> zones;
-  for (const internal::NodeEntry& node : table.nodes()) {
-    if (node.suspect() && !node.assignments().empty()) zones.insert(node.zone());
+  if (std::ranges::count(table.nodes(), true, &internal::NodeEntry::suspect) < 2) return false;
+  // The names of the domains do not depend on min_replicas.
+  const std::vector<FailureDomain> domains = ListFailureDomains(table, /*min_replicas=*/1);
+  std::set<std::string> names;
+  for (int index = 0; index < table.nodes_size(); ++index) {
+    const internal::NodeEntry& node = table.nodes(index);
+    if (node.suspect() && !node.assignments().empty()) names.insert(domains[index].name);
   }
-  return zones.size() > 1;
+  return names.size() > 1;
 }
 
 bool IsUnloading(const TableUpdate& update) {

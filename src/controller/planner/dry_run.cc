@@ -135,10 +135,11 @@ absl::StatusOr<v1::RolloutPlan> PredictOutcome(const Placement& placement,
   prediction.RunWaves();
   prediction.AdvanceVersions();
   prediction.RunWaves();
-  // While nodes are missing, min_replicas is all that can be required.
+  // While nodes are missing or drained, min_replicas is all that can be required.
   const Shortfall shortfall =
       MeasureShortfall(prediction.GetPlacement(), placement.GetTargetCount());
-  if (placement.AreAllNodesLive() && shortfall.replica_count > 0) {
+  if (placement.AreAllNodesLive() && shortfall.replica_count > 0 &&
+      std::ranges::none_of(placement.GetNodes(), &PlacementNode::draining)) {
     return MakeRefusal(placement, shortfall,
                        fmt::format("hold replicas={} of each shard", placement.GetTargetCount()));
   }

@@ -217,6 +217,24 @@ bool StartStagingWave(Placement& placement, const Placement& target) {
   return StartWave(placement, target, Priority::kStagedMinimum, WaveScope::kAll) > 0;
 }
 
+// While a version is staged, which may be for hours, the active version's replicas on lost and
+// draining nodes are replaced in the memory that it leaves free.
+bool ReplaceActiveReplicas(Placement& placement) {
+  const auto is_departing = [&](const Replica& replica) {
+    const PlacementNode& node = placement.GetNodes()[replica.node];
+    return !replica.extra && (node.draining || node.health == NodeHealth::kLost);
+  };
+  const std::vector<SegmentIndex> segments = SelectSegments(placement, [&](SegmentIndex segment) {
+    return placement.GetSegments()[segment].in_active &&
+           std::ranges::any_of(placement.GetReplicas(segment), is_departing);
+  });
+  if (segments.empty()) return false;
+  Solver solver(placement);
+  PlaceExtras(solver, segments, Priority::kOtherExtra, SearchDepth::kEvict);
+  return StartWave(placement, solver.GetTarget(), Priority::kOtherExtra, WaveScope::kFreeMemory) >
+         0;
+}
+
 Placement SolveRestoration(const Placement& placement, bool may_move) {
   Solver solver(placement);
   PlaceExtras(solver, SelectGoalSegments(placement), Priority::kActiveExtra,
@@ -314,6 +332,7 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
                                             placement.GetPolicy().load.peak_qps)) {
       return {};
     }
+    if (shortfall.replica_count == 0 && !is_lagging && ReplaceActiveReplicas(placement)) return {};
   } else {
     const bool may_move = !is_lagging && MayMoveReplicas(placement);
     if (may_move) MarkZoneConflicts(placement);

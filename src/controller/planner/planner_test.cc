@@ -347,6 +347,59 @@ TEST(PlannerTest, DrainReplacesEachReplicaBeforeItIsRemoved) {
   ExpectReplicasInDistinctZones(cluster);
 }
 
+TEST(PlannerTest, DrainsAndRepairsWhileAVersionIsHeld) {
+  TestCluster cluster = StartCluster(12, 5);
+  v1::RolloutOptions options;
+  options.set_hold(true);
+  ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1), options));
+  cluster.RunUntilStable();
+  ASSERT_OK(DrainNode(cluster, "node-0"));
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetAssignedBytes("node-0"), 0);
+  EXPECT_EQ(cluster.fewest_active_replicas, 3);
+
+  cluster.GetNode(1).live = false;
+  cluster.RunUntilStable();
+  cluster.AdvanceTime(kGracePeriod);
+  cluster.RunUntilStable();
+  ExpectReplicasInDistinctZones(cluster);
+  EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_STAGED);
+}
+
+TEST(PlannerTest, DrainsADeadNodeAfterTheGracePeriod) {
+  for (const uint32_t node_count : {3, 12}) {
+    TestCluster cluster = StartCluster(node_count, 1.4);
+    cluster.GetNode(0).live = false;
+    ASSERT_OK(DrainNode(cluster, "node-0"));
+    cluster.RunUntilStable();
+    cluster.AdvanceTime(kGracePeriod);
+    cluster.RunUntilStable();
+    EXPECT_EQ(cluster.GetAssignedBytes("node-0"), 0) << node_count;
+  }
+}
+
+TEST(PlannerTest, AcceptsAVersionThatKeepsMinReplicasWhileANodeIsDrained) {
+  TestCluster cluster = StartCluster(6, 1.7);
+  ASSERT_OK(DrainNode(cluster, "node-0"));
+  cluster.RunUntilStable();
+  EXPECT_OK(cluster.PredictWaves(MakeEvenVersion("v2", 1)));
+}
+
+TEST(PlannerTest, ActivatesNothingWhileTwoHostsWithoutAZoneAreMissing) {
+  TestCluster cluster(6);
+  for (auto& [name, node] : cluster.nodes) node.zone = "default";
+  ASSERT_OK(cluster.CompleteRollout(MakeEvenVersion("v1")));
+  cluster.GetNode(0).live = cluster.GetNode(1).live = false;
+  cluster.RunUntilStable();
+  cluster.AdvanceTime(kGracePeriod);
+  ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetTable().active().name(), "v1");
+  cluster.GetNode(1).live = true;
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetTable().active().name(), "v2");
+}
+
 TEST(PlannerTest, DrainWithoutFreeMemoryStopsAtMinReplicas) {
   TestCluster cluster = StartCluster(3, 1.4);
   ASSERT_OK(DrainNode(cluster, "node-0"));

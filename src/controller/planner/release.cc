@@ -59,10 +59,15 @@ bool IsServedByHeldReplicas(const Placement& placement, SegmentIndex segment) {
              placement.GetProtectedCount(segment, Priority::kPreviousMinimum);
 }
 
+// A missing node keeps its replicas for its return, unless it is lost and being drained.
+bool MayReleaseFrom(const PlacementNode& node) {
+  return node.health == NodeHealth::kLive || (node.health == NodeHealth::kLost && node.draining);
+}
+
 bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replica& replica) {
   if (!placement.IsInUse(segment) && !placement.GetSegments()[segment].in_next) return true;
   const PlacementNode& node = placement.GetNodes()[replica.node];
-  if (node.health != NodeHealth::kLive) return false;
+  if (!MayReleaseFrom(node)) return false;
   if (replica.extra) {
     return (node.draining || replica.status == ReplicaStatus::kFailed ||
             !placement.HasFreeBytes(replica.node, 0)) &&
@@ -114,8 +119,7 @@ bool ReleaseReplicas(Placement& placement) {
 bool ReleaseUnreplacedReplicas(Placement& placement) {
   return RemoveReplicasIf(placement, [&](SegmentIndex segment, const Replica& replica) {
     const PlacementNode& node = placement.GetNodes()[replica.node];
-    return node.draining && node.health == NodeHealth::kLive &&
-           IsServedByHeldReplicas(placement, segment);
+    return node.draining && MayReleaseFrom(node) && IsServedByHeldReplicas(placement, segment);
   });
 }
 
