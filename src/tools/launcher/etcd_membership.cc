@@ -7,9 +7,11 @@
 #include <atomic>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <thread>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/str_join.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "common/file.h"
@@ -37,21 +39,45 @@ constexpr const char* kReadyState = "ready";
 
 struct MemberSettings {
   fs::path data_directory;
+  fs::path log_directory;
   Address listen_address;
   std::string peer_url;
   std::vector<std::string> other_peer_urls;
+  // Of all members of --initial-cluster.
+  std::map<std::string, std::string> peer_urls_by_name;
   SecretPaths secrets;
 };
 
+struct ListedMember {
+  std::string id;
+  // False between its addition and its first start.
+  bool has_started = false;
+
+  bool operator==(const ListedMember&) const = default;
+};
+using MembersByUrl = std::map<std::string, ListedMember>;
+
+bool ContainsLog(const fs::path& directory) {
+  std::error_code error;
+  return std::ranges::any_of(
+      fs::directory_iterator(directory, error),
+      [](const fs::directory_entry& entry) { return entry.path().extension() == ".wal"; });
+}
+
+std::string GetVariableName(const std::string& flag_name) {
+  return "ETCD_" + absl::AsciiStrToUpper(absl::StrReplaceAll(flag_name, {{"-", "_"}}));
+}
+
 // Returns the value of etcd's flag `name`, or an empty string.
 std::string FindSetting(const std::vector<std::string>& arguments, const std::string& name) {
-  const std::string prefix = fmt::format("--{}=", name);
-  const auto last =
-      std::find_if(arguments.rbegin(), arguments.rend(),
-                   [&](const std::string& argument) { return argument.starts_with(prefix); });
-  if (last != arguments.rend()) return last->substr(prefix.size());
-  const std::string variable = absl::AsciiStrToUpper(absl::StrReplaceAll(name, {{"-", "_"}}));
-  const char* value = std::getenv(("ETCD_" + variable).c_str());
+  for (size_t index = arguments.size(); index-- > 0;) {
+    const auto [flag, value] = std::pair<std::string, std::string>(
+        absl::StrSplit(arguments[index], absl::MaxSplits('=', 1)));
+    if (flag != "--" + name && flag != "-" + name) continue;
+    const bool is_value_next = flag == arguments[index] && index + 1 < arguments.size();
+    return is_value_next ? arguments[index + 1] : value;
+  }
+  const char* value = std::getenv(GetVariableName(name).c_str());
   return value != nullptr ? value : "";
 }
 
@@ -63,9 +89,12 @@ absl::StatusOr<MemberSettings> ReadSettings(const std::vector<std::string>& argu
   }
   MemberSettings settings{
       .data_directory = FindSetting(arguments, "data-dir"),
+      .log_directory = FindSetting(arguments, "wal-dir"),
       .secrets = {.certificate = FindSetting(arguments, "peer-cert-file"),
                   .private_key = FindSetting(arguments, "peer-key-file"),
                   .certificate_authority = FindSetting(arguments, "peer-trusted-ca-file")}};
+  if (settings.log_directory.empty())
+    settings.log_directory = settings.data_directory / "member/wal";
   const std::pair<std::string, std::string> scheme_and_address =
       absl::StrSplit(FindSetting(arguments, "listen-peer-urls"), absl::MaxSplits("://", 1));
   const absl::StatusOr<Address> address = ParseAddress(scheme_and_address.second);
@@ -83,6 +112,7 @@ absl::StatusOr<MemberSettings> ReadSettings(const std::vector<std::string>& argu
         fmt::format("--initial-cluster={} must have one NAME=URL for each member, including {}",
                     members, own_name));
   }
+  settings.peer_urls_by_name = peer_urls;
   settings.peer_url = peer_urls.extract(own_name).mapped();
   for (const auto& [name, url] : peer_urls) settings.other_peer_urls.push_back(url);
   return settings;
@@ -105,16 +135,16 @@ absl::StatusOr<std::unique_ptr<HttpServer>> ServeState(const MemberSettings& set
        .check_readiness = [] { return absl::UnavailableError("no etcd log"); }});
 }
 
-// Returns how many other members are in each state. Unreachable and running members have none.
-absl::StatusOr<std::map<std::string, size_t>> CountStates(const MemberSettings& settings) {
-  std::map<std::string, size_t> counts;
+// Returns the state of each other member, by peer URL. Unreachable and running members have none.
+absl::StatusOr<std::map<std::string, std::string>> FetchStates(const MemberSettings& settings) {
+  std::map<std::string, std::string> states;
   for (const std::string& url : settings.other_peer_urls) {
     const absl::StatusOr<std::string> state = SendHttpRequest(url + kStatePath, settings.secrets);
     if (absl::IsUnavailable(state.status())) continue;
     LOCKSTEP_RETURN_IF_ERROR(state.status());
-    ++counts[*state];
+    if (*state == kWaitingState || *state == kReadyState) states[url] = *state;
   }
-  return counts;
+  return states;
 }
 
 // Calls a method of etcd's Cluster service on the member with `peer_url`.
@@ -134,72 +164,104 @@ absl::StatusOr<json> CallMember(const MemberSettings& settings, const std::strin
   return absl::UnavailableError(fmt::format("{} has not joined a quorum", peer_url));
 }
 
-// Returns the ids of the members, by peer URL, that --initial-cluster does not list as other
-// members. Fails unless all that it lists are in contact with a quorum and agree on the members.
-absl::StatusOr<std::map<std::string, std::string>> ListRemainingMembers(
-    const MemberSettings& settings) {
-  std::map<std::string, std::string> member_ids;
-  for (const std::string& url : settings.other_peer_urls) {
+// Fails unless all members with `running_urls` are in contact with a quorum and list the same ones.
+absl::StatusOr<MembersByUrl> ListMembers(const MemberSettings& settings,
+                                         const std::vector<std::string>& running_urls) {
+  MembersByUrl members;
+  for (const std::string& url : running_urls) {
     LOCKSTEP_ASSIGN_OR_RETURN(const json listing,
                               CallMember(settings, url, "list", {{"linearizable", true}}));
-    const auto earlier_ids = std::exchange(member_ids, {});
+    const MembersByUrl earlier_members = std::exchange(members, {});
     for (const json& member : listing.at("members")) {
-      member_ids[member.at("peerURLs").at(0)] = member.at("ID");
+      members[member.at("peerURLs").at(0)] = {member.at("ID"), member.contains("name")};
     }
-    if (!earlier_ids.empty() && earlier_ids != member_ids) {
+    if (!earlier_members.empty() && earlier_members != members) {
       return absl::UnavailableError(fmt::format("{} lists other members than its peers", url));
     }
   }
-  for (const std::string& url : settings.other_peer_urls) member_ids.erase(url);
-  return member_ids;
+  return members;
 }
 
-// Removes this member's old id and the stopped members that --initial-cluster omits, and then adds
-// this member. In that order, the running members remain a quorum even if this one never starts.
-// Safe to repeat. Fails until the other members have been connected for 5 s.
-absl::Status ReplaceMember(const MemberSettings& settings) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto replaced_ids, ListRemainingMembers(settings));
-  for (const auto& [url, id] : replaced_ids) {
-    if (url != settings.peer_url && SendHttpRequest(url + "/members", settings.secrets).ok()) {
+// Removes the old ids of the members without a log, and the stopped members that --initial-cluster
+// omits. etcd adds no member while one is missing. Safe to repeat.
+absl::Status RemoveLostMembers(const MemberSettings& settings,
+                               const std::vector<std::string>& running_urls) {
+  LOCKSTEP_ASSIGN_OR_RETURN(MembersByUrl members, ListMembers(settings, running_urls));
+  // An id that had started before its host reported no log cannot be that host's new id.
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto states, FetchStates(settings));
+  for (const std::string& url : settings.other_peer_urls) {
+    if (!states.contains(url) || !members[url].has_started) members.erase(url);
+  }
+  for (const auto& [url, member] : members) {
+    if (url != settings.peer_url && !states.contains(url) &&
+        SendHttpRequest(url + "/members", settings.secrets).ok()) {
       return absl::FailedPreconditionError(fmt::format(
           "--initial-cluster omits the running member {}; list it there, or stop it", url));
     }
   }
-  const std::string& other_url = settings.other_peer_urls.front();
-  for (const auto& [url, id] : replaced_ids) {
-    LOCKSTEP_RETURN_IF_ERROR(CallMember(settings, other_url, "remove", {{"ID", id}}).status());
-    spdlog::info("removed etcd member {} at {}", id, url);
+  for (const auto& [url, member] : members) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        CallMember(settings, running_urls.front(), "remove", {{"ID", member.id}}).status());
+    spdlog::info("removed etcd member {} at {}", member.id, url);
   }
-  return CallMember(settings, other_url, "add", {{"peerURLs", json::array({settings.peer_url})}})
-      .status();
+  return absl::OkStatus();
 }
 
-// Returns the value of --initial-cluster-state with which a member without a log may start.
-absl::StatusOr<std::string> WaitForAdmission(const MemberSettings& settings) {
+// Removes the lost members and then adds this one, unless `is_added`. In that order, the running
+// members remain a quorum even if this one never starts. Returns the value of --initial-cluster
+// with which it joins. Fails until the running members have been connected for 5 s.
+absl::StatusOr<std::string> JoinMembers(const MemberSettings& settings,
+                                        const std::map<std::string, std::string>& states,
+                                        bool& is_added) {
+  std::vector<std::string> running_urls = settings.other_peer_urls;
+  std::erase_if(running_urls, [&](const std::string& url) { return states.contains(url); });
+  if (!is_added) {
+    LOCKSTEP_RETURN_IF_ERROR(RemoveLostMembers(settings, running_urls));
+    // etcd does not start if the members change after its addition.
+    if (!states.empty() && states.begin()->first < settings.peer_url) {
+      return absl::UnavailableError(fmt::format("{} joins first", states.begin()->first));
+    }
+    LOCKSTEP_RETURN_IF_ERROR(CallMember(settings, running_urls.front(), "add",
+                                        {{"peerURLs", json::array({settings.peer_url})}})
+                                 .status());
+    is_added = true;
+  }
+  // etcd takes its id from whichever member answers first, so all must have applied the change.
+  LOCKSTEP_ASSIGN_OR_RETURN(const MembersByUrl members, ListMembers(settings, running_urls));
+  std::vector<std::string> entries;
+  for (const auto& [name, url] : settings.peer_urls_by_name) {
+    if (members.contains(url)) entries.push_back(fmt::format("{}={}", name, url));
+  }
+  return absl::StrJoin(entries, ",");
+}
+
+// Returns the values of etcd's flags, by name, with which a member without a log may start.
+absl::StatusOr<std::map<std::string, std::string>> WaitForAdmission(
+    const MemberSettings& settings) {
+  using Flags = std::map<std::string, std::string>;
   std::atomic<bool> is_ready = false;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto server, ServeState(settings, is_ready));
   bool is_added = false;
   TimePoint log_time = Clock::now() + kLogInterval;
   for (Duration interval = kMinPollInterval;;
        interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(auto counts, CountStates(settings));
-    if (counts[kWaitingState] + counts[kReadyState] == settings.other_peer_urls.size()) {
-      is_ready = true;
-    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto states, FetchStates(settings));
+    if (states.size() == settings.other_peer_urls.size()) is_ready = true;
     // A member that is still waiting would take this one, once it runs, for an older cluster.
-    if (is_ready && counts[kWaitingState] == 0) return "new";
+    if (is_ready && std::ranges::count(states | std::views::values, kWaitingState) == 0) {
+      return Flags{{"initial-cluster-state", "new"}};
+    }
     if (!is_ready) {
-      absl::Status status = is_added ? absl::OkStatus() : ReplaceMember(settings);
-      is_added = status.ok();
-      // etcd takes its id from whichever member answers first, so all must have applied the change.
-      if (is_added) status = ListRemainingMembers(settings).status();
-      if (status.ok()) return "existing";
+      const absl::StatusOr<std::string> members = JoinMembers(settings, states, is_added);
+      if (members.ok()) {
+        return Flags{{"initial-cluster-state", "existing"}, {"initial-cluster", *members}};
+      }
       if (Clock::now() >= log_time) {
         log_time = Clock::now() + kLogInterval;
         spdlog::warn(
             "{} has no etcd log; waiting for a quorum to add this member, or for every "
             "member to start without a log: {}",
-            settings.data_directory.string(), status);
+            settings.data_directory.string(), members.status());
       }
     }
     std::this_thread::sleep_for(interval);
@@ -209,10 +271,7 @@ absl::StatusOr<std::string> WaitForAdmission(const MemberSettings& settings) {
 }  // namespace
 
 bool HasEtcdLog(const fs::path& data_directory) {
-  std::error_code error;
-  return std::ranges::any_of(
-      fs::directory_iterator(data_directory / "member" / "wal", error),
-      [](const fs::directory_entry& entry) { return entry.path().extension() == ".wal"; });
+  return ContainsLog(data_directory / "member/wal");
 }
 
 absl::StatusOr<fs::path> FindEtcdBinary(const fs::path& etcd_binary,
@@ -226,19 +285,33 @@ absl::StatusOr<fs::path> FindEtcdBinary(const fs::path& etcd_binary,
 
 absl::Status ExecuteEtcdMember(const fs::path& etcd_binary, std::vector<std::string> arguments) {
   LOCKSTEP_ASSIGN_OR_RETURN(const MemberSettings settings, ReadSettings(arguments));
-  if (!HasEtcdLog(settings.data_directory)) {
-    // A directory that cannot be read may still hold a log.
-    if (const fs::path path = settings.data_directory / "member/wal";
-        access(path.c_str(), R_OK) != 0 && errno != ENOENT) {
-      return MakeErrnoStatus(fmt::format("cannot read {}", path.string()));
+  const fs::path default_log_directory = settings.data_directory / "member/wal";
+  // A directory that cannot be read may still hold a log.
+  if (access(settings.log_directory.c_str(), R_OK) != 0 && errno != ENOENT) {
+    return MakeErrnoStatus(fmt::format("cannot read {}", settings.log_directory.string()));
+  }
+  if (ContainsLog(settings.log_directory)) {
+    if (std::error_code error; !fs::exists(settings.data_directory / "member", error) && !error) {
+      return absl::FailedPreconditionError(fmt::format(
+          "--wal-dir {0} has a log, but --data-dir {1} is empty; mount it, or delete {0} to "
+          "replace this member",
+          settings.log_directory.string(), settings.data_directory.string()));
     }
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string state, WaitForAdmission(settings));
-    spdlog::info("starting etcd without a log, with --initial-cluster-state={}", state);
+  } else if (ContainsLog(default_log_directory)) {
+    return absl::FailedPreconditionError(fmt::format("the log is in {}; move it to --wal-dir {}",
+                                                     default_log_directory.string(),
+                                                     settings.log_directory.string()));
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto flags, WaitForAdmission(settings));
+    spdlog::info("starting etcd without a log, with --initial-cluster-state={}",
+                 flags.at("initial-cluster-state"));
     // A database without its log belongs to the old id.
     fs::remove_all(settings.data_directory / "member");
-    // etcd refuses a setting that is both a variable and a flag.
-    unsetenv("ETCD_INITIAL_CLUSTER_STATE");
-    arguments.push_back("--initial-cluster-state=" + state);
+    for (const auto& [name, value] : flags) {
+      // etcd refuses a setting that is both a variable and a flag.
+      unsetenv(GetVariableName(name).c_str());
+      arguments.push_back(fmt::format("--{}={}", name, value));
+    }
   }
   // Lockstep reads only the newest value of a key, and every revision holds a whole table or
   // report. A later flag overrides these.

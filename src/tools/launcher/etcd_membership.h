@@ -24,11 +24,13 @@ absl::StatusOr<std::filesystem::path> FindEtcdBinary(const std::filesystem::path
 
 // Replaces this process by etcd with `arguments`, and returns only on an error. A member without a
 // log first waits until one of these holds:
-// - The other members of --initial-cluster are running, and have added it under a new id, in place
-//   of its old one and of any stopped member that --initial-cluster omits. It then joins them.
+// - The other members of --initial-cluster are running or wait here, and those that run are a
+// quorum
+//   and have added it under a new id. They first remove the old ids of the waiting members, and any
+//   stopped member that --initial-cluster omits. It then joins them.
 // - Every other member waits here too. Together they start a new cluster.
 // Unless compaction is configured, the member keeps about 5 s of history.
-// The settings are read from --NAME=VALUE in `arguments`, or else from etcd's ETCD_* variables.
+// The settings are read from the flags in `arguments`, or else from etcd's ETCD_* variables.
 absl::Status ExecuteEtcdMember(const std::filesystem::path& etcd_binary,
                                std::vector<std::string> arguments);
 
