@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness import Store, check_answer, make_catalog, make_queries, wait_until
+from harness import Store, check_answer, make_catalog, make_queries
 from harness.files import get_file_sizes
 
 
@@ -38,8 +38,6 @@ def test_gc_keeps_everything_that_the_cluster_can_need(store, start_cluster):
     cluster.run_command("blocklist", "add", "999999")
     assert "deleted 0 versions" in run_gc(cluster).stdout
 
-    # The leader saves each epoch's table in the background.
-    wait_until(lambda: list(store.path.glob("control/*/tables/0*03")), "the table of epoch 3")
     make_files_old(store)
     store.build_version("recent", make_catalog(seed=5))
     files = list_files(store)

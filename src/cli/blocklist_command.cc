@@ -34,24 +34,6 @@ absl::StatusOr<cluster::BlockedItems> CollectIds(const BlocklistFlags& flags, Id
   return items;
 }
 
-// A truncated file would end takedowns. A list that is lost has nothing to compare with.
-absl::Status CheckKeepsBlockedIds(AdminClient& admin, const v1::UpdateBlocklistRequest& request) {
-  const absl::StatusOr<v1::ListBlocklistResponse> current = admin.ListBlocklist();
-  if (absl::IsDataLoss(current.status())) return absl::OkStatus();
-  LOCKSTEP_RETURN_IF_ERROR(current.status());
-  v1::UpdateBlocklistRequest difference;
-  *difference.mutable_added_ids() = current->ids();
-  *difference.mutable_added_string_ids() = current->string_ids();
-  *difference.mutable_removed_ids() = request.added_ids();
-  *difference.mutable_removed_string_ids() = request.added_string_ids();
-  cluster::ExpandRemovals(difference);
-  const size_t unblocked_count = cluster::ApplyBlocklistChanges({}, difference).CountEntries();
-  if (unblocked_count == 0) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "`replace` would unblock {} of the {} blocked ids; check the input, or use --allow-unblock",
-      unblocked_count, current->ids_size() + current->string_ids_size()));
-}
-
 absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (flags.id_arguments.empty() && flags.file.empty()) throw CLI::RequiredError("ID or --file");
   const bool removes = flags.action == "remove";
@@ -60,8 +42,10 @@ absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (removes) types.has_strings = true;
   LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, CollectIds(flags, types));
   v1::UpdateBlocklistRequest request;
-  request.set_replace(flags.action == "replace");
-  if (request.replace() && items.ids.empty() && items.string_ids.empty()) {
+  const bool replaces = flags.action == "replace";
+  request.set_replace(replaces && flags.allows_unblocking);
+  request.set_replace_without_unblocking(replaces && !flags.allows_unblocking);
+  if (replaces && items.ids.empty() && items.string_ids.empty()) {
     return absl::InvalidArgumentError(fmt::format(
         "--file {} holds no id, so `replace` would unblock every item; use `remove`", flags.file));
   }
@@ -69,9 +53,6 @@ absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
       ->Add(items.ids.begin(), items.ids.end());
   (removes ? request.mutable_removed_string_ids() : request.mutable_added_string_ids())
       ->Add(items.string_ids.begin(), items.string_ids.end());
-  if (request.replace() && !flags.allows_unblocking) {
-    LOCKSTEP_RETURN_IF_ERROR(CheckKeepsBlockedIds(admin, request));
-  }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto response, admin.UpdateBlocklist(std::move(request)));
   fmt::print("the blocklist holds {} ids\n", response.blocked_id_count());
   return absl::OkStatus();

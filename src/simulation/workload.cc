@@ -73,8 +73,8 @@ absl::StatusOr<uint64_t> Operator::RunCommand(const std::string& label,
                                               const controller::CommandFunction& command) {
   v1::CommandHeader header;
   header.set_request_id(std::to_string(++request_count_));
-  return CallLeader(label, [=](controller::Leader& leader, controller::Archive&) {
-    return leader.RunCommand(header, command);
+  return CallLeader(label, [=](controller::Leader&, controller::Archive& archive) {
+    return archive.GetTables().RunCommand(header, command);
   });
 }
 

@@ -16,12 +16,17 @@ constexpr std::string_view kSecondFormatMarker = "v2\n";
 
 }  // namespace
 
+RecordLog RecordLog::OpenLog(store::Store& store, const std::string& cluster_id,
+                             const std::string& name) {
+  return {store, fmt::format("{}{}/{}/", store::kControlPrefix, cluster_id, name)};
+}
+
 RecordLog RecordLog::OpenTableLog(store::Store& store, const std::string& cluster_id) {
-  return {store, fmt::format("{}{}/tables/", store::kControlPrefix, cluster_id)};
+  return OpenLog(store, cluster_id, "tables");
 }
 
 RecordLog RecordLog::OpenBlocklistLog(store::Store& store, const std::string& cluster_id) {
-  return {store, fmt::format("{}{}/blocklist/", store::kControlPrefix, cluster_id)};
+  return OpenLog(store, cluster_id, "blocklist");
 }
 
 absl::StatusOr<uint64_t> RecordLog::FindLatestSequence() const {

@@ -15,6 +15,8 @@ namespace lockstep::cluster {
 class RecordLog {
  public:
   // `store` must outlive the log.
+  static RecordLog OpenLog(store::Store& store, const std::string& cluster_id,
+                           const std::string& name);
   static RecordLog OpenTableLog(store::Store& store, const std::string& cluster_id);
   static RecordLog OpenBlocklistLog(store::Store& store, const std::string& cluster_id);
 

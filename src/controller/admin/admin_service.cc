@@ -39,12 +39,21 @@ bool IsHeldForUpserts(const v1::Rollout& rollout) {
 }  // namespace
 
 absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replicas) const {
-  const absl::StatusOr<LeaderStatePointer> leader_state = leader_.GetState();
+  const absl::StatusOr<LeaderStatePointer> leader_state = leader_.GetUnverifiedState();
   if (!leader_state.ok()) return monitor_.ExplainError(leader_state.status());
   const LeaderStatePointer& state = *leader_state;
+  if (!state->recovery_wait.empty() && !state->is_recovery_overdue) {
+    return monitor_.ExplainError(absl::UnavailableError(state->recovery_wait));
+  }
   v1::ClusterStatus status =
       DescribeCluster(state->snapshot, options_, state->progress, omit_replicas);
-  status.set_leader(server_.name);
+  if (state->recovery_wait.empty()) {
+    status.set_leader(server_.name);
+  } else {
+    AddProblem(
+        status, "recovery_blocked", Severity::kCritical,
+        fmt::format("this table may be outdated, and nothing changes: {}", state->recovery_wait));
+  }
   if (const absl::Status store_status = archive_.GetStoreStatus(); !store_status.ok()) {
     AddProblem(status, "store_error", Severity::kWarning, std::string(store_status.message()));
   }
@@ -71,12 +80,14 @@ absl::Status AdminService::GetStatus(const rpc::BlockingCall&, const v1::GetStat
 absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
                                         const v1::StartRolloutRequest& request,
                                         v1::CommandResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   bool is_upsert = false;
   const absl::StatusOr<uint64_t> rollout_id = AdmitRollout(call, request, is_upsert);
   // The client repeats the call.
   if (absl::IsUnavailable(rollout_id.status())) return rollout_id.status();
   monitor_.GetCommandLog().RecordRollout(request.version(), is_upsert, rollout_id.status());
   if (rollout_id.ok()) {
+    LOCKSTEP_RETURN_IF_ERROR(archive_.GetTables().WaitForCommands(state->term));
     response.set_rollout_id(*rollout_id);
   } else {
     // The refusal is the outcome even if it cannot be recorded.
@@ -124,6 +135,11 @@ absl::Status AdminService::WaitForRollout(const rpc::BlockingCall&,
   *response.mutable_rollout() = DescribeRollout(*rollout, state->progress);
   response.set_reached(rollout->phase() >= request.phase() &&
                        rollout->phase() <= v1::ROLLOUT_PHASE_COMPLETE);
+  if (response.reached() && request.phase() >= v1::ROLLOUT_PHASE_ACTIVE &&
+      !archive_.GetTables().WaitForEpoch(*state, rollout->epoch(), timeout)) {
+    response.set_reached(false);
+    response.mutable_rollout()->set_waiting_for("the store to record the activation");
+  }
   return absl::OkStatus();
 }
 
@@ -202,6 +218,8 @@ absl::Status AdminService::UndrainNode(const rpc::BlockingCall&, const v1::NodeR
 
 absl::Status AdminService::RemoveNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
                                       v1::CommandResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool has_discarded, leader_.DiscardPeerTable(request.node()));
+  if (has_discarded) return absl::OkStatus();
   const auto command = [&](TableUpdate& update) {
     return controller::RemoveNode(update, request.node());
   };
@@ -251,7 +269,8 @@ absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
 absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
                                       const CommandFunction& command,
                                       v1::CommandResponse& response) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id, leader_.RunCommand(header, command));
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t rollout_id,
+                            archive_.GetTables().RunCommand(header, command));
   response.set_rollout_id(rollout_id);
   return absl::OkStatus();
 }
@@ -282,11 +301,11 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
                                                     const v1::StartRolloutRequest& request,
                                                     bool& is_upsert) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  if (const internal::AppliedCommand* applied =
-          FindAppliedCommand(*state->snapshot.table, request.header().request_id())) {
-    const v1::Rollout* rollout = FindRollout(*state, applied->rollout_id());
+  if (const std::optional<uint64_t> rollout_id = archive_.GetTables().FindRolloutId(
+          *state->snapshot.table, request.header().request_id())) {
+    const v1::Rollout* rollout = FindRollout(*state, *rollout_id);
     is_upsert = rollout != nullptr && rollout->upsert();
-    return applied->rollout_id();
+    return *rollout_id;
   }
   mutex_.Lock();
   const auto entry = validating_versions_.insert(request.version());
@@ -301,11 +320,12 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
   // From here on StartRollout compares the epoch, and tolerates upserts during the validation.
   v1::CommandHeader header = request.header();
   if (header.expected_epoch() == candidate.checked_epoch) header.clear_expected_epoch();
-  return leader_.RunCommand(header, [&](TableUpdate& update) -> absl::StatusOr<uint64_t> {
-    // Another leader would not have protected the version from garbage collection.
-    LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
-    return controller::StartRollout(update, candidate, request.options());
-  });
+  return archive_.GetTables().ApplyCommand(
+      header, [&](TableUpdate& update) -> absl::StatusOr<uint64_t> {
+        // Another leader would not have protected the version from garbage collection.
+        LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
+        return controller::StartRollout(update, candidate, request.options());
+      });
 }
 
 absl::StatusOr<Candidate> AdminService::ReadCandidate(const std::string& version) {

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/blocklist/record_log.h"
 #include "common/backoff.h"
 #include "controller/core/status.h"
 
@@ -11,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 200ms;
+constexpr Duration kPollInterval = 100ms;
 // The store can be restored, or written by a deposed leader, without any event in etcd.
 constexpr Duration kReconcileInterval = 5s;
 
@@ -26,34 +25,21 @@ Archive::Archive(Leader& leader, store::Store& store, ArchiveOptions options)
 
 absl::Status Archive::RecoverState() {
   const TaskMutexLock lock(&update_mutex_);
-  LOCKSTEP_RETURN_IF_ERROR(RecoverTable());
+  LOCKSTEP_RETURN_IF_ERROR(PrepareBlocklist());
   if (!has_reconciled_blocklist_) LOCKSTEP_RETURN_IF_ERROR(blocklist_.ReconcileList().status());
   has_reconciled_blocklist_ = true;
   return absl::OkStatus();
 }
 
-absl::Status Archive::RecoverTable() {
-  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+absl::Status Archive::PrepareBlocklist() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, tables_.GetRecoveredState());
   const internal::RoutingTable& table = *state->snapshot.table;
-  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(table));
   const std::pair key(state->term, table.cluster_id());
   if (key == recovered_term_and_cluster_) return absl::OkStatus();
-
-  const bool continues_other = table.epoch() == 0 && !options_.recovered_cluster_id.empty();
-  internal::RoutingTable saved;
-  const absl::Status status =
-      cluster::RecordLog::OpenTableLog(
-          store_, continues_other ? options_.recovered_cluster_id : table.cluster_id())
-          .ReadLatest(saved);
-  // Nodes and routers hold the table too, so a corrupt copy must not block rollouts.
-  if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
-  if (continues_other && saved.epoch() == 0) {
-    return absl::NotFoundError(
-        fmt::format("--recover-cluster-id: store {} has no valid table of {}", store_.GetUri(),
-                    options_.recovered_cluster_id));
-  }
-  if (status.ok()) LOCKSTEP_RETURN_IF_ERROR(leader_.OfferTable(std::move(saved)));
   has_reconciled_blocklist_ = false;
+  for (const std::string& cluster_id : table.controller().replaced_cluster_ids()) {
+    LOCKSTEP_RETURN_IF_ERROR(MergeReplacedCluster(cluster_id));
+  }
   if (options_.inherits_other_blocklists && !options_.ignores_other_blocklists) {
     LOCKSTEP_RETURN_IF_ERROR(blocklist_.InheritLists());
   }
@@ -61,15 +47,34 @@ absl::Status Archive::RecoverTable() {
   return absl::OkStatus();
 }
 
+absl::Status Archive::MergeReplacedCluster(const std::string& cluster_id) {
+  LOCKSTEP_RETURN_IF_ERROR(blocklist_.ReplayEarlyUpdates(cluster_id));
+  // `gc` refuses a store with the state of two clusters.
+  const auto objects = store_.ListObjects(fmt::format("{}{}/", store::kControlPrefix, cluster_id));
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
+  for (const store::ObjectInfo& object : *objects) {
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(store_.DeleteObject(object.key)));
+  }
+  return leader_.RunInternalCommand("merge", [&](TableUpdate& update) {
+    auto& ids = *update.GetMutableState().mutable_replaced_cluster_ids();
+    ids.erase(std::remove(ids.begin(), ids.end(), cluster_id), ids.end());
+    return 0;
+  });
+}
+
 absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request) {
   const TaskMutexLock lock(&update_mutex_);
-  LOCKSTEP_RETURN_IF_ERROR(RecoverTable());
+  // A replacement is the remedy for a lost list.
+  const absl::Status status = PrepareBlocklist();
+  if (!absl::IsDataLoss(status) || !(request.replace() || request.replace_without_unblocking())) {
+    LOCKSTEP_RETURN_IF_ERROR(status);
+  }
   return blocklist_.UpdateList(request);
 }
 
 absl::StatusOr<std::shared_ptr<const cluster::BlockedItems>> Archive::ReconcileBlocklist() {
   const TaskMutexLock lock(&update_mutex_);
-  LOCKSTEP_RETURN_IF_ERROR(RecoverTable());
+  LOCKSTEP_RETURN_IF_ERROR(PrepareBlocklist());
   return blocklist_.ReconcileList();
 }
 
@@ -103,32 +108,23 @@ absl::Status Archive::CheckOtherBlocklists() {
 }
 
 absl::Status Archive::GetStoreStatus() const {
+  absl::Status status = tables_.GetStoreStatus();
   const absl::MutexLock lock(&status_mutex_);
-  return AddContext(store_status_, "the control state in the store is not current");
+  status.Update(store_status_);
+  return AddContext(status, "the control state in the store is not current");
 }
 
 void Archive::RunLoop(const std::stop_token& stop_token) {
-  uint64_t saved_epoch = 0;
   TimePoint reconcile_time;
   Backoff backoff(500ms, 2s);
-  const auto has_new_epoch = [&](const LeaderState& state) {
-    return state.snapshot.table->epoch() != saved_epoch;
-  };
-  while (!stop_token.stop_requested()) {
-    const absl::StatusOr<LeaderStatePointer> state =
-        leader_.WaitForState(kPollInterval, has_new_epoch);
-    if (!state.ok() || !CheckClusterExists(*(*state)->snapshot.table).ok()) {
-      scheduler_.SleepFor(kPollInterval, stop_token);
-      continue;
-    }
-    const internal::RoutingTable& table = *(*state)->snapshot.table;
-    absl::Status status = has_new_epoch(**state) ? SaveTable(table) : absl::OkStatus();
-    if (status.ok()) saved_epoch = table.epoch();
-    status.Update(RecoverState());
+  while (scheduler_.SleepFor(kPollInterval, stop_token)) {
+    absl::Status status = RecoverState();
     if (status.ok() && scheduler_.GetTime() >= reconcile_time) {
       status = ReconcileBlocklist().status();
       if (status.ok()) reconcile_time = scheduler_.GetTime() + kReconcileInterval;
     }
+    // This controller does not lead, or the cluster does not exist yet.
+    if (absl::IsUnavailable(status)) status = absl::OkStatus();
     {
       const absl::MutexLock lock(&status_mutex_);
       if (!status.ok() && status != store_status_) spdlog::warn("control state: {}", status);
@@ -140,13 +136,6 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
       scheduler_.SleepFor(backoff.TakeDelay(), stop_token);
     }
   }
-}
-
-absl::Status Archive::SaveTable(const internal::RoutingTable& table) {
-  if (table.epoch() == 0) return absl::OkStatus();
-  const absl::Status status = cluster::RecordLog::OpenTableLog(store_, table.cluster_id())
-                                  .AppendRecord(table.epoch(), table);
-  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
 }  // namespace lockstep::controller

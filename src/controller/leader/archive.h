@@ -5,6 +5,7 @@
 #include "absl/synchronization/mutex.h"
 #include "controller/leader/blocklist_archive.h"
 #include "controller/leader/leader.h"
+#include "controller/leader/table_archive.h"
 #include "store/store.h"
 
 namespace lockstep::controller {
@@ -20,8 +21,8 @@ struct ArchiveOptions {
 };
 
 // Keeps in the store what must survive the loss of etcd and of every disk: the blocklist, below
-// control/<cluster id>/blocklist/, and a table of each epoch, below control/<cluster id>/tables/.
-// A store outage delays neither the leader nor a rollback. Thread-safe.
+// control/<cluster id>/blocklist/, and the table, below control/<cluster id>/tables/. During a
+// store outage a command takes effect, but is not acknowledged. Thread-safe.
 class Archive {
  public:
   // `leader` and `store` must outlive the archive.
@@ -30,6 +31,8 @@ class Archive {
   // Applies what the store has and the table lacks. Reads the store once per term. Fails with
   // UNAVAILABLE until the cluster exists.
   absl::Status RecoverState();
+
+  TableArchive& GetTables() { return tables_; }
 
   // See BlocklistArchive.
   absl::Status UpdateBlocklist(const v1::UpdateBlocklistRequest& request);
@@ -48,13 +51,16 @@ class Archive {
 
  private:
   void RunLoop(const std::stop_token& stop_token);
-  absl::Status SaveTable(const internal::RoutingTable& table);
-  absl::Status RecoverTable() ABSL_EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
+  // Precedes every use of the blocklist.
+  absl::Status PrepareBlocklist() ABSL_EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
+  absl::Status MergeReplacedCluster(const std::string& cluster_id)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
 
   Leader& leader_;
   TaskScheduler& scheduler_ = leader_.GetScheduler();
   store::Store& store_;
   const ArchiveOptions options_;
+  TableArchive tables_{leader_, store_, options_.recovered_cluster_id};
 
   // Held during store I/O.
   TaskMutex update_mutex_{scheduler_};

@@ -13,10 +13,39 @@ namespace {
 using cluster::BlockedItems;
 using cluster::RecordLog;
 
-v1::CommandHeader MakeRecoveryHeader(uint64_t sequence) {
-  v1::CommandHeader header;
-  header.set_request_id(fmt::format("recover-blocklist-{}", sequence));
-  return header;
+// The receipts in a record, beyond which they move to the ReceiptLog.
+constexpr int kMaxRecordReceiptCount = 64;
+constexpr uint64_t kMaxEarlyUpdateBytes = uint64_t{1} << 31;
+constexpr const char* kInheritanceRequestId = "inherit-blocklists";
+
+v1::UpdateBlocklistRequest MakeInternalRequest(const std::string& request_id) {
+  v1::UpdateBlocklistRequest request;
+  request.mutable_header()->set_request_id(request_id);
+  return request;
+}
+
+v1::UpdateBlocklistRequest MakeRecoveryRequest(uint64_t sequence) {
+  return MakeInternalRequest(fmt::format("recover-blocklist-{}", sequence));
+}
+
+// A cluster without an epoch may be the result of an empty etcd, and be replaced by the cluster
+// that etcd has lost. Its updates are therefore kept below this prefix, by sequence number.
+std::string GetEarlyUpdatePrefix(const std::string& cluster_id) {
+  return fmt::format("{}{}/early-updates/", store::kControlPrefix, cluster_id);
+}
+
+// A truncated file, or one that predates another takedown, would end takedowns.
+absl::Status CheckKeepsBlockedIds(const BlockedItems& current,
+                                  const v1::UpdateBlocklistRequest& request) {
+  v1::UpdateBlocklistRequest kept;
+  *kept.mutable_removed_ids() = request.added_ids();
+  *kept.mutable_removed_string_ids() = request.added_string_ids();
+  cluster::ExpandRemovals(kept);
+  const size_t unblocked_count = cluster::ApplyBlocklistChanges(current, kept).CountEntries();
+  if (unblocked_count == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "`replace` would unblock {} of the {} blocked ids; check the input, or use --allow-unblock",
+      unblocked_count, current.CountEntries()));
 }
 
 absl::Status ExplainLoss(const absl::Status& status) {
@@ -45,10 +74,19 @@ absl::StatusOr<std::shared_ptr<const BlockedItems>> BlocklistArchive::ReconcileL
 absl::Status BlocklistArchive::UpdateList(v1::UpdateBlocklistRequest request) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
-  if (FindAppliedCommand(table, request.header().request_id()) != nullptr) return absl::OkStatus();
-  LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(table, request.header()));
+  if (request.replace_without_unblocking() &&
+      (request.replace() || request.removed_ids_size() + request.removed_string_ids_size() > 0)) {
+    return absl::InvalidArgumentError(
+        "replace_without_unblocking excludes replace, removed_ids and removed_string_ids");
+  }
+  const std::string& request_id = request.header().request_id();
+  if (FindAppliedCommand(table, request_id) != nullptr) return absl::OkStatus();
   absl::StatusOr<ListPointer> list = ReconcileWith(*state);
-  if (request.replace() && absl::IsDataLoss(list.status())) {
+  if (!absl::IsDataLoss(list.status())) LOCKSTEP_RETURN_IF_ERROR(list.status());
+  if (receipts_.FindRolloutId(request_id)) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(table, request.header()));
+  const bool replaces = request.replace() || request.replace_without_unblocking();
+  if (replaces && absl::IsDataLoss(list.status())) {
     const auto sequence =
         RecordLog::OpenBlocklistLog(store_, table.cluster_id()).FindLatestSequence();
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(sequence.status()));
@@ -58,21 +96,25 @@ absl::Status BlocklistArchive::UpdateList(v1::UpdateBlocklistRequest request) {
     list = std::make_shared<const LoadedList>(record);
   }
   LOCKSTEP_RETURN_IF_ERROR(ExplainLoss(list.status()));
+  if (request.replace_without_unblocking()) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckKeepsBlockedIds((*list)->items, request));
+  }
   cluster::ExpandRemovals(request);
   BlockedItems items =
-      cluster::ApplyBlocklistChanges(request.replace() ? BlockedItems() : (*list)->items, request);
+      cluster::ApplyBlocklistChanges(replaces ? BlockedItems() : (*list)->items, request);
   // The epoch was checked above. Once the record is in the store, the change cannot be refused.
-  v1::CommandHeader header = request.header();
-  header.clear_expected_epoch();
-  return WriteList(*state, **list, std::move(items), header).status();
+  request.mutable_header()->clear_expected_epoch();
+  return WriteList(*state, **list, std::move(items), request).status();
 }
 
 absl::Status BlocklistArchive::InheritLists() {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
-  if (table.epoch() > 0 || table.controller().blocklist_sequence() > 0) return absl::OkStatus();
+  if (table.epoch() > 0 || FindAppliedCommand(table, kInheritanceRequestId) != nullptr) {
+    return absl::OkStatus();
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const ListPointer own_list, ReconcileWith(*state));
-  if (own_list->record.sequence() > 0) return absl::OkStatus();
+  if (receipts_.FindRolloutId(kInheritanceRequestId)) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const auto records, ReadOtherBlocklists(store_, table.cluster_id()));
   if (records.empty()) return absl::OkStatus();
   internal::BlocklistDelta inherited;
@@ -86,10 +128,48 @@ absl::Status BlocklistArchive::InheritLists() {
     inherited.mutable_added_ids()->Add(items.ids.begin(), items.ids.end());
     inherited.mutable_added_string_ids()->Add(items.string_ids.begin(), items.string_ids.end());
   }
-  BlockedItems items = cluster::ApplyBlocklistChanges({}, inherited);
+  BlockedItems items = cluster::ApplyBlocklistChanges(own_list->items, inherited);
   spdlog::warn("inheriting {} blocked ids from {} other clusters in the store",
-               items.CountEntries(), records.size());
-  return WriteList(*state, {}, std::move(items), MakeRecoveryHeader(1)).status();
+               items.CountEntries() - own_list->items.CountEntries(), records.size());
+  return WriteList(*state, *own_list, std::move(items), MakeInternalRequest(kInheritanceRequestId))
+      .status();
+}
+
+absl::Status BlocklistArchive::ReplayEarlyUpdates(const std::string& replaced_cluster_id) {
+  const auto objects = store_.ListObjects(GetEarlyUpdatePrefix(replaced_cluster_id));
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
+  for (const store::ObjectInfo& object : *objects) {
+    const auto bytes = store::ReadWholeObject(store_, object.key, kMaxEarlyUpdateBytes);
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(bytes.status()));
+    v1::UpdateBlocklistRequest request;
+    const bool is_valid = request.ParseFromString(*bytes);
+    request.clear_replace();
+    request.clear_replace_without_unblocking();
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(
+        is_valid ? UpdateList(std::move(request)) : absl::DataLossError("it is corrupt"),
+        fmt::format(
+            "cannot apply the blocklist update {} (to discard it, delete it from the store)",
+            object.key)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status BlocklistArchive::ReadReceipts(const LeaderState& state, uint64_t sequence) {
+  const std::string& cluster_id = state.snapshot.table->cluster_id();
+  if (const std::pair key(state.term, cluster_id); key != receipts_term_and_cluster_) {
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(receipts_.LoadReceipts(cluster_id)));
+    receipts_term_and_cluster_ = key;
+    receipts_sequence_ = 0;
+  }
+  if (sequence <= receipts_sequence_) return absl::OkStatus();
+  internal::BlocklistRecord record;
+  const absl::Status status =
+      RecordLog::OpenBlocklistLog(store_, cluster_id).ReadRecord(sequence, record);
+  // The table has the same list and the latest request ids.
+  if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
+  receipts_.AddReceipts(record.receipts());
+  receipts_sequence_ = sequence;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::ReconcileWith(
@@ -98,18 +178,21 @@ absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::ReconcileWith(
   const RecordLog log = RecordLog::OpenBlocklistLog(store_, state.snapshot.table->cluster_id());
   const absl::StatusOr<uint64_t> sequence = log.FindLatestSequence();
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(sequence.status()));
+  LOCKSTEP_RETURN_IF_ERROR(ReadReceipts(state, *sequence <= current.sequence() ? *sequence : 0));
   if (*sequence <= current.sequence()) {
     LOCKSTEP_ASSIGN_OR_RETURN(ListPointer list, LoadList(state, current));
-    if (*sequence < current.sequence()) LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, current));
+    if (*sequence < current.sequence()) LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, current, {}));
     return list;
   }
 
   // A table that names an unreadable list would stop every process that restarts.
   internal::BlocklistRecord stored;
   const absl::Status status = MapStoreError(log.ReadRecord(*sequence, stored));
+  stored.clear_receipts();
   absl::StatusOr<ListPointer> list = status.ok() ? LoadList(state, stored) : status;
   if (list.ok()) {
-    LOCKSTEP_RETURN_IF_ERROR(CommitList(state, **list, MakeRecoveryHeader(*sequence)));
+    LOCKSTEP_RETURN_IF_ERROR(CommitList(state, **list, MakeRecoveryRequest(*sequence).header()));
+    LOCKSTEP_RETURN_IF_ERROR(ReadReceipts(state, *sequence));
     return list;
   }
   // An interrupted update leaves the store one record ahead. Any other record was acknowledged.
@@ -117,9 +200,13 @@ absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::ReconcileWith(
   spdlog::error("discarding blocklist update {}, which did not reach etcd: {}", *sequence,
                 list.status());
   LOCKSTEP_ASSIGN_OR_RETURN(const ListPointer current_list, LoadList(state, current));
+  if (current.sequence() > 0) {
+    const absl::Status receipts_status = ReadReceipts(state, current.sequence());
+    if (!absl::IsNotFound(receipts_status)) LOCKSTEP_RETURN_IF_ERROR(receipts_status);
+  }
   LoadedList previous = *current_list;
   previous.record.set_sequence(*sequence);
-  return WriteList(state, previous, previous.items, MakeRecoveryHeader(*sequence + 1));
+  return WriteList(state, previous, previous.items, MakeRecoveryRequest(*sequence + 1));
 }
 
 absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::LoadList(
@@ -165,7 +252,7 @@ absl::Status BlocklistArchive::CacheOrRestoreBlob(const LeaderState& state,
 
 absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::WriteList(
     const LeaderState& state, const LoadedList& previous, BlockedItems items,
-    const v1::CommandHeader& header) {
+    const v1::UpdateBlocklistRequest& request) {
   if (items.CountEntries() > cluster::kMaxBlockedIdCount) {
     return absl::ResourceExhaustedError(
         fmt::format("the blocklist would have {} ids; the limit is {}", items.CountEntries(),
@@ -186,13 +273,31 @@ absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::WriteList(
     cached_blobs_[blob->digest()] = std::move(content);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ListPointer list, LoadList(state, encoded.record));
-  LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, list->record));
-  LOCKSTEP_RETURN_IF_ERROR(CommitList(state, *list, header));
+  const internal::RoutingTable& table = *state.snapshot.table;
+  const int changed_id_count = request.added_ids_size() + request.added_string_ids_size() +
+                               request.removed_ids_size() + request.removed_string_ids_size();
+  if (table.epoch() == 0 && changed_id_count > 0) {
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(store_.PutObject(
+        fmt::format("{}{:020}", GetEarlyUpdatePrefix(table.cluster_id()), list->record.sequence()),
+        request.SerializeAsString(), store::PutMode::kReplace)));
+  }
+  internal::CommandReceipts receipts;
+  AppendReceipt(request.header().request_id(), 0, receipts);
+  LOCKSTEP_RETURN_IF_ERROR(AppendRecord(state, list->record, receipts));
+  LOCKSTEP_RETURN_IF_ERROR(CommitList(state, *list, request.header()));
+  receipts_.AddReceipts(receipts);
+  receipts_sequence_ = list->record.sequence();
   return list;
 }
 
 absl::Status BlocklistArchive::AppendRecord(const LeaderState& state,
-                                            const internal::BlocklistRecord& record) {
+                                            internal::BlocklistRecord record,
+                                            const internal::CommandReceipts& new_receipts) {
+  if (receipts_.ListUnsavedReceipts().request_hashes_size() >= kMaxRecordReceiptCount) {
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(receipts_.SaveReceipts()));
+  }
+  *record.mutable_receipts() = receipts_.ListUnsavedReceipts();
+  record.mutable_receipts()->MergeFrom(new_receipts);
   const absl::Status status =
       RecordLog::OpenBlocklistLog(store_, state.snapshot.table->cluster_id())
           .AppendRecord(record.sequence(), record);

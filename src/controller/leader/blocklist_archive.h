@@ -6,6 +6,7 @@
 
 #include "cluster/blocklist/blocklist.h"
 #include "controller/leader/leader.h"
+#include "controller/leader/receipt_log.h"
 #include "store/store.h"
 
 namespace lockstep::controller {
@@ -24,11 +25,16 @@ class BlocklistArchive {
   // from the nodes and routers. Returns that list. Fails with DATA_LOSS if no copy of it is left.
   absl::StatusOr<std::shared_ptr<const cluster::BlockedItems>> ReconcileList();
 
-  // Returns once the change is durable in the store and in etcd.
+  // Returns once the change is durable in the store and in etcd. The record of a change holds its
+  // request id, so that a retry acts once whichever write was interrupted.
   absl::Status UpdateList(v1::UpdateBlocklistRequest request);
 
-  // Starts the list of a new cluster with the entries of the other clusters in the store.
+  // Adds the entries of the other clusters in the store to the list of a new cluster, once.
   absl::Status InheritLists();
+
+  // Applies the updates that the cluster `replaced_cluster_id` received before it had an epoch.
+  // Their callers did not know this list, so a replacement only adds ids. Safe to repeat.
+  absl::Status ReplayEarlyUpdates(const std::string& replaced_cluster_id);
 
  private:
   struct LoadedList {
@@ -40,15 +46,19 @@ class BlocklistArchive {
   using ListPointer = std::shared_ptr<const LoadedList>;
 
   absl::StatusOr<ListPointer> ReconcileWith(const LeaderState& state);
+  // Adds the receipts up to the record `sequence`, which the table must include, to `receipts_`.
+  absl::Status ReadReceipts(const LeaderState& state, uint64_t sequence);
   absl::StatusOr<ListPointer> LoadList(const LeaderState& state,
                                        const internal::BlocklistRecord& record);
   // Makes sure that both the store and `cached_blobs_` have `blob`.
   absl::Status CacheOrRestoreBlob(const LeaderState& state, const internal::BlobReference& blob);
-  // Makes `items` the successor of `previous`, first in the store and then in etcd.
+  // Makes `items` the successor of `previous`, first in the store and then in etcd. `request` is
+  // the cause; that of the leader's own change has only a header.
   absl::StatusOr<ListPointer> WriteList(const LeaderState& state, const LoadedList& previous,
                                         cluster::BlockedItems items,
-                                        const v1::CommandHeader& header);
-  absl::Status AppendRecord(const LeaderState& state, const internal::BlocklistRecord& record);
+                                        const v1::UpdateBlocklistRequest& request);
+  absl::Status AppendRecord(const LeaderState& state, internal::BlocklistRecord record,
+                            const internal::CommandReceipts& new_receipts);
   absl::Status CommitList(const LeaderState& state, const LoadedList& list,
                           const v1::CommandHeader& header);
 
@@ -58,6 +68,10 @@ class BlocklistArchive {
   // The list that was loaded last, and its blobs by digest.
   ListPointer cached_list_;
   std::map<std::string, std::string> cached_blobs_;
+  ReceiptLog receipts_{store_, "blocklist-receipts"};
+  std::pair<int64_t, std::string> receipts_term_and_cluster_;
+  // The last record whose receipts are in `receipts_`.
+  uint64_t receipts_sequence_ = 0;
 };
 
 // Returns, by cluster id, the current records that block any item, except that of `cluster_id`.

@@ -57,7 +57,24 @@ absl::StatusOr<LeaderStatePointer> Leader::WaitForState(
   const absl::MutexLock lock(&state_mutex_);
   state_changed_->WaitUntil(state_mutex_, scheduler_.GetTime() + timeout, {},
                             [&]() ABSL_SHARED_LOCKS_REQUIRED(state_mutex_) {
-                              return state_ == nullptr || predicate(*state_);
+                              return state_ == nullptr || !state_->recovery_wait.empty() ||
+                                     predicate(*state_);
+                            });
+  if (state_ == nullptr || !election_.IsElected(mirror_.GetLeader())) return MakeStandbyError();
+  if (!state_->recovery_wait.empty()) return absl::UnavailableError(state_->recovery_wait);
+  return state_;
+}
+
+absl::StatusOr<LeaderStatePointer> Leader::GetUnverifiedState() const {
+  return WaitForUnverifiedState(0s, [](const LeaderState&) { return true; });
+}
+
+absl::StatusOr<LeaderStatePointer> Leader::WaitForUnverifiedState(
+    Duration timeout, const std::function<bool(const LeaderState&)>& predicate) const {
+  const absl::MutexLock lock(&state_mutex_);
+  state_changed_->WaitUntil(state_mutex_, scheduler_.GetTime() + timeout, {},
+                            [&]() ABSL_SHARED_LOCKS_REQUIRED(state_mutex_) {
+                              return state_ != nullptr && predicate(*state_);
                             });
   if (state_ == nullptr || !election_.IsElected(mirror_.GetLeader())) return MakeStandbyError();
   return state_;
@@ -93,13 +110,27 @@ absl::Status Leader::InspectUpdate(const std::function<absl::Status(TableUpdate&
   return inspect(update);
 }
 
-absl::Status Leader::OfferTable(internal::RoutingTable table) {
+absl::Status Leader::OfferStoredTable(int64_t term, StoredTable stored) {
+  bool is_recovering = false;
   {
     const TaskMutexLock lock(&step_mutex_);
     LOCKSTEP_ASSIGN_OR_RETURN(const EtcdView view, ReadLeaderView());
-    LOCKSTEP_RETURN_IF_ERROR(AdoptIfAhead(view, std::move(table)).status());
+    if (term_->id != term) return absl::UnavailableError("the leader has changed");
+    if (!term_->recovery && IsStoreAhead(stored, *view.table)) BeginTerm(view);
+    is_recovering = term_->recovery.has_value();
+    if (is_recovering) term_->recovery->RecordStoredTable(std::move(stored));
+    if (term_->id != term) return absl::UnavailableError("the store has a newer table than etcd");
   }
-  return RunStep();
+  // Saves a tick. The leader's loop repeats a step that fails.
+  if (is_recovering) RunStep().IgnoreError();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> Leader::DiscardPeerTable(const std::string& name) {
+  const TaskMutexLock lock(&step_mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const EtcdView view, ReadLeaderView());
+  return term_->recovery && term_->recovery->IsOverdue(scheduler_.GetTime()) &&
+         term_->recovery->DiscardPeerTable(name, view.reports);
 }
 
 std::optional<std::string> Leader::FetchPeerBlob(const Snapshot& snapshot,
@@ -159,8 +190,11 @@ absl::Status Leader::MakeStandbyError() const {
 absl::StatusOr<Leader::Step> Leader::BeginStep() {
   election_.RecordProgress();
   LOCKSTEP_ASSIGN_OR_RETURN(EtcdView view, ReadLeaderView());
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool adopted, RecoverFromPeers(view));
-  if (adopted) return BeginStep();
+  if (!term_->recovery && !ListPeersAhead(*view.table, view.reports).empty()) BeginTerm(view);
+  if (term_->recovery) {
+    LOCKSTEP_RETURN_IF_ERROR(AdvanceRecovery(view));
+    return BeginStep();
+  }
   cluster::TablePointer table = view.table;
   if (table->number() == 0) {
     if (view.reports.nodes.empty() &&
@@ -189,40 +223,63 @@ absl::StatusOr<EtcdView> Leader::ReadLeaderView() {
     PublishState(nullptr);
     return MakeStandbyError();
   }
-  if (!term_ || term_->leader_revision != view.leader.revision) {
-    spdlog::info("elected leader at table {}", view.table->number());
-    term_.emplace(Term{view.leader.revision, scheduler_.GetTime(), Core(options_)});
-    PublishState(nullptr);
+  const bool is_elected_again = !term_ || term_->leader_revision != view.leader.revision;
+  if (is_elected_again) spdlog::info("elected leader at table {}", view.table->number());
+  // A backup of etcd includes the leader's key and its lease.
+  if (is_elected_again || view.table->number() < term_->table_number ||
+      (term_->recovery && view.table->number() != term_->table_number)) {
+    BeginTerm(view);
   }
+  term_->table_number = view.table->number();
   return view;
 }
 
-absl::StatusOr<bool> Leader::RecoverFromPeers(const EtcdView& view) {
-  const std::vector<std::string> peers_ahead = ListPeersAhead(*view.table, view.reports);
-  std::vector<std::string> peers = peers_ahead;
-  if (!term_->has_asked_peers) {
-    std::ranges::move(SamplePeers(*view.table, view.reports, scheduler_.DrawRandomBits()),
-                      std::back_inserter(peers));
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool adopted,
-                            AdoptIfAhead(view, FetchNewestTable(*view.table, peers, coordinator_)));
-  term_->has_asked_peers = true;
-  if (adopted || peers_ahead.empty()) return adopted;
-  PublishState(nullptr);
-  return absl::UnavailableError(fmt::format(
-      "the process at {} has a newer table than etcd, and does not answer", peers_ahead.front()));
+void Leader::BeginTerm(const EtcdView& view) {
+  const TimePoint now = scheduler_.GetTime();
+  // A copy of the table that the same leader has deferred is still due.
+  const std::optional<TimePoint> copy_time = term_ ? term_->copy_time : std::nullopt;
+  term_.emplace(Term{.id = ++term_count_,
+                     .leader_revision = view.leader.revision,
+                     .start_time = now,
+                     .core = Core(options_),
+                     .recovery = TableRecovery(view.table, now),
+                     .table_number = view.table->number(),
+                     .copy_time = copy_time});
+  PublishRecovery(view, "the leader is checking that etcd has the newest table");
 }
 
-absl::StatusOr<bool> Leader::AdoptIfAhead(const EtcdView& view, internal::RoutingTable found) {
-  const std::optional<internal::RoutingTable> table = AdoptTable(*view.table, std::move(found));
-  if (!table) return false;
-  LOCKSTEP_RETURN_IF_ERROR(CommitTable(view, *table));
-  spdlog::warn("etcd was behind: adopted epoch {} of cluster {} in place of epoch {}",
-               table->epoch(), table->cluster_id(), view.table->epoch());
-  GetCounter("lockstep_controller_adopted_tables_total", "Tables recovered after etcd lost them.")
-      .Increment();
-  term_->core = Core(options_);
-  return true;
+absl::Status Leader::AdvanceRecovery(const EtcdView& view) {
+  TableRecovery& recovery = *term_->recovery;
+  const std::vector<std::string> peers =
+      recovery.ChoosePeers(view.reports, scheduler_.GetTime(), scheduler_.DrawRandomBits());
+  for (auto& [address, table] : FetchPeerTables(peers, coordinator_)) {
+    recovery.RecordPeerTable(address, std::move(table));
+  }
+  if (const std::string wait = recovery.DescribeWait(view.reports, scheduler_.GetTime());
+      !wait.empty()) {
+    PublishRecovery(view, wait);
+    return absl::UnavailableError(wait);
+  }
+  if (const std::optional<internal::RoutingTable> table = recovery.MakeRecoveredTable()) {
+    LOCKSTEP_RETURN_IF_ERROR(CommitTable(view, *table));
+    spdlog::warn("etcd was behind: adopted epoch {} of cluster {} in place of epoch {}",
+                 table->epoch(), table->cluster_id(), view.table->epoch());
+    GetCounter("lockstep_controller_adopted_tables_total", "Tables recovered after etcd lost them.")
+        .Increment();
+  }
+  term_->recovery.reset();
+  return absl::OkStatus();
+}
+
+void Leader::PublishRecovery(const EtcdView& view, std::string wait) {
+  const cluster::TablePointer& table = term_->recovery->GetBestTable();
+  const TimePoint now = scheduler_.GetTime();
+  PublishState(std::make_shared<LeaderState>(
+      LeaderState{.term = term_->id,
+                  .snapshot = {table, SelectValidReports(view.reports, *table), now,
+                               scheduler_.GetWallTimeMs()},
+                  .recovery_wait = std::move(wait),
+                  .is_recovery_overdue = term_->recovery->IsOverdue(now)}));
 }
 
 absl::Status Leader::FinishStep(Step step, Decision decision) {
@@ -235,7 +292,7 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
         step.view, {{cluster::kTableCopyKey, cluster::EncodeTable(*step.view.table).copy}}));
     term_->copy_time.reset();
   }
-  PublishState(std::make_shared<LeaderState>(term_->leader_revision, std::move(step.snapshot),
+  PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
                                              std::move(decision.progress)));
   for (const std::string& router : decision.expired_routers) {
     spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);

@@ -7,16 +7,20 @@
 #include "controller/core/core.h"
 #include "controller/leader/election.h"
 #include "controller/leader/etcd_mirror.h"
+#include "controller/leader/table_recovery.h"
 #include "controller/leader/write_pacer.h"
 
 namespace lockstep::controller {
 
-// The outcome of the leader's latest decision. Its table is committed.
+// The outcome of the leader's latest decision. Its table is committed, unless it is unverified.
 struct LeaderState {
-  // Differs between any two periods of leadership.
+  // Differs between any two periods of leadership, and after each loss of etcd's writes.
   int64_t term = 0;
   Snapshot snapshot;
   Progress progress;
+  // Set in an unverified state: what the TableRecovery of this term waits for.
+  std::string recovery_wait;
+  bool is_recovery_overdue = false;
 };
 using LeaderStatePointer = std::shared_ptr<const LeaderState>;
 
@@ -25,8 +29,8 @@ using LeaderStatePointer = std::shared_ptr<const LeaderState>;
 absl::Status CheckClusterExists(const internal::RoutingTable& table);
 
 // Runs the core on every change in etcd while this controller is elected, and commits its
-// decisions. Every method fails with UNAVAILABLE on a standby or if etcd does not confirm a write.
-// Thread-safe.
+// decisions. Each term starts with a TableRecovery. Every method fails with UNAVAILABLE on a
+// standby, during that recovery, or if etcd does not confirm a write. Thread-safe.
 class Leader {
  public:
   // Far above a decision for the largest cluster, and the timeouts of the calls in one step.
@@ -44,6 +48,11 @@ class Leader {
   absl::StatusOr<LeaderStatePointer> WaitForState(
       Duration timeout, const std::function<bool(const LeaderState&)>& predicate) const;
 
+  // Both succeed during the recovery too. The second also waits for this controller's election.
+  absl::StatusOr<LeaderStatePointer> GetUnverifiedState() const;
+  absl::StatusOr<LeaderStatePointer> WaitForUnverifiedState(
+      Duration timeout, const std::function<bool(const LeaderState&)>& predicate) const;
+
   // Fails unless this controller has led without interruption since it had a state of `term`.
   absl::Status CheckTerm(int64_t term) const;
 
@@ -54,8 +63,11 @@ class Leader {
   absl::Status RunInternalCommand(std::string_view purpose, const CommandFunction& command);
   // Calls `inspect` with an update that is then discarded.
   absl::Status InspectUpdate(const std::function<absl::Status(TableUpdate&)>& inspect);
-  // Adopts `table` if it is ahead of etcd's.
-  absl::Status OfferTable(internal::RoutingTable table);
+  // Gives the recovery of `term` what the store has. If that has ended and `stored` is ahead of
+  // etcd, starts a new term with it. Fails unless `term` is the current one afterwards.
+  absl::Status OfferStoredTable(int64_t term, StoredTable stored);
+  // See TableRecovery::DiscardPeerTable.
+  absl::StatusOr<bool> DiscardPeerTable(const std::string& name);
 
   // Makes a decision now. The state afterwards reflects every write of this leader.
   absl::Status RunStep();
@@ -68,12 +80,16 @@ class Leader {
 
  private:
   struct Term {
+    int64_t id;
     int64_t leader_revision;
     TimePoint start_time;
     Core core;
+    // Unset once it has ended. No decision precedes that.
+    std::optional<TableRecovery> recovery;
+    // Of etcd's table at the last step.
+    uint64_t table_number = 0;
     // Decisions wait until the mirror has reached the term's last write.
     int64_t written_revision = 0;
-    bool has_asked_peers = false;
     // Set while the copy of the table is behind: when to write it.
     std::optional<TimePoint> copy_time;
   };
@@ -87,9 +103,10 @@ class Leader {
 
   absl::StatusOr<Step> BeginStep() ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   absl::StatusOr<EtcdView> ReadLeaderView() ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
-  absl::StatusOr<bool> RecoverFromPeers(const EtcdView& view)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
-  absl::StatusOr<bool> AdoptIfAhead(const EtcdView& view, internal::RoutingTable found)
+  void BeginTerm(const EtcdView& view) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  // Fails until the recovery has ended.
+  absl::Status AdvanceRecovery(const EtcdView& view) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  void PublishRecovery(const EtcdView& view, std::string wait)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   absl::Status FinishStep(Step step, Decision decision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   // Writes if this controller still leads and the table is still that of `view`.
@@ -108,6 +125,7 @@ class Leader {
 
   TaskMutex step_mutex_{scheduler_};
   std::optional<Term> term_ ABSL_GUARDED_BY(step_mutex_);
+  int64_t term_count_ ABSL_GUARDED_BY(step_mutex_) = 0;
 
   mutable absl::Mutex state_mutex_;
   const std::unique_ptr<TaskCondition> state_changed_ = scheduler_.CreateCondition();

@@ -22,7 +22,8 @@ std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const 
   nodes.reserve(reports.nodes.size());
   for (const auto& [name, report] : reports.nodes) nodes.push_back(report->grpc_address());
   for (const internal::NodeEntry& node : table.nodes()) {
-    if (!reports.nodes.contains(node.name())) nodes.push_back(node.grpc_address());
+    if (!reports.nodes.contains(node.name()) && !node.grpc_address().empty())
+      nodes.push_back(node.grpc_address());
   }
   std::vector<std::string> sample;
   std::mt19937_64 random(seed);
@@ -32,26 +33,23 @@ std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const 
   return sample;
 }
 
-std::vector<std::string> ListPeersAhead(const internal::RoutingTable& table,
-                                        const Reports& reports) {
-  std::multimap<uint64_t, std::string, std::greater<>> peers;
-  const auto add_if_ahead = [&](const auto& report, const std::string& address) {
-    if (IsAheadOfTable(table, report.cluster_id(), report.table_number())) {
-      peers.emplace(report.table_number(), address);
-    }
+std::map<std::string, std::string> ListPeersAhead(const internal::RoutingTable& table,
+                                                  const Reports& reports) {
+  std::map<std::string, std::string> addresses;
+  const auto is_ahead = [&](const auto& report) {
+    return IsAheadOfTable(table, report->cluster_id(), report->table_number());
   };
-  for (const auto& [name, report] : reports.routers) add_if_ahead(*report, report->peer_address());
-  for (const auto& [name, report] : reports.nodes) add_if_ahead(*report, report->grpc_address());
-  std::vector<std::string> addresses;
-  for (const auto& [number, address] : peers) {
-    if (addresses.size() < kMaxPeersPerRole) addresses.push_back(address);
+  for (const auto& [name, report] : reports.routers) {
+    if (is_ahead(report)) addresses[name] = report->peer_address();
+  }
+  for (const auto& [name, report] : reports.nodes) {
+    if (is_ahead(report)) addresses[name] = report->grpc_address();
   }
   return addresses;
 }
 
-internal::RoutingTable FetchNewestTable(const internal::RoutingTable& table,
-                                        const std::vector<std::string>& addresses,
-                                        cluster::Coordinator& coordinator) {
+std::map<std::string, internal::RoutingTable> FetchPeerTables(
+    const std::vector<std::string>& addresses, cluster::Coordinator& coordinator) {
   std::vector<absl::StatusOr<internal::RoutingTable>> tables(addresses.size());
   std::vector<std::unique_ptr<Task>> fetches;
   fetches.reserve(addresses.size());
@@ -62,14 +60,11 @@ internal::RoutingTable FetchNewestTable(const internal::RoutingTable& table,
         }));
   }
   fetches.clear();
-  internal::RoutingTable newest;
-  for (absl::StatusOr<internal::RoutingTable>& found : tables) {
-    if (found.ok() && found->number() > newest.number() &&
-        IsAheadOfTable(table, found->cluster_id(), found->number())) {
-      newest = *std::move(found);
-    }
+  std::map<std::string, internal::RoutingTable> answers;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (tables[index].ok()) answers[addresses[index]] = *std::move(tables[index]);
   }
-  return newest;
+  return answers;
 }
 
 }  // namespace lockstep::controller

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,14 +15,12 @@ namespace lockstep::controller {
 std::vector<std::string> SamplePeers(const internal::RoutingTable& table, const Reports& reports,
                                      uint64_t seed);
 
-// Returns the addresses of the processes whose reports are furthest ahead of `table`.
-std::vector<std::string> ListPeersAhead(const internal::RoutingTable& table,
-                                        const Reports& reports);
+// Returns the addresses, by name, of the processes whose reports are ahead of `table`.
+std::map<std::string, std::string> ListPeersAhead(const internal::RoutingTable& table,
+                                                  const Reports& reports);
 
-// Asks all `addresses` at once, for at most 1 s. Returns an empty table if none is ahead of
-// `table`.
-internal::RoutingTable FetchNewestTable(const internal::RoutingTable& table,
-                                        const std::vector<std::string>& addresses,
-                                        cluster::Coordinator& coordinator);
+// Asks all `addresses` at once, for at most 1 s. Returns the answers by address.
+std::map<std::string, internal::RoutingTable> FetchPeerTables(
+    const std::vector<std::string>& addresses, cluster::Coordinator& coordinator);
 
 }  // namespace lockstep::controller

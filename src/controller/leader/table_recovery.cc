@@ -1,0 +1,191 @@
+#include "controller/leader/table_recovery.h"
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+#include <tuple>
+
+#include "cluster/blocklist/blocklist.h"
+#include "controller/core/core.h"
+#include "controller/core/membership.h"
+#include "controller/core/versions.h"
+#include "controller/leader/peer_tables.h"
+
+namespace lockstep::controller {
+namespace {
+
+// Each one is a thread and a whole table.
+constexpr size_t kMaxConcurrentFetchCount = 32;
+
+auto RankTable(const internal::RoutingTable& table) {
+  return std::tuple(table.epoch(), table.controller().command_count(), table.number());
+}
+
+void SampleAddresses(const std::map<std::string, std::string>& addresses_by_name, uint64_t seed,
+                     std::vector<std::string>& sample) {
+  std::ranges::sample(addresses_by_name | std::views::values, std::back_inserter(sample),
+                      kMaxConcurrentFetchCount, std::mt19937_64(seed));
+}
+
+}  // namespace
+
+bool IsStoreAhead(const StoredTable& stored, const internal::RoutingTable& table) {
+  return IsAheadOfTable(table, stored.cluster_id, stored.min_table_number) ||
+         (stored.cluster_id == table.cluster_id() && RankTable(stored.table) > RankTable(table));
+}
+
+TableRecovery::TableRecovery(cluster::TablePointer etcd_table, TimePoint start_time)
+    : etcd_table_(std::move(etcd_table)), start_time_(start_time) {
+  RecordTable(etcd_table_);
+}
+
+void TableRecovery::RecordPeerTable(const std::string& address, internal::RoutingTable table) {
+  answered_addresses_.insert(address);
+  if (table.number() == 0) return;
+  RecordTable(std::make_shared<const internal::RoutingTable>(std::move(table)))
+      .holder_addresses.insert(address);
+}
+
+void TableRecovery::RecordStoredTable(StoredTable stored) {
+  Evidence& evidence = clusters_[stored.cluster_id];
+  evidence.store_status = stored.status;
+  evidence.has_stored_table = stored.table.number() > 0;
+  evidence.highest_number = std::max(evidence.highest_number, stored.min_table_number);
+  if (evidence.has_stored_table) {
+    RecordTable(std::make_shared<const internal::RoutingTable>(std::move(stored.table)));
+  }
+}
+
+bool TableRecovery::DiscardPeerTable(const std::string& name, const Reports& reports) {
+  Evidence& evidence = clusters_.at(GetBestTable()->cluster_id());
+  const uint64_t known_number = evidence.highest_number;
+  const auto skip_number = [&](const auto& reports_by_name) {
+    const auto report = reports_by_name.find(name);
+    if (report == reports_by_name.end()) return;
+    if (report->second->cluster_id() != evidence.table->cluster_id()) return;
+    evidence.highest_number = std::max(evidence.highest_number, report->second->table_number());
+  };
+  skip_number(reports.nodes);
+  skip_number(reports.routers);
+  return evidence.highest_number > known_number;
+}
+
+std::vector<std::string> TableRecovery::ChoosePeers(const Reports& reports, TimePoint now,
+                                                    uint64_t seed) {
+  std::vector<std::string> addresses;
+  if (!std::exchange(has_sampled_peers_, true)) {
+    addresses = SamplePeers(*GetBestTable(), reports, seed);
+  }
+  SampleAddresses(FindPeersAhead(reports), seed, addresses);
+  if (NeedsAllNodes(now)) SampleAddresses(FindSilentNodes(reports), seed, addresses);
+  std::ranges::sort(addresses);
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+  return addresses;
+}
+
+std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) const {
+  if (const auto peers = FindPeersAhead(reports); !peers.empty()) {
+    return fmt::format(
+        "process {0} at {1} has a newer table than etcd, and does not answer; reconnect or stop "
+        "it, or discard that table with `remove-node {0}`",
+        peers.begin()->first, peers.begin()->second);
+  }
+  if (IsWaitingForStore(now)) return "the leader is comparing its table with the store's";
+  if (!NeedsAllNodes(now)) return "";
+  std::vector<std::string> names;
+  std::ranges::copy(FindSilentNodes(reports) | std::views::keys, std::back_inserter(names));
+  const Evidence& best = GetBestCluster();
+  const bool has_read_store = best.store_status && best.store_status->ok();
+  const auto live_count =
+      std::ranges::count(best.table->nodes(), false, &internal::NodeEntry::suspect);
+  if (names.empty()) return "";
+  if (IsOverdue(now) && (has_read_store || 2 * std::ssize(names) <= live_count)) return "";
+  return fmt::format(
+      "etcd may lack writes{}; waiting for the tables of nodes {}",
+      has_read_store ? ""
+                     : fmt::format(", and the table in the store cannot be read ({})",
+                                   best.store_status.value_or(absl::UnavailableError("timeout"))),
+      FormatNames(names));
+}
+
+std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable() const {
+  if (!HasEtcdLostWrites()) return std::nullopt;
+  const Evidence& best = GetBestCluster();
+  internal::RoutingTable table = *best.table;
+  internal::ControllerState& state = *table.mutable_controller();
+  cluster::SetBlocklistRecord(cluster::GetBlocklistRecord(*best.blocklist_table), table);
+  table.set_blocklist_content(best.blocklist_table->blocklist_content());
+  state.set_recovery_count(best.recovery_count);
+  if (etcd_table_->number() > 0 && etcd_table_->cluster_id() != table.cluster_id()) {
+    state.add_replaced_cluster_ids(etcd_table_->cluster_id());
+  }
+  table.set_number(std::max(best.highest_number, etcd_table_->number() + 1));
+  // The epoch of a discarded or corrupt table must not be used for another version.
+  if (const uint64_t lost_epoch = table.number() / kTableNumbersPerEpoch;
+      lost_epoch > table.epoch()) {
+    table.set_epoch(lost_epoch + 1);
+    table.set_number(table.epoch() * kTableNumbersPerEpoch);
+    state.set_activation_table_number(table.number());
+  }
+  return AdoptTable(*etcd_table_, std::move(table));
+}
+
+TableRecovery::Evidence& TableRecovery::RecordTable(const cluster::TablePointer& table) {
+  Evidence& evidence = clusters_[table->cluster_id()];
+  const internal::ControllerState& state = table->controller();
+  if (RankTable(*table) > RankTable(*evidence.table)) evidence.table = table;
+  if (state.blocklist_sequence() > evidence.blocklist_table->controller().blocklist_sequence()) {
+    evidence.blocklist_table = table;
+  }
+  evidence.highest_number = std::max(evidence.highest_number, table->number());
+  evidence.recovery_count = std::max(evidence.recovery_count, state.recovery_count());
+  return evidence;
+}
+
+// Only a cluster with an epoch replaces another one, and only one without an epoch.
+const TableRecovery::Evidence& TableRecovery::GetBestCluster() const {
+  const auto rank_cluster = [&](const auto& entry) {
+    const internal::RoutingTable& table = *entry.second.table;
+    return std::tuple(table.epoch() > 0, table.number() > 0,
+                      entry.first == etcd_table_->cluster_id(),
+                      entry.second.holder_addresses.size(), table.number());
+  };
+  return std::ranges::max_element(clusters_, {}, rank_cluster)->second;
+}
+
+bool TableRecovery::HasEtcdLostWrites() const {
+  const Evidence& best = GetBestCluster();
+  return best.table->number() > 0 &&
+         (best.table != etcd_table_ || best.highest_number > etcd_table_->number());
+}
+
+bool TableRecovery::IsWaitingForStore(TimePoint now) const {
+  const Evidence& best = GetBestCluster();
+  return best.table->number() > 0 && !best.store_status && now < start_time_ + kStoreTimeout;
+}
+
+bool TableRecovery::NeedsAllNodes(TimePoint now) const {
+  return HasEtcdLostWrites() || (!IsWaitingForStore(now) && !GetBestCluster().has_stored_table);
+}
+
+std::map<std::string, std::string> TableRecovery::FindPeersAhead(const Reports& reports) const {
+  const Evidence& best = GetBestCluster();
+  internal::RoutingTable known;
+  known.set_cluster_id(best.table->cluster_id());
+  known.set_epoch(best.table->epoch());
+  known.set_number(best.highest_number);
+  return ListPeersAhead(known, reports);
+}
+
+std::map<std::string, std::string> TableRecovery::FindSilentNodes(const Reports& reports) const {
+  std::map<std::string, std::string> addresses;
+  for (const internal::NodeEntry& node : GetBestTable()->nodes()) {
+    const auto report = reports.nodes.find(node.name());
+    const std::string& address =
+        report == reports.nodes.end() ? node.grpc_address() : report->second->grpc_address();
+    if (!node.suspect() && !answered_addresses_.contains(address)) addresses[node.name()] = address;
+  }
+  return addresses;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "controller/core/snapshot.h"
+
+namespace lockstep::controller {
+
+// The result of reading a cluster's latest table from the store.
+struct StoredTable {
+  std::string cluster_id;
+  // An error if the store may hold a table that cannot be used.
+  absl::Status status;
+  // Empty if there is none.
+  internal::RoutingTable table;
+  // The cluster's table number must be at least this for its next record to be the latest.
+  uint64_t min_table_number = 0;
+};
+
+// Returns whether `stored` proves that etcd, which holds `table`, has lost writes.
+bool IsStoreAhead(const StoredTable& stored, const internal::RoutingTable& table);
+
+// Decides with which table a term starts, because etcd may have been emptied or restored. Among the
+// tables of etcd, the store, the nodes and the routers, the highest epoch wins, then the most
+// commands, then the highest number. No I/O. Not thread-safe.
+//
+// The store has every acknowledged command, so it suffices if it shows no loss. Otherwise the nodes
+// get kPeerTimeout to answer. While the store fails, half of them must answer.
+class TableRecovery {
+ public:
+  static constexpr Duration kStoreTimeout = std::chrono::seconds(5);
+  static constexpr Duration kPeerTimeout = std::chrono::seconds(10);
+
+  TableRecovery(cluster::TablePointer etcd_table, TimePoint start_time);
+
+  void RecordPeerTable(const std::string& address, internal::RoutingTable table);
+  void RecordStoredTable(StoredTable stored);
+  // Abandons the newer table that the process `name` reports. Returns false if it reports none.
+  bool DiscardPeerTable(const std::string& name, const Reports& reports);
+
+  // Returns the PeerService addresses to ask now.
+  std::vector<std::string> ChoosePeers(const Reports& reports, TimePoint now, uint64_t seed);
+  // Returns nothing once the recovery may end.
+  std::string DescribeWait(const Reports& reports, TimePoint now) const;
+  // Returns whether the timeouts have passed, so that a wait needs an operator.
+  bool IsOverdue(TimePoint now) const { return now >= start_time_ + kPeerTimeout; }
+
+  const cluster::TablePointer& GetBestTable() const { return GetBestCluster().table; }
+  // Returns the table to commit, or nothing if etcd has lost no write.
+  std::optional<internal::RoutingTable> MakeRecoveredTable() const;
+
+ private:
+  // What is known of one cluster id.
+  struct Evidence {
+    cluster::TablePointer table = std::make_shared<const internal::RoutingTable>();
+    // The table with the latest blocklist.
+    cluster::TablePointer blocklist_table = table;
+    uint64_t highest_number = 0;
+    uint64_t recovery_count = 0;
+    std::set<std::string> holder_addresses;
+    // Unset until a read of the store has ended.
+    std::optional<absl::Status> store_status;
+    bool has_stored_table = false;
+  };
+
+  Evidence& RecordTable(const cluster::TablePointer& table);
+  const Evidence& GetBestCluster() const;
+  bool HasEtcdLostWrites() const;
+  bool IsWaitingForStore(TimePoint now) const;
+  bool NeedsAllNodes(TimePoint now) const;
+  std::map<std::string, std::string> FindPeersAhead(const Reports& reports) const;
+  // Returns the addresses, by name, of the live nodes of the best table that have not answered.
+  std::map<std::string, std::string> FindSilentNodes(const Reports& reports) const;
+
+  cluster::TablePointer etcd_table_;
+  TimePoint start_time_;
+  std::map<std::string, Evidence> clusters_;
+  std::set<std::string> answered_addresses_;
+  bool has_sampled_peers_ = false;
+};
+
+}  // namespace lockstep::controller

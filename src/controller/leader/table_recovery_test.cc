@@ -1,0 +1,111 @@
+#include "controller/leader/table_recovery.h"
+
+#include "common/testing/assertions.h"
+#include "controller/core/versions.h"
+
+namespace lockstep::controller {
+namespace {
+
+using internal::RoutingTable;
+using testing::HasSubstr;
+
+constexpr TimePoint kStartTime;
+constexpr TimePoint kOverdueTime = kStartTime + TableRecovery::kPeerTimeout;
+
+// Its nodes are a, b and c, and their addresses are their names.
+RoutingTable MakeTable(uint64_t epoch, uint64_t command_count, uint64_t write_count,
+                       const std::string& cluster_id = "cluster") {
+  RoutingTable table;
+  table.set_cluster_id(cluster_id);
+  table.set_epoch(epoch);
+  table.set_number((epoch * kTableNumbersPerEpoch) + write_count);
+  table.mutable_controller()->set_command_count(command_count);
+  for (const char* name : {"a", "b", "c"}) {
+    internal::NodeEntry& node = *table.add_nodes();
+    node.set_name(name);
+    node.set_grpc_address(name);
+  }
+  return table;
+}
+
+TableRecovery StartRecovery(const RoutingTable& etcd_table) {
+  return {std::make_shared<const RoutingTable>(etcd_table), kStartTime};
+}
+
+StoredTable MakeStoredTable(const RoutingTable& table) {
+  return {table.cluster_id(), absl::OkStatus(), table, table.number()};
+}
+
+RoutingTable GetRecoveredTable(const TableRecovery& recovery) {
+  return recovery.MakeRecoveredTable().value_or(RoutingTable());
+}
+
+TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStore) {
+  TableRecovery recovery = StartRecovery(MakeTable(2, 5, 20));
+  EXPECT_THAT(recovery.DescribeWait({}, kStartTime), HasSubstr("store"));
+  recovery.RecordStoredTable(MakeStoredTable(MakeTable(2, 5, 10)));
+  EXPECT_EQ(recovery.DescribeWait({}, kStartTime), "");
+  EXPECT_FALSE(recovery.MakeRecoveredTable());
+}
+
+TEST(TableRecoveryTest, CommandsOutrankAHigherNumber) {
+  RoutingTable stale = MakeTable(2, 5, 50'000);
+  stale.mutable_controller()->set_blocklist_sequence(3);
+  const StoredTable stored = MakeStoredTable(MakeTable(2, 6, 10));
+  EXPECT_TRUE(IsStoreAhead(stored, stale));
+  TableRecovery recovery = StartRecovery(stale);
+  recovery.RecordStoredTable(stored);
+  const RoutingTable table = GetRecoveredTable(recovery);
+  EXPECT_EQ(table.controller().command_count(), 6);
+  EXPECT_EQ(table.controller().blocklist_sequence(), 3);
+  EXPECT_GT(table.number(), stale.number());
+}
+
+TEST(TableRecoveryTest, WaitsABoundedTimeForTheListedNodesAfterALoss) {
+  TableRecovery recovery = StartRecovery({});
+  recovery.RecordPeerTable("a", MakeTable(2, 5, 10));
+  recovery.RecordStoredTable(MakeStoredTable(MakeTable(1, 1, 0)));
+  EXPECT_THAT(recovery.ChoosePeers({}, kStartTime, 0), testing::IsSupersetOf({"b", "c"}));
+  EXPECT_THAT(recovery.DescribeWait({}, kStartTime), HasSubstr("nodes b, c"));
+  EXPECT_EQ(recovery.DescribeWait({}, kOverdueTime), "");
+  recovery.RecordPeerTable("b", MakeTable(2, 7, 12));
+  recovery.RecordPeerTable("c", {});
+  EXPECT_EQ(recovery.DescribeWait({}, kStartTime), "");
+  EXPECT_EQ(GetRecoveredTable(recovery).controller().command_count(), 7);
+}
+
+TEST(TableRecoveryTest, NeedsHalfOfTheNodesWhileTheStoreFails) {
+  TableRecovery recovery = StartRecovery(MakeTable(2, 5, 10));
+  recovery.RecordStoredTable({.cluster_id = "cluster", .status = absl::AbortedError("outage")});
+  recovery.RecordPeerTable("a", MakeTable(2, 5, 10));
+  EXPECT_THAT(recovery.DescribeWait({}, kOverdueTime), HasSubstr("outage"));
+  recovery.RecordPeerTable("b", MakeTable(2, 5, 10));
+  EXPECT_EQ(recovery.DescribeWait({}, kOverdueTime), "");
+}
+
+TEST(TableRecoveryTest, SkipsTheEpochOfACorruptRecord) {
+  TableRecovery recovery = StartRecovery(MakeTable(2, 5, 10));
+  recovery.RecordStoredTable({.cluster_id = "cluster",
+                              .status = absl::DataLossError("corrupt"),
+                              .min_table_number = 4 * kTableNumbersPerEpoch});
+  EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 5);
+}
+
+TEST(TableRecoveryTest, TheClusterOfMostProcessesReplacesOneWithoutAnEpoch) {
+  TableRecovery recovery = StartRecovery(MakeTable(0, 9, 9, "temporary"));
+  recovery.RecordPeerTable("a", MakeTable(9, 9, 9, "earlier"));
+  recovery.RecordPeerTable("b", MakeTable(1, 1, 1));
+  recovery.RecordPeerTable("c", MakeTable(1, 1, 1));
+  const RoutingTable table = GetRecoveredTable(recovery);
+  EXPECT_EQ(table.cluster_id(), "cluster");
+  EXPECT_THAT(table.controller().replaced_cluster_ids(), testing::ElementsAre("temporary"));
+}
+
+TEST(TableRecoveryTest, NoOtherClusterReplacesOneWithAnEpoch) {
+  TableRecovery recovery = StartRecovery(MakeTable(1, 1, 1));
+  recovery.RecordPeerTable("a", MakeTable(9, 9, 9, "other"));
+  EXPECT_FALSE(recovery.MakeRecoveredTable());
+}
+
+}  // namespace
+}  // namespace lockstep::controller

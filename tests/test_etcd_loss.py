@@ -1,0 +1,133 @@
+"""An acknowledged command survives the loss of etcd's writes, whichever process returns first."""
+
+import contextlib
+import os
+import shutil
+
+import pytest
+from harness import make_catalog, wait_until
+from harness.etcd import restore_etcd_member, run_etcdctl
+from harness.servers import reserve_address
+
+EXIT_BUSY = 75
+TABLE_NUMBERS_PER_EPOCH = 10**9
+
+
+@pytest.fixture
+def cluster(store, start_cluster):
+    """v1 is active, and v2 is held."""
+    store.build_version("v1", make_catalog())
+    store.build_version("v2", make_catalog().perturb_shards([0]))
+    cluster = start_cluster(servers=3)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    cluster.run_command("rollout", "v2", "--hold")
+    return cluster
+
+
+@contextlib.contextmanager
+def unmount_store(store):
+    moved_path = store.path.rename(store.path.with_name("unmounted"))
+    yield
+    moved_path.rename(store.path)
+
+
+def wait_for_blocked_recovery(cluster):
+    def find_message():
+        result = cluster.run_command("status", expected_status=None)
+        return "nothing changes" in result.stdout and result.stdout
+
+    return wait_until(find_message, "the problem recovery_blocked")
+
+
+def wait_for_leader(cluster):
+    return cluster.wait_for_status(lambda status: status["leader"] and status["epoch"])
+
+
+@pytest.mark.parametrize("loss", ["empty", "backup", "old disk"])
+def test_commands_that_reached_no_server(cluster, tmp_path, loss):
+    (etcd,) = cluster.etcd_members
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+    etcd.pause()
+    shutil.copytree(etcd.data_directory, tmp_path / "old-disk")
+    etcd.resume()
+    for server in cluster.servers:
+        server.kill()
+    cluster.run_command("abort", "v2")
+    cluster.run_command("drain-node", "server-2", "--no-wait")
+
+    cluster.controllers[0].kill()
+    etcd.erase_data()
+    if loss == "backup":
+        restore_etcd_member(etcd, tmp_path / "backup.db")
+    elif loss == "old disk":
+        shutil.copytree(tmp_path / "old-disk", etcd.data_directory)
+    for process in [etcd, *cluster.controllers, *cluster.servers]:
+        process.restart(wait_until_ready=False)
+    status = wait_for_leader(cluster)
+    assert (status["rollout"]["version"], status["rollout"]["phase"]) == ("v2", "aborted")
+    assert [node["draining"] for node in status["nodes"]] == [False, False, True]
+
+
+@pytest.mark.slow
+def test_one_stale_server_does_not_refill_etcd_during_a_store_outage(cluster, store):
+    stale, *current = cluster.servers
+    stale.kill()
+    cluster.run_command("abort", "v2")
+    # This waits until the running servers have the newest table.
+    cluster.run_command("blocklist", "add", 999_999, expected_status=None)
+    with unmount_store(store):
+        for server in current:
+            server.pause()
+        cluster.etcd_members[0].erase_data()
+        cluster.etcd_members[0].restart()
+        stale.restart(wait_until_ready=False)
+        assert "server-1, server-2" in wait_for_blocked_recovery(cluster)
+        for server in current:
+            server.resume()
+        assert wait_for_leader(cluster)["rollout"]["phase"] == "aborted"
+
+
+@pytest.mark.slow
+def test_rollback_is_acknowledged_only_when_the_store_has_it(cluster, store):
+    cluster.run_command("activate", "v2")
+    with unmount_store(store):
+        result = cluster.run_command("rollback", "--from", "v2", expected_status=EXIT_BUSY)
+        assert "takes effect" in result.stderr
+        cluster.wait_for_status(lambda status: status["active"]["version"] == "v1")
+    assert "v1: active, epoch 3" in cluster.run_command("rollback").stdout
+
+    cluster_id = cluster.get_status()["cluster_id"]
+    for process in cluster.processes.values():
+        process.erase_data()
+    cluster.controllers[0].argv.append(f"--recover-cluster-id={cluster_id}")
+    for process in cluster.processes.values():
+        process.restart(wait_until_ready=False)
+    status = wait_for_leader(cluster)
+    assert (status["active"]["version"], status["epoch"]) == ("v1", 3)
+
+
+def encode_router_report(name, peer_address, cluster_id, table_number):
+    report = b""
+    for field_number, text in [(1, name), (3, peer_address), (4, cluster_id)]:
+        report += bytes([field_number << 3 | 2, len(text)]) + text.encode()
+    report += bytes([5 << 3])
+    while table_number >= 0x80:
+        report += bytes([table_number & 0x7F | 0x80])
+        table_number >>= 7
+    return report + bytes([table_number])
+
+
+@pytest.mark.slow
+def test_operator_discards_the_table_of_an_unreachable_process(cluster):
+    (etcd,) = cluster.etcd_members
+    key = "/lockstep/routers/lost"
+    with reserve_address() as address:
+        cluster_id = cluster.get_status()["cluster_id"]
+        report = encode_router_report("lost", address, cluster_id, 5 * TABLE_NUMBERS_PER_EPOCH)
+        run_etcdctl(etcd, "put", key, os.fsdecode(report))
+        assert f"process lost at {address}" in wait_for_blocked_recovery(cluster)
+        cluster.run_command("remove-node", "lost")
+        status = wait_for_leader(cluster)
+    assert (status["active"]["version"], status["epoch"]) == ("v1", 6)
+    run_etcdctl(etcd, "del", key)
+    assert "v2: active, epoch 7" in cluster.run_command("rollout", "v2").stdout
