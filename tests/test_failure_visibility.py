@@ -105,6 +105,10 @@ def test_failures_of_rollouts_and_the_store(mock_s3, start_cluster, browser, tmp
             )
             view.expect_problem("critical", f"takedowns fail: .*{path}", "StoreUnwritable")
 
+        # A full store still accepts an empty object.
+        mock_s3.intercept_request = lambda request: request.body and make_error(403, "Full")
+        view.expect_problem("critical", "takedowns fail: .*Full", "StoreUnwritable")
+
         manifest = json.loads(mock_s3.objects["versions/v2.json"][0])
         segment_path = "/bucket/blobs/" + manifest["segments"][-1]["blob"]["digest"]
         mock_s3.intercept_request = lambda request: (

@@ -104,3 +104,30 @@ def test_gc_ignores_directory_markers_and_outlasts_throttling(mock_s3, start_clu
     result = cluster.run_command(*arguments, environment=store.environment)
     assert 'deleted version "unused"' in result.stdout
     assert [key for key in mock_s3.objects if key.startswith("locks/")] == ["locks/"]
+
+
+@pytest.mark.slow
+def test_build_waits_for_a_response_that_white_space_keeps_alive(mock_s3):
+    """S3 answers a slow CompleteMultipartUpload in this way. The stall timeout is 10 s."""
+
+    def answer_slowly(request):
+        if request.method != "PUT" or not request.path.startswith("/bucket/versions/"):
+            return None
+        mock_s3.put_object(request.path.removeprefix("/bucket/"), request.body)
+        return 200, [b" "] * 11
+
+    mock_s3.intercept_request = answer_slowly
+    assert (
+        "retrying"
+        not in mock_s3.make_store().run_build("v1", make_catalog(100), retry_period="2s").stderr
+    )
+
+
+def test_build_fails_when_a_response_stalls(mock_s3):
+    has_ended = threading.Event()
+    mock_s3.intercept_request = lambda request: has_ended.wait(170) and None
+    result = mock_s3.make_store().run_build(
+        "v1", make_catalog(100), expected_status=1, retry_period="0s"
+    )
+    has_ended.set()
+    assert "no byte was transferred for 10s" in result.stderr

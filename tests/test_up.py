@@ -12,6 +12,7 @@ import pytest
 from harness import (
     Store,
     check_answer,
+    find_tool,
     is_process_running,
     make_catalog,
     make_queries,
@@ -130,6 +131,16 @@ def test_resumes_with_the_same_settings_addresses_and_epoch(store, start_cluster
         answer = cluster.search(QUERY, router=router)
         check_answer(answer, version, QUERY, 10)
         assert answer.epoch == 1
+
+
+def test_resumes_with_the_same_etcd_executable(start_cluster, tmp_path):
+    etcd_path = tmp_path / "other-etcd"
+    etcd_path.symlink_to(find_tool("etcd"))
+    cluster = start_cluster(servers=1, replicas=1, etcd_binary=etcd_path)
+    cluster.stop()
+    cluster.flags = {}
+    cluster.start()
+    assert f"--etcd-binary={etcd_path}" in cluster.etcd_members[0].argv
 
 
 def test_resumes_with_more_nodes_and_around_a_taken_port(store, start_cluster):

@@ -56,7 +56,7 @@ class UpFlags {
     AddRoleFlag("node", &ClusterOptions::node_flags);
     AddRoleFlag("router", &ClusterOptions::router_flags);
     AddRoleFlag("controller", &ClusterOptions::controller_flags);
-    command.add_option("--etcd-binary", options_.etcd_binary, "The etcd executable")
+    AddSavedFlag("--etcd-binary", &ClusterOptions::etcd_binary, "The etcd executable")
         ->default_str("libexec/etcd beside this executable");
     AddSecurityFlags(command, options_.security);
   }

@@ -6,6 +6,7 @@ It does not verify signatures; tests/test_s3.py covers those.
 import contextlib
 import re
 import threading
+import time
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from email.message import Message
@@ -14,6 +15,8 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 from xml.sax.saxutils import escape
 
 from harness.store import Store
+
+CHUNK_INTERVAL_S = 2
 
 
 @dataclass
@@ -37,7 +40,8 @@ def make_error(status, code, **headers):
 def serve_http(handle_request):
     """Yields the URL of a server that answers with handle_request(Request).
 
-    That returns (status, body) or (status, body, headers).
+    That returns (status, body) or (status, body, headers). A body that is a list is sent as one
+    chunk per CHUNK_INTERVAL_S.
     """
 
     class Handler(BaseHTTPRequestHandler):
@@ -50,11 +54,14 @@ def serve_http(handle_request):
             query = dict(parse_qsl(url.query))
             request = Request(self.command, unquote(url.path), query, self.headers, body)
             status, body, headers = (*handle_request(request), {})[:3]
+            chunks = body if isinstance(body, list) else [body]
             self.send_response_only(status)
-            for name, value in (headers | {"Content-Length": len(body)}).items():
+            for name, value in (headers | {"Content-Length": sum(map(len, chunks))}).items():
                 self.send_header(name.replace("_", "-"), value)
             self.end_headers()
-            self.wfile.write(body)
+            for index, chunk in enumerate(chunks):
+                time.sleep(CHUNK_INTERVAL_S if index > 0 else 0)
+                self.wfile.write(chunk)
 
         do_GET = do_PUT = do_POST = do_DELETE = answer_request  # noqa: N815
 
@@ -106,8 +113,8 @@ class MockS3(contextlib.ExitStack):
     def _list_objects(self, prefix):
         entries = "".join(
             f"<Contents><Key>{escape(key)}</Key><Size>{len(content)}</Size>"
-            f"<LastModified>{time.isoformat()}</LastModified></Contents>"
-            for key, (content, time) in sorted(self.objects.items())
+            f"<LastModified>{modified.isoformat()}</LastModified></Contents>"
+            for key, (content, modified) in sorted(self.objects.items())
             if key.startswith(prefix)
         )
         return f"<ListBucketResult>{entries}</ListBucketResult>".encode()

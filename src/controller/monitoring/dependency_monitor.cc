@@ -111,7 +111,8 @@ absl::Status DependencyMonitor::ProbeStore() {
   }
   for (const std::string& prefix : prefixes) {
     const std::string key = prefix + "write-probe";
-    LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(key, "", store::PutMode::kReplace));
+    // A full disk still accepts an empty file.
+    LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(key, "probe", store::PutMode::kReplace));
     store_.DeleteObject(key).IgnoreError();
   }
   return absl::OkStatus();

@@ -9,6 +9,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
 #include "common/digest.h"
+#include "common/units.h"
 
 namespace lockstep::store {
 namespace {
@@ -22,8 +23,23 @@ struct Transfer {
   CURL* handle;
   const S3Request& request;
   S3Response& response;
+  const Duration stall_timeout;
   absl::Status consumer_status;
+  curl_off_t transferred_bytes = 0;
+  TimePoint progress_time = Clock::now();
 };
+
+// Aborts a transfer that has stalled. libcurl's own limit is a rate of at least one byte per
+// second, which the keep-alive bytes of a slow CompleteMultipartUpload do not reach.
+int CheckProgress(void* context, curl_off_t /*download_size*/, curl_off_t downloaded_bytes,
+                  curl_off_t /*upload_size*/, curl_off_t uploaded_bytes) {
+  Transfer& transfer = *static_cast<Transfer*>(context);
+  const curl_off_t total_bytes = downloaded_bytes + uploaded_bytes;
+  if (std::exchange(transfer.transferred_bytes, total_bytes) != total_bytes) {
+    transfer.progress_time = Clock::now();
+  }
+  return Clock::now() - transfer.progress_time < transfer.stall_timeout ? 0 : 1;
+}
 
 std::string ComputeContentMd5(std::string_view body) {
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
@@ -141,11 +157,14 @@ absl::Status S3Client::SendSignedRequest(const S3Request& request, const Credent
   CurlHandle handle = AcquireHandle();
   ConfigureHandle(handle.get(), request, credentials);
   const CurlHeaderList headers = CreateHeaderList(ListHeaders(request, credentials));
-  Transfer transfer{handle.get(), request, response};
+  Transfer transfer{handle.get(), request, response, stall_timeout_};
   std::array<char, CURL_ERROR_SIZE> error_text{};
   curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, ReceiveBody);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &transfer);
+  curl_easy_setopt(handle.get(), CURLOPT_NOPROGRESS, 0L);
+  curl_easy_setopt(handle.get(), CURLOPT_XFERINFOFUNCTION, CheckProgress);
+  curl_easy_setopt(handle.get(), CURLOPT_XFERINFODATA, &transfer);
   curl_easy_setopt(handle.get(), CURLOPT_ERRORBUFFER, error_text.data());
   const CURLcode result = curl_easy_perform(handle.get());
   ReadResponseHeaders(transfer);
@@ -155,9 +174,12 @@ absl::Status S3Client::SendSignedRequest(const S3Request& request, const Credent
     idle_handles_.push_back(std::move(handle));
   }
   LOCKSTEP_RETURN_IF_ERROR(transfer.consumer_status);
-  return AddContext(result == CURLE_OK ? CheckResponse(response, config_.region)
-                                       : absl::UnavailableError(error_text.data()),
-                    fmt::format("{} s3://{}/{}", request.method, bucket_, request.key));
+  const std::string error = result == CURLE_ABORTED_BY_CALLBACK
+                                ? "no byte was transferred for " + FormatDuration(stall_timeout_)
+                                : error_text.data();
+  return AddContext(
+      result == CURLE_OK ? CheckResponse(response, config_.region) : absl::UnavailableError(error),
+      fmt::format("{} s3://{}/{}", request.method, bucket_, request.key));
 }
 
 CurlHandle S3Client::AcquireHandle() {
@@ -185,8 +207,6 @@ void S3Client::ConfigureHandle(CURL* handle, const S3Request& request,
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kBufferBytes);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, static_cast<long>(ToSeconds(stall_timeout_)));
 }
 
 // libcurl 7.88 signs the path and the query as they are, so both must be in canonical form.

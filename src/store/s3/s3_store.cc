@@ -28,6 +28,7 @@ constexpr size_t kMaxPageKeyCount = 1000;
 constexpr Duration kMinStallTimeout = std::chrono::seconds(10);
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(5);
+constexpr const char* kListingRootName = "ListBucketResult";
 // An empty object on which a writer tests whether the server honours If-None-Match.
 constexpr const char* kPreconditionProbeKey = "precondition-probe";
 
@@ -171,11 +172,16 @@ class S3Store final : public Store {
   }
 
  private:
-  absl::StatusOr<S3Response> SendWithRetries(const S3Request& request) {
+  // With a `root_name`, a response that is not such an XML document is a transient error.
+  absl::StatusOr<S3Response> SendWithRetries(const S3Request& request,
+                                             const char* root_name = nullptr) {
     RetrySchedule schedule(retry_period_);
     S3Response response;
     while (true) {
       absl::Status status = client_.SendRequest(request, response);
+      if (pugi::xml_document document; status.ok() && root_name != nullptr) {
+        status = ParseXml(response, root_name, document).status();
+      }
       if (status.ok()) return response;
       // Only an operator can create a missing bucket.
       if (response.http_status == 404 || !schedule.WaitForRetry(status)) return status;
@@ -285,10 +291,11 @@ class S3Store final : public Store {
                                 {"prefix", prefix_ + prefix}}};
     std::vector<ObjectInfo> objects;
     while (objects.size() < max_count) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const S3Response response, SendWithRetries(request));
+      LOCKSTEP_ASSIGN_OR_RETURN(const S3Response response,
+                                SendWithRetries(request, kListingRootName));
       pugi::xml_document document;
       LOCKSTEP_ASSIGN_OR_RETURN(const pugi::xml_node page,
-                                ParseXml(response, "ListBucketResult", document));
+                                ParseXml(response, kListingRootName, document));
       for (const pugi::xml_node entry : page.children("Contents")) {
         // Consoles and file system gateways represent a directory by such an object.
         if (std::string_view(entry.child_value("Key")).ends_with('/')) continue;

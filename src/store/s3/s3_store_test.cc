@@ -111,6 +111,14 @@ TEST_F(S3StoreTest, ResumesAReadOfTheSameObject) {
   EXPECT_THAT(SerializeMetrics(), HasSubstr("lockstep_store_retries_total"));
 }
 
+TEST_F(S3StoreTest, RepeatsAListingWhoseXmlIsInvalid) {
+  Store& store =
+      StartServer({FormatResponse(200, "<ListBucketResult><Conte"), FormatPage("a", "")});
+  const auto objects = store.ListObjects("");
+  ASSERT_OK(objects);
+  EXPECT_THAT(*objects, ElementsAre(Field(&ObjectInfo::key, "a")));
+}
+
 TEST_F(S3StoreTest, NeverJoinsBytesThatDoNotBelongTogether) {
   Store& store = StartServer({FormatResponse(200, "abc", 3), FormatError(412, "PreconditionFailed"),
                               FormatResponse(200, "abc", 3), FormatResponse(200, "abcdef")});

@@ -103,6 +103,10 @@ absl::Status AssignPorts(const PortMap& saved_ports, ClusterDirectory& cluster) 
 absl::Status SaveCluster(const ClusterDirectory& cluster) {
   SavedCluster saved = {.options = cluster.options,
                         .uses_tls = !cluster.secrets.certificate.empty()};
+  // The default follows the executable that resumes the cluster.
+  if (FindEtcdBinary({}, saved.options.lockstep_binary).value_or("") == saved.options.etcd_binary) {
+    saved.options.etcd_binary.clear();
+  }
   for (const ProcessSpec& spec : cluster.specs) saved.first_ports[spec.name] = spec.first_port;
   return WriteSavedCluster(cluster.options.directory, saved);
 }

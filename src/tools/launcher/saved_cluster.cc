@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, store_uri, node_
                                                 etcd_member_count, index_memory_limit_bytes,
                                                 min_replica_count, enable_fault_injection,
                                                 node_flags, router_flags, controller_flags,
-                                                server_count, server_flags)
+                                                server_count, server_flags, etcd_binary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedCluster, options, first_ports, uses_tls)
 
 absl::StatusOr<std::optional<SavedCluster>> ReadSavedCluster(
