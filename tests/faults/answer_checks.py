@@ -6,9 +6,10 @@ import math
 import numpy as np
 from harness.reference import compute_scores
 
-from faults.record import Violation, get_action, list_targets
+from faults.record import Violation, find_barrier_time, list_lease_faults
 
-BLOCKLIST_DELAY_S = 2.0
+# After a fault, a router without a lease has this long to learn of a removal.
+CATCH_UP_DELAY_S = 2.0
 # The default target of 0.95, less the sampling error of the builder's queries and of these.
 MIN_MEAN_RECALL = 0.94
 MIN_SHARD_RECALL = 0.85
@@ -50,7 +51,10 @@ class Reference:
 
 
 class BlocklistHistory:
-    """A change may apply once its command starts, and must BLOCKLIST_DELAY_S after it ends."""
+    """A change may apply once its command starts, and must once that has exited with 0.
+
+    Only a router without a lease may apply a removal later.
+    """
 
     def __init__(self, record):
         self._record = record
@@ -66,23 +70,15 @@ class BlocklistHistory:
             _, action, *ids = change["arguments"]
             apply_change = frozenset.union if action == "add" else frozenset.difference
             self._states.append(apply_change(self._states[-1], map(int, ids)))
-        self._settled_times = [self._compute_settled_time(change) for change in self._changes]
-        # A change that failed has been applied when its repetition has.
-        for index in reversed(range(len(self._changes) - 1)):
-            change, successor = self._changes[index : index + 2]
-            if change["exit_status"] != 0 and change["arguments"] == successor["arguments"]:
-                self._settled_times[index] = self._settled_times[index + 1]
+        # Keyed by router. None stands for additions, which bind every router at once.
+        self._settled_times = {}
 
     def get_blocked_ids(self, request):
         """Returns the ids that the answer must omit, and those that it may omit."""
         last = bisect.bisect(self._start_times, request.end_time)
-        first = next(
-            (index for index in range(last) if self._settled_times[index][0] > request.send_time),
-            last,
-        )
-        first_optional = next(
-            (index for index in range(last) if self._settled_times[index][1] > request.send_time),
-            last,
+        first, first_optional = (
+            next((index for index in range(last) if times[index] > request.send_time), last)
+            for times in map(self._list_settled_times, [None, request.router])
         )
         return (
             frozenset.intersection(*self._states[first : last + 1]),
@@ -92,23 +88,25 @@ class BlocklistHistory:
     def get_state(self, time):
         return self._states[bisect.bisect(self._start_times, time)]
 
-    def _compute_settled_time(self, change):
-        """Returns from when its added ids must be absent, and from when its removed ids present.
+    def _list_settled_times(self, router):
+        if router not in self._settled_times:
+            times = [self._compute_settled_time(change, router) for change in self._changes]
+            # A change that failed has been applied when its repetition has.
+            for index in reversed(range(len(self._changes) - 1)):
+                change, successor = self._changes[index : index + 2]
+                if change["exit_status"] != 0 and change["arguments"] == successor["arguments"]:
+                    times[index] = times[index + 1]
+            self._settled_times[router] = times
+        return self._settled_times[router]
 
-        Routers and nodes both apply the blocklist. A router that is cut off together with nodes
-        cannot learn of an addition, which check_takedowns judges more strictly. Any server that is
-        cut off, from etcd too, goes on omitting a removed id.
-        """
+    def _compute_settled_time(self, change, router):
         if change["exit_status"] != 0:
-            return math.inf, math.inf
-        addition_time = removal_time = change["end_time"]
-        for fault in self._record.list_faults(change["start_time"], change["end_time"]):
-            has_routers, has_nodes = list_targets(fault, "router"), list_targets(fault, "node")
-            if has_routers or has_nodes or list_targets(fault, "etcd"):
-                removal_time = max(removal_time, fault["end_time"])
-            if has_routers and has_nodes and get_action(fault) not in ("kill", "cut_from_etcd"):
-                addition_time = max(addition_time, fault["end_time"])
-        return addition_time + BLOCKLIST_DELAY_S, removal_time + BLOCKLIST_DELAY_S
+            return math.inf
+        faults = list_lease_faults(self._record, change, router) if router else []
+        if not faults:
+            return change["end_time"]
+        healing_time = max(change["end_time"], *(fault["end_time"] for fault in faults))
+        return min(healing_time + CATCH_UP_DELAY_S, find_barrier_time(self._record, change, router))
 
 
 def check_labels(answer, catalogs):

@@ -9,7 +9,7 @@ import numpy as np
 
 from faults.answer_checks import BlocklistHistory
 from faults.isolation_checks import OVERLOAD_CODES, check_isolation
-from faults.record import Violation, get_action, is_overload, list_targets
+from faults.record import Violation, find_barrier_time, get_action, is_overload, list_targets
 from faults.residency import has_resident_space, map_resident_intervals
 from faults.workload import PADDING_IDS, SHORTFALL_MESSAGE
 
@@ -124,22 +124,6 @@ def check_activation_barrier(record):
             later_times = barrier_times[answer.epoch :]
             if answer.router == router and min(later_times, default=math.inf) < answer.send_time:
                 yield answer.make_violation("P5", "a later epoch had been reported active")
-
-
-def find_barrier_time(record, command, router):
-    """A router that a fault may have cost its lease is bound from when a status lists it."""
-    faults = record.list_faults(command["start_time"], command["end_time"])
-    if not any(router in fault["targets"] or list_targets(fault, "etcd") for fault in faults):
-        return command["end_time"]
-    return min(
-        (
-            status["end_time"]
-            for status in record.statuses
-            if status["start_time"] > command["end_time"]
-            and any(entry["name"] == router for entry in status["routers"])
-        ),
-        default=math.inf,
-    )
 
 
 def get_last_state(replica):
@@ -330,10 +314,7 @@ def check_containment(record):
 
 
 def check_takedowns(record):
-    """P12: from the moment that `blocklist add` exits 0, no router returns the ids.
-
-    A router without a lease relies on the nodes' lists. It is exempt during overlapping faults.
-    """
+    """P12: from the moment that `blocklist add` exits 0, no router returns the ids."""
     changes = [command for command in record.commands if command["arguments"][0] == "blocklist"]
     answers = defaultdict(list)
     for answer in sorted(record.list_answers(), key=lambda answer: answer.send_time):
@@ -342,10 +323,7 @@ def check_takedowns(record):
         if change["arguments"][1] != "add" or change["exit_status"] != 0:
             continue
         removals = [item for item in changes[index:] if item["arguments"][1] == "remove"]
-        faults = record.list_faults(change["start_time"], change["end_time"])
-        has_outage = any(map(is_outage, faults))
-        for router, router_answers in answers.items():
-            lease_time = find_barrier_time(record, change, router)
+        for router_answers in answers.values():
             first = bisect.bisect(
                 router_answers, change["end_time"], key=lambda answer: answer.send_time
             )
@@ -354,9 +332,7 @@ def check_takedowns(record):
                 for answer in itertools.islice(router_answers, first, None):
                     if answer.send_time > removal_time:
                         break
-                    is_exempt = has_outage and answer.send_time <= lease_time
-                    is_blocked = answer.end_time < removal_time and not is_exempt
-                    if is_blocked and np.uint64(item_id) in answer.ids:
+                    if answer.end_time < removal_time and np.uint64(item_id) in answer.ids:
                         yield answer.make_violation("P12", f"id {item_id} had been taken down")
 
 

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import math
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -100,6 +101,27 @@ def is_overload(fault):
 def list_targets(fault, role):
     prefixes = (f"{role}-", "server-") if role in ("router", "node") else f"{role}-"
     return [name for name in fault["targets"] if name.startswith(prefixes)]
+
+
+def list_lease_faults(record, command, router):
+    """Returns the faults that may have cost the router its lease during the command."""
+    faults = record.list_faults(command["start_time"], command["end_time"])
+    return [fault for fault in faults if router in fault["targets"] or list_targets(fault, "etcd")]
+
+
+def find_barrier_time(record, command, router):
+    """A router that a fault may have cost its lease is bound from when a status lists it."""
+    if not list_lease_faults(record, command, router):
+        return command["end_time"]
+    return min(
+        (
+            status["end_time"]
+            for status in record.statuses
+            if status["start_time"] > command["end_time"]
+            and any(entry["name"] == router for entry in status["routers"])
+        ),
+        default=math.inf,
+    )
 
 
 def read_lines(path):

@@ -164,11 +164,6 @@ CORRECT_RECORDS = {
         statuses=[make_status(5, serving_count=1)], faults=[KILLED_NODE]
     ),
     "second rollback": dict(commands=[make_command(12, "rollback", stdout="active, epoch 2")]),
-    "takedown without a lease during an outage": dict(
-        requests=[make_answer(3.5)],
-        commands=[BLOCK],
-        faults=[make_fault("kill everything", ["router-0"], 1)],
-    ),
     "second round while a router reconnects": dict(
         requests=[RETRIED],
         faults=[make_fault("isolate router > kill router", ["router-0", "router-1"])],
@@ -280,6 +275,16 @@ DEFECTIVE_RECORDS = {
         commands=[BLOCK],
         faults=[make_fault("pause router", ["router-0"], 1)],
     ),
+    "P12 leak without a lease during overlapping faults": dict(
+        requests=[make_answer(3.5)],
+        commands=[BLOCK],
+        faults=[make_fault("isolate router + kill etcd_leader", ["router-0", "etcd-0"], 1)],
+    ),
+    "P12 leak without a lease during an outage": dict(
+        requests=[make_answer(3.5)],
+        commands=[BLOCK],
+        faults=[make_fault("kill everything", ["router-0"], 1)],
+    ),
     "P12 leak with a new lease": dict(
         requests=[make_answer(3.5)],
         statuses=[make_status(3.2)],
@@ -310,6 +315,12 @@ def test_removal_does_not_bind_routers_that_are_cut_off_from_etcd():
     assert not list_broken_promises([omit_ids(8, [BEST_ID])], [], [BLOCK, UNBLOCK], faults=faults)
 
 
+def test_removal_binds_a_router_that_has_a_lease_during_a_fault_of_etcd():
+    faults = [make_fault("kill etcd_leader", ["etcd-0"], 3.5)]
+    answers, statuses = [omit_ids(8, [BEST_ID])], [make_status(6)]
+    assert list_broken_promises(answers, statuses, [BLOCK, UNBLOCK], faults=faults)
+
+
 def test_answer_of_a_bad_version_breaks_p10():
     assert "P10" in list_broken_promises([replace(ANSWER, version="corrupt")])
 
@@ -317,8 +328,8 @@ def test_answer_of_a_bad_version_breaks_p10():
 @pytest.mark.parametrize("busy_attempts", [[], [BLOCK | {"start_time": 1.5, "exit_status": 75}]])
 def test_id_must_return_after_its_removal_from_the_blocklist(busy_attempts):
     commands = [*busy_attempts, BLOCK, UNBLOCK]
-    assert list_broken_promises([omit_ids(6, [BEST_ID])], commands=commands) == set()
-    assert list_broken_promises([omit_ids(8, [BEST_ID])], commands=commands) != set()
+    assert list_broken_promises([omit_ids(4.9, [BEST_ID])], commands=commands) == set()
+    assert list_broken_promises([omit_ids(5.01, [BEST_ID])], commands=commands) != set()
 
 
 @pytest.mark.parametrize(
