@@ -210,6 +210,15 @@ def test_rolling_upgrade_fails_no_query_and_keeps_all_state(
     assert cluster.get_status()["active"]["version"] == "v3"
 
 
+def test_previous_nodes_get_no_version_whose_tags_they_would_miss(store, start_cluster):
+    cluster = start_previous_cluster(store, start_cluster, "exact")
+    upgrade_process(cluster.controllers[0], store)
+    catalog = replace(store.versions["v2"].catalog, tags=[["\u2764\ufe0f"]] * ITEM_COUNT)
+    store.build_version("hearts", catalog)
+    result = cluster.run_command("rollout", "hearts", "--accept-content-change", expected_status=1)
+    assert "cannot read until they are upgraded: node node-0" in result.stderr
+
+
 def test_upsert_of_the_previous_release_stays_protected(store, start_cluster):
     catalog = make_catalog(tags=[["in stock"]] * 3000)
     row = catalog.select_rows([5])

@@ -7,9 +7,11 @@
 
 namespace lockstep::manifest {
 
-// The lowest format that this program writes. Stored versions may also have format 1.
-inline constexpr uint32_t kMinWrittenFormatVersion = 2;
-// The highest format that this program reads: that of `ivf` segments without codes.
+// The lowest format that this program writes. Stored versions may also have formats 1 and 2. A
+// process that reads only those strips variation selectors from the tags and string ids of a
+// request, and would silently miss the ones that this program stores.
+inline constexpr uint32_t kMinWrittenFormatVersion = 3;
+// The highest format that this program reads.
 inline constexpr uint32_t kMaxFormatVersion = 3;
 
 }  // namespace lockstep::manifest
