@@ -32,7 +32,7 @@ void AddPolicyFlags(CLI::App& command, router::EngineOptions& options) {
 void AddNodeFlags(CLI::App& command, node::NodeOptions& options) {
   options.index_memory_limit_bytes = GetAvailableMemoryBytes() / 5 * 4;
   command.add_option("--query-port", options.query_port,
-                     "The port for sub-queries from routers; 0 takes a free one");
+                     "The port for sub-queries from routers; 0 takes the last one, or a free one");
   command.add_option("--zone", options.zone, "The node's failure domain; with `default`, its host")
       ->check([](const std::string& zone) {
         return zone.empty()

@@ -16,6 +16,11 @@ namespace {
 // Space for the quantizer of the retired version, which a rollback needs.
 constexpr uint64_t kSpareCacheBytes = 64 << 20;
 
+absl::Status MakeLoadingError(const VersionRoutes& version) {
+  return absl::UnavailableError(
+      fmt::format("the router has not loaded version {:?}", version.entry->name()));
+}
+
 }  // namespace
 
 RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
@@ -47,13 +52,15 @@ RoutesSource::Snapshot RoutesSource::GetSnapshot() const {
 }
 
 absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
-  const RoutesPointer routes = GetSnapshot().routes;
+  const Snapshot snapshot = GetSnapshot();
+  const RoutesPointer& routes = snapshot.routes;
   if (routes == nullptr) return absl::UnavailableError("the router has no routing table yet");
   LOCKSTEP_RETURN_IF_ERROR(cluster::CheckClusterConflict(*routes->table));
   if (routes->blocklist == nullptr && routes->table->epoch() > 0) {
     return absl::UnavailableError(
         "the router has not verified its blocklist against the store, or against a node that has");
   }
+  if (routes->active && !snapshot.has_started) return MakeLoadingError(*routes->active);
   return DescribeEpoch(*routes->table);
 }
 
@@ -61,10 +68,7 @@ absl::Status RoutesSource::CheckReadiness() const {
   LOCKSTEP_RETURN_IF_ERROR(GetEpochInfo().status());
   const RoutesPointer routes = GetSnapshot().routes;
   for (const std::optional<VersionRoutes>* version : {&routes->active, &routes->previous}) {
-    if (*version && (*version)->prepared == nullptr) {
-      return absl::UnavailableError(
-          fmt::format("the router has not loaded version {:?}", (*version)->entry->name()));
-    }
+    if (*version && (*version)->prepared == nullptr) return MakeLoadingError(**version);
   }
   return absl::OkStatus();
 }
@@ -79,6 +83,8 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
     snapshot_.blocklist_digest = has_blocklist ? blocklist_->GetDigest() : "";
     snapshot_.routes = BuildRoutes(table_, prepared_versions_, has_blocklist ? blocklist_ : nullptr,
                                    snapshot_.routes.get(), Clock::now());
+    const std::optional<VersionRoutes>& active = snapshot_.routes->active;
+    snapshot_.has_started |= has_blocklist && (!active || active->prepared != nullptr);
     revision_.fetch_add(1, std::memory_order_release);
   }
   on_change_();

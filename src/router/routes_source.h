@@ -23,6 +23,8 @@ class RoutesSource {
     // Null before the first table.
     RoutesPointer routes;
     std::string blocklist_digest;
+    // Some snapshot has had a blocklist, and its active version if there was one.
+    bool has_started = false;
   };
 
   // `cache` must outlive the source. `on_change` is called after each new snapshot, on any thread.
@@ -37,7 +39,7 @@ class RoutesSource {
 
   Snapshot GetSnapshot() const;
   // Fails with UNAVAILABLE before the first table, while etcd holds another cluster, and while
-  // there is an epoch but no blocklist.
+  // there is an epoch but no blocklist or no version has been loaded yet.
   absl::StatusOr<v1::EpochInfo> GetEpochInfo() const;
   // Fails as GetEpochInfo does, and while the active or the previous version is not loaded.
   absl::Status CheckReadiness() const;

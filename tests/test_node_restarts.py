@@ -1,0 +1,45 @@
+"""A node restarts from its data directory without a controller or the store."""
+
+import hashlib
+
+from harness import make_catalog, make_queries, wait_until
+
+QUERY = make_queries(1)[0]
+
+
+def test_node_without_a_query_port_keeps_its_address(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(routers=1)
+    for node in cluster.nodes:
+        node.argv = [flag for flag in node.argv if not flag.startswith("--query-port=")]
+        node.restart()
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    expected_ids = cluster.search(QUERY).ids
+    cluster.controllers[0].kill()
+    for node in cluster.nodes:
+        node.terminate()
+        node.restart()
+    assert wait_until(lambda: cluster.try_search(QUERY), "an answer").ids == expected_ids
+
+
+def test_version_that_is_rolled_out_again_returns_to_the_disk(store, start_cluster, tmp_path):
+    catalog = make_catalog()
+    store.build_version("v1", catalog)
+    store.build_version("v2", catalog, make_queries(200), index="ivf")
+    cluster = start_cluster(routers=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    cluster.run_command("rollout", "v2", "--hold", "--force")
+    cluster.run_command("abort", "v2")
+    digest = hashlib.sha256((store.path / "versions/v2.json").read_bytes()).hexdigest()
+    paths = [node.data_directory / "blobs" / digest for node in cluster.nodes]
+    # The trimming of the cache does this at some time.
+    for path in paths:
+        path.unlink(missing_ok=True)
+    cluster.run_command("rollout", "v2", "--force", "--retain=0s", "--wait-for=complete")
+    wait_until(lambda: all(path.exists() for path in paths), "the cached manifests")
+
+    store.path.rename(tmp_path / "unmounted")
+    for node in cluster.nodes:
+        node.terminate()
+        node.restart()
+    assert wait_until(lambda: cluster.try_search(QUERY), "an answer").version == "v2"
