@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/flag_sources.h"
 #include "common/file.h"
 #include "net/address.h"
 
@@ -31,22 +32,27 @@ absl::StatusOr<std::vector<std::string>> ReadAddresses(const std::string& cluste
 }
 
 absl::StatusOr<std::vector<std::string>> GetAddresses(const std::vector<std::string>& addresses,
-                                                      const std::string& cluster_file,
+                                                      const ClusterFlags& flags,
                                                       const std::string& role) {
+  if (GetFlagSource(*flags.command, "cluster") >
+      GetFlagSource(*flags.command, role + "-addresses")) {
+    return ReadAddresses(flags.cluster_file, role);
+  }
   for (const std::string& address : addresses) {
     LOCKSTEP_RETURN_IF_ERROR(
         AddContext(ParseAddress(address).status(), fmt::format("--{}-addresses", role)));
   }
   if (!addresses.empty()) return addresses;
-  if (cluster_file.empty()) {
+  if (flags.cluster_file.empty()) {
     return absl::InvalidArgumentError(fmt::format("--cluster or --{}-addresses is required", role));
   }
-  return ReadAddresses(cluster_file, role);
+  return ReadAddresses(flags.cluster_file, role);
 }
 
 }  // namespace
 
 void AddClusterFlags(CLI::App& command, ClusterFlags& flags) {
+  flags.command = &command;
   command.add_option("--cluster", flags.cluster_file, "The cluster.json that `up` wrote");
   command
       .add_option("--controller-addresses", flags.controller_addresses,
@@ -62,11 +68,11 @@ void AddClusterFlags(CLI::App& command, ClusterFlags& flags) {
 }
 
 absl::StatusOr<std::vector<std::string>> GetControllerAddresses(const ClusterFlags& flags) {
-  return GetAddresses(flags.controller_addresses, flags.cluster_file, "controller");
+  return GetAddresses(flags.controller_addresses, flags, "controller");
 }
 
 absl::StatusOr<std::vector<std::string>> GetRouterAddresses(const ClusterFlags& flags) {
-  return GetAddresses(flags.router_addresses, flags.cluster_file, "router");
+  return GetAddresses(flags.router_addresses, flags, "router");
 }
 
 }  // namespace lockstep::cli

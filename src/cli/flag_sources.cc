@@ -20,6 +20,12 @@ std::string GetVariableName(const std::string& flag_name) {
   return "LOCKSTEP_" + absl::AsciiStrToUpper(absl::StrReplaceAll(flag_name, {{"-", "_"}}));
 }
 
+// An empty variable counts as unset, as it does for CLI11.
+std::string ReadVariable(const std::string& flag_name) {
+  const char* const value = std::getenv(GetVariableName(flag_name).c_str());
+  return value == nullptr ? "" : value;
+}
+
 // CLI11 reads 010 as octal, wraps -1 around and saturates on overflow. This rewrites `text` to the
 // decimal form that it reads correctly, or returns an error message.
 template <typename Integer>
@@ -90,9 +96,7 @@ class SharedConfig final : public CLI::ConfigTOML {
     for (const config::ConfigEntry& entry : entries) {
       CLI::ConfigItem item{entry.sections, absl::StrReplaceAll(entry.key, {{"_", "-"}})};
       CheckItem(item);
-      // CLI11 ignores an empty variable.
-      const char* const variable = std::getenv(GetVariableName(item.name).c_str());
-      if (variable != nullptr && *variable != '\0') continue;
+      if (!ReadVariable(item.name).empty()) continue;
       const CLI::Option* const flag = AssignCommand(item);
       if (flag == nullptr || entry.values.empty()) continue;
       // `version = 1.10` names the version "1.10", not the number 1.1.
@@ -147,8 +151,18 @@ class SharedConfig final : public CLI::ConfigTOML {
 void AddFlagSources(CLI::App& program) {
   std::set<std::string> flag_names;
   BindVariables(program, flag_names);
-  program.set_config("--config", "", "A TOML or INI file of flag values");
+  // CLI11 reads the file before any variable, so LOCKSTEP_CONFIG is a required default.
+  const std::string config_path = ReadVariable("config");
+  program.set_config("--config", config_path, "A TOML or INI file of flag values",
+                     /*config_required=*/!config_path.empty());
   program.config_formatter(std::make_shared<SharedConfig>(program, std::move(flag_names)));
+}
+
+FlagSource GetFlagSource(const CLI::App& command, const std::string& name) {
+  const CLI::Option* const flag = command.get_option("--" + name);
+  if (flag->empty()) return FlagSource::kNone;
+  if (std::ranges::count(command.parse_order(), flag) > 0) return FlagSource::kCommandLine;
+  return ReadVariable(name).empty() ? FlagSource::kConfigFile : FlagSource::kVariable;
 }
 
 }  // namespace lockstep::cli
