@@ -21,13 +21,21 @@ namespace lockstep::manifest {
 
 inline constexpr std::string_view kRowDigestsPrefix = "digests/";
 
-// Its digest is 8 sums of the values, as bfloat16. That of any other field is the first 4 bytes of
-// a SHA-256 digest, or zeros if the row has no value.
+// Its digest is the norm and 8 random projections. That of the tags or an attribute is the first 4
+// bytes of a SHA-256 digest, or zeros if the row has no value. That of a number does not depend on
+// the type of its attribute, which each full build infers anew.
 inline constexpr std::string_view kVectorField = "vector";
+// 8 sums of the vector's values, as bfloat16. Only for the comparison with sampled changes.
+inline constexpr std::string_view kVectorSumsField = "vector sums";
 
+inline bool IsVectorField(std::string_view field) {
+  return field == kVectorField || field == kVectorSumsField;
+}
 size_t GetDigestSize(std::string_view field);
-std::string DigestVector(std::span<const float> vector);
-// Returns the distance between the digests of two vectors.
+// Returns the digest for kVectorSumsField.
+std::string DigestVectorSums(std::span<const float> vector);
+// Both estimate their value from the digests of vectors. An empty digest is the zero vector.
+float MeasureNorm(std::string_view digest);
 float MeasureDistance(std::string_view left, std::string_view right);
 
 // The digests of some rows of one version. Different rows may be set concurrently.
@@ -37,10 +45,12 @@ class RowDigests {
   // All digests are zeros.
   RowDigests(const internal::Manifest& manifest, size_t row_count);
 
-  // kVectorField, "tags", and "attribute NAME" for each attribute.
+  // The two vector fields, "tags", and "attribute NAME" for each attribute.
   const std::vector<std::string>& GetFields() const { return fields_; }
   // Returns zeros for a field that the version does not have.
   std::string_view GetDigest(size_t row, std::string_view field) const;
+  // Also true if `digest` is of the stored bytes of an attribute's value, as in a sampled change.
+  bool HasDigest(size_t row, std::string_view field, std::string_view digest) const;
 
   // The digests of all fields, followed by the checksum.
   size_t GetRowSize() const { return row_size_; }
@@ -48,6 +58,9 @@ class RowDigests {
   void CopyRow(size_t row, std::string_view layer_digests, size_t id_rank);
 
  private:
+  // Returns the digest, which for an attribute is followed by a second one.
+  std::string_view GetFieldBytes(size_t row, std::string_view field) const;
+
   std::vector<std::string> fields_;
   size_t row_size_ = 0;
   std::string bytes_;

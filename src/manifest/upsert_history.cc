@@ -21,20 +21,28 @@ constexpr size_t kMaxHeadBytes = 64 << 10;
 // The parts that are compared at once. A comparison needs about 6 times as much memory.
 constexpr uint64_t kMaxBatchBytes = 128 << 20;
 constexpr size_t kReadThreadCount = 8;
-// Of its norm. Two runs of one model give vectors that differ by less.
-constexpr float kMinVectorMovement = 0.01F;
+// Of its norm. Two runs of one model give vectors that differ by less. The digests put a movement
+// of 1% below this with a probability of 0.4%, and one of 2% with 2e-5.
+constexpr float kMinVectorMovement = 0.004F;
 // Of the distance that an upsert moved a vector: a closer one is the old vector. An unrelated
 // movement of the same size ends there with a probability below 1e-8.
 constexpr float kOldVectorRadius = 0.1F;
+
+// Returns the distance within which a vector is the old one and not the new one, or 0 if it did not
+// move.
+float ComputeOldVectorRadius(std::string_view old_digest, std::string_view new_digest) {
+  const float distance = MeasureDistance(old_digest, new_digest);
+  return distance < kMinVectorMovement * MeasureNorm(old_digest) ? 0 : kOldVectorRadius * distance;
+}
 
 // Does nothing if the two digests are those of one value. A deleted row has an empty one.
 void AddOldValue(uint64_t id, std::string_view old_digest, std::string_view new_digest,
                  UpsertLog::OldValues& values) {
   if (old_digest == new_digest) return;
-  if (values.field() == kVectorField) {
-    const float distance = MeasureDistance(old_digest, new_digest);
-    if (distance < kMinVectorMovement * MeasureDistance(old_digest, "")) return;
-    values.add_radii(kOldVectorRadius * distance);
+  if (IsVectorField(values.field())) {
+    const float radius = ComputeOldVectorRadius(old_digest, new_digest);
+    if (radius == 0) return;
+    values.add_radii(radius);
   }
   values.add_ids(id);
   values.mutable_digests()->append(old_digest);
@@ -43,7 +51,8 @@ void AddOldValue(uint64_t id, std::string_view old_digest, std::string_view new_
 std::string ConvertSampledValue(std::string_view field, const std::string& value) {
   std::vector<float> sums(8);
   value.copy(reinterpret_cast<char*>(sums.data()), std::span(sums).size_bytes());
-  std::string digest = field == kVectorField ? DigestVector(sums) : absl::HexStringToBytes(value);
+  std::string digest =
+      field == kVectorSumsField ? DigestVectorSums(sums) : absl::HexStringToBytes(value);
   digest.resize(GetDigestSize(field));
   return digest;
 }
@@ -52,7 +61,7 @@ absl::StatusOr<UpsertLog> ReadLog(store::Store& store, const internal::BlobRefer
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, blob));
   const auto is_complete = [](const UpsertLog::OldValues& values) {
     return values.digests().size() == values.ids_size() * GetDigestSize(values.field()) &&
-           values.radii_size() == (values.field() == kVectorField ? values.ids_size() : 0);
+           values.radii_size() == (IsVectorField(values.field()) ? values.ids_size() : 0);
   };
   UpsertLog log;
   if (!log.ParseFromString(bytes) || !std::ranges::all_of(log.old_values(), is_complete)) {
@@ -60,9 +69,10 @@ absl::StatusOr<UpsertLog> ReadLog(store::Store& store, const internal::BlobRefer
   }
   for (const UpsertLog::SampledChange& change : log.sampled_changes()) {
     UpsertLog::OldValues& values = *log.add_old_values();
-    values.set_field(change.field());
-    AddOldValue(change.id(), ConvertSampledValue(change.field(), change.old_value()),
-                ConvertSampledValue(change.field(), change.new_value()), values);
+    values.set_field(change.field() == kVectorField ? std::string(kVectorSumsField)
+                                                    : change.field());
+    AddOldValue(change.id(), ConvertSampledValue(values.field(), change.old_value()),
+                ConvertSampledValue(values.field(), change.new_value()), values);
   }
   log.clear_sampled_changes();
   return log;
@@ -75,6 +85,7 @@ void AddChanges(const UpsertChanges& changes, const RowDigests& old_digests, Ups
     if (!is_written && changes.base_locations[row]) log.add_deleted_ids(changes.ids[row]);
   }
   for (const std::string& field : old_digests.GetFields()) {
+    if (field == kVectorSumsField) continue;
     UpsertLog::OldValues& values = *log.add_old_values();
     values.set_field(field);
     for (size_t row = 0; row < changes.ids.size(); ++row) {
@@ -131,16 +142,24 @@ absl::StatusOr<LoggedRows> ReadLoggedRows(store::Store& store, const internal::M
   return rows;
 }
 
-// Returns whether `row` has the old value `index` of `values`, within `margin` times its radius.
-bool HasOldValue(const LoggedRows& rows, size_t row, const UpsertLog::OldValues& values, int index,
-                 float margin) {
-  if (!rows.locations[row]) return false;
-  const std::string_view digest = rows.digests.GetDigest(row, values.field());
+// Returns whether `row` has the old value `index` of `values` in `candidate`, and not in `active`.
+// That is null if the active version has no comparable value.
+bool RestoresOldValue(const RowDigests& candidate, const RowDigests* active, size_t row,
+                      const UpsertLog::OldValues& values, int index) {
+  const std::string& field = values.field();
+  const size_t digest_size = GetDigestSize(field);
   const auto old_digest =
-      std::string_view(values.digests()).substr(index * digest.size(), digest.size());
-  return values.radii().empty()
-             ? digest == old_digest
-             : MeasureDistance(digest, old_digest) < margin * values.radii(index);
+      std::string_view(values.digests()).substr(index * digest_size, digest_size);
+  if (!IsVectorField(field)) {
+    return candidate.HasDigest(row, field, old_digest) &&
+           (active == nullptr || !active->HasDigest(row, field, old_digest));
+  }
+  // A later upsert may have moved the vector back towards the old one, or added it again near it.
+  float radius = values.radii(index);
+  if (active != nullptr) {
+    radius = std::min(radius, ComputeOldVectorRadius(old_digest, active->GetDigest(row, field)));
+  }
+  return MeasureDistance(candidate.GetDigest(row, field), old_digest) < radius;
 }
 
 absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
@@ -182,14 +201,14 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
   }
   for (const UpsertLog::OldValues& values : log.old_values()) {
     const bool is_comparable =
-        values.field() != kVectorField || active.space() == candidate.space();
+        !IsVectorField(values.field()) || active.space() == candidate.space();
     for (int index = 0; index < values.ids_size(); ++index) {
       const uint32_t row = rows_by_id.at(values.ids(index));
       if (!after.locations[row] || (is_lost[row] && !before.locations[row])) continue;
-      // The margin keeps noise from deciding about two vectors at the radius.
+      const RowDigests* active_digests =
+          is_comparable && before.locations[row] ? &before.digests : nullptr;
       count_change(kReplaced, row,
-                   HasOldValue(after, row, values, index, 1) &&
-                       !(is_comparable && HasOldValue(before, row, values, index, 2)));
+                   RestoresOldValue(after.digests, active_digests, row, values, index));
     }
   }
   return absl::OkStatus();
@@ -202,7 +221,7 @@ absl::StatusOr<UpsertLog> ReadBatch(
   const auto read_blob = [&](size_t index) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(logs[index], ReadLog(store, blobs[index].first));
     for (UpsertLog::OldValues& values : *logs[index].mutable_old_values()) {
-      if (values.field() == kVectorField && !blobs[index].second) values.Clear();
+      if (IsVectorField(values.field()) && !blobs[index].second) values.Clear();
     }
     return absl::OkStatus();
   };
