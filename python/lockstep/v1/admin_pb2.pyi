@@ -29,6 +29,8 @@ class _RolloutPhaseEnumTypeWrapper(google.protobuf.internal.enum_type_wrapper._E
 
     ROLLOUT_PHASE_REJECTED: _RolloutPhase.ValueType  # 6
     ROLLOUT_PHASE_ABORTED: _RolloutPhase.ValueType  # 7
+    """By a command, or because an upsert of the held version replaced it."""
+
 class RolloutPhase(_RolloutPhase, metaclass=_RolloutPhaseEnumTypeWrapper):
     pass
 
@@ -44,6 +46,8 @@ ROLLOUT_PHASE_COMPLETE: RolloutPhase.ValueType  # 5
 
 ROLLOUT_PHASE_REJECTED: RolloutPhase.ValueType  # 6
 ROLLOUT_PHASE_ABORTED: RolloutPhase.ValueType  # 7
+"""By a command, or because an upsert of the held version replaced it."""
+
 global___RolloutPhase = RolloutPhase
 
 
@@ -170,7 +174,9 @@ class RolloutOptions(google.protobuf.message.Message):
     """Overrides the content gate, which rejects a version if a ContentCheck exceeds its limit."""
 
     discard_upserts: builtins.bool
-    """Activates the version although it lacks changes that upserts made to the active version."""
+    """Activates the version although it lacks changes that upserts made to the active version. With
+    `hold`, it covers only the upserts that are active at the time of the command.
+    """
 
     def __init__(self,
         *,

@@ -94,7 +94,9 @@ absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
     const std::string version = manifest::ValidateName("version", request.version()).ok()
                                     ? request.version()
                                     : "(invalid name)";
-    const auto command = [&](TableUpdate& update) { return RecordRefusedRollout(update, version); };
+    const auto command = [&](TableUpdate& update) {
+      return RecordRefusedRollout(update, version, is_upsert);
+    };
     leader_.RunInternalCommand("refusal", command).IgnoreError();
   }
   return rollout_id.status();
@@ -161,7 +163,7 @@ absl::Status AdminService::ActivateVersion(const rpc::BlockingCall&,
 
 absl::Status AdminService::Abort(const rpc::BlockingCall&, const v1::CommandHeader& request,
                                  v1::CommandResponse& response) {
-  return RunCommand(request, AbortRollout, response);
+  return RunAbort(request, AbortRollout, response);
 }
 
 absl::Status AdminService::Rollback(const rpc::BlockingCall&, const v1::CommandHeader& request,
@@ -192,7 +194,7 @@ absl::Status AdminService::AbortVersion(const rpc::BlockingCall&, const v1::Vers
   const auto command = [&](TableUpdate& update) {
     return AbortRolloutOf(update, request.version());
   };
-  return RunCommand(request.header(), command, response);
+  return RunAbort(request.header(), command, response);
 }
 
 absl::Status AdminService::Retire(const rpc::BlockingCall&, const v1::CommandHeader& request,
@@ -275,6 +277,23 @@ absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
   return absl::OkStatus();
 }
 
+absl::Status AdminService::RunAbort(const v1::CommandHeader& header, const CommandFunction& command,
+                                    v1::CommandResponse& response) {
+  LOCKSTEP_RETURN_IF_ERROR(RunCommand(header, command, response));
+  const auto is_confirmed = [](const LeaderState& state) {
+    const Snapshot& snapshot = state.snapshot;
+    return ListUnconfirmedRouters(snapshot.table->controller().abort_table_number(),
+                                  snapshot.reports)
+        .empty();
+  };
+  // A router that does not confirm within confirmation_timeout loses its lease.
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state,
+                            leader_.WaitForState(kMaxWaitTimeout, is_confirmed));
+  // The client repeats the call, which then only waits.
+  return is_confirmed(*state) ? absl::OkStatus()
+                              : absl::UnavailableError("a router has not confirmed the abort");
+}
+
 absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
                                          const CommandFunction& release_hold,
                                          v1::CommandResponse& response) {
@@ -282,10 +301,10 @@ absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
   const internal::RoutingTable& table = *state->snapshot.table;
   UpsertComparison comparison;
   for (const v1::Rollout& rollout : table.controller().rollouts()) {
-    if (rollout.upsert() || rollout.epoch() != 0 || HasEnded(rollout)) continue;
+    if (rollout.epoch() != 0 || HasEnded(rollout)) continue;
     const bool is_named = request.version().empty() || request.version() == rollout.version();
     if (is_named && !request.discard_upserts() && !MayReplaceUpserts(table, rollout)) {
-      comparison = CompareWithUpserts(store_, table, GetTargetVersion(table, false));
+      comparison = CompareWithUpserts(store_, table, GetTargetVersion(table, rollout.upsert()));
     }
   }
   const auto command = [&](TableUpdate& update) -> absl::StatusOr<uint64_t> {

@@ -82,6 +82,9 @@ class AdminService final {
  private:
   absl::Status RunCommand(const v1::CommandHeader& header, const CommandFunction& command,
                           v1::CommandResponse& response);
+  // Runs `command`, and waits until every router with a lease has dropped the aborted version.
+  absl::Status RunAbort(const v1::CommandHeader& header, const CommandFunction& command,
+                        v1::CommandResponse& response);
   // Runs `release_hold` if the held version includes the upserts of the active one.
   absl::Status RunActivation(const v1::VersionRequest& request, const CommandFunction& release_hold,
                              v1::CommandResponse& response);

@@ -78,15 +78,15 @@ absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& tab
                           const internal::VersionEntry& version) {
   const internal::VersionEntry& active = table.active();
   const std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(table);
-  const bool is_upsert_of_active =
-      version.upsert() && version.base_manifest_digest() == active.manifest().digest();
-  if (logs.empty() || is_upsert_of_active || IsSameVersion(active, version)) {
+  if (logs.empty() || IsSameVersion(active, version)) return absl::OkStatus();
+  // The table's entry of an upsert that replaced a held version has that version's base.
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest candidate,
+                            manifest::ReadManifestBlob(store, version.manifest()));
+  if (candidate.has_upsert() && candidate.base_manifest_digest() == active.manifest().digest()) {
     return absl::OkStatus();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference,
                             manifest::ReadManifestBlob(store, active.manifest()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest candidate,
-                            manifest::ReadManifestBlob(store, version.manifest()));
   return manifest::CheckIncludesUpserts(store, logs, reference, candidate);
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/table.h"
+#include "controller/core/command_guards.h"
 #include "controller/core/known_routers.h"
 #include "controller/core/rollout.h"
 #include "controller/core/upserts.h"
@@ -12,30 +13,6 @@
 
 namespace lockstep::controller {
 namespace {
-
-// Returns the full rollouts that started after the last activated one, latest first.
-auto ListRolloutsSinceActivation(const TableUpdate& update) {
-  return update.GetState().rollouts() | std::views::reverse |
-         std::views::filter([](const v1::Rollout& rollout) { return !rollout.upsert(); }) |
-         std::views::take_while([](const v1::Rollout& rollout) { return rollout.epoch() == 0; });
-}
-
-// Returns the version of the last rollout command if that failed, or nothing. A command with the
-// hold option has succeeded by the time that its rollout is aborted.
-std::string FindFailedVersion(const TableUpdate& update) {
-  const internal::ControllerState& state = update.GetState();
-  if (!state.refused_version().empty() || state.rollouts().empty()) return state.refused_version();
-  const v1::Rollout& last = *state.rollouts().rbegin();
-  const bool has_failed = last.phase() == v1::ROLLOUT_PHASE_REJECTED ||
-                          (last.phase() == v1::ROLLOUT_PHASE_ABORTED && !last.options().hold());
-  return has_failed && !last.rollback() ? last.version() : "";
-}
-
-// Returns the rollout that has not been activated, or null.
-v1::Rollout* FindPendingRollout(TableUpdate& update, bool upsert) {
-  v1::Rollout* rollout = FindOpenRollout(update, upsert);
-  return rollout != nullptr && rollout->epoch() == 0 ? rollout : nullptr;
-}
 
 // Returns the open upsert if it has `version`, and otherwise the open full rollout or null.
 v1::Rollout* FindNamedRollout(TableUpdate& update, const std::string& version) {
@@ -64,6 +41,37 @@ absl::Status CheckIsActive(const TableUpdate& update, const std::string& version
                   update.table.has_active() ? update.table.active().name() : "none", version));
 }
 
+// `flags` are those of the command that withdraws the active version regardless.
+absl::Status MakeUnnamedRollbackError(const TableUpdate& update, std::string_view cause,
+                                      std::string_view flags) {
+  return absl::FailedPreconditionError(
+      fmt::format("{0}; to withdraw the active version {1} anyway, name it: rollback {2}--from {1}",
+                  cause, update.table.active().name(), flags));
+}
+
+// In `rollout VERSION || rollback`, the active version is not the one that the caller means.
+absl::Status CheckNoFailedRollout(TableUpdate& update, std::string_view flags) {
+  const std::string failed = FindFailedVersion(update);
+  if (failed.empty() || update.table.epoch() <= 1) return absl::OkStatus();
+  return MakeUnnamedRollbackError(
+      update, fmt::format("the rollout of version {} failed and activated nothing", failed), flags);
+}
+
+// After a refresh, a full rollback would keep the full build that the caller may mean to withdraw.
+absl::Status CheckRollbackLeavesBuild(const TableUpdate& update) {
+  const internal::ControllerState& state = update.GetState();
+  if (!state.has_version_before_build()) return absl::OkStatus();
+  const std::string& earlier = state.version_before_build().name();
+  return absl::FailedPreconditionError(fmt::format(
+      "the rollback target {0} derives from the same full build as the active version {1}; to "
+      "return to {0}, name the active version: rollback --past-upserts --from {1}{2}",
+      state.rollback_target().version().name(), update.table.active().name(),
+      earlier.empty() ? ""
+                      : fmt::format("; to withdraw that build: rollout {} --force "
+                                    "--accept-content-change --discard-upserts",
+                                    earlier)));
+}
+
 absl::StatusOr<uint64_t> BeginRollback(TableUpdate& update, bool upsert,
                                        bool discards_upserts = false) {
   const v1::Rollout* pending = FindPendingRollout(update, upsert);
@@ -75,6 +83,11 @@ absl::StatusOr<uint64_t> BeginRollback(TableUpdate& update, bool upsert,
                                   : CheckNoPendingRollout(update));
   if (!version.has_manifest()) {
     return absl::FailedPreconditionError("no other version has been active before");
+  }
+  if (IsSameVersion(version, update.table.active())) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the rollback target {} is the active version; use the rollout command to activate another",
+        version.name()));
   }
   const std::string withdrawn_upserts =
       manifest::DescribeUpsertsSince(upsert ? version.upsert_history() : state.activated_upserts(),
@@ -93,6 +106,8 @@ absl::StatusOr<uint64_t> BeginRollback(TableUpdate& update, bool upsert,
   LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(update, version, options, upsert));
   rollout->set_rollback(true);
   rollout->set_withdrawn_upserts(withdrawn_upserts);
+  // The rollback of an upsert too shows that an operator has acted since a full rollout failed.
+  RecordAcceptedCommand(update, version.name(), /*upsert=*/false);
   return rollout->id();
 }
 
@@ -106,22 +121,21 @@ absl::StatusOr<google::protobuf::RepeatedPtrField<internal::NodeEntry>::iterator
 
 }  // namespace
 
-absl::StatusOr<uint64_t> RecordRefusedRollout(TableUpdate& update, const std::string& version) {
-  update.GetMutableState().set_refused_version(version);
+absl::StatusOr<uint64_t> RecordRefusedRollout(TableUpdate& update, const std::string& version,
+                                              bool upsert) {
+  RecordFailedCommand(update, version, upsert);
   return 0;
 }
 
 absl::StatusOr<uint64_t> ReleaseHold(TableUpdate& update) {
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* open, FindUnnamedRollout(update, "activate"));
   if (open == nullptr) return ReleaseHoldOf(update, "");
-  for (const v1::Rollout& rollout : ListRolloutsSinceActivation(update)) {
-    if (open->options().hold() && rollout.phase() == v1::ROLLOUT_PHASE_ABORTED &&
-        rollout.options().hold() && rollout.version() != open->version()) {
-      return absl::FailedPreconditionError(fmt::format(
-          "version {0} is held in place of version {1}, which was aborted; to activate it, name "
-          "it: activate {0}",
-          open->version(), rollout.version()));
-    }
+  const std::string dropped = FindOtherDroppedHold(update, open->version());
+  if (!dropped.empty() && open->phase() != v1::ROLLOUT_PHASE_ACTIVE) {
+    return absl::FailedPreconditionError(fmt::format(
+        "version {0} is being rolled out in place of the held version {1}, which was aborted or "
+        "rejected; to activate it, name it: activate {0}",
+        open->version(), dropped));
   }
   return ReleaseHoldOf(update, open->version());
 }
@@ -137,6 +151,7 @@ absl::StatusOr<uint64_t> ReleaseHoldOf(TableUpdate& update, const std::string& v
         fmt::format("the held version is {}, not {:?}", rollout->version(), version));
   }
   rollout->mutable_options()->set_hold(false);
+  RecordAcceptedCommand(update, version, rollout->upsert());
   return rollout->id();
 }
 
@@ -157,28 +172,20 @@ absl::StatusOr<uint64_t> AbortRolloutOf(TableUpdate& update, const std::string& 
         fmt::format("version {} is already active; use the rollback command", rollout->version()));
   }
   FailRollout(update, *rollout, v1::ROLLOUT_PHASE_ABORTED, "aborted by the abort command");
+  update.GetMutableState().set_abort_table_number(update.table.number());
   return rollout->id();
 }
 
 absl::StatusOr<uint64_t> StartRollback(TableUpdate& update) {
-  const std::string active = update.table.active().name();
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoFailedRollout(update, ""));
   const auto& history = update.GetState().history();
-  const bool is_rolled_back = !history.empty() && history.rbegin()->rollback();
-  std::string cause;
-  if (const std::string failed = FindFailedVersion(update); !failed.empty()) {
-    cause = fmt::format("the rollout of version {} failed and activated nothing", failed);
-  } else if (is_rolled_back) {
-    for (const v1::Rollout& rollout : update.GetState().rollouts()) {
-      if (rollout.rollback() && rollout.epoch() == update.table.epoch()) return rollout.id();
-    }
-    cause = "the last activation was a rollback";
+  if (history.empty() || !history.rbegin()->rollback()) {
+    return BeginRollback(update, update.table.upsert_count() > 0);
   }
-  if (cause.empty() || update.table.epoch() <= 1) {
-    return StartRollbackFrom(update, active);
+  for (const v1::Rollout& rollout : update.GetState().rollouts()) {
+    if (rollout.rollback() && rollout.epoch() == update.table.epoch()) return rollout.id();
   }
-  return absl::FailedPreconditionError(
-      fmt::format("{0}; to withdraw the active version {1} anyway, name it: rollback --from {1}",
-                  cause, active));
+  return MakeUnnamedRollbackError(update, "the last activation was a rollback", "");
 }
 
 absl::StatusOr<uint64_t> StartRollbackFrom(TableUpdate& update,
@@ -194,17 +201,19 @@ absl::StatusOr<uint64_t> StartRollbackPastUpserts(TableUpdate& update,
     LOCKSTEP_RETURN_IF_ERROR(CheckIsActive(update, withdrawn_version));
     return BeginRollback(update, false, discards_upserts);
   }
-  if (update.table.upsert_count() == 0) return StartRollback(update);
+  constexpr std::string_view kFlags = "--past-upserts ";
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoFailedRollout(update, kFlags));
+  // Upserts never displace the last full activation from the history.
   const auto history = update.GetState().history() | std::views::reverse;
   const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
   if (last_full == history.end() || !last_full->rollback()) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckRollbackLeavesBuild(update));
     return BeginRollback(update, false, discards_upserts);
   }
-  return absl::FailedPreconditionError(
-      fmt::format("the upserts follow a rollback to version {}; to undo that rollback, name the "
-                  "active version: "
-                  "rollback --past-upserts --from {}",
-                  last_full->version(), update.table.active().name()));
+  if (update.table.upsert_count() == 0) return StartRollback(update);
+  return MakeUnnamedRollbackError(
+      update, fmt::format("the upserts follow a rollback to version {}", last_full->version()),
+      kFlags);
 }
 
 absl::StatusOr<uint64_t> RetireNow(TableUpdate& update) {

@@ -12,7 +12,8 @@
 namespace lockstep::controller {
 
 // Makes StartRollback refuse, as it does after a rejected rollout.
-absl::StatusOr<uint64_t> RecordRefusedRollout(TableUpdate& update, const std::string& version);
+absl::StatusOr<uint64_t> RecordRefusedRollout(TableUpdate& update, const std::string& version,
+                                              bool upsert = false);
 
 absl::StatusOr<uint64_t> ReleaseHold(TableUpdate& update);
 absl::StatusOr<uint64_t> ReleaseHoldOf(TableUpdate& update, const std::string& version);

@@ -73,10 +73,14 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
 Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
   Decision decision{.progress = AdvanceRollout(update, planner_)};
   const internal::RoutingTable& current = *snapshot.table;
-  if (observations_.GetTableAge(current.controller().activation_table_number(), snapshot.now) >=
-      options_.confirmation_timeout) {
-    decision.expired_routers = ListUnconfirmedRouters(current, snapshot.reports);
+  const internal::ControllerState& state = current.controller();
+  uint64_t overdue_table_number = 0;
+  for (const uint64_t number : {state.activation_table_number(), state.abort_table_number()}) {
+    if (observations_.GetTableAge(number, snapshot.now) >= options_.confirmation_timeout) {
+      overdue_table_number = std::max(overdue_table_number, number);
+    }
   }
+  decision.expired_routers = ListUnconfirmedRouters(overdue_table_number, snapshot.reports);
   // The table has no map fields, so equal tables have equal bytes.
   const uint64_t number = update.table.number();
   update.table.set_number(current.number());

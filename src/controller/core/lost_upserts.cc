@@ -1,6 +1,8 @@
 #include "controller/core/lost_upserts.h"
 
-#include "controller/core/rollout.h"
+#include <algorithm>
+
+#include "controller/core/command_guards.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -9,14 +11,20 @@ namespace {
 // How long an export may be delayed. Every full rollout reads the logs of this period, and an item
 // that returns to a logged value within it needs an upsert.
 constexpr auto kUpsertLogRetention = std::chrono::days(7);
-// Bounds the table to 25 kB more, and suffices for hourly full rollouts.
-constexpr size_t kMaxUpsertLogCount = 256;
+// Bounds the compressed table to 50 kB more, and suffices for a full build every 10 minutes.
+constexpr size_t kMaxUpsertLogCount = 1024;
 
 std::string DescribeCatchUp(const std::string& version) {
   return fmt::format(
       "build the missing changes with `build --base {0} --upsert`, roll that version out with "
       "--hold while {0} is held, and activate it; --discard-upserts accepts the loss",
       version);
+}
+
+bool IsComparisonOf(const UpsertComparison& comparison, const internal::RoutingTable& table,
+                    const v1::Rollout& rollout) {
+  return comparison.manifest_digest ==
+         GetTargetVersion(table, rollout.upsert()).manifest().digest();
 }
 
 }  // namespace
@@ -32,7 +40,12 @@ std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTabl
   return logs;
 }
 
-void RetainUpsertLog(TableUpdate& update) {
+void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version) {
+  // A refresh and its upserts continue the log of its base, so they need no entry.
+  if (version.upsert_history().has_sample() &&
+      version.base_manifest_digest() == update.table.active().manifest().digest()) {
+    return;
+  }
   std::vector<internal::UpsertLogEntry> logs;
   for (internal::UpsertLogEntry& log : ListUpsertLogs(update.table)) {
     if (log.end_time_ms() == 0) log.set_end_time_ms(update.wall_time_ms);
@@ -46,16 +59,37 @@ void RetainUpsertLog(TableUpdate& update) {
 }
 
 bool MayReplaceUpserts(const internal::RoutingTable& table, const v1::Rollout& rollout) {
-  return rollout.options().discard_upserts() || ListUpsertLogs(table).empty() ||
-         (table.controller().has_included_upserts() &&
-          table.controller().included_upserts().SerializeAsString() ==
-              table.active().upsert_history().SerializeAsString());
+  if (rollout.options().discard_upserts() || ListUpsertLogs(table).empty()) return true;
+  const internal::ControllerState& state = table.controller();
+  const auto is_current = [&](const internal::UpsertHistory& history) {
+    return history.SerializeAsString() == table.active().upsert_history().SerializeAsString();
+  };
+  if (!rollout.upsert())
+    return state.has_included_upserts() && is_current(state.included_upserts());
+  const internal::VersionEntry& next = table.next_upsert();
+  return (next.upsert() && next.base_manifest_digest() == table.active().manifest().digest()) ||
+         (state.has_upsert_included_upserts() && is_current(state.upsert_included_upserts()));
 }
 
-void RecordUpsertComparison(TableUpdate& update, const UpsertComparison& comparison) {
-  update.GetMutableState().clear_included_upserts();
-  if (comparison.status.ok())
-    *update.GetMutableState().mutable_included_upserts() = comparison.history;
+void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
+                            const UpsertComparison& comparison) {
+  const auto set_included_upserts = [&](const internal::UpsertHistory& history) {
+    internal::ControllerState& state = update.GetMutableState();
+    *(rollout.upsert() ? state.mutable_upsert_included_upserts()
+                       : state.mutable_included_upserts()) = history;
+  };
+  ClearUpsertComparison(update, rollout.upsert());
+  if (rollout.options().hold() && rollout.options().discard_upserts() && !rollout.rollback()) {
+    rollout.mutable_options()->set_discard_upserts(false);
+    set_included_upserts(update.table.active().upsert_history());
+  } else if (comparison.status.ok() && IsComparisonOf(comparison, update.table, rollout)) {
+    set_included_upserts(comparison.history);
+  }
+}
+
+void ClearUpsertComparison(TableUpdate& update, bool upsert) {
+  internal::ControllerState& state = update.GetMutableState();
+  upsert ? state.clear_upsert_included_upserts() : state.clear_included_upserts();
 }
 
 absl::Status CheckUpsertComparison(const UpsertComparison& comparison, const std::string& version) {
@@ -71,22 +105,21 @@ void HoldIfUpsertsFollowed(TableUpdate& update, v1::Rollout& rollout) {
       "it is held because upsert {} became active after its validation; `activate {}` compares the "
       "two again; if it lacks changes, {}",
       update.table.active().name(), rollout.version(), DescribeCatchUp(rollout.version())));
-  update.GetMutableState().set_refused_version(rollout.version());
+  RecordFailedCommand(update, rollout.version(), rollout.upsert());
 }
 
 absl::Status ReleaseUpsertHold(TableUpdate& update, uint64_t rollout_id,
                                const UpsertComparison& comparison, bool discards_upserts) {
-  v1::Rollout* rollout = FindOpenRollout(update);
-  if (rollout == nullptr || rollout->id() != rollout_id || rollout->epoch() != 0) {
-    return absl::OkStatus();
-  }
+  auto& rollouts = *update.GetMutableState().mutable_rollouts();
+  const auto rollout = std::ranges::find(rollouts, rollout_id, &v1::Rollout::id);
+  if (rollout == rollouts.end() || rollout->epoch() != 0) return absl::OkStatus();
   rollout->clear_reason();
   if (discards_upserts) rollout->mutable_options()->set_discard_upserts(true);
   if (MayReplaceUpserts(update.table, *rollout) ||
-      comparison.manifest_digest != GetTargetVersion(update.table, false).manifest().digest()) {
+      !IsComparisonOf(comparison, update.table, *rollout)) {
     return absl::OkStatus();
   }
-  RecordUpsertComparison(update, comparison);
+  RecordUpsertComparison(update, *rollout, comparison);
   return CheckUpsertComparison(comparison, rollout->version());
 }
 

@@ -1,4 +1,4 @@
-// Keeps a full rollout from undoing the upserts of the active version. Only the admin service can
+// Keeps a rollout from undoing the upserts of the active version. Only the admin service can
 // read the store to compare two versions, so the table records which upserts were compared, and a
 // rollout is held when others have been activated since. See docs/upserts.md.
 
@@ -24,19 +24,23 @@ struct UpsertComparison {
 // Returns the log of the active version and those of its predecessors, newest first.
 std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTable& table);
 
-// Keeps the log of the active version, which a full rollout is about to replace.
-void RetainUpsertLog(TableUpdate& update);
+// Keeps the log of the active version, which the full rollout of `version` is about to replace.
+void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version);
 
-// Returns whether the version of the pending full rollout may replace the active one.
+// Returns whether the pending `rollout` undoes no upsert, or only those that its caller discarded.
+// Every activation depends on it.
 bool MayReplaceUpserts(const internal::RoutingTable& table, const v1::Rollout& rollout);
 
-// Records `comparison`, which is of the version of the pending full rollout.
-void RecordUpsertComparison(TableUpdate& update, const UpsertComparison& comparison);
+// Records `comparison` for the pending `rollout`, if it is of that rollout's version. With the hold
+// option, discard_upserts covers only the upserts that are active now.
+void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
+                            const UpsertComparison& comparison);
+void ClearUpsertComparison(TableUpdate& update, bool upsert);
 
 // Returns the refusal of `version`, with the commands that resolve it, unless `comparison` passed.
 absl::Status CheckUpsertComparison(const UpsertComparison& comparison, const std::string& version);
 
-// Holds the full rollout `rollout`, with a reason, unless MayReplaceUpserts.
+// Holds `rollout`, with a reason, unless MayReplaceUpserts.
 void HoldIfUpsertsFollowed(TableUpdate& update, v1::Rollout& rollout);
 
 // Completes the release of the hold of the rollout `rollout_id`, and fails if its version lacks

@@ -7,6 +7,7 @@
 #include "controller/core/capacity_gate.h"
 #include "controller/core/membership.h"
 #include "controller/core/shard_loads.h"
+#include "controller/core/versions.h"
 
 namespace lockstep::controller {
 namespace {
@@ -22,10 +23,9 @@ constexpr double kPreviousRateStep = 1.0 / 16;
 // Until the retention has passed, a rollback may return all queries to the previous version.
 double EstimatePreviousQps(const TableUpdate& update, double peak_qps) {
   if (!update.table.has_previous() || peak_qps == 0) return 0;
-  const internal::ControllerState& state = update.GetState();
-  if (update.wall_time_ms < state.retention().earliest_time_ms() ||
-      update.observations.GetTableAge(state.activation_table_number(), update.now) <
-          update.options.idle_period) {
+  const internal::Retention& retention = update.GetState().retention();
+  if (GetRetentionTimeMs(update, retention) < retention.earliest_time_ms() ||
+      IsPreviousVersionRecent(update)) {
     return peak_qps;
   }
   const double step_qps = kPreviousRateStep * peak_qps;

@@ -1,11 +1,13 @@
 #include "controller/core/rollout.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/blocklist/blocklist.h"
 #include "common/units.h"
 #include "controller/core/assignments.h"
 #include "controller/core/capacity_gate.h"
+#include "controller/core/command_guards.h"
 #include "controller/core/format_check.h"
 #include "controller/core/lost_upserts.h"
 #include "controller/core/membership.h"
@@ -94,15 +96,42 @@ void CountProgress(const Placement& placement, RolloutProgress& progress) {
   }
 }
 
-// Returns what `version` lacks to have `required_count` serving replicas of each shard.
+// Returns what `version` lacks to have `required_counts` serving replicas, by shard.
 std::string DescribeMissingReplicas(const TableUpdate& update,
                                     const internal::VersionEntry& version,
-                                    uint32_t required_count) {
+                                    const std::vector<uint32_t>& required_counts) {
   const std::vector<uint32_t> counts = CountServingReplicas(update.table, update.reports, version);
-  const auto fewest = std::ranges::min_element(counts);
-  if (*fewest >= required_count) return "";
-  return fmt::format("{} warm replicas of shard {}, which has {}", required_count,
-                     fewest - counts.begin(), *fewest);
+  for (size_t shard = 0; shard < counts.size(); ++shard) {
+    if (counts[shard] >= required_counts[shard]) continue;
+    return fmt::format("{} warm replicas of shard {}, which has {}", required_counts[shard], shard,
+                       counts[shard]);
+  }
+  return "";
+}
+
+// A return to the resident `version` needs no more replicas than the active version has, and waits
+// only for loads in progress: the memory for other replicas is free only after the activation.
+std::vector<uint32_t> CountReplicasForReturn(const TableUpdate& update,
+                                             const internal::VersionEntry& version) {
+  uint32_t max_count = update.options.placement.min_replicas;
+  for (const uint32_t count :
+       CountServingReplicas(update.table, update.reports, update.table.active())) {
+    max_count = std::min(max_count, count);
+  }
+  const std::optional<NodeIndex> lagging_node =
+      update.observations.FindLaggingNode(update.table, update.now);
+  const ShardsByDigest shards = IndexShards(version);
+  std::vector<uint32_t> counts(version.segments_size());
+  for (NodeIndex index = 0; std::cmp_less(index, update.table.nodes_size()); ++index) {
+    const internal::NodeEntry& node = update.table.nodes(static_cast<int>(index));
+    if (node.suspect() || index == lagging_node) continue;
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards.find(assignment.segment_digest());
+      if (shard != shards.end() && !assignment.draining()) ++counts[shard->second];
+    }
+  }
+  for (uint32_t& count : counts) count = std::max(1U, std::min(count, max_count));
+  return counts;
 }
 
 std::string DescribeUnpreparedRouters(const TableUpdate& update,
@@ -132,14 +161,12 @@ std::string DescribeStagingWait(const TableUpdate& update, bool upsert,
     std::string waiting_for = upsert || next.upsert() || HasDeltas(&next)
                                   ? MeasureDeltaProgress(update, next).waiting_for
                                   : "";
-    return waiting_for.empty() ? DescribeMissingReplicas(update, next, min_replicas) : waiting_for;
+    if (!waiting_for.empty()) return waiting_for;
+    return DescribeMissingReplicas(update, next,
+                                   std::vector<uint32_t>(next.segments_size(), min_replicas));
   }
-
-  // A return to the resident version needs no more replicas than the active version has.
-  const uint32_t active_count =
-      std::ranges::min(CountServingReplicas(update.table, update.reports, update.table.active()));
-  return DescribeMissingReplicas(update, GetPreviousVersion(update.table, upsert),
-                                 std::clamp(active_count, 1U, min_replicas));
+  const internal::VersionEntry& resident = GetPreviousVersion(update.table, upsert);
+  return DescribeMissingReplicas(update, resident, CountReplicasForReturn(update, resident));
 }
 
 std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
@@ -149,7 +176,7 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
     return waiting_for;
   }
   rollout.set_phase(v1::ROLLOUT_PHASE_STAGED);
-  if (!rollout.upsert()) HoldIfUpsertsFollowed(update, rollout);
+  HoldIfUpsertsFollowed(update, rollout);
   if (rollout.options().hold()) return "the activate command";
   if (std::string waiting_for =
           DescribeUnpreparedRouters(update, GetTargetVersion(update.table, rollout.upsert()));
@@ -170,8 +197,24 @@ bool HasReceivedActivation(const TableUpdate& update) {
          std::ranges::any_of(update.reports.nodes, has_table);
 }
 
+// A table is read from etcd, a peer or the store, so its staged version and its pending rollout are
+// not assumed to match. The one that lacks the other is dropped.
+void DropUnmatchedRollout(TableUpdate& update, bool upsert) {
+  v1::Rollout* pending = FindPendingRollout(update, upsert);
+  if (pending == nullptr) {
+    return upsert ? update.table.clear_next_upsert() : update.table.clear_next();
+  }
+  const internal::VersionEntry& version = GetTargetVersion(update.table, upsert);
+  if (version.name() != pending->version() || version.segments().empty()) {
+    FailRollout(update, *pending, v1::ROLLOUT_PHASE_REJECTED,
+                "the routing table does not list its version");
+  }
+}
+
 // Applies the changes that alter which versions the planner sees. Returns what they wait for.
 std::string UpdateVersions(TableUpdate& update, bool upsert) {
+  DropUnmatchedRollout(update, upsert);
+  AdvanceRetentionClock(update, upsert);
   v1::Rollout* rollout = FindOpenRollout(update, upsert);
   if (rollout != nullptr && GetNextVersion(update.table, upsert).has_manifest()) {
     if (const std::string reason = FindRejection(update, *rollout); !reason.empty()) {
@@ -182,7 +225,8 @@ std::string UpdateVersions(TableUpdate& update, bool upsert) {
     // gives priority to the replicas of the version that is then active.
     if (rollout->epoch() == 0)
       return AdvanceStaging(update, *rollout, DescribeFreeze(update.table));
-    const std::vector<std::string> routers = ListUnconfirmedRouters(update.table, update.reports);
+    const std::vector<std::string> routers =
+        ListUnconfirmedRouters(update.GetState().activation_table_number(), update.reports);
     if (!routers.empty()) {
       return fmt::format("routers to confirm the epoch: {}", FormatNames(routers));
     }
@@ -231,23 +275,36 @@ v1::Rollout* FindOpenRollout(TableUpdate& update, bool upsert) {
   return nullptr;
 }
 
+v1::Rollout* FindPendingRollout(TableUpdate& update, bool upsert) {
+  v1::Rollout* rollout = FindOpenRollout(update, upsert);
+  return rollout != nullptr && rollout->epoch() == 0 ? rollout : nullptr;
+}
+
+const internal::VersionEntry& GetPendingVersion(TableUpdate& update, bool upsert) {
+  return FindPendingRollout(update, upsert) == nullptr ? internal::VersionEntry::default_instance()
+                                                       : GetTargetVersion(update.table, upsert);
+}
+
 void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason) {
+  // A command with the hold option has succeeded once its version is staged.
+  const bool is_aborted = phase == v1::ROLLOUT_PHASE_ABORTED;
+  const bool is_held = rollout.options().hold() && rollout.phase() == v1::ROLLOUT_PHASE_STAGED;
+  if (!rollout.rollback() && !(is_aborted && is_held))
+    RecordFailedCommand(update, rollout.version(), rollout.upsert());
+  if (is_held || (is_aborted && rollout.options().hold())) RecordDroppedHold(update, rollout);
   rollout.set_phase(phase);
   rollout.set_reason(reason);
   if (rollout.upsert()) {
     update.table.clear_next_upsert();
   } else {
     update.table.clear_next();
-    // An upsert that started later does not hide the failure from StartRollback.
-    if (phase == v1::ROLLOUT_PHASE_REJECTED && !rollout.rollback())
-      update.GetMutableState().set_refused_version(rollout.version());
   }
 }
 
 void RejectPendingUpsert(TableUpdate& update, const std::string& version) {
-  v1::Rollout* upsert = FindOpenRollout(update, true);
-  if (upsert == nullptr || upsert->epoch() != 0) return;
+  v1::Rollout* upsert = FindPendingRollout(update, true);
+  if (upsert == nullptr) return;
   FailRollout(
       update, *upsert, v1::ROLLOUT_PHASE_REJECTED,
       fmt::format("version {} replaced its base; rebuild it on the active version", version));
@@ -279,13 +336,10 @@ Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
   return progress;
 }
 
-std::vector<std::string> ListUnconfirmedRouters(const internal::RoutingTable& table,
-                                                const Reports& reports) {
+std::vector<std::string> ListUnconfirmedRouters(uint64_t table_number, const Reports& reports) {
   std::vector<std::string> names;
   for (const auto& [name, router] : reports.routers) {
-    if (router->table_number() < table.controller().activation_table_number()) {
-      names.push_back(name);
-    }
+    if (router->table_number() < table_number) names.push_back(name);
   }
   return names;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/units.h"
+#include "controller/core/command_guards.h"
 #include "controller/core/format_check.h"
 #include "controller/core/query_load.h"
 #include "controller/core/rollout.h"
@@ -28,11 +29,11 @@ v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
   const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
   if (rollouts.size() >= kRolloutHistorySize) {
     // The status shows the last rollout of each kind.
-    rollouts.erase(std::ranges::find_if(rollouts, [&](const v1::Rollout& old) {
+    const auto oldest = std::ranges::find_if(rollouts, [&](const v1::Rollout& old) {
       return HasEnded(old) && std::ranges::count(rollouts, old.upsert(), &v1::Rollout::upsert) > 1;
-    }));
+    });
+    if (oldest != rollouts.end()) rollouts.erase(oldest);
   }
-  update.GetMutableState().clear_refused_version();
   v1::Rollout& rollout = *rollouts.Add();
   rollout.set_id(id);
   rollout.set_version(version);
@@ -45,8 +46,19 @@ v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
 
 // Returns whether `version` is an upsert of the version that the full rollout holds.
 bool IsUpsertOfHeldVersion(TableUpdate& update, const internal::VersionEntry& version) {
-  return version.upsert() && update.table.has_next() && FindOpenRollout(update)->options().hold() &&
-         version.base_manifest_digest() == update.table.next().manifest().digest();
+  const v1::Rollout* pending = FindPendingRollout(update, false);
+  return pending != nullptr && pending->options().hold() && version.upsert() &&
+         version.base_manifest_digest() == GetPendingVersion(update, false).manifest().digest() &&
+         !UsesUpsertSlots(update, version);
+}
+
+// Ends the held rollout in favour of `upsert`, an upsert of its version. That drops no hold: an
+// unnamed `activate` then means `upsert`.
+void ReplaceHeldRollout(TableUpdate& update, const internal::VersionEntry& upsert) {
+  v1::Rollout& held = *FindPendingRollout(update, false);
+  if (held.phase() != v1::ROLLOUT_PHASE_STAGED) RecordFailedCommand(update, held.version(), false);
+  held.set_phase(v1::ROLLOUT_PHASE_ABORTED);
+  held.set_reason(fmt::format("replaced by its upsert {}", upsert.name()));
 }
 
 absl::Status CheckOptions(const v1::RolloutOptions& options) {
@@ -120,12 +132,12 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
       EndUpsertRetention(update);
       *update.table.mutable_next_upsert() = version;
     } else {
-      RetirePreviousVersion(update);
       internal::VersionEntry next = version;
       // An upsert of the held version replaces it, and so inherits its base for the stale-base
       // check.
       if (IsUpsertOfHeldVersion(update, version))
-        next.set_base_manifest_digest(update.table.next().base_manifest_digest());
+        next.set_base_manifest_digest(GetPendingVersion(update, false).base_manifest_digest());
+      RetirePreviousVersion(update);
       *update.table.mutable_next() = std::move(next);
     }
     LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(update));
@@ -141,12 +153,42 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
 }
 
 // A rollout of the active version only returns the id of the rollout that activated it.
-uint64_t RepeatRollout(TableUpdate& update, const v1::RolloutOptions& options, bool upsert) {
+absl::StatusOr<uint64_t> RepeatRollout(TableUpdate& update, const internal::VersionEntry& version,
+                                       const v1::RolloutOptions& options, bool upsert) {
+  RecordAcceptedCommand(update, version.name(), upsert);
+  // A job that is retried after its activation holds the base of its upsert again.
+  if (options.hold() && IsUpsertOfHeldVersion(update, version)) {
+    ReplaceHeldRollout(update, version);
+    update.table.clear_next();
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update, upsert));
   if (const v1::Rollout* open = FindOpenRollout(update, upsert)) return open->id();
   v1::Rollout& rollout =
       AddRollout(update, update.table.active().name(), options, v1::ROLLOUT_PHASE_ACTIVE, upsert);
   rollout.set_epoch(update.table.epoch());
   return rollout.id();
+}
+
+// Gives the pending rollout, which is of the version of `candidate`, the new `options`.
+absl::StatusOr<uint64_t> JoinRollout(TableUpdate& update, const Candidate& candidate,
+                                     const v1::RolloutOptions& options, bool upsert) {
+  v1::Rollout& rollout = *FindPendingRollout(update, upsert);
+  // A rollback stays one when `rollout` joins it.
+  if (!rollout.rollback()) LOCKSTEP_RETURN_IF_ERROR(CheckUpserts(candidate, options, upsert));
+  *rollout.mutable_options() = options;
+  if (rollout.rollback()) rollout.mutable_options()->set_discard_upserts(true);
+  rollout.clear_reason();
+  RecordAcceptedCommand(update, rollout.version(), upsert);
+  RecordUpsertComparison(update, rollout, candidate.upserts);
+  return rollout.id();
+}
+
+// Frequent upserts must not keep a full version from ever being admitted.
+absl::Status CheckValidatedEpoch(const TableUpdate& update, const Candidate& candidate,
+                                 bool upsert) {
+  const uint64_t tolerated_count = upsert ? 0 : update.table.upsert_count();
+  if (candidate.checked_epoch + tolerated_count >= update.table.epoch()) return absl::OkStatus();
+  return absl::AbortedError("busy: another version became active during validation");
 }
 
 }  // namespace
@@ -162,11 +204,10 @@ absl::Status CheckNoPendingRollout(TableUpdate& update, bool upsert) {
 absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& version,
                            bool upsert) {
   const std::string& active_digest = update.table.active().manifest().digest();
-  const internal::VersionEntry& full = upsert ? update.table.next() : version;
-  const v1::Rollout* full_rollout = FindOpenRollout(update);
+  const internal::VersionEntry& full = upsert ? GetPendingVersion(update, false) : version;
+  const v1::Rollout* full_rollout = FindPendingRollout(update, false);
   if ((!active_digest.empty() && full.base_manifest_digest() == active_digest) ||
-      (upsert && full_rollout != nullptr && full_rollout->rollback() &&
-       full_rollout->epoch() == 0)) {
+      (upsert && full_rollout != nullptr && full_rollout->rollback())) {
     LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update, !upsert));
   }
   return IsUpsertOfHeldVersion(update, version) ? absl::OkStatus()
@@ -176,7 +217,11 @@ absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& ve
 absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,
                                           const internal::VersionEntry& version,
                                           const v1::RolloutOptions& options, bool upsert) {
+  const bool replaces_held_version = IsUpsertOfHeldVersion(update, version);
   LOCKSTEP_RETURN_IF_ERROR(StageVersion(update, version, options, upsert).status());
+  RecordAcceptedCommand(update, version.name(), upsert);
+  if (replaces_held_version) ReplaceHeldRollout(update, version);
+  ClearUpsertComparison(update, upsert);
   if (v1::Rollout* superseded = FindOpenRollout(update, upsert)) {
     superseded->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
   }
@@ -187,25 +232,20 @@ absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& cand
                                       const v1::RolloutOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
   const bool upsert = UsesUpsertSlots(update, candidate.version);
-  if (IsSameVersion(candidate.version, GetNextVersion(update.table, upsert))) {
-    v1::Rollout& rollout = *FindOpenRollout(update, upsert);
-    // A rollback stays one when `rollout` joins it.
-    if (!rollout.rollback()) LOCKSTEP_RETURN_IF_ERROR(CheckUpserts(candidate, options, upsert));
-    if (!upsert) RecordUpsertComparison(update, candidate.upserts);
-    *rollout.mutable_options() = options;
-    if (rollout.rollback()) rollout.mutable_options()->set_discard_upserts(true);
-    rollout.clear_reason();
-    return rollout.id();
+  if (IsSameVersion(candidate.version, GetPendingVersion(update, upsert))) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckValidatedEpoch(update, candidate, upsert));
+    return JoinRollout(update, candidate, options, upsert);
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate.version, upsert));
   if (IsSameVersion(candidate.version, update.table.active())) {
-    return RepeatRollout(update, options, upsert);
+    return RepeatRollout(update, candidate.version, options, upsert);
   }
-  // Frequent upserts must not keep a full version from ever being admitted.
-  if (candidate.checked_epoch + (upsert ? 0 : update.table.upsert_count()) < update.table.epoch()) {
-    return absl::AbortedError("busy: another version became active during validation");
-  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckValidatedEpoch(update, candidate, upsert));
   if (const absl::Status status = CheckContent(update, candidate, options); !status.ok()) {
+    // An upsert with a stale base is not staged as an upsert, but is a command of the upserts' job.
+    RecordFailedCommand(
+        update, candidate.version.name(),
+        candidate.version.upsert() && !IsUpsertOfHeldVersion(update, candidate.version));
     v1::Rollout& rollout =
         AddRollout(update, candidate.version.name(), options, v1::ROLLOUT_PHASE_REJECTED, upsert);
     rollout.set_reason(std::string(status.message()));
@@ -218,9 +258,9 @@ absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& cand
         update.table.previous().name(), update.table.previous().space(),
         FormatDuration(update.options.idle_period)));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* rollout,
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout,
                             BeginStaging(update, candidate.version, options, upsert));
-  if (!upsert) RecordUpsertComparison(update, candidate.upserts);
+  RecordUpsertComparison(update, *rollout, candidate.upserts);
   return rollout->id();
 }
 
@@ -228,9 +268,13 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate
                                             const v1::RolloutOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
   const bool upsert = UsesUpsertSlots(update, candidate.version);
-  LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate.version, upsert));
-  if (!IsSameVersion(candidate.version, update.table.active())) {
-    LOCKSTEP_RETURN_IF_ERROR(CheckContent(update, candidate, options));
+  if (IsSameVersion(candidate.version, GetPendingVersion(update, upsert))) {
+    LOCKSTEP_RETURN_IF_ERROR(JoinRollout(update, candidate, options, upsert).status());
+  } else {
+    LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate.version, upsert));
+    if (!IsSameVersion(candidate.version, update.table.active())) {
+      LOCKSTEP_RETURN_IF_ERROR(CheckContent(update, candidate, options));
+    }
   }
   LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan,
                             StageVersion(update, candidate.version, options, upsert));
@@ -241,7 +285,7 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate
 
 bool IsWaitingForIdle(TableUpdate& update, const Candidate& candidate) {
   return update.table.has_previous() && !UsesUpsertSlots(update, candidate.version) &&
-         CheckNoPendingRollout(update).ok() &&
+         (CheckNoPendingRollout(update).ok() || IsUpsertOfHeldVersion(update, candidate.version)) &&
          !IsSameVersion(candidate.version, update.table.active()) &&
          !IsSameVersion(candidate.version, update.table.previous()) &&
          !IsPreviousVersionIdle(update);

@@ -230,6 +230,12 @@ v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& tab
     response.add_versions(version->name());
     response.add_blob_digests(version->manifest().digest());
   }
+  const internal::VersionReference& before_build = table.controller().version_before_build();
+  if (!before_build.name().empty() &&
+      std::ranges::count(response.versions(), before_build.name()) == 0) {
+    response.add_versions(before_build.name());
+    response.add_blob_digests(before_build.manifest_digest());
+  }
   for (const auto& blob : cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(table))) {
     response.add_blob_digests(blob.digest());
   }

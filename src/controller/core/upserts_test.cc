@@ -11,21 +11,6 @@ using absl::StatusCode;
 using ::testing::Contains;
 using ::testing::HasSubstr;
 
-// Each shard outside `merged_shards` gets a delta of `fraction` times its size.
-Candidate MakeUpsert(const std::string& name, const Candidate& base,
-                     const std::vector<uint32_t>& merged_shards = {}, double fraction = 0.02) {
-  Candidate candidate = MakeRefresh(name, base, merged_shards);
-  candidate.version.set_upsert(true);
-  for (int shard = 0; shard < candidate.version.segments_size(); ++shard) {
-    internal::SegmentEntry& segment = *candidate.version.mutable_segments(shard);
-    internal::BlobReference& delta = *segment.add_deltas();
-    delta.set_digest(fmt::format("{}/delta-{}", name, shard));
-    delta.set_size_bytes(fraction * kTestSegmentBytes);
-    if (std::ranges::count(merged_shards, shard) > 0) segment.clear_deltas();
-  }
-  return candidate;
-}
-
 class UpsertsTest : public RolloutFixture {
  protected:
   UpsertsTest() { EXPECT_OK(cluster_.CompleteRollout(first_)); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/units.h"
+#include "controller/core/command_guards.h"
 #include "controller/core/lost_upserts.h"
 #include "controller/core/membership.h"
 #include "index/columns/string_ids.h"
@@ -14,6 +15,9 @@ namespace {
 
 constexpr uint64_t kDefaultRetainMs = 120'000;
 constexpr int kHistorySize = 32;
+// The most that a change of leader prolongs a retention by. Observations knows table ages up to
+// twice this.
+constexpr Duration kCheckpointInterval = std::chrono::minutes(1);
 
 internal::CachedVersion RecordHolders(const internal::RoutingTable& table,
                                       const internal::VersionEntry& version) {
@@ -34,6 +38,9 @@ internal::CachedVersion RecordHolders(const internal::RoutingTable& table,
 
 internal::Retention ComputeRetention(const TableUpdate& update, const v1::Rollout& rollout) {
   internal::Retention retention;
+  retention.set_start_table_number(update.table.number());
+  retention.set_checkpoint_table_number(update.table.number());
+  retention.set_checkpoint_time_ms(update.wall_time_ms);
   // Clients that know only the withdrawn space are answered until an operator decides otherwise.
   if (rollout.rollback() && !rollout.upsert() &&
       update.table.previous().space() != update.table.active().space()) {
@@ -46,6 +53,26 @@ internal::Retention ComputeRetention(const TableUpdate& update, const v1::Rollou
     retention.set_latest_time_ms(update.wall_time_ms + options.max_retain_ms());
   }
   return retention;
+}
+
+// Returns whether `version` is a refresh or an upsert that derives from the full build of `active`.
+bool SharesFullBuild(const internal::VersionEntry& version, const internal::VersionEntry& active) {
+  if (version.base_manifest_digest().empty()) return false;
+  const ShardsByDigest shards = IndexShards(active);
+  return version.base_manifest_digest() == active.manifest().digest() ||
+         std::ranges::any_of(version.segments(), [&](const auto& segment) {
+           return shards.contains(segment.digest());
+         });
+}
+
+// For a full activation of `version` other than a rollback, before it changes the table.
+void UpdateVersionBeforeBuild(TableUpdate& update, const internal::VersionEntry& version) {
+  internal::ControllerState& state = update.GetMutableState();
+  if (!SharesFullBuild(version, update.table.active())) return state.clear_version_before_build();
+  if (state.has_version_before_build()) return;
+  const internal::VersionEntry& earlier = state.rollback_target().version();
+  state.mutable_version_before_build()->set_name(earlier.name());
+  state.mutable_version_before_build()->set_manifest_digest(earlier.manifest().digest());
 }
 
 // Upserts take at most half of a full history, so that they do not displace the other activations.
@@ -126,11 +153,11 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
     table.clear_next_upsert();
     *state.mutable_upsert_rollback_target() = RecordHolders(table, table.active());
     *table.mutable_previous_upsert() = table.active();
-    *state.mutable_upsert_retention() = ComputeRetention(update, rollout);
     table.set_upsert_count(table.upsert_count() + 1);
   } else {
     table.clear_next();
-    RetainUpsertLog(update);
+    RetainUpsertLog(update, version);
+    if (!rollout.rollback()) UpdateVersionBeforeBuild(update, version);
     if (table.has_active()) {
       *state.mutable_rollback_target() = RecordHolders(table, table.active());
       *table.mutable_previous() = table.active();
@@ -147,10 +174,13 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
   *table.mutable_active() = std::move(version);
 
   rollout.set_epoch(table.epoch());
-  state.clear_refused_version();
+  ClearDroppedHolds(update, rollout.upsert());
   state.set_activation_table_number(table.number());
-  if (table.has_previous() && !rollout.upsert())
+  if (rollout.upsert()) {
+    *state.mutable_upsert_retention() = ComputeRetention(update, rollout);
+  } else if (table.has_previous()) {
     *state.mutable_retention() = ComputeRetention(update, rollout);
+  }
   v1::Activation& activation = *state.add_history();
   activation.set_epoch(table.epoch());
   activation.set_version(table.active().name());
@@ -166,10 +196,16 @@ void RetirePreviousVersion(TableUpdate& update) {
   update.GetMutableState().clear_retention();
 }
 
+bool IsPreviousVersionRecent(const TableUpdate& update) {
+  return update.observations.GetTableAge(update.GetState().retention().start_table_number(),
+                                         update.now) <
+         std::min(update.options.idle_period, kCheckpointInterval);
+}
+
 bool IsPreviousVersionIdle(const TableUpdate& update) {
   // A router falls back only for a space that the active version does not have.
   if (update.table.previous().space() == update.table.active().space()) return true;
-  const uint64_t activation_number = update.GetState().activation_table_number();
+  const uint64_t activation_number = update.GetState().retention().start_table_number();
   const Duration idle_period = update.options.idle_period;
   const auto is_router_idle = [&](const auto& entry) {
     return entry.second->table_number() >= activation_number &&
@@ -182,9 +218,31 @@ bool IsPreviousVersionIdle(const TableUpdate& update) {
     return manifest == nullptr || manifest->idle_seconds() >= ToSeconds(idle_period);
   };
   return !IsFrozen(update.table) && !update.reports.nodes.empty() &&
-         update.observations.GetTableAge(activation_number, update.now) >= idle_period &&
+         !IsPreviousVersionRecent(update) &&
          std::ranges::all_of(update.reports.routers, is_router_idle) &&
          std::ranges::all_of(update.reports.nodes, is_node_idle);
+}
+
+int64_t GetRetentionTimeMs(const TableUpdate& update, const internal::Retention& retention) {
+  if (retention.checkpoint_table_number() == 0) return update.wall_time_ms;
+  const Duration age =
+      update.observations.GetTableAge(retention.checkpoint_table_number(), update.now);
+  return retention.checkpoint_time_ms() + age / std::chrono::milliseconds(1);
+}
+
+void AdvanceRetentionClock(TableUpdate& update, bool upsert) {
+  internal::ControllerState& state = update.GetMutableState();
+  if (!(upsert ? state.has_upsert_retention() : state.has_retention())) return;
+  internal::Retention& retention =
+      upsert ? *state.mutable_upsert_retention() : *state.mutable_retention();
+  const int64_t time_ms = GetRetentionTimeMs(update, retention);
+  const std::chrono::milliseconds elapsed(time_ms - retention.checkpoint_time_ms());
+  if (retention.checkpoint_time_ms() <
+          std::max(retention.earliest_time_ms(), retention.latest_time_ms()) &&
+      elapsed >= kCheckpointInterval) {
+    retention.set_checkpoint_time_ms(time_ms);
+    retention.set_checkpoint_table_number(update.table.number());
+  }
 }
 
 std::string DescribeRetentionTime(const TableUpdate& update, const internal::Retention& retention,
@@ -192,8 +250,8 @@ std::string DescribeRetentionTime(const TableUpdate& update, const internal::Ret
   const int64_t end_time_ms =
       std::min(retention.earliest_time_ms(),
                retention.has_latest_time_ms() ? retention.latest_time_ms() : INT64_MAX);
-  if (update.wall_time_ms >= end_time_ms) return "";
-  const std::chrono::milliseconds remaining(end_time_ms - update.wall_time_ms);
+  const std::chrono::milliseconds remaining(end_time_ms - GetRetentionTimeMs(update, retention));
+  if (remaining.count() <= 0) return "";
   return fmt::format("the retention of version {} to end in {}", name,
                      FormatDuration(std::chrono::ceil<std::chrono::seconds>(remaining)));
 }
@@ -201,7 +259,8 @@ std::string DescribeRetentionTime(const TableUpdate& update, const internal::Ret
 std::string ApplyRetention(TableUpdate& update) {
   const internal::Retention& retention = update.GetState().retention();
   const std::string& name = update.table.previous().name();
-  if (!retention.has_latest_time_ms() || update.wall_time_ms < retention.latest_time_ms()) {
+  if (!retention.has_latest_time_ms() ||
+      GetRetentionTimeMs(update, retention) < retention.latest_time_ms()) {
     if (!retention.has_earliest_time_ms()) {
       return fmt::format("the retire command to free the withdrawn version {}", name);
     }

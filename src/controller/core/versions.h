@@ -36,8 +36,15 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout);
 
 void RetirePreviousVersion(TableUpdate& update);
 
+// Returns whether the previous version became that within idle_period. Upserts do not affect it.
+bool IsPreviousVersionRecent(const TableUpdate& update);
 // Requires a previous version. Returns whether the reports show no query for it within idle_period.
 bool IsPreviousVersionIdle(const TableUpdate& update);
+
+// Returns the time with which to compare the times of `retention`. It follows the monotonic clock.
+int64_t GetRetentionTimeMs(const TableUpdate& update, const internal::Retention& retention);
+// Saves that time in the table at intervals, so that a new leader continues from it.
+void AdvanceRetentionClock(TableUpdate& update, bool upsert);
 
 // Returns the time that `retention` keeps version `name` resident for, or nothing if it has passed.
 std::string DescribeRetentionTime(const TableUpdate& update, const internal::Retention& retention,

@@ -63,6 +63,7 @@ class TestCluster {
   // Returns how many nodes still serve replicas that a wave has trimmed.
   size_t CountWithdrawingNodes() const;
   void AdvanceTime(Duration duration);
+  void StepWallClock(std::chrono::milliseconds step) { snapshot_.wall_time_ms += step.count(); }
   void ReplaceLeader() { core_ = Core(options_); }
 
   // These run no further step.

@@ -22,5 +22,8 @@ Candidate MakeCandidate(const std::string& name, const std::string& space,
                         const std::vector<uint64_t>& segment_sizes);
 Candidate MakeRefresh(const std::string& name, const Candidate& base,
                       const std::vector<uint32_t>& changed_shards);
+// Each shard outside `merged_shards` gets a delta of `fraction` times its size.
+Candidate MakeUpsert(const std::string& name, const Candidate& base,
+                     const std::vector<uint32_t>& merged_shards = {}, double fraction = 0.02);
 
 }  // namespace lockstep::controller

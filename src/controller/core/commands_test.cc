@@ -1,0 +1,239 @@
+#include "controller/core/commands.h"
+
+#include "common/testing/assertions.h"
+#include "controller/testing/rollout_fixture.h"
+
+namespace lockstep::controller {
+namespace {
+
+using absl::StatusCode;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+
+absl::StatusOr<uint64_t> RollBackPastUpserts(TableUpdate& update) {
+  return StartRollbackPastUpserts(update, "", /*discards_upserts=*/true);
+}
+
+CommandFunction MakeActivateCommand(const std::string& version) {
+  return [version](TableUpdate& update) { return ReleaseHoldOf(update, version); };
+}
+
+Candidate MakeVersion(const std::string& name) {
+  return MakeCandidate(name, "a", MakeEvenSizes(12));
+}
+
+class CommandsTest : public RolloutFixture {
+ protected:
+  CommandsTest() {
+    EXPECT_OK(cluster_.CompleteRollout(first_));
+    EXPECT_OK(cluster_.CompleteRollout(second_));
+  }
+
+  // Each is an upsert of the active version.
+  void RollOutUpserts(int count) {
+    for (int index = 0; index < count; ++index) {
+      Candidate base{.version = GetTable().active()};
+      for (auto& segment : *base.version.mutable_segments()) segment.clear_deltas();
+      const std::string name = fmt::format("u{}", ++upsert_count_);
+      RunRollout(MakeUpsert(name, base));
+      ASSERT_EQ(GetActiveName(), name);
+    }
+  }
+  void ExpectRefusedRollbacks(const std::string& failed_version) {
+    for (const CommandFunction& command : {CommandFunction(StartRollback), {RollBackPastUpserts}}) {
+      EXPECT_THAT(cluster_.ApplyCommand(command),
+                  HasError(StatusCode::kFailedPrecondition, failed_version + " failed"));
+    }
+  }
+  const v1::Rollout& GetRollout(uint64_t id) const {
+    return *std::ranges::find(GetTable().controller().rollouts(), id, &v1::Rollout::id);
+  }
+  std::string GetActiveName() const { return GetTable().active().name(); }
+
+  const Candidate first_ = MakeVersion("v1");
+  const Candidate second_ = MakeVersion("v2");
+  const Candidate third_ = MakeVersion("v3");
+  int upsert_count_ = 0;
+};
+
+TEST_F(CommandsTest, RefusesARollbackToTheActiveVersion) {
+  const Candidate first_upsert = MakeUpsert("u1", second_);
+  const Candidate second_upsert = MakeUpsert("u2", first_upsert);
+  RunRollout(first_upsert);
+  RunRollout(second_upsert);
+  ASSERT_OK(cluster_.CompleteRollout(second_));
+  RunRollout(first_upsert);
+  RunRollout(second_upsert);
+  EXPECT_THAT(cluster_.ApplyCommand(RollBackPastUpserts),
+              HasError(StatusCode::kFailedPrecondition, "u2 is the active version"));
+}
+
+TEST_F(CommandsTest, DropsARolloutOrAStagedVersionThatLacksTheOther) {
+  RunRollout(third_, MakeHoldOptions());
+  RunCommand([](TableUpdate& update) {
+    update.table.clear_next();
+    *update.table.mutable_next_upsert() = update.table.active();
+    return 0;
+  });
+  EXPECT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_REJECTED);
+  EXPECT_FALSE(GetTable().has_next_upsert());
+}
+
+TEST_F(CommandsTest, UpsertsDoNotHideAnAbortedRollout) {
+  for (const v1::RolloutOptions& options : {v1::RolloutOptions(), MakeHoldOptions()}) {
+    cluster_.GetNode(0).stalled = true;
+    RunRollout(third_, options);
+    RollOutUpserts(1);
+    RunCommand(AbortRollout);
+    ExpectRefusedRollbacks("v3");
+  }
+}
+
+TEST_F(CommandsTest, UpsertsDoNotHideARejectedRollout) {
+  Candidate rejected = third_;
+  rejected.content_check = absl::DataLossError("corrupt");
+  RunRollout(rejected);
+  RollOutUpserts(40);
+  ExpectRefusedRollbacks("v3");
+  RunRollout(MakeVersion("v4"));
+  RunCommand(StartRollback);
+  EXPECT_EQ(GetActiveName(), "u40");
+}
+
+TEST_F(CommandsTest, UpsertSupersedesAFailedUpsert) {
+  RunRollout(MakeUpsert("stale", first_));
+  ExpectRefusedRollbacks("stale");
+  RollOutUpserts(1);
+  RunCommand(StartRollback);
+  EXPECT_EQ(GetActiveName(), "v2");
+}
+
+TEST_F(CommandsTest, ReadsTheGuardsOfATableThatLacksThem) {
+  RunRollout(third_, MakeHoldOptions());
+  RunCommand(AbortRollout);
+  RunRollout(MakeVersion("v4"), MakeHoldOptions());
+  RunRollout(MakeUpsert("u1", second_));
+  RunCommand([](TableUpdate& update) {
+    update.GetMutableState().clear_command_guards();
+    update.GetMutableState().set_refused_version("v5");
+    return 0;
+  });
+  ExpectRefusedRollbacks("v5");
+  EXPECT_THAT(cluster_.ApplyCommand(ReleaseHold), HasError(StatusCode::kFailedPrecondition, "v3"));
+}
+
+TEST_F(CommandsTest, UpsertsDoNotHideAnAbortedHold) {
+  RunRollout(third_, MakeHoldOptions());
+  RunCommand(AbortRollout);
+  RollOutUpserts(40);
+  RunRollout(MakeVersion("v4"), MakeHoldOptions());
+  EXPECT_THAT(cluster_.ApplyCommand(ReleaseHold),
+              HasError(StatusCode::kFailedPrecondition, "activate v4"));
+}
+
+TEST_F(CommandsTest, ActivateDoesNotReleaseTheSuccessorOfAnAbortedUpsert) {
+  RunRollout(MakeUpsert("reviewed", second_), MakeHoldOptions());
+  RunCommand(AbortRollout);
+  RunRollout(MakeUpsert("unreviewed", second_), MakeHoldOptions());
+  EXPECT_THAT(cluster_.ApplyCommand(ReleaseHold),
+              HasError(StatusCode::kFailedPrecondition, "activate unreviewed"));
+}
+
+TEST_F(CommandsTest, RollbackPastUpsertsAfterRefreshesNamesTheVersionBeforeTheBuild) {
+  const Candidate refresh = MakeRefresh("r1", second_, {0});
+  RunRollout(refresh);
+  RunRollout(MakeRefresh("r2", refresh, {1}));
+  for (const int count : {0, 1}) {
+    RollOutUpserts(count);
+    EXPECT_THAT(cluster_.ApplyCommand(RollBackPastUpserts),
+                HasError(StatusCode::kFailedPrecondition, "rollout v1 "));
+  }
+  EXPECT_THAT(ListStoreReferences(GetTable()).versions(), Contains("v1"));
+  RunRollout(third_);
+  RunCommand(RollBackPastUpserts);
+  EXPECT_EQ(GetActiveName(), "u1");
+}
+
+TEST_F(CommandsTest, RefreshesDoNotDisplaceTheLogOfAnEarlierBuild) {
+  const auto roll_out_upsert = [&](const std::string& name) {
+    Candidate upsert = MakeUpsert(name, {.version = GetTable().active()}, {0}, 0);
+    for (auto& segment : *upsert.version.mutable_segments()) segment.clear_deltas();
+    upsert.version.mutable_upsert_history()->mutable_sample()->set_digest(name);
+    RunRollout(upsert);
+    return upsert;
+  };
+  v1::RolloutOptions options;
+  options.set_discard_upserts(true);
+  roll_out_upsert("deletion");
+  RunRollout(third_, options);
+  for (int step = 0; step < 3; ++step) {
+    const Candidate upsert = roll_out_upsert(fmt::format("u{}", step));
+    Candidate refresh = MakeRefresh(fmt::format("r{}", step), upsert, {1});
+    refresh.version.set_upsert(false);
+    RunRollout(refresh, options);
+  }
+  ASSERT_EQ(GetActiveName(), "r2");
+  std::vector<std::string> digests;
+  for (const auto& log : ListUpsertLogs(GetTable())) digests.push_back(log.blob().digest());
+  EXPECT_THAT(digests, testing::ElementsAre("u2", "deletion"));
+}
+
+TEST_F(CommandsTest, ReplacedHoldIsNotReportedAsActive) {
+  const uint64_t id = cluster_.BeginRollout(third_, MakeHoldOptions()).value();
+  cluster_.RunUntilStable();
+  RunRollout(MakeUpsert("v3-1", third_), MakeHoldOptions());
+  EXPECT_EQ(GetRollout(id).phase(), v1::ROLLOUT_PHASE_ABORTED);
+  EXPECT_THAT(GetRollout(id).reason(), HasSubstr("v3-1"));
+  RunCommand(ReleaseHold);
+  EXPECT_EQ(GetActiveName(), "v3-1");
+}
+
+TEST_F(CommandsTest, RetriedJobEndsWithoutAHold) {
+  const Candidate upsert = MakeUpsert("v3-1", third_);
+  RunRollout(third_, MakeHoldOptions());
+  RunRollout(upsert, MakeHoldOptions());
+  RunCommand(MakeActivateCommand("v3-1"));
+  RunRollout(third_, MakeHoldOptions());
+  EXPECT_THAT(cluster_.BeginRollout(upsert), HasError(StatusCode::kAborted, "v3 "));
+  const uint64_t id = cluster_.BeginRollout(upsert, MakeHoldOptions()).value();
+  EXPECT_EQ(GetRollout(id).version(), "v3-1");
+  EXPECT_FALSE(GetTable().has_next());
+  EXPECT_EQ(GetTable().epoch(), 3);
+}
+
+TEST_F(CommandsTest, HeldResidentVersionIsJoinedAndReplacedByItsUpsert) {
+  RunRollout(third_);
+  const absl::StatusOr<uint64_t> id = cluster_.BeginRollout(second_, MakeHoldOptions());
+  EXPECT_EQ(cluster_.BeginRollout(second_, MakeHoldOptions()), id);
+  EXPECT_OK(cluster_.PredictWaves(second_));
+  RunRollout(MakeUpsert("v2-1", second_), MakeHoldOptions());
+  RunCommand(ReleaseHold);
+  EXPECT_EQ(GetActiveName(), "v2-1");
+}
+
+TEST_F(CommandsTest, RollbackNeedsNoReplicaThatHasNoMemory) {
+  cluster_.RationMemory(1.5);
+  v1::RolloutOptions options;
+  options.set_retain_ms(3'600'000);
+  RunRollout(third_, options);
+  cluster_.GetNode(0).live = false;
+  cluster_.AdvanceTime(CoreOptions().repair_grace_period);
+  ASSERT_EQ(cluster_.GetStatus().previous().min_serving_replica_count(), 1);
+  ASSERT_OK(cluster_.ApplyCommand(StartRollback));
+  EXPECT_EQ(GetActiveName(), "v2");
+  cluster_.RunUntilStable();
+  EXPECT_GE(cluster_.GetStatus().active().min_serving_replica_count(), 2);
+}
+
+TEST_F(CommandsTest, RouterThatDoesNotConfirmAnAbortLosesItsLease) {
+  RunRollout(third_, MakeHoldOptions());
+  cluster_.AdvanceTime(std::chrono::hours(1));
+  cluster_.routers.at("router-1").stalled = true;
+  RunCommand(AbortRollout);
+  EXPECT_TRUE(cluster_.routers.contains("router-1"));
+  cluster_.AdvanceTime(CoreOptions().confirmation_timeout);
+  EXPECT_FALSE(cluster_.routers.contains("router-1"));
+}
+
+}  // namespace
+}  // namespace lockstep::controller

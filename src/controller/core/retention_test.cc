@@ -1,0 +1,79 @@
+#include "common/testing/assertions.h"
+#include "controller/testing/rollout_fixture.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RetentionTest : public RolloutFixture {
+ protected:
+  RetentionTest() {
+    cluster_.StepWallClock(1000h);
+    EXPECT_OK(cluster_.CompleteRollout(MakeCandidate("v1", "a", MakeEvenSizes(12))));
+  }
+
+  // The previous version is in use throughout.
+  void RollOutWithMaxRetain(std::chrono::milliseconds max_retain) {
+    cluster_.routers.at("router-0").fallback_idle_seconds = 0;
+    v1::RolloutOptions options;
+    options.set_max_retain_ms(max_retain.count());
+    RunRollout(second_, options);
+  }
+
+  const Candidate second_ = MakeCandidate("v2", "b", MakeEvenSizes(12));
+};
+
+TEST_F(RetentionTest, IgnoresStepsOfTheWallClock) {
+  RollOutWithMaxRetain(1h);
+  cluster_.StepWallClock(2h);
+  cluster_.AdvanceTime(59min);
+  EXPECT_TRUE(GetTable().has_previous());
+  cluster_.StepWallClock(-24h);
+  cluster_.AdvanceTime(1min);
+  EXPECT_FALSE(GetTable().has_previous());
+}
+
+TEST_F(RetentionTest, NewLeaderContinuesTheTimer) {
+  RollOutWithMaxRetain(1h);
+  cluster_.AdvanceTime(50min);
+  cluster_.ReplaceLeader();
+  cluster_.StepWallClock(2h);
+  cluster_.AdvanceTime(9min);
+  EXPECT_TRUE(GetTable().has_previous());
+  cluster_.AdvanceTime(1min);
+  EXPECT_FALSE(GetTable().has_previous());
+}
+
+TEST_F(RetentionTest, RetentionWithoutACheckpointStartsFromTheWallClock) {
+  RollOutWithMaxRetain(1h);
+  cluster_.StepWallClock(50min);
+  RunCommand([](TableUpdate& update) {
+    internal::Retention& retention = *update.GetMutableState().mutable_retention();
+    retention.clear_checkpoint_time_ms();
+    retention.clear_checkpoint_table_number();
+    retention.clear_start_table_number();
+    return 0;
+  });
+  cluster_.AdvanceTime(9min);
+  EXPECT_TRUE(GetTable().has_previous());
+  cluster_.AdvanceTime(1min);
+  EXPECT_FALSE(GetTable().has_previous());
+}
+
+TEST_F(RetentionTest, FrequentUpsertsDoNotKeepAnUnusedVersion) {
+  v1::RolloutOptions options;
+  options.set_retain_ms(0);
+  RunRollout(second_, options);
+  Candidate version = second_;
+  for (int step = 0; step < 3; ++step) {
+    EXPECT_TRUE(GetTable().has_previous());
+    version = MakeUpsert(fmt::format("u{}", step), version);
+    RunRollout(version);
+    cluster_.AdvanceTime(4s);
+  }
+  EXPECT_FALSE(GetTable().has_previous());
+}
+
+}  // namespace
+}  // namespace lockstep::controller
