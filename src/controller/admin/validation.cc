@@ -6,6 +6,7 @@
 #include "controller/core/versions.h"
 #include "controller/leader/archive.h"
 #include "manifest/content_gate.h"
+#include "manifest/fingerprint.h"
 #include "manifest/manifest.h"
 #include "manifest/space_check.h"
 #include "manifest/upsert_history.h"
@@ -15,27 +16,54 @@ namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 8;
 
+absl::Status VerifyFingerprints(store::Store& store, const internal::Manifest& manifest) {
+  const auto verify_shard = [&](size_t shard) {
+    return manifest::ReadFingerprint(store, manifest, shard).status();
+  };
+  return RunInParallel(manifest.segments_size(), verify_shard, kMaxConcurrentReadCount);
+}
+
+// A restored store may lack an earlier version. That is no fault of the candidate.
+absl::Status MakeUncomparedError(const std::string& earlier_name, const absl::Status& cause) {
+  return absl::FailedPreconditionError(
+      fmt::format("it cannot be compared with version {0} ({1}); build {0} again, or use "
+                  "--accept-content-change",
+                  earlier_name, cause));
+}
+
 // Clients reuse their vectors for any version with the same label, so the candidate must agree with
-// the latest one that had its label.
+// the latest one that had its label and that the store has. If the store has lost all of them, the
+// result is OK, and `uncompared` is an error.
 absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& table,
-                           const internal::Manifest& candidate) {
+                           const internal::Manifest& candidate, absl::Status& uncompared) {
+  absl::Status first_loss;
   for (const auto* earlier : {&table.active(), &table.controller().rollback_target().version()}) {
     if (earlier->space() != candidate.space()) continue;
     // The rows of an upsert are meant to differ. The builder has compared them with this base.
     if (candidate.has_upsert() && candidate.base_manifest_digest() == earlier->manifest().digest())
       return absl::OkStatus();
-    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference,
-                              manifest::ReadManifestBlob(store, earlier->manifest()));
-    return manifest::CheckSameSpace(store, reference, candidate);
+    const auto reference = manifest::ReadManifestBlob(store, earlier->manifest());
+    absl::Status status = reference.ok() ? manifest::CheckSameSpace(store, *reference, candidate)
+                                         : reference.status();
+    if (!absl::IsDataLoss(status)) return status;
+    LOCKSTEP_RETURN_IF_ERROR(VerifyFingerprints(store, candidate));
+    first_loss.Update(MakeUncomparedError(earlier->name(), status));
   }
   for (const v1::Activation& activation : std::views::reverse(table.controller().history())) {
     if (activation.space() != candidate.space()) continue;
     const auto reference = manifest::ReadManifest(store, activation.version());
     // Garbage collection does not keep these versions.
     if (absl::IsNotFound(reference.status())) continue;
-    LOCKSTEP_RETURN_IF_ERROR(reference.status());
-    return manifest::CheckSameSpace(store, reference->manifest, candidate);
+    // After a restore, the candidate can have the name of a lost version.
+    if (!first_loss.ok() && activation.version() == candidate.name()) continue;
+    absl::Status status = reference.ok()
+                              ? manifest::CheckSameSpace(store, reference->manifest, candidate)
+                              : reference.status();
+    if (!absl::IsDataLoss(status)) return status;
+    LOCKSTEP_RETURN_IF_ERROR(VerifyFingerprints(store, candidate));
+    first_loss.Update(MakeUncomparedError(activation.version(), status));
   }
+  uncompared = first_loss;
   return absl::OkStatus();
 }
 
@@ -114,7 +142,8 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
   if (const auto& history = manifest.upsert_history(); content_check.ok() && history.has_sample()) {
     content_check = manifest::ListLogBlobs(store, history.sample()).status();
   }
-  if (content_check.ok()) content_check = CompareSpaces(store, table, manifest);
+  absl::Status uncompared_space;
+  if (content_check.ok()) content_check = CompareSpaces(store, table, manifest, uncompared_space);
   LOCKSTEP_RETURN_IF_ERROR(GetTransientError(content_check));
   Candidate candidate{.version = MakeVersionEntry(manifest, stored->blob),
                       .base_name = manifest.base_name(),
@@ -124,6 +153,10 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
   if (content_check.ok()) {
     candidate.content_gate = RunContentGate(store, table, manifest, candidate);
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.content_gate));
+    if (absl::IsDataLoss(candidate.content_gate)) {
+      candidate.content_gate = MakeUncomparedError(table.active().name(), candidate.content_gate);
+    }
+    candidate.content_gate.Update(uncompared_space);
     candidate.upserts = CompareWithUpserts(store, table, candidate.version);
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.upserts.status));
   }
