@@ -6,6 +6,6 @@
 - **Cause:** The table of an activation was saved in the background.
 - **Fix:** `WaitForRollout` reports `active` only once the store has the epoch, and the command itself waits for the
   store too.
-- **Cost:** One store write before a rollout returns. During an outage a rollback takes effect but exits with 75; if all
-  disks are then lost, that unacknowledged epoch is used again.
+- **Cost:** One store write before a rollout returns. During an outage a rollback takes effect but waits, and exits with
+  75 after 45 s; if all disks are then lost, that unacknowledged epoch is used again.
 - **Test:** `tests/test_etcd_loss.py::test_rollback_is_acknowledged_only_when_the_store_has_it`.

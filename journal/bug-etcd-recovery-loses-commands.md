@@ -9,6 +9,6 @@
   up to 10 s for the listed nodes; while the store fails, half of them must answer. A corrupt record counts as a failing
   store, and its epoch is skipped.
 - **Cost:** One store write for each command, and up to four reads for each election (at most 5 s). During a store
-  outage a command takes effect but exits with 75 after 10 s, and a new leader changes nothing while most nodes are
-  silent. Table records are named by table number.
+  outage a command takes effect but waits, and exits with 75 after 45 s, and a new leader changes nothing while most
+  nodes are silent. Table records are named by table number.
 - **Test:** `tests/test_etcd_loss.py`, `TableRecoveryTest`.

@@ -3,13 +3,13 @@
 import contextlib
 import os
 import shutil
+import subprocess
 
 import pytest
 from harness import make_catalog, wait_until
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.servers import reserve_address
 
-EXIT_BUSY = 75
 TABLE_NUMBERS_PER_EPOCH = 10**9
 
 
@@ -87,14 +87,14 @@ def test_one_stale_server_does_not_refill_etcd_during_a_store_outage(cluster, st
         assert wait_for_leader(cluster)["rollout"]["phase"] == "aborted"
 
 
-@pytest.mark.slow
 def test_rollback_is_acknowledged_only_when_the_store_has_it(cluster, store):
     cluster.run_command("activate", "v2")
     with unmount_store(store):
-        result = cluster.run_command("rollback", "--from", "v2", expected_status=EXIT_BUSY)
-        assert "takes effect" in result.stderr
+        rollback = cluster.start_command("rollback", "--from", "v2")
         cluster.wait_for_status(lambda status: status["active"]["version"] == "v1")
-    assert "v1: active, epoch 3" in cluster.run_command("rollback").stdout
+        with pytest.raises(subprocess.TimeoutExpired):
+            rollback.wait(timeout=2)
+    assert rollback.wait(timeout=120) == 0, rollback.communicate()
 
     cluster_id = cluster.get_status()["cluster_id"]
     for process in cluster.processes.values():

@@ -62,6 +62,7 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
     ExportStatus(admin.DescribeStatus(true).value_or(standby_status));
   } while (SleepFor(kMetricsInterval, stop_token));
   admin_server->DrainCalls(Clock::now() + kShutdownGracePeriod);
+  archive.GetTables().BeginShutdown();
   return absl::OkStatus();
 }
 

@@ -18,8 +18,9 @@ using cluster::RecordLog;
 constexpr Duration kPollInterval = 200ms;
 // The store can be restored without any event in etcd.
 constexpr Duration kReadInterval = 5s;
-// Within the deadline that admin.proto asks clients to allow.
-constexpr Duration kSaveTimeout = 10s;
+// Within the clients' deadline of 60 s. It is long, because a repetition under a new request id is
+// refused if the command has taken effect.
+constexpr Duration kSaveTimeout = 45s;
 
 // The other changes of a table follow from the reports again after a recovery.
 bool HasUnsavedChanges(const internal::RoutingTable& table, const internal::RoutingTable& saved) {
@@ -96,6 +97,7 @@ absl::Status TableArchive::WaitForCommands(int64_t term) const {
   const uint64_t command_count = state->snapshot.table->controller().command_count();
   for (const TimePoint deadline = scheduler_.GetTime() + kSaveTimeout;
        scheduler_.GetTime() < deadline;) {
+    if (is_shutting_down_) return absl::UnavailableError("the leader is stopping");
     // The table of another term may lack the commands.
     LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(term));
     if (WaitUntilSaved(*state, 0, command_count, kPollInterval)) return absl::OkStatus();
@@ -103,7 +105,7 @@ absl::Status TableArchive::WaitForCommands(int64_t term) const {
   const absl::Status store_status = GetStoreStatus();
   return absl::AbortedError(fmt::format(
       "the command takes effect, but the store has not recorded it within {} ({}), so a loss of "
-      "etcd could undo it; `status` shows its progress, and it is saved when the store returns",
+      "etcd could undo it; it is saved when the store returns, and needs no repetition",
       FormatDuration(kSaveTimeout),
       store_status.ok() ? "no response" : std::string(store_status.message())));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 
 #include "absl/synchronization/mutex.h"
@@ -30,6 +31,8 @@ class TableArchive {
   // Returns once the store has the commands that have been applied in `term`. Fails with ABORTED
   // after a timeout.
   absl::Status WaitForCommands(int64_t term) const;
+  // Makes WaitForCommands fail with UNAVAILABLE from now on.
+  void BeginShutdown() { is_shutting_down_ = true; }
   // Returns nothing unless the command with `request_id` has been applied.
   std::optional<uint64_t> FindRolloutId(const internal::RoutingTable& table,
                                         const std::string& request_id) const;
@@ -69,6 +72,7 @@ class TableArchive {
   TaskScheduler& scheduler_ = leader_.GetScheduler();
   store::Store& store_;
   const std::string recovered_cluster_id_;
+  std::atomic<bool> is_shutting_down_ = false;
 
   // Held during store I/O.
   TaskMutex store_mutex_{scheduler_};
