@@ -24,6 +24,10 @@ RETRY_CODES = frozenset({"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED"})
 # Short, because a paused controller accepts a connection and then stays silent.
 READ_TIMEOUT_S = 3.0
 COMMAND_TIMEOUT_S = 60.0
+# A validation reads much of a version from the store. The first attempt still has the shorter
+# timeout, after which the call leaves a controller that hangs and has been replaced.
+VALIDATION_TIMEOUT_S = 3600.0
+VALIDATING_METHOD_PREFIXES = ("StartRollout", "PlanRollout", "Activate", "Rollback")
 RETRY_INTERVAL_S = 0.05
 ROLLOUT_ELECTION_TIMEOUT_S = 600.0
 PROGRESS_INTERVAL_MS = 1000
@@ -76,15 +80,24 @@ class AdminSession(Connection):
             for offset in range(len(self._addresses)):
                 index = (first_index + offset) % len(self._addresses)
                 address = self._addresses[index]
+                has_answered = False
                 try:
                     # A long timeout is spent only on a controller that has just answered.
                     if timeout_s > READ_TIMEOUT_S:
                         yield from _call_once(address, "GetStatus", SUMMARY_REQUEST, READ_TIMEOUT_S)
+                    has_answered = True
                     payload = yield from _call_once(address, method, request, timeout_s)
                 except LockstepError as error:
                     if error.code not in RETRY_CODES:
                         raise
                     last_error = error
+                    if (
+                        error.code == "DEADLINE_EXCEEDED"
+                        and timeout_s < VALIDATION_TIMEOUT_S
+                        and method.startswith(VALIDATING_METHOD_PREFIXES)
+                        and has_answered
+                    ):
+                        timeout_s, deadline = VALIDATION_TIMEOUT_S, math.inf
                 else:
                     self._leader_index = index
                     return response_type.FromString(payload)

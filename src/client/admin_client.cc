@@ -17,6 +17,9 @@ namespace {
 // Short, because a paused controller accepts a connection and then stays silent.
 constexpr Duration kReadTimeout = std::chrono::seconds(3);
 constexpr Duration kCommandTimeout = std::chrono::seconds(60);
+// A validation reads much of a version from the store. The first attempt still has the shorter
+// timeout, after which the call leaves a controller that hangs and has been replaced.
+constexpr Duration kValidationTimeout = std::chrono::hours(1);
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(25);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kRolloutElectionTimeout = std::chrono::minutes(10);
@@ -90,7 +93,8 @@ absl::Status AdminClient::FindLeader() {
 template <typename Request, typename Response>
 absl::StatusOr<Response> AdminClient::CallLeader(Method<Request, Response> method,
                                                  const Request& request, Duration timeout,
-                                                 Duration election_timeout) {
+                                                 Duration election_timeout,
+                                                 Duration retry_timeout) {
   TimePoint deadline = TimePoint::max();
   Backoff backoff(kFirstRetryDelay, kMaxRetryDelay);
   while (true) {
@@ -101,6 +105,10 @@ absl::StatusOr<Response> AdminClient::CallLeader(Method<Request, Response> metho
       auto response = CallOnce(*leader_index_, method, request, timeout, options_.stop_token);
       if (response.ok()) return response;
       status = response.status();
+      if (absl::IsDeadlineExceeded(status) && timeout < retry_timeout) {
+        timeout = retry_timeout;
+        deadline = TimePoint::max();
+      }
     }
     if (!IsRetryable(status)) return status;
     leader_index_.reset();
@@ -116,8 +124,8 @@ absl::StatusOr<Response> AdminClient::CallLeader(Method<Request, Response> metho
 
 template <typename Request, typename Response>
 absl::StatusOr<Response> AdminClient::SendCommand(Method<Request, Response> method,
-                                                  const Request& request) {
-  return CallLeader(method, request, kCommandTimeout, options_.election_timeout);
+                                                  const Request& request, Duration retry_timeout) {
+  return CallLeader(method, request, kCommandTimeout, options_.election_timeout, retry_timeout);
 }
 
 absl::StatusOr<v1::ClusterStatus> AdminClient::GetStatus(bool omit_replicas) {
@@ -138,7 +146,7 @@ absl::StatusOr<v1::RolloutPlan> AdminClient::PlanRollout(const std::string& vers
   v1::StartRolloutRequest request;
   request.set_version(version);
   *request.mutable_options() = options;
-  return SendCommand(&Stub::PlanRollout, request);
+  return SendCommand(&Stub::PlanRollout, request, kValidationTimeout);
 }
 
 absl::StatusOr<uint64_t> AdminClient::StartRollout(const std::string& version,
@@ -147,14 +155,15 @@ absl::StatusOr<uint64_t> AdminClient::StartRollout(const std::string& version,
   LOCKSTEP_ASSIGN_OR_RETURN(*request.mutable_header(), MakeHeaderAtCurrentEpoch());
   request.set_version(version);
   *request.mutable_options() = options;
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(&Stub::StartRollout, request));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response,
+                            SendCommand(&Stub::StartRollout, request, kValidationTimeout));
   return response.rollout_id();
 }
 
 absl::StatusOr<uint64_t> AdminClient::SendRolloutCommand(
     Method<v1::CommandHeader, v1::CommandResponse> method) {
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::CommandHeader header, MakeHeaderAtCurrentEpoch());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, header));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, header, kValidationTimeout));
   return response.rollout_id();
 }
 
@@ -165,7 +174,7 @@ absl::StatusOr<uint64_t> AdminClient::SendVersionCommand(
   *request.mutable_header() = MakeHeader();
   request.set_version(version);
   request.set_discard_upserts(discards_upserts);
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, request));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, request, kValidationTimeout));
   return response.rollout_id();
 }
 

@@ -77,11 +77,14 @@ class AdminClient {
                                     const Request& request, Duration timeout,
                                     const std::stop_token& stop_token) const;
   absl::Status FindLeader();
+  // A longer `retry_timeout` replaces `timeout` once an attempt has exceeded that.
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallLeader(Method<Request, Response> method, const Request& request,
-                                      Duration timeout, Duration election_timeout);
+                                      Duration timeout, Duration election_timeout,
+                                      Duration retry_timeout = {});
   template <typename Request, typename Response>
-  absl::StatusOr<Response> SendCommand(Method<Request, Response> method, const Request& request);
+  absl::StatusOr<Response> SendCommand(Method<Request, Response> method, const Request& request,
+                                       Duration retry_timeout = {});
 
   absl::StatusOr<v1::CommandHeader> MakeHeaderAtCurrentEpoch();
   absl::StatusOr<uint64_t> SendRolloutCommand(
