@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness import Store, check_answer, make_catalog, make_queries
+from harness import Store, check_answer, make_catalog, make_queries, wait_until
 from harness.files import get_file_sizes
 
 
@@ -93,3 +93,37 @@ def test_gc_deletes_nothing_when_it_cannot_be_sure(store, start_cluster, tmp_pat
     error = run_gc(cluster, "--controller-timeout=1s", expected_status=1).stderr
     assert "cannot ask the cluster" in error
     assert list_versions(store) == list_versions(other_store) == ["v1", "v2"]
+
+
+def test_gc_keeps_a_version_that_was_built_again(store, start_cluster):
+    for seed, name in enumerate(["v1", "rebuilt", "unused"]):
+        store.build_version(name, make_catalog(seed=seed, space=name))
+    make_files_old(store)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    store.build_version("rebuilt", make_catalog(seed=1, space="rebuilt"))
+    run_gc(cluster)
+    assert list_versions(store) == ["rebuilt", "v1"]
+
+
+def test_gc_refuses_the_store_of_a_cluster_that_holds_its_first_version(store, start_cluster):
+    for seed, name in enumerate(["v1", "v2"]):
+        store.build_version(name, make_catalog(seed=seed, space=name))
+    make_files_old(store)
+    first, second = (start_cluster(servers=1, replicas=1) for _ in range(2))
+    first.run_command("rollout", "v1")
+    second.run_command("rollout", "v2", "--hold")
+    assert "another cluster" in run_gc(first, expected_status=1).stderr
+    assert list_versions(store) == ["v1", "v2"]
+
+
+def test_controller_restores_the_name_that_a_killed_gc_has_deleted(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    path = store.path / "versions/v1.json"
+    content = path.read_bytes()
+    path.unlink()
+    wait_until(path.exists, "the name of the active version")
+    assert path.read_bytes() == content
+    run_gc(cluster)

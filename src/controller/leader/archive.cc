@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/backoff.h"
+#include "common/digest.h"
 #include "controller/core/status.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::controller {
 namespace {
@@ -13,6 +15,25 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 100ms;
 // The store can be restored, or written by a deposed leader, without any event in etcd.
 constexpr Duration kReconcileInterval = 5s;
+
+// `gc` deletes a version's name before it learns that a rollout of that version has just started,
+// and may die before it has written the name again.
+absl::Status RestoreVersionNames(const Leader& leader, store::Store& store) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader.GetState());
+  const v1::ListReferencesResponse references = ListStoreReferences(*state->snapshot.table);
+  for (int index = 0; index < references.versions_size(); ++index) {
+    const std::string key = manifest::GetVersionKey(references.versions(index));
+    const std::string& digest = references.blob_digests(index);
+    if (!IsDigest(digest) || !absl::IsNotFound(store.GetObjectInfo(key).status())) continue;
+    const absl::StatusOr<std::string> bytes =
+        store::ReadWholeObject(store, store::GetBlobKey(digest), manifest::kMaxManifestBytes);
+    if (!bytes.ok() || ComputeDigest(*bytes) != digest) continue;
+    spdlog::warn("restoring {}, because the cluster uses that version", key);
+    const absl::Status status = store.PutObject(key, *bytes, store::PutMode::kIfAbsent);
+    if (!absl::IsAlreadyExists(status)) LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -121,6 +142,7 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
     absl::Status status = RecoverState();
     if (status.ok() && scheduler_.GetTime() >= reconcile_time) {
       status = ReconcileBlocklist().status();
+      if (status.ok()) status = RestoreVersionNames(leader_, store_);
       if (status.ok()) reconcile_time = scheduler_.GetTime() + kReconcileInterval;
     }
     // This controller does not lead, or the cluster does not exist yet.
