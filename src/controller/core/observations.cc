@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "controller/core/membership.h"
+#include "controller/core/versions.h"
 
 namespace lockstep::controller {
 namespace {
@@ -15,6 +16,25 @@ constexpr Duration kTableTimeRetention = std::chrono::minutes(2);
 constexpr Duration kLagTimeout = std::chrono::seconds(10);
 constexpr double kFallbackHalfLifeSeconds = 10;
 
+// Returns whether a shard of the previous version has replicas on live nodes, and none that is
+// warm.
+bool IsPreviousVersionLoading(const Snapshot& snapshot) {
+  const internal::RoutingTable& table = *snapshot.table;
+  if (!table.has_previous()) return false;
+  const ShardsByDigest shards = IndexShards(table.previous());
+  std::map<uint32_t, bool> is_warm_by_shard;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards.find(assignment.segment_digest());
+      if (report == nullptr || shard == shards.end()) continue;
+      bool& is_warm = is_warm_by_shard[shard->second];
+      is_warm = is_warm || IsReportedWarm(*report, assignment);
+    }
+  }
+  return std::ranges::any_of(is_warm_by_shard, [](const auto& entry) { return !entry.second; });
+}
+
 }  // namespace
 
 void Observations::RecordSnapshot(const Snapshot& snapshot) {
@@ -22,6 +42,7 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
   const Reports& reports = snapshot.reports;
   const TimePoint now = snapshot.now;
   RecordLoadingNodes(snapshot);
+  if (IsPreviousVersionLoading(snapshot)) previous_loading_time_ = now;
   double fallback_qps = 0;
   for (const auto& [name, router] : reports.routers) fallback_qps += router->fallback_qps();
   const double elapsed_seconds = ToSeconds(now - std::exchange(snapshot_time_, now));

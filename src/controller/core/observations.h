@@ -25,6 +25,11 @@ class Observations {
                                            TimePoint now) const;
   // The routers' total rate on the previous version. It falls gradually, so a pause changes little.
   double GetFallbackQps() const { return fallback_qps_; }
+  // Returns whether, within `period`, a shard of the previous version had only replicas that were
+  // loading. Routers are then not ready, so its clients may have been unable to ask.
+  bool WasPreviousVersionLoading(Duration period, TimePoint now) const {
+    return previous_loading_time_ && now - *previous_loading_time_ < period;
+  }
 
  private:
   void RecordLoadingNodes(const Snapshot& snapshot);
@@ -33,6 +38,7 @@ class Observations {
   std::map<uint64_t, TimePoint> table_times_;
   TimePoint snapshot_time_;
   double fallback_qps_ = 0;
+  std::optional<TimePoint> previous_loading_time_;
   std::vector<std::string> loading_names_;
   // When `loading_names_` last changed.
   TimePoint lag_start_;

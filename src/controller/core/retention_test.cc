@@ -61,6 +61,20 @@ TEST_F(RetentionTest, RetentionWithoutACheckpointStartsFromTheWallClock) {
   EXPECT_FALSE(GetTable().has_previous());
 }
 
+TEST_F(RetentionTest, VersionIsNotIdleWhileItsReplicasLoadAfterARestart) {
+  RunRollout(second_);
+  for (auto& [name, node] : cluster_.nodes) {
+    node.warm_digests.clear();
+    node.stalled = true;
+  }
+  cluster_.AdvanceTime(5min);
+  for (auto& [name, node] : cluster_.nodes) node.stalled = false;
+  cluster_.AdvanceTime(9s);
+  EXPECT_TRUE(GetTable().has_previous());
+  cluster_.AdvanceTime(1s);
+  EXPECT_FALSE(GetTable().has_previous());
+}
+
 TEST_F(RetentionTest, FrequentUpsertsDoNotKeepAnUnusedVersion) {
   v1::RolloutOptions options;
   options.set_retain_ms(0);

@@ -219,6 +219,7 @@ bool IsPreviousVersionIdle(const TableUpdate& update) {
   };
   return !IsFrozen(update.table) && !update.reports.nodes.empty() &&
          !IsPreviousVersionRecent(update) &&
+         !update.observations.WasPreviousVersionLoading(idle_period, update.now) &&
          std::ranges::all_of(update.reports.routers, is_router_idle) &&
          std::ranges::all_of(update.reports.nodes, is_node_idle);
 }

@@ -361,10 +361,36 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
     statistics_.observations.RecordError(
         pinned.routes != nullptr ? pinned.choices[index].version->entry : nullptr, status);
   }
+  if (!absl::IsInvalidArgument(status)) RecordPreviousVersionUse(pinned.call, now);
   UnpinCall(pinned, now);
   if (pinned.call.finished_batch != nullptr) pinned.call.finished_batch->Swap(&pinned.call.batch);
   pinned.call.on_finish(status, pinned.responses);
   waiting_calls_.erase(pinned.position);
+}
+
+void Engine::RecordPreviousVersionUse(const SearchCall& call, TimePoint now) {
+  constexpr Duration kUseRecordInterval = std::chrono::milliseconds(500);
+  constexpr size_t kNotifiedNodeCount = 3;
+  if (routes_ == nullptr || !routes_->previous || now < next_use_record_time_) return;
+  const VersionRoutes& previous = *routes_->previous;
+  const auto asks_for_previous = [&](const v1::SearchRequest& request) {
+    const absl::StatusOr<VersionChoice> choice = ChooseVersion(*routes_, request);
+    return choice.ok() && choice->version == &previous;
+  };
+  if (std::ranges::none_of(call.batch.requests(), asks_for_previous)) return;
+  next_use_record_time_ = now + kUseRecordInterval;
+  statistics_.has_previous_version_request = true;
+  size_t notified_count = 0;
+  for (NodeIndex node = 0; node < previous.nodes.size() && notified_count < kNotifiedNodeCount;
+       ++node) {
+    if (previous.nodes[node].shards.empty() || routes_->nodes[node].suspect ||
+        node == monitor_.GetLocalNode() ||
+        monitor_.GetState(node).reachability != Reachability::kUp) {
+      continue;
+    }
+    outbox_.SendPing(node, previous.entry->manifest().digest());
+    ++notified_count;
+  }
 }
 
 void Engine::FailCalls(const absl::Status& status, TimePoint now) {

@@ -81,6 +81,9 @@ class Engine {
   void CompleteCall(PinnedCall& pinned, TimePoint now);
   void UnpinCall(PinnedCall& pinned, TimePoint now);
   void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
+  // Keeps the previous version from being retired if `call` asks for it: through the router's
+  // report, and through some nodes' reports in case the router has no lease.
+  void RecordPreviousVersionUse(const SearchCall& call, TimePoint now);
 
   // Starts a waiting call, fails it, or leaves it waiting.
   void RouteCall(PinnedCall& pinned, TimePoint now);
@@ -112,6 +115,8 @@ class Engine {
   // The number of running calls, by the number of their table.
   std::map<uint64_t, size_t> pinned_counts_;
   uint64_t status_revision_ = 0;
+  // RecordPreviousVersionUse does nothing before this time.
+  TimePoint next_use_record_time_;
 };
 
 }  // namespace lockstep::router

@@ -156,6 +156,9 @@ void FakeCluster::SendFrame(NodeIndex node, const internal::RequestFrame& frame)
 }
 
 void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& frame) {
+  if (!frame.requested_manifest_digest().empty()) {
+    nodes[node].requested_manifest_digests.insert(frame.requested_manifest_digest());
+  }
   FakeNode& state = nodes[node];
   if (state.state == FakeNode::State::kKilled) return KillNode(node);
   if (frame.queries().empty() && frame.cancelled_request_ids().empty()) SendReply(node, {});

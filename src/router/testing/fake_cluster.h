@@ -32,6 +32,7 @@ struct FakeNode {
   TimePoint busy_until;
   std::vector<internal::SubQuery> received_queries;
   std::set<uint64_t> cancelled_request_ids;
+  std::set<std::string> requested_manifest_digests;
 };
 
 struct CallResult {

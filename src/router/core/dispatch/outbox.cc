@@ -40,9 +40,10 @@ void Outbox::DiscardFrame(NodeIndex node) {
   frames_[node].size_bytes = 0;
 }
 
-void Outbox::SendPing(NodeIndex node) {
+void Outbox::SendPing(NodeIndex node, const std::string& requested_manifest_digest) {
   internal::RequestFrame ping;
   ping.set_table_number(table_number_);
+  ping.set_requested_manifest_digest(requested_manifest_digest);
   transport_.SendFrame(node, ping);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "lockstep/internal/frames.pb.h"
@@ -34,7 +35,7 @@ class Outbox {
   internal::SubQuery& AddSubQuery(NodeIndex node, size_t size_bytes);
   void AddCancellation(NodeIndex node, uint64_t request_id);
   void DiscardFrame(NodeIndex node);
-  void SendPing(NodeIndex node);
+  void SendPing(NodeIndex node, const std::string& requested_manifest_digest = "");
   // Cancellations wait a few milliseconds for a sub-query to the same node, which saves a packet.
   void SendFrames(TimePoint now);
   TimePoint GetFlushTime() const { return flush_time_; }

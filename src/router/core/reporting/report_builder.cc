@@ -35,7 +35,7 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
   }
   window_errors_.last_failure.Update(statistics.observations.last_failure);
   window_shard_searches_.MergeCounts(statistics.shard_searches);
-  if (statistics.fallback_count == 0) return;
+  if (statistics.fallback_count == 0 && !statistics.has_previous_version_request) return;
   window_fallback_count_ += statistics.fallback_count;
   fallback_time_ = now;
   report_.set_fallback_idle_seconds(0);
@@ -44,7 +44,9 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
 const internal::RouterReport& ReportBuilder::BuildReport(const internal::RoutingTable& table,
                                                          const std::string& blocklist_digest,
                                                          TimePoint now) {
-  if (std::exchange(epoch_, table.epoch()) != table.epoch()) {
+  // An upsert does not change the previous version.
+  const uint64_t full_epoch = table.epoch() - table.upsert_count();
+  if (std::exchange(full_epoch_, full_epoch) != full_epoch) {
     fallback_time_ = now;
     report_.set_fallback_idle_seconds(0);
   }

@@ -38,7 +38,8 @@ class ReportBuilder {
 
   internal::RouterReport report_;
   std::vector<EngineStatus> statuses_;
-  uint64_t epoch_ = 0;
+  // Of the last full activation.
+  uint64_t full_epoch_ = 0;
   TimePoint fallback_time_;
   TimePoint window_start_;
   uint64_t window_fallback_count_ = 0;

@@ -29,6 +29,8 @@ struct Statistics {
   QueryObservations observations;
   ShardSearches shard_searches;
   uint64_t fallback_count = 0;
+  // A call asked for the previous version, whatever its outcome.
+  bool has_previous_version_request = false;
   uint64_t forwarded_count = 0;
   uint64_t partial_count = 0;
   uint64_t restart_count = 0;

@@ -1,0 +1,50 @@
+// What keeps the previous version from being retired while a client asks for it.
+
+#include "common/testing/assertions.h"
+#include "router/core/reporting/report_builder.h"
+#include "router/testing/fake_cluster.h"
+
+namespace lockstep::router {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(PreviousVersionUseTest, FailedQueryCountsAsAUse) {
+  FakeCluster cluster;
+  cluster.ActivateVersion(cluster.AddVersion("v2", "b"));
+  for (NodeIndex node = 0; node < cluster.nodes.size(); ++node) cluster.KillNode(node);
+  const TimePoint start;
+  ReportBuilder builder(1, start);
+  const auto measure_idle_seconds = [&](const std::string& space, TimePoint time) {
+    EXPECT_FALSE(cluster.RunSearch(MakeRequest(10, space)).ok());
+    builder.AddStatistics(cluster.engine.TakeStatistics(), time);
+    return builder.BuildReport({}, "", time + 1s).fallback_idle_seconds();
+  };
+  EXPECT_EQ(measure_idle_seconds("b", start + 20s), 21);
+  EXPECT_EQ(measure_idle_seconds("a", start + 40s), 1);
+}
+
+TEST(PreviousVersionUseTest, ServerThatAnswersLocallyTellsItsPeers) {
+  FakeCluster cluster({.nodes_per_zone = 1, .is_server = true}, {});
+  cluster.ActivateVersion(cluster.AddVersion("v2", "b"));
+  ASSERT_OK(cluster.RunSearch(MakeRequest(10, "b")));
+  cluster.AdvanceTime(1s);
+  EXPECT_THAT(cluster.nodes[1].requested_manifest_digests, testing::IsEmpty());
+  ASSERT_OK(cluster.RunSearch(MakeRequest(10, "a")));
+  cluster.AdvanceTime(1s);
+  EXPECT_THAT(cluster.nodes[1].requested_manifest_digests, testing::ElementsAre("v1"));
+}
+
+TEST(PreviousVersionUseTest, UpsertDoesNotResetTheIdleTime) {
+  const TimePoint start;
+  ReportBuilder builder(1, start);
+  internal::RoutingTable table;
+  table.set_epoch(2);
+  builder.BuildReport(table, "", start);
+  table.set_epoch(3);
+  table.set_upsert_count(1);
+  EXPECT_EQ(builder.BuildReport(table, "", start + 5s).fallback_idle_seconds(), 5);
+}
+
+}  // namespace
+}  // namespace lockstep::router
