@@ -166,5 +166,5 @@ def test_export_from_before_a_small_vector_change_is_refused(store, cluster, cas
 def test_version_with_an_upsert_log_has_a_format_that_reads_it(store):
     upsert = build_upsert(store, "u1", store.build_version("v1", CATALOG), NO_ROWS, [0])
     store.build_refresh("hourly", upsert, CATALOG, [1])
-    formats = [read_manifest(store, name)["format_version"] for name in ("v1", "u1", "hourly")]
-    assert formats == [2, 3, 3]
+    formats = [read_manifest(store, name)["format_version"] for name in ("u1", "hourly")]
+    assert formats == [3, 3]

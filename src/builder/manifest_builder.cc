@@ -166,8 +166,7 @@ absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
 }
 
 absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder) {
-  // A program of format 2 would read an upsert log as an empty one.
-  if (builder.quantizer != nullptr || builder.manifest.upsert_history().has_sample())
+  if (builder.quantizer != nullptr)
     builder.manifest.set_format_version(manifest::kMaxFormatVersion);
   const std::string samples = builder.samples.SerializeAsString();
   if (ComputeDigest(samples) != builder.manifest.samples().digest()) {

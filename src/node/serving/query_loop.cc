@@ -172,10 +172,10 @@ void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) 
   for (const uint64_t request_id : frame.cancelled_request_ids()) session.CancelTask(request_id);
   const bool is_ping = frame.queries().empty() && frame.cancelled_request_ids().empty();
   if (!is_ping) return;
-  session.RequestFlush();
   if (const ServedVersion* version = catalog->FindVersion(frame.requested_manifest_digest())) {
     version->loaded->last_use_time = now;
   }
+  session.RequestFlush();
 }
 
 void QueryLoop::StartTask(uint64_t session_id, RouterSession& session, internal::SubQuery& query,

@@ -202,6 +202,18 @@ TEST_F(QueryServerTest, PingsExchangeTableNumbers) {
   EXPECT_EQ(newer_table_number_, 9);
 }
 
+TEST_F(QueryServerTest, PingThatNamesAManifestCountsAsItsUse) {
+  const std::shared_ptr<const LoadedVersion> version = catalog_.GetCatalog()->versions[0].loaded;
+  version->last_use_time = TimePoint();
+  for (const std::string& digest : {std::string(), version->digest}) {
+    internal::RequestFrame frame;
+    frame.set_requested_manifest_digest(digest);
+    client_.SendFrame(frame);
+    ASSERT_TRUE(client_.ReceiveFrame());
+    EXPECT_EQ(version->last_use_time.load() == TimePoint(), digest.empty());
+  }
+}
+
 TEST_F(QueryServerTest, MalformedFramesCloseOnlyTheirConnection) {
   internal::RequestFrame crowded_frame;
   for (size_t i = 0; i <= QueryLoop::kMaxFrameQueryCount; ++i) crowded_frame.add_queries();
