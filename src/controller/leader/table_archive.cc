@@ -170,6 +170,8 @@ absl::Status TableArchive::Synchronize() {
 absl::Status TableArchive::ReadStore(const LeaderState& state) {
   const bool has_read = GetProgress().HasRead(state);
   if (has_read && scheduler_.GetTime() < next_read_time_) return absl::OkStatus();
+  // `receipts_` is about to be replaced, perhaps for a state that is outdated.
+  if (!has_read) SetProgress({});
   const internal::RoutingTable& table = *state.snapshot.table;
   const RecordLog log = RecordLog::OpenTableLog(store_, table.cluster_id());
   StoredTable stored{.cluster_id = table.cluster_id()};

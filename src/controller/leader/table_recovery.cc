@@ -118,6 +118,10 @@ std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable() const 
   state.set_recovery_count(best.recovery_count);
   if (etcd_table_->number() > 0 && etcd_table_->cluster_id() != table.cluster_id()) {
     state.add_replaced_cluster_ids(etcd_table_->cluster_id());
+    for (internal::NodeEntry& node : *table.mutable_nodes()) {
+      const internal::NodeEntry* replaced = cluster::FindNode(*etcd_table_, node.name());
+      if (replaced != nullptr && replaced->draining()) node.set_draining(true);
+    }
   }
   table.set_number(std::max(best.highest_number, etcd_table_->number() + 1));
   // The epoch of a discarded or corrupt table must not be used for another version.

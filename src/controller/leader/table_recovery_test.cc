@@ -92,13 +92,16 @@ TEST(TableRecoveryTest, SkipsTheEpochOfACorruptRecord) {
 }
 
 TEST(TableRecoveryTest, TheClusterOfMostProcessesReplacesOneWithoutAnEpoch) {
-  TableRecovery recovery = StartRecovery(MakeTable(0, 9, 9, "temporary"));
+  RoutingTable temporary = MakeTable(0, 9, 9, "temporary");
+  temporary.mutable_nodes(1)->set_draining(true);
+  TableRecovery recovery = StartRecovery(temporary);
   recovery.RecordPeerTable("a", MakeTable(9, 9, 9, "earlier"));
   recovery.RecordPeerTable("b", MakeTable(1, 1, 1));
   recovery.RecordPeerTable("c", MakeTable(1, 1, 1));
   const RoutingTable table = GetRecoveredTable(recovery);
   EXPECT_EQ(table.cluster_id(), "cluster");
   EXPECT_THAT(table.controller().replaced_cluster_ids(), testing::ElementsAre("temporary"));
+  EXPECT_TRUE(cluster::FindNode(table, "b")->draining());
 }
 
 TEST(TableRecoveryTest, NoOtherClusterReplacesOneWithAnEpoch) {
