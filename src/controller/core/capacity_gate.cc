@@ -65,8 +65,7 @@ bool IsClearlyMoreExpensive(const TableUpdate& update, const internal::VersionEn
 }  // namespace
 
 void RecordPeakLoad(TableUpdate& update) {
-  double qps = 0;
-  for (const auto& [name, router] : update.reports.routers) qps += router->query_qps();
+  const double qps = SumOrdinaryQps(update.reports);
   if (qps < kMinRecordedQps) return;
   const int64_t hour = update.wall_time_ms / kMillisecondsPerHour;
   auto& peaks = *update.GetMutableState().mutable_hourly_peaks();
@@ -80,6 +79,7 @@ internal::HourlyPeak GetPeakLoad(const internal::ControllerState& state, int64_t
   for (const internal::HourlyPeak& peak : state.hourly_peaks()) {
     if (peak.hour() + kPeakHourCount >= wall_time_ms / kMillisecondsPerHour) {
       highest.set_qps(std::max(highest.qps(), peak.qps()));
+      highest.set_steady_qps(std::max(highest.steady_qps(), peak.steady_qps()));
       highest.set_busy_thread_count(
           std::max(highest.busy_thread_count(), peak.busy_thread_count()));
     }

@@ -14,6 +14,8 @@ namespace {
 
 // Each recorded change is a table write.
 constexpr double kRecordingStep = 1.1;
+// Of the peak over the highest rate whose CPU time was recorded; above the recording steps' error.
+constexpr double kMaxUnmeasuredRatio = 1.25;
 // The CPU time of a sub-query outside the index: two frames, and its part of the merge.
 constexpr double kMessageSeconds = 40e-6;
 // The previous version's rate is rounded to this share of the peak, so that noise causes no
@@ -39,12 +41,25 @@ void RecordBusyThreads(TableUpdate& update) {
   auto& peaks = *update.GetMutableState().mutable_hourly_peaks();
   double busy_count = 0;
   for (const auto& [name, report] : update.reports.nodes) busy_count += report->busy_thread_count();
-  if (!peaks.empty() && table.has_active() && !table.has_next() &&
-      busy_count > kRecordingStep * peaks.rbegin()->busy_thread_count() &&
-      std::ranges::min(CountServingReplicas(table, update.reports, table.active())) >=
+  if (peaks.empty() || !table.has_active() || table.has_next()) return;
+  internal::HourlyPeak& peak = *peaks.rbegin();
+  const double qps = SumOrdinaryQps(update.reports);
+  const bool is_busier = busy_count > kRecordingStep * peak.busy_thread_count();
+  const bool is_faster = qps > kRecordingStep * peak.steady_qps();
+  if ((!is_busier && !is_faster) ||
+      std::ranges::min(CountServingReplicas(table, update.reports, table.active())) <
           std::min<size_t>(update.options.placement.replicas, table.nodes_size())) {
-    peaks.rbegin()->set_busy_thread_count(busy_count);
+    return;
   }
+  if (is_busier) peak.set_busy_thread_count(busy_count);
+  if (is_faster) peak.set_steady_qps(qps);
+}
+
+double SumOrdinaryQps(const Reports& reports) {
+  double qps = 0;
+  for (const auto& [name, router] : reports.routers)
+    qps += router->query_qps() - router->bulk_qps();
+  return qps;
 }
 
 uint32_t CountSearchThreads(const Reports& reports) {
@@ -59,7 +74,8 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
   if (!table.has_active() || update.reports.nodes.empty()) return load;
   load.threads_per_node =
       std::max(1.0, 1.0 * CountSearchThreads(update.reports) / update.reports.nodes.size());
-  if (const std::optional<QueryCost> cost = EstimateQueryCost(update.reports, table.active())) {
+  const std::optional<QueryCost> cost = EstimateQueryCost(update.reports, table.active());
+  if (cost) {
     load.search_seconds = cost->whole_seconds - cost->sub_query_seconds;
     load.sub_query_seconds += cost->sub_query_seconds;
   }
@@ -69,14 +85,22 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
         std::min(1.0, std::reduce(loads.begin(), loads.end(), 0.0) / loads.size());
   }
   const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
-  if (peak.busy_thread_count() == 0) return load;
-  // The peak measures the whole cost of a query at the steady fan-out.
-  const double query_seconds = peak.busy_thread_count() / peak.qps();
+  if (peak.qps() == 0) return load;
   const double node_count =
       std::min<double>(table.active().segments_size(),
                        std::ceil(1.0 * table.nodes_size() / update.options.placement.replicas));
   const double fan_out =
       node_count * load.GetNodeProbability(table.active().segments_size() / node_count);
+  // The peak measures the whole cost of a query at the steady fan-out.
+  double query_seconds = peak.busy_thread_count() / peak.qps();
+  if (cost && peak.qps() > kMaxUnmeasuredRatio * peak.steady_qps()) {
+    // Those threads were busy with a far lower rate, so the nodes' own timing stands in, up to the
+    // cost at which they could still have answered the peak.
+    query_seconds =
+        std::max(query_seconds, std::min(load.search_seconds + (fan_out * load.sub_query_seconds),
+                                         CountSearchThreads(update.reports) / peak.qps()));
+  }
+  if (query_seconds == 0) return load;
   load.sub_query_seconds = std::min(load.sub_query_seconds, query_seconds / fan_out);
   load.search_seconds = query_seconds - (fan_out * load.sub_query_seconds);
   load.peak_qps = peak.qps();

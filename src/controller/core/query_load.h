@@ -11,6 +11,9 @@ namespace lockstep::controller {
 // node makes queries more expensive, so such times are not recorded.
 void RecordBusyThreads(TableUpdate& update);
 
+// Returns the rate of answered queries, without bulk calls.
+double SumOrdinaryQps(const Reports& reports);
+
 // The sum over the nodes that hold a lease.
 uint32_t CountSearchThreads(const Reports& reports);
 

@@ -147,6 +147,21 @@ TEST(CapacityTest, RefusesWhatCannotCarryThePeakUnlessForcedOrThePeakHasPassed) 
   EXPECT_OK(cluster.CompleteRollout(MakeVersion(2)));
 }
 
+TEST(CapacityTest, RefusesWhatCannotCarryAPeakThatCameWhileANodeWasDown) {
+  TestCluster cluster = StartCluster(12, 6, 0.01, 1.02);
+  cluster.cpu_seconds_per_shard_query["v1"] = kQuerySeconds / kShardCount;
+  cluster.RunUntilStable();
+  TestRouter& router = cluster.routers.at("router-0");
+  cluster.GetNode(0).live = false;
+  router.query_qps *= 49;
+  cluster.RunUntilStable();
+  router.query_qps /= 49;
+  cluster.GetNode(0).live = true;
+  cluster.RunUntilStable();
+  EXPECT_THAT(cluster.BeginRollout(MakeVersion(2)),
+              HasError(StatusCode::kResourceExhausted, "cannot carry the 24-hour peak"));
+}
+
 TEST(CapacityTest, QueriesThatSkipShardsOfCellsSpareThePartnerOfAFailedNode) {
   const auto predict_lowest_capacity = [](float searches_per_query) {
     TestCluster cluster = StartCluster(12, 3, 0.1);

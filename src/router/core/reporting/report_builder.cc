@@ -33,6 +33,7 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
     if (code == absl::StatusCode::kFailedPrecondition) window_errors_.wrong_space_count += count;
     if (code == absl::StatusCode::kInvalidArgument) window_errors_.rejected_count += count;
   }
+  window_ordinary_count_ += statistics.all_stages.query_count;
   window_errors_.last_failure.Update(statistics.observations.last_failure);
   window_shard_searches_.MergeCounts(statistics.shard_searches);
   if (statistics.fallback_count == 0 && !statistics.has_previous_version_request) return;
@@ -83,6 +84,9 @@ void ReportBuilder::FinishWindow(TimePoint now) {
   const double seconds = ToSeconds(now - std::exchange(window_start_, now));
   std::vector<float>& latencies = window_latency_seconds_;
   report_.set_query_qps(static_cast<double>(latencies.size()) / seconds);
+  const double ordinary_qps =
+      static_cast<double>(std::exchange(window_ordinary_count_, 0)) / seconds;
+  report_.set_bulk_qps(std::max(0.0, report_.query_qps() - ordinary_qps));
   report_.set_fallback_qps(static_cast<double>(std::exchange(window_fallback_count_, 0)) / seconds);
   const ErrorCounts errors = std::exchange(window_errors_, {});
   report_.set_failed_qps(static_cast<double>(errors.failed_count) / seconds);

@@ -42,6 +42,7 @@ class ReportBuilder {
   uint64_t full_epoch_ = 0;
   TimePoint fallback_time_;
   TimePoint window_start_;
+  uint64_t window_ordinary_count_ = 0;
   uint64_t window_fallback_count_ = 0;
   ErrorCounts window_errors_;
   std::vector<float> window_latency_seconds_;
