@@ -12,7 +12,8 @@ exited and its stack is unmapped by then, the process dies
 **Evidence.** The crash did not recur in 233 fresh clusters with nine rollouts each, nor in 7,200 dry runs, so the
 cause is inferred from the timing. The controller had no worker left after a validation. A ten-line program with the
 same use of threads, and with glibc's stack cache off, died of SIGSEGV in one of twelve runs of 100 to 200 s, and in
-none of six with the handle. That is too rare to prove the cause, and no stack was captured.
+none of six with the handle. The kernel logged that fault inside `pthread_detach`. The controller's own fault address
+is unknown, so the cause is likely but not proven.
 
 **Fix.** The controller holds a `task_scheduler_handle`, so its workers live as long as the process. Nodes use oneTBB
 only in an arena without workers, and commands use it from the main thread. The test harness now fails any test in

@@ -40,7 +40,10 @@ class DeadlineExceededError(LockstepError):
 
 
 class BusyError(LockstepError):
-    """The admin command changed nothing, and may succeed later."""
+    """The admin command may succeed later.
+
+    It changed nothing, unless the message says that it awaits the store or a router.
+    """
 
 
 class BuildError(LockstepError):
