@@ -165,7 +165,9 @@ class RolloutOptions(google.protobuf.message.Message):
     """Overrides the stale-base refusal and the checks of capacity, nothing else."""
 
     retain_ms: builtins.int
-    """The previous version stays resident at least this long. The default is 2 minutes."""
+    """The previous version stays resident at least this long, unless it is idle and the next rollout
+    replaces it. The default is 2 minutes.
+    """
 
     max_retain_ms: builtins.int
     """The previous version is retired after this long even if it is in use. The default is never."""
