@@ -5,10 +5,24 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries
-from harness.upserts import build_upsert, draw_changes, read_manifest
+from harness.upserts import build_upsert, draw_changes, read_manifest, run_upsert
 
 DIMENSION = 8
 QUERIES = make_queries(300, DIMENSION)
+# The protobuf tag of SampleSet.rebuild_source.
+REBUILD_SOURCE_TAG = b"\x8a\x07"
+
+
+def check_equal_content(store, rebuilt_name, expected_name):
+    """The versions may differ in their names, and in the source that ends the rebuild's samples."""
+    manifests = [read_manifest(store, name) | {"name": ""} for name in (rebuilt_name, expected_name)]
+    rebuilt_samples, expected_samples = (
+        (store.path / "blobs" / manifest.pop("samples")["digest"]).read_bytes()
+        for manifest in manifests
+    )
+    assert manifests[0] == manifests[1]
+    source_size = len(rebuilt_samples) - len(expected_samples) - len(REBUILD_SOURCE_TAG) - 1
+    assert rebuilt_samples.startswith(expected_samples + REBUILD_SOURCE_TAG + bytes([source_size]))
 
 
 @pytest.mark.parametrize(
@@ -34,16 +48,88 @@ def test_rebuild_of_upserts_equals_a_build_of_their_rows(store, tmp_path, flags)
 
     store.run_rebuild("rebuilt", "v2", queries=tmp_path / "queries.npy")
 
-    expected = read_manifest(store, "expected")
-    assert expected["index_type"] == flags["index"]
-    assert read_manifest(store, "rebuilt") == expected | {"name": "rebuilt"}
+    assert read_manifest(store, "expected")["index_type"] == flags["index"]
+    check_equal_content(store, "rebuilt", "expected")
 
 
 def test_rebuild_keeps_the_sample_queries_and_a_shard_assignment_with_an_empty_shard(store):
     catalog = make_catalog(300, DIMENSION, shard_count=3)
     store.build_version("v1", replace(catalog, shards=np.arange(300) % 2 * 2), QUERIES)
     store.run_rebuild("v2", "v1")
-    assert read_manifest(store, "v2") == read_manifest(store, "v1") | {"name": "v2"}
+    check_equal_content(store, "v2", "v1")
+
+
+def test_rebuild_keeps_float32_for_values_that_fit_float16(store):
+    catalog = make_catalog(300, DIMENSION)
+    rounded = replace(catalog, vectors=catalog.vectors.astype(np.float16))
+    store.build_version("v1", rounded, vector_type="float32")
+    store.run_rebuild("v2", "v1")
+    assert read_manifest(store, "v2")["vector_type"] == ""
+    check_equal_content(store, "v2", "v1")
+
+
+def test_rebuild_keeps_the_fallback_reason(store):
+    store.build_version("v1", make_catalog(300, DIMENSION), QUERIES[:50], index="ivf")
+    assert "exact in place of ivf" in store.run_rebuild("v2", "v1").stdout
+    check_equal_content(store, "v2", "v1")
+
+
+def test_rebuild_of_ivf_with_too_few_queries_fails(store, tmp_path):
+    store.build_version("v1", make_catalog(12_000, DIMENSION, shard_count=3), QUERIES, index="ivf")
+    np.save(tmp_path / "queries.npy", QUERIES[:50])
+    result = store.run_rebuild("v2", "v1", expected_status=1, queries=tmp_path / "queries.npy")
+    assert "--queries has 50 rows" in result.stderr
+    assert not (store.path / "versions/v2.json").exists()
+
+
+@pytest.mark.parametrize(
+    "flags", [{}, {"index": "ivf", "sharding": "cells"}], ids=["exact", "ivf_cells"]
+)
+def test_rebuild_does_not_undo_a_later_refresh(store, start_cluster, flags):
+    catalog = replace(make_catalog(12_000, DIMENSION, shard_count=3), shards=None)
+    store.build_version("v1", catalog, QUERIES, **flags)
+    store.run_rebuild("rebuilt", "v1")
+    store.run_rebuild("rebuilt_again", "rebuilt")
+    refreshed = catalog.select_rows(np.arange(100, 12_000))
+    store.run_build("refresh", refreshed, base="v1", refresh_shards="0-2")
+    run_upsert(store, "upsert", "refresh", delete_ids=refreshed.ids[:1])
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+
+    for active_name in ("refresh", "upsert"):
+        cluster.run_command("rollout", active_name)
+        for arguments in (
+            ["rebuilt"],
+            ["rebuilt", "--dry-run"],
+            ["rebuilt", "--hold"],
+            ["rebuilt_again", "--discard-upserts", "--accept-content-change"],
+        ):
+            result = cluster.run_command("rollout", *arguments, expected_status=1)
+            assert f"rebuild of v1, which is not the active version ({active_name})" in result.stderr
+        assert cluster.get_status()["active"]["version"] == active_name
+
+    cluster.run_command("rollout", "rebuilt", "--force", "--discard-upserts")
+
+
+def test_rebuild_of_the_active_items_needs_no_override(store, start_cluster):
+    catalog = make_catalog(300, DIMENSION)
+    store.build_version("v1", catalog)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    for name, source_name in [("r1", "v1"), ("r2", "v1"), ("u0", "r2")]:
+        store.run_rebuild(name, source_name)
+        cluster.run_command("rollout", name)
+
+    # Upserts continue during a rebuild, and a catch-up adds them.
+    for number in range(1, 4):
+        run_upsert(store, f"u{number}", f"u{number - 1}", delete_ids=catalog.ids[[number]])
+        cluster.run_command("rollout", f"u{number}")
+    store.run_rebuild("rebuilt", "u1")
+    assert "--discard-upserts" in cluster.run_command("rollout", "rebuilt", expected_status=1).stderr
+    cluster.run_command("rollout", "rebuilt", "--hold")
+    run_upsert(store, "complete", "rebuilt", delete_ids=catalog.ids[2:4])
+    cluster.run_command("rollout", "complete", "--hold")
+    cluster.run_command("activate", "complete")
 
 
 def test_failed_rebuild_names_the_cause_and_publishes_nothing(store, tmp_path):

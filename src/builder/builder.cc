@@ -51,7 +51,7 @@ absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& stor
   LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
                             CalibrateVersion(store, ListAllShards(version.shard_count),
                                              options.memory_limit_bytes, builder));
-  if (calibration.beats_exact) return builder;
+  if (version.rebuild_source ? calibration.meets_gates : calibration.beats_exact) return builder;
   fallback_reason =
       fmt::format("ivf cannot beat exact on this catalog at recall {}", version.target_recall);
   return std::nullopt;
@@ -123,11 +123,15 @@ absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
                                                       const BuildOptions& options,
                                                       BuildInput& input) {
   VersionOptions version = options.version;
-  std::string fallback_reason;
   if (version.index_type == index::IndexType::kIvf) {
+    std::string& fallback_reason = version.fallback_reason;
     LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ManifestBuilder> builder,
                               BuildIvfShards(store, options, input, fallback_reason));
     if (builder.has_value()) return PublishVersion(store, *builder);
+    if (version.rebuild_source) {
+      return absl::FailedPreconditionError(fallback_reason +
+                                           ", and a rebuild keeps the index of its source");
+    }
     if (version.sharding == Sharding::kCells) {
       return absl::FailedPreconditionError(fallback_reason + ", and --sharding cells needs ivf");
     }
@@ -139,7 +143,6 @@ absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
-  builder.manifest.set_fallback_reason(fallback_reason);
   return PublishVersion(store, builder);
 }
 

@@ -27,7 +27,8 @@ struct BuildOptions {
   bool requires_index = false;
 };
 
-// Builds an exact index instead of an ivf index that cannot beat it or has too few queries.
+// Builds an exact index instead of an ivf index that cannot beat it or has too few queries. A
+// rebuild keeps an ivf index at any cost, and fails if that cannot meet the recall target.
 absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
                                                       const BuildOptions& options);
 // The same from `input`, in place of `options.files`.

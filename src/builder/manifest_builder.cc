@@ -99,6 +99,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   manifest.set_space(options.space);
   manifest.set_metric(std::string(index::GetMetricName(options.metric)));
   manifest.set_index_type(std::string(index::GetIndexTypeName(options.index_type)));
+  manifest.set_fallback_reason(options.fallback_reason);
   manifest.set_dimension(input.vectors->GetDimension());
   SetColumnSchema(input, manifest);
   for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
@@ -109,6 +110,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   builder.samples.mutable_query_values()->Add(queries.begin(), queries.end());
   builder.samples.set_answer_k(kAnswerK);
   builder.samples.set_tags_keep_selectors(options.tags_keep_selectors);
+  if (options.rebuild_source) *builder.samples.mutable_rebuild_source() = *options.rebuild_source;
   AddTagFields(options.tag_fields, builder.samples);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> sample_values,

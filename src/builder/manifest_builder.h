@@ -45,6 +45,9 @@ struct VersionOptions {
   std::vector<std::string> tag_fields;
   // As in SampleSet. False only for the rebuild of a version that lacks it.
   bool tags_keep_selectors = true;
+  // These are set for a rebuild, which keeps `index_type`, and the reason for it, of its source.
+  std::optional<internal::RebuildSource> rebuild_source;
+  std::string fallback_reason;
 };
 
 // `manifest.segments` and `samples.segment_answers` have one element per shard.

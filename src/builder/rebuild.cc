@@ -9,6 +9,7 @@
 #include "manifest/byte_view.h"
 #include "manifest/cell_shards.h"
 #include "manifest/id_list.h"
+#include "manifest/rebuild_source.h"
 #include "manifest/stored_shard.h"
 
 namespace lockstep::builder {
@@ -81,22 +82,25 @@ absl::StatusOr<BuildInput> ReadLiveRows(store::Store& store, const internal::Man
 }  // namespace
 
 absl::StatusOr<manifest::StoredManifest> RebuildVersion(store::Store& store, BuildOptions options,
-                                                        const internal::Manifest& source) {
+                                                        const manifest::StoredManifest& source) {
   VersionOptions& version = options.version;
-  version.space = source.space();
-  version.shard_count = source.segments_size();
-  version.metric = manifest::GetSchema(source).metric;
-  LOCKSTEP_ASSIGN_OR_RETURN(version.index_type, index::ParseIndexType(source.index_type()));
-  version.target_recall = source.recall().target();
-  if (source.vector_type() == "float16") version.vector_type = index::VectorType::kFloat16;
-  if (manifest::HasCellShards(source)) {
+  version.space = source.manifest.space();
+  version.shard_count = source.manifest.segments_size();
+  version.metric = manifest::GetSchema(source.manifest).metric;
+  LOCKSTEP_ASSIGN_OR_RETURN(version.index_type, index::ParseIndexType(source.manifest.index_type()));
+  version.target_recall = source.manifest.recall().target();
+  if (source.manifest.vector_type() == "float16") version.vector_type = index::VectorType::kFloat16;
+  if (source.manifest.vector_type().empty()) version.vector_type = index::VectorType::kFloat32;
+  version.fallback_reason = source.manifest.fallback_reason();
+  LOCKSTEP_ASSIGN_OR_RETURN(version.rebuild_source, manifest::ResolveRebuildSource(store, source));
+  if (manifest::HasCellShards(source.manifest)) {
     version.sharding =
-        source.refreshes_by_hash() ? Sharding::kCellsRefreshedByHash : Sharding::kCells;
+        source.manifest.refreshes_by_hash() ? Sharding::kCellsRefreshedByHash : Sharding::kCells;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const ManifestBuilder stored, LoadManifestBuilder(store, source));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ManifestBuilder stored, LoadManifestBuilder(store, source.manifest));
   version.tag_fields.assign(stored.samples.tag_fields().begin(), stored.samples.tag_fields().end());
   version.tags_keep_selectors = stored.samples.tags_keep_selectors();
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, ReadLiveRows(store, source));
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, ReadLiveRows(store, source.manifest));
   input.default_queries.assign(stored.samples.query_values().begin(),
                                stored.samples.query_values().end());
   return BuildVersion(store, options, input);

@@ -8,6 +8,6 @@ namespace lockstep::builder {
 // the name, the query file and the memory limit are used; without a query file, the sample queries
 // are those of `source`. The vectors are copied to an unnamed file in the temporary directory.
 absl::StatusOr<manifest::StoredManifest> RebuildVersion(store::Store& store, BuildOptions options,
-                                                        const internal::Manifest& source);
+                                                        const manifest::StoredManifest& source);
 
 }  // namespace lockstep::builder

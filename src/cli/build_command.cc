@@ -196,7 +196,7 @@ absl::Status RunRebuild(const BuildFlags& flags) {
                             store::LockStore(*unlocked_store, store::LockRole::kBuild));
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest source,
                             manifest::ReadManifest(*store, *flags.base_name));
-  return PrintPublished(builder::RebuildVersion(*store, flags.options, source.manifest));
+  return PrintPublished(builder::RebuildVersion(*store, flags.options, source));
 }
 
 void CheckUpsertFlags(const CLI::App& command) {

@@ -35,11 +35,6 @@ def rebuild_under_the_same_name(store, name):
     """Replaces a version by its rebuild, which must have the same schema and no delta."""
     source = read_manifest(store, name)
     store.run_rebuild("copy", name)
-    # At k=300, ivf scans about half of this version's 4,000 rows, which is where exact is as cheap.
-    if name == "refresh" and "cannot beat" in read_manifest(store, "copy").get(
-        "fallback_reason", ""
-    ):
-        source["index_type"] = "exact"
     (store.path / f"versions/{name}.json").unlink()
     store.run_rebuild(name, "copy")
     (store.path / "versions/copy.json").unlink()
@@ -139,7 +134,7 @@ def test_rebuilt_versions_have_the_same_items(fixture_directory, store, start_cl
     has_cells = (store.path / "versions/cells.json").exists()
     for name in ["exact", *["cells"] * has_cells, "refresh"]:
         rebuild_under_the_same_name(store, name)
-        cluster.run_command("rollout", name)
+        cluster.run_command("rollout", name, "--force")
         check_version(cluster, fixture_directory, name, [])
 
 

@@ -8,6 +8,7 @@
 #include "manifest/content_gate.h"
 #include "manifest/fingerprint.h"
 #include "manifest/manifest.h"
+#include "manifest/rebuild_source.h"
 #include "manifest/space_check.h"
 #include "manifest/upsert_history.h"
 
@@ -159,6 +160,11 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
     candidate.content_gate.Update(uncompared_space);
     candidate.upserts = CompareWithUpserts(store, table, candidate.version);
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.upserts.status));
+  }
+  if (content_check.ok() && table.has_active()) {
+    candidate.source_check = manifest::CheckRebuildSource(store, manifest, table.active().name(),
+                                                          table.active().manifest());
+    LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.source_check));
   }
   return candidate;
 }

@@ -93,6 +93,7 @@ absl::Status CheckContent(TableUpdate& update, const Candidate& candidate,
         candidate.base_name, update.table.has_active() ? active.name() : "none"));
   }
   LOCKSTEP_RETURN_IF_ERROR(candidate.content_check);
+  if (!options.force()) LOCKSTEP_RETURN_IF_ERROR(candidate.source_check);
   if (!options.accept_content_change()) LOCKSTEP_RETURN_IF_ERROR(candidate.content_gate);
   return CheckUpserts(candidate, options, UsesUpsertSlots(update, candidate.version));
 }

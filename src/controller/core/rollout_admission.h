@@ -25,6 +25,8 @@ struct Candidate {
   std::vector<v1::ContentCheck> content_checks;
   absl::Status content_gate;
   UpsertComparison upserts;
+  // The refusal of a rebuild of an outdated version, which the force option overrides.
+  absl::Status source_check;
 };
 
 // A version whose content is at fault is recorded as a rejected rollout.
