@@ -157,6 +157,38 @@ def test_resumes_with_more_nodes_and_around_a_taken_port(store, start_cluster):
     check_answer(cluster.search(QUERY), version, QUERY, 10)
 
 
+def test_resume_keeps_the_saved_aws_variables_that_it_is_not_given(start_cluster, s3_store):
+    version = s3_store.build_version("v1", make_catalog())
+    cluster = start_cluster(s3_store, servers=1, replicas=1)
+    cluster.stop()
+    environment = {"AWS_ENDPOINT_URL": s3_store.environment["AWS_ENDPOINT_URL"]}
+    cluster.store = Store(s3_store.uri, environment | {"AWS_PAGER": ""})
+    cluster.start()
+    cluster.run_command("rollout", "v1")
+    check_answer(cluster.search(QUERY), version, QUERY, 10)
+
+
+def test_failed_resume_saves_no_flag_and_no_credential(start_cluster, credentials, tmp_path):
+    cluster = start_cluster(servers=1, replicas=1, credentials=credentials)
+    cluster.stop()
+    (tmp_path / "other-token").write_text("0123456789abcdef" * 2)
+    flags = ["--server-flag=--bogus", f"--search-token-file={tmp_path / 'other-token'}"]
+    assert "--bogus" in run_refused_up(cluster, *flags)
+    assert (cluster.directory / "secrets/search-token").read_text() == credentials.search_token
+    cluster.flags = {}
+    cluster.start()
+
+
+def test_failed_first_start_saves_no_flag_of_a_role(start_cluster):
+    cluster = start_cluster(servers=1, replicas=1)
+    cluster.stop()
+    shutil.rmtree(cluster.directory)
+    flags = [f"--store={cluster.store.uri}", "--servers=1", "--replicas=1", "--etcd-members=1"]
+    assert "--bogus" in run_refused_up(cluster, *flags, "--server-flag=--bogus")
+    cluster.flags = {}
+    cluster.start()
+
+
 def test_refuses_a_directory_in_use(start_cluster):
     cluster = start_cluster()
     assert "is in use" in run_refused_up(cluster)

@@ -100,8 +100,8 @@ absl::Status AssignPorts(const PortMap& saved_ports, ClusterDirectory& cluster) 
   return absl::OkStatus();
 }
 
-absl::Status SaveCluster(const ClusterDirectory& cluster) {
-  SavedCluster saved = {.options = cluster.options,
+absl::Status SaveCluster(const ClusterDirectory& cluster, ClusterOptions options) {
+  SavedCluster saved = {.options = std::move(options),
                         .uses_tls = !cluster.secrets.certificate.empty()};
   // The default follows the executable that resumes the cluster.
   if (FindEtcdBinary({}, saved.options.lockstep_binary).value_or("") == saved.options.etcd_binary) {
@@ -109,6 +109,21 @@ absl::Status SaveCluster(const ClusterDirectory& cluster) {
   }
   for (const ProcessSpec& spec : cluster.specs) saved.first_ports[spec.name] = spec.first_port;
   return WriteSavedCluster(cluster.options.directory, saved);
+}
+
+// Returns the options that a later run resumes with if this one never becomes ready.
+ClusterOptions GetFallbackOptions(const ClusterOptions& options,
+                                  const std::optional<SavedCluster>& saved) {
+  ClusterOptions fallback = saved ? saved->options : options;
+  fallback.etcd_member_count = options.etcd_member_count;
+  fallback.lockstep_binary = options.lockstep_binary;
+  if (saved) return fallback;
+  // Only the processes themselves validate these.
+  for (auto* flags : {&fallback.server_flags, &fallback.node_flags, &fallback.router_flags,
+                      &fallback.controller_flags}) {
+    flags->clear();
+  }
+  return fallback;
 }
 
 }  // namespace
@@ -126,6 +141,7 @@ absl::StatusOr<std::unique_ptr<ClusterDirectory>> OpenClusterDirectory(
   LOCKSTEP_ASSIGN_OR_RETURN(const auto saved, ReadSavedCluster(options.directory));
   if (saved && std::ranges::any_of(cluster->specs, HasEtcdData)) {
     LOCKSTEP_RETURN_IF_ERROR(CheckEtcdCanResume(*cluster, *saved));
+    LOCKSTEP_ASSIGN_OR_RETURN(cluster->previous_secrets, ReadSecretFiles(options.directory));
   }
   // A cluster that is resumed can serve from its nodes' disks while the store is unreachable.
   if (!saved) {
@@ -137,8 +153,12 @@ absl::StatusOr<std::unique_ptr<ClusterDirectory>> OpenClusterDirectory(
                             SaveSecrets(options.directory, options.security, options.store_uri));
   CompleteProcessSpecs(options, cluster->secrets,
                        {GetAvailableCoreCount(), GetAvailableMemoryBytes()}, cluster->specs);
-  LOCKSTEP_RETURN_IF_ERROR(SaveCluster(*cluster));
+  LOCKSTEP_RETURN_IF_ERROR(SaveCluster(*cluster, GetFallbackOptions(options, saved)));
   return cluster;
+}
+
+absl::Status SaveClusterOptions(const ClusterDirectory& cluster) {
+  return SaveCluster(cluster, cluster.options);
 }
 
 }  // namespace lockstep::launcher

@@ -18,6 +18,8 @@ struct ClusterDirectory {
   // With absolute paths, and with the credentials of an earlier run.
   ClusterOptions options;
   SecretPaths secrets;
+  // What a failed start restores. Empty unless etcd is resumed, whose log fixes the use of TLS.
+  SecretFiles previous_secrets;
   std::vector<ProcessSpec> specs;
   std::optional<File> lock;
   PortReservation ports;
@@ -27,5 +29,9 @@ struct ClusterDirectory {
 // Starts no process. Fails with FAILED_PRECONDITION if a process uses the directory.
 absl::StatusOr<std::unique_ptr<ClusterDirectory>> OpenClusterDirectory(
     ClusterOptions given_options);
+
+// Makes `cluster.options` those of later runs. Call once the cluster is ready, so that no flag that
+// prevents its start is saved.
+absl::Status SaveClusterOptions(const ClusterDirectory& cluster);
 
 }  // namespace lockstep::launcher

@@ -45,6 +45,10 @@ class RunningCluster : public LocalCluster {
          {Role::kController, Role::kRouter, Role::kServer, Role::kNode, Role::kEtcd}) {
       StopRole(role);
     }
+    if (const absl::Status status = RestoreSecretFiles(directory_->previous_secrets);
+        !status.ok()) {
+      spdlog::warn("cannot restore the credentials of the previous run: {}", status);
+    }
   }
 
   const std::vector<ProcessSpec>& ListProcesses() const override { return directory_->specs; }
@@ -95,6 +99,12 @@ class RunningCluster : public LocalCluster {
       if (IsActiveVersionServing(status) || Clock::now() > reload_deadline) return absl::OkStatus();
       return absl::UnavailableError("the active version is loading");
     });
+  }
+
+  absl::Status CommitSettings() {
+    LOCKSTEP_RETURN_IF_ERROR(SaveClusterOptions(*directory_));
+    directory_->previous_secrets.clear();
+    return absl::OkStatus();
   }
 
   absl::Status WriteClusterFile() const {
@@ -192,6 +202,7 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
   auto cluster = std::make_unique<RunningCluster>(std::move(directory));
   LOCKSTEP_RETURN_IF_ERROR(cluster->StartProcesses(stop_token));
   LOCKSTEP_RETURN_IF_ERROR(cluster->WaitForController(stop_token));
+  LOCKSTEP_RETURN_IF_ERROR(cluster->CommitSettings());
   LOCKSTEP_RETURN_IF_ERROR(cluster->WriteClusterFile());
   return cluster;
 }

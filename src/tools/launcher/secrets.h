@@ -4,6 +4,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,10 +28,17 @@ struct SecretPaths {
 // Fills the empty fields of `security` with those of an earlier run in `cluster_directory`.
 absl::Status LoadSecrets(const std::filesystem::path& cluster_directory, Security& security);
 
-// Saves `security` and, for an S3 store, this process's AWS_* variables. If there are no such
-// variables, those of an earlier run stay in effect.
+// Saves `security` and, for an S3 store, this process's AWS_* variables. The other variables of an
+// earlier run stay in effect.
 absl::StatusOr<SecretPaths> SaveSecrets(const std::filesystem::path& cluster_directory,
                                         const Security& security, const std::string& store_uri);
+
+// By path: the content, or nothing for an absent file.
+using SecretFiles = std::map<std::filesystem::path, std::optional<std::string>>;
+
+// Together, these undo a SaveSecrets call between them.
+absl::StatusOr<SecretFiles> ReadSecretFiles(const std::filesystem::path& cluster_directory);
+absl::Status RestoreSecretFiles(const SecretFiles& files);
 
 // Returns the security flags of the lockstep executable that name `paths`.
 std::vector<std::string> ListSecurityFlags(const SecretPaths& paths);
