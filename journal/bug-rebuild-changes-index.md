@@ -12,5 +12,4 @@ the fallback reason.
 
 **Cost.** A small rebuilt version may use `ivf` where `exact` would be as cheap.
 
-**Test.** `test_rebuilt_versions_have_the_same_items` in tests/compatibility, which used to tolerate the fallback, and
-three tests in tests/test_rebuild.py.
+**Test.** `test_rebuild_keeps_ivf_where_a_build_falls_back_to_exact` and three more in tests/test_rebuild.py.

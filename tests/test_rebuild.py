@@ -15,7 +15,9 @@ REBUILD_SOURCE_TAG = b"\x8a\x07"
 
 def check_equal_content(store, rebuilt_name, expected_name):
     """The versions may differ in their names, and in the source that ends the rebuild's samples."""
-    manifests = [read_manifest(store, name) | {"name": ""} for name in (rebuilt_name, expected_name)]
+    manifests = [
+        read_manifest(store, name) | {"name": ""} for name in (rebuilt_name, expected_name)
+    ]
     rebuilt_samples, expected_samples = (
         (store.path / "blobs" / manifest.pop("samples")["digest"]).read_bytes()
         for manifest in manifests
@@ -74,6 +76,18 @@ def test_rebuild_keeps_the_fallback_reason(store):
     check_equal_content(store, "v2", "v1")
 
 
+def test_rebuild_keeps_ivf_where_a_build_falls_back_to_exact(store):
+    catalog, queries = make_catalog(12_000, 64, shard_count=3), make_queries(300, 64)
+    store.build_version("fallback", catalog, queries, index="ivf")
+    assert read_manifest(store, "fallback")["index_type"] == "exact"
+    low_rank = replace(catalog, vectors=catalog.vectors * (np.arange(64) < 4))
+    base = store.build_version("v1", low_rank, queries, index="ivf", require_index=True)
+    build_upsert(store, "v2", base, catalog)
+    store.run_rebuild("rebuilt", "v2")
+    assert read_manifest(store, "rebuilt")["index_type"] == "ivf"
+    assert read_manifest(store, "rebuilt")["recall"]["mean"] >= 0.95
+
+
 def test_rebuild_of_ivf_with_too_few_queries_fails(store, tmp_path):
     store.build_version("v1", make_catalog(12_000, DIMENSION, shard_count=3), QUERIES, index="ivf")
     np.save(tmp_path / "queries.npy", QUERIES[:50])
@@ -105,7 +119,9 @@ def test_rebuild_does_not_undo_a_later_refresh(store, start_cluster, flags):
             ["rebuilt_again", "--discard-upserts", "--accept-content-change"],
         ):
             result = cluster.run_command("rollout", *arguments, expected_status=1)
-            assert f"rebuild of v1, which is not the active version ({active_name})" in result.stderr
+            assert (
+                f"rebuild of v1, which is not the active version ({active_name})" in result.stderr
+            )
         assert cluster.get_status()["active"]["version"] == active_name
 
     cluster.run_command("rollout", "rebuilt", "--force", "--discard-upserts")
@@ -125,7 +141,9 @@ def test_rebuild_of_the_active_items_needs_no_override(store, start_cluster):
         run_upsert(store, f"u{number}", f"u{number - 1}", delete_ids=catalog.ids[[number]])
         cluster.run_command("rollout", f"u{number}")
     store.run_rebuild("rebuilt", "u1")
-    assert "--discard-upserts" in cluster.run_command("rollout", "rebuilt", expected_status=1).stderr
+    assert (
+        "--discard-upserts" in cluster.run_command("rollout", "rebuilt", expected_status=1).stderr
+    )
     cluster.run_command("rollout", "rebuilt", "--hold")
     run_upsert(store, "complete", "rebuilt", delete_ids=catalog.ids[2:4])
     cluster.run_command("rollout", "complete", "--hold")

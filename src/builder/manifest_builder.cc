@@ -15,6 +15,7 @@
 #include "index/ivf/training/training.h"
 #include "index/kernels/score.h"
 #include "manifest/id_list.h"
+#include "manifest/merged_size.h"
 
 namespace lockstep::builder {
 namespace {
@@ -73,6 +74,19 @@ absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference&
         fmt::format("blob {} in store {} is missing or truncated", blob.digest(), store.GetUri()));
   }
   return object.status();
+}
+
+// A derived version is published in the current format, with the layers of `manifest`.
+void ConvertMergedSizes(internal::Manifest& manifest) {
+  const auto convert_layer = [&](auto& layer) {
+    layer.set_merged_size_bytes(manifest::ConvertMergedSize(
+        manifest.format_version(), manifest.dimension(), layer.merged_size_bytes()));
+  };
+  for (internal::SegmentReference& segment : *manifest.mutable_segments()) {
+    convert_layer(segment);
+    if (segment.has_changes())
+      std::ranges::for_each(*segment.mutable_changes()->mutable_deltas(), convert_layer);
+  }
 }
 
 }  // namespace
@@ -156,6 +170,7 @@ absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
   builder.manifest.set_name(options.name);
+  ConvertMergedSizes(builder.manifest);
   builder.samples.clear_refresh_scope();
   builder.manifest.set_base_name(base.manifest.name());
   builder.manifest.set_base_manifest_digest(base.blob.digest());

@@ -87,7 +87,8 @@ absl::StatusOr<manifest::StoredManifest> RebuildVersion(store::Store& store, Bui
   version.space = source.manifest.space();
   version.shard_count = source.manifest.segments_size();
   version.metric = manifest::GetSchema(source.manifest).metric;
-  LOCKSTEP_ASSIGN_OR_RETURN(version.index_type, index::ParseIndexType(source.manifest.index_type()));
+  LOCKSTEP_ASSIGN_OR_RETURN(version.index_type,
+                            index::ParseIndexType(source.manifest.index_type()));
   version.target_recall = source.manifest.recall().target();
   if (source.manifest.vector_type() == "float16") version.vector_type = index::VectorType::kFloat16;
   if (source.manifest.vector_type().empty()) version.vector_type = index::VectorType::kFloat32;
@@ -97,7 +98,8 @@ absl::StatusOr<manifest::StoredManifest> RebuildVersion(store::Store& store, Bui
     version.sharding =
         source.manifest.refreshes_by_hash() ? Sharding::kCellsRefreshedByHash : Sharding::kCells;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const ManifestBuilder stored, LoadManifestBuilder(store, source.manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ManifestBuilder stored,
+                            LoadManifestBuilder(store, source.manifest));
   version.tag_fields.assign(stored.samples.tag_fields().begin(), stored.samples.tag_fields().end());
   version.tags_keep_selectors = stored.samples.tags_keep_selectors();
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, ReadLiveRows(store, source.manifest));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/merged_size.h"
+
 namespace lockstep::cluster {
 
 bool SupersedesTable(const internal::RoutingTable& candidate,
@@ -30,15 +32,18 @@ Duration GetSpreadPeriod(const internal::RoutingTable& table) {
                     kMaxPeriod);
 }
 
-uint64_t GetMergedBytes(const internal::SegmentEntry& segment, std::optional<int> delta_index) {
-  if (!delta_index) return segment.merged_size_bytes();
+uint64_t GetMergedBytes(const internal::VersionEntry& version,
+                        const internal::SegmentEntry& segment, std::optional<int> delta_index) {
+  uint64_t recorded_bytes = segment.merged_size_bytes();
   const auto& sizes = segment.delta_merged_size_bytes();
-  return *delta_index < sizes.size() ? sizes[*delta_index] : 0;
+  if (delta_index) recorded_bytes = *delta_index < sizes.size() ? sizes[*delta_index] : 0;
+  return manifest::ConvertMergedSize(version.format_version(), version.dimension(), recorded_bytes);
 }
 
-uint64_t GetIndexBytes(const internal::SegmentEntry& segment, std::optional<int> delta_index) {
+uint64_t GetIndexBytes(const internal::VersionEntry& version, const internal::SegmentEntry& segment,
+                       std::optional<int> delta_index) {
   return (delta_index ? segment.deltas(*delta_index).size_bytes() : segment.size_bytes()) +
-         GetMergedBytes(segment, delta_index);
+         GetMergedBytes(version, segment, delta_index);
 }
 
 int FindNodeIndex(const internal::RoutingTable& table, const std::string& name) {

@@ -29,9 +29,10 @@ Duration GetSpreadPeriod(const internal::RoutingTable& table);
 
 // The memory that a replica needs for the base segment or for one delta: its share of the merged
 // lists, and that together with its file.
-uint64_t GetMergedBytes(const internal::SegmentEntry& segment,
+uint64_t GetMergedBytes(const internal::VersionEntry& version,
+                        const internal::SegmentEntry& segment,
                         std::optional<int> delta_index = std::nullopt);
-uint64_t GetIndexBytes(const internal::SegmentEntry& segment,
+uint64_t GetIndexBytes(const internal::VersionEntry& version, const internal::SegmentEntry& segment,
                        std::optional<int> delta_index = std::nullopt);
 
 // Returns null if the table has no node with `name`.

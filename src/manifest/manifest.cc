@@ -142,12 +142,16 @@ uint64_t GetRowCount(const internal::Manifest& manifest) {
 
 std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
                                          const internal::Manifest& other) {
+  const auto join_digests = [](const internal::SegmentReference& segment) {
+    std::string digests;
+    for (const NamedBlob& named : ListNamedBlobs(segment)) digests += named.blob->digest();
+    return digests;
+  };
   std::set<std::string> other_shards;
-  for (const auto& segment : other.segments()) other_shards.insert(segment.SerializeAsString());
+  for (const auto& segment : other.segments()) other_shards.insert(join_digests(segment));
   std::vector<uint32_t> shards;
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {
-    if (!other_shards.contains(manifest.segments(shard).SerializeAsString()))
-      shards.push_back(shard);
+    if (!other_shards.contains(join_digests(manifest.segments(shard)))) shards.push_back(shard);
   }
   return shards;
 }

@@ -12,8 +12,8 @@ namespace lockstep::manifest {
 absl::StatusOr<internal::RebuildSource> ResolveRebuildSource(store::Store& store,
                                                              const StoredManifest& version);
 
-// Fails with FAILED_PRECONDITION if `candidate` is a rebuild, unless the active version has the items
-// of its source or derives from them by upserts alone, which CheckIncludesUpserts covers.
+// Fails with FAILED_PRECONDITION if `candidate` is a rebuild, unless the active version has the
+// items of its source or derives from them by upserts alone, which CheckIncludesUpserts covers.
 absl::Status CheckRebuildSource(store::Store& store, const internal::Manifest& candidate,
                                 const std::string& active_name,
                                 const internal::BlobReference& active_blob);

@@ -34,7 +34,8 @@ struct SegmentList {
                   bool marks_active = true) {
     uint32_t shard = 0;
     for (const internal::SegmentEntry& entry : version.segments()) {
-      const SegmentIndex segment = FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(entry));
+      const SegmentIndex segment =
+          FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(version, entry));
       if (marks_active || !segments[segment].in_active) segments[segment].*role = true;
       if (segments[segment].shard_count == 0) {
         segments[segment].shard = shard;
@@ -112,7 +113,7 @@ void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
       for (int delta = 0; delta < entry.deltas_size(); ++delta) {
         if (!delta_digests.insert(entry.deltas(delta).digest()).second) continue;
         PlacementSegment& segment = list.segments[list.indexes.at(entry.digest())];
-        const uint64_t size_bytes = cluster::GetIndexBytes(entry, delta);
+        const uint64_t size_bytes = cluster::GetIndexBytes(*version, entry, delta);
         segment.size_bytes += size_bytes;
         if (version != final_version) segment.transient_bytes += size_bytes;
       }

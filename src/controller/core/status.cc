@@ -28,9 +28,10 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   status.set_metric(version.metric());
   status.set_index_type(version.index_type());
   for (const internal::SegmentEntry& segment : version.segments()) {
-    status.set_index_bytes(status.index_bytes() + cluster::GetIndexBytes(segment));
+    status.set_index_bytes(status.index_bytes() + cluster::GetIndexBytes(version, segment));
     for (int delta = 0; delta < segment.deltas_size(); ++delta) {
-      status.set_delta_bytes(status.delta_bytes() + cluster::GetIndexBytes(segment, delta));
+      status.set_delta_bytes(status.delta_bytes() +
+                             cluster::GetIndexBytes(version, segment, delta));
     }
   }
   status.set_index_bytes(status.index_bytes() + status.delta_bytes());

@@ -71,7 +71,7 @@ std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
                                                .delta_index = delta_index});
         load.segment.set_digest(blob.digest());
         load.segment.set_size_bytes(blob.size_bytes());
-        load.segment.set_merged_size_bytes(cluster::GetMergedBytes(segment, delta_index));
+        load.segment.set_merged_size_bytes(cluster::GetMergedBytes(*version, segment, delta_index));
       };
       add_candidate(segment, std::nullopt);
       for (int index = 0; index < segment.deltas_size(); ++index) {

@@ -25,7 +25,7 @@ struct LoadAction {
   // Set if `segment` is a delta: its index among those of the shard in `manifest`.
   std::optional<int> delta_index;
 
-  uint64_t GetIndexBytes() const { return cluster::GetIndexBytes(segment); }
+  uint64_t GetIndexBytes() const { return segment.size_bytes() + segment.merged_size_bytes(); }
 };
 
 // Names the shard and the version, for messages.

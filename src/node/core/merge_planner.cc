@@ -70,11 +70,12 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
       const internal::SegmentEntry& segment = version->segments(static_cast<int>(shard));
       if (!assignments.contains(segment.digest())) continue;
       add_segment(
-          segment.digest(), segment.merged_size_bytes(),
+          segment.digest(), cluster::GetMergedBytes(*version, segment),
           parts[manifest::GetShardPosition(shard, shard_count) * parts.size() / shard_count]);
       MergeGroup& deltas = delta_parts.emplace_back();
       for (int index = 0; index < segment.delta_merged_size_bytes_size(); ++index) {
-        add_segment(segment.deltas(index).digest(), segment.delta_merged_size_bytes(index), deltas);
+        add_segment(segment.deltas(index).digest(),
+                    cluster::GetMergedBytes(*version, segment, index), deltas);
       }
     }
     AppendGroups(std::move(parts), max_size, groups);

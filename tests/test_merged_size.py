@@ -1,0 +1,52 @@
+"""The index bytes that a node counts cover its merged lists."""
+
+import re
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from harness import make_catalog, wait_until
+from harness.binary import skip_outside_ci
+from harness.upserts import read_manifest, run_upsert
+from test_upgrade import PREVIOUS_BINARY, use_previous_binary
+
+
+def draw_low_rank_vectors(row_count, dimension):
+    random = np.random.default_rng(0)
+    vectors = random.standard_normal((row_count, 6)) @ random.standard_normal((6, dimension))
+    return vectors.astype(np.float32)
+
+
+def check_index_bytes(cluster, name):
+    """Rolls out the first version of a cluster of one node."""
+    cluster.run_command("rollout", name, "--force", "--wait-for=complete")
+    [node] = cluster.nodes
+    segments = read_manifest(cluster.store, name)["segments"]
+    pattern = re.compile(rf"merged the lists of {len(segments)} segments into ([\d.]+) MiB")
+    match = wait_until(lambda: pattern.search(node.log_path.read_text()), "the merge")
+    # The log rounds to 0.1 MiB.
+    min_bytes = (float(match[1]) - 0.05) * 2**20
+    min_bytes += sum(int(segment["blob"]["size_bytes"]) for segment in segments)
+    assert node.get_metric("lockstep_node_index_bytes") >= min_bytes
+    assert int(cluster.get_status()["active"]["index_bytes"]) >= min_bytes
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ["stored", "upsert"])
+def test_index_bytes_cover_the_lists_of_format_2_segments(store, start_cluster, name):
+    if not PREVIOUS_BINARY.exists():
+        skip_outside_ci(f"{PREVIOUS_BINARY} is missing; run scripts/build-previous-release.sh")
+    vectors, queries = np.split(draw_low_rank_vectors(12_300, 512), [12_000])
+    catalog = replace(make_catalog(len(vectors), 1, shard_count=2), vectors=vectors)
+    with use_previous_binary():
+        store.build_version("stored", catalog, queries, index="ivf", require_index=True)
+    run_upsert(store, "upsert", "stored", delete_ids=catalog.ids[:1])
+    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), name)
+
+
+def test_index_bytes_cover_the_lists_with_tags_that_only_one_shard_has(store, start_cluster):
+    vectors, queries = np.split(draw_low_rank_vectors(60_300, 8), [60_000])
+    catalog = replace(make_catalog(len(vectors), 1, shard_count=32), vectors=vectors)
+    tags = [[f"field{field}={shard}" for field in range(8)] for shard in catalog.shards]
+    store.build_version("v1", replace(catalog, tags=tags), queries, index="ivf", require_index=True)
+    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "v1")
