@@ -14,3 +14,4 @@ second, yields a higher epoch, and leaves a stream that is behind.
 watch on a router that is cut off misses changes of `next` and `previous` until the next activation.
 
 **Test.** `tests/test_python_epochs.py`.
+The C++ client's `GetEpoch` had the same fault and has the same check: `GetEpochReturnsNoEpochBelowThatOfAnAnswer`.

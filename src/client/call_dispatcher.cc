@@ -192,13 +192,18 @@ class AsioCallDispatcher final : public CallDispatcher {
   void HandleResult(const UnaryResult& result) {
     if (!attempts_.contains(result.id)) return;
     const TimePoint now = Clock::now();
-    const absl::Status& status = result.payload.status();
+    absl::Status status = result.payload.status();
+    if (const auto& check_response = attempts_.at(result.id).call->unary.check_response;
+        status.ok() && check_response) {
+      status = check_response(*result.payload);
+    }
     const auto [call, router, kind, start_time, deadline] =
         RemoveAttempt(result.id, status.code(), now);
     if (call->finished) return;
     call->info.router = router;
+    if (status.ok()) return FinishCall(*call, result.payload, now);
     if (!IsTransient(status.code()) && !absl::IsDeadlineExceeded(status)) {
-      return FinishCall(*call, result.payload, now);
+      return FinishCall(*call, status, now);
     }
     const bool is_connected = channels_[router].IsConnected();
     absl::Status& error = is_connected ? call->router_error : call->transport_error;

@@ -33,6 +33,8 @@ struct UnaryCall {
   TimePoint deadline;
   // Runs once, on the dispatcher's thread, with the serialized response.
   std::function<void(const absl::StatusOr<std::string>&, const CallInfo&)> on_result;
+  // Optional. An error replaces the response of an attempt, as if the router had sent that error.
+  std::function<absl::Status(const std::string&)> check_response;
 };
 
 // Owns one thread and one connection per router. All call state belongs to that thread, so only

@@ -34,6 +34,13 @@ absl::StatusOr<Response> ParseResponse(const absl::StatusOr<std::string>& payloa
   return absl::InternalError(fmt::format("the response is not a valid {}", response.GetTypeName()));
 }
 
+absl::Status CheckEpochInfo(uint64_t min_epoch, const std::string& payload) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::EpochInfo info, ParseResponse<v1::EpochInfo>(payload));
+  if (info.epoch() >= min_epoch) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("the router is at epoch {}, behind min_epoch {}", info.epoch(), min_epoch));
+}
+
 template <typename Response, typename Starter>
 absl::StatusOr<Response> WaitForResponse(Starter start_call) {
   const auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
@@ -56,6 +63,10 @@ void SearchClient::StartCall(std::string_view method, const Request& request, Du
   const TimePoint now = Clock::now();
   UnaryCall call{.method = method, .submit_time = now, .deadline = now + timeout + kReplyMargin};
   rpc::AppendMessage(request, call.body);
+  // The routers check the min_epoch of a search, but a GetEpochRequest has none.
+  if constexpr (std::is_same_v<Response, v1::EpochInfo>) {
+    call.check_response = std::bind_front(CheckEpochInfo, min_epoch);
+  }
   call.on_result = [this, min_epoch, callback = std::move(callback)](
                        const absl::StatusOr<std::string>& payload, const CallInfo& info) {
     Reply<Response> reply{ParseResponse<Response>(payload), info, min_epoch};
@@ -106,7 +117,8 @@ absl::StatusOr<v1::BatchSearchResponse> SearchClient::BatchSearch(v1::BatchSearc
 absl::StatusOr<v1::EpochInfo> SearchClient::GetEpoch() {
   constexpr std::string_view kMethod = "/lockstep.v1.SearchService/GetEpoch";
   return WaitForResponse<v1::EpochInfo>([&](auto callback) {
-    StartCall(kMethod, v1::GetEpochRequest(), kDefaultTimeout, 0, std::move(callback));
+    StartCall(kMethod, v1::GetEpochRequest(), kDefaultTimeout,
+              automatic_min_epoch_ ? highest_epoch_.load() : 0, std::move(callback));
   });
 }
 

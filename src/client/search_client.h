@@ -19,7 +19,7 @@ struct SearchClientOptions {
   Security security;
   HedgingOptions hedging;
   // Raises each request's min_epoch to the highest epoch that this client has received, so that it
-  // never sees an older epoch after a newer one.
+  // never sees an older epoch after a newer one. GetEpoch then skips the routers that are behind.
   bool automatic_min_epoch = true;
 };
 

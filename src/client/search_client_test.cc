@@ -30,6 +30,13 @@ class FakeRouter final : public v1::SearchService::Service {
     return ToGrpcStatus(absl::Status(code, "injected 100% é"));
   }
 
+  grpc::Status GetEpoch(grpc::ServerContext* /*context*/, const v1::GetEpochRequest* /*request*/,
+                        v1::EpochInfo* info) override {
+    info->set_epoch(epoch);
+    return grpc::Status::OK;
+  }
+
+  std::atomic<uint64_t> epoch = 7;
   std::atomic<int> call_count = 0;
   std::atomic<uint64_t> min_epoch = 0;
   std::atomic<bool> paused = false;
@@ -61,6 +68,19 @@ TEST_F(SearchClientTest, PausedRouterFailsNoQueryAndIsUsedAgain) {
   first_->paused = false;
   EXPECT_TRUE(
       WaitUntil([&] { return client.Search(MakeRequest()).ok() && first_->call_count > 50; }));
+}
+
+TEST_F(SearchClientTest, GetEpochReturnsNoEpochBelowThatOfAnAnswer) {
+  SearchClient client(options_);
+  ASSERT_OK(client.Search(MakeRequest()));
+  first_->epoch = 6;
+  for (int answer_count = 0; answer_count < 20; ++answer_count) {
+    absl::StatusOr<v1::EpochInfo> info;
+    ASSERT_TRUE(WaitUntil([&] { return (info = client.GetEpoch()).ok(); }));
+    EXPECT_EQ(info->epoch(), 7);
+  }
+  second_->epoch = 6;
+  EXPECT_FALSE(client.GetEpoch().ok());
 }
 
 TEST_F(SearchClientTest, RollingRestartFailsNoQuery) {
