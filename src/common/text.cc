@@ -4,11 +4,11 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cmath>
-#include <cstdlib>
 #include <limits>
-#include <memory>
+#include <utility>
 #include <vector>
 
 #include "absl/strings/ascii.h"
@@ -41,11 +41,53 @@ bool IsLayoutControl(utf8proc_int32_t code_point) {
           utf8proc_get_property(code_point)->ignorable);
 }
 
+// Returns the UTF-8 of the NFC of `code_points`. utf8proc_map would order the combining marks in
+// quadratic time.
+std::string ComposeText(const std::vector<utf8proc_int32_t>& code_points) {
+  // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange): the options are a bit mask.
+  constexpr auto kOptions = static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE);
+  struct Part {
+    utf8proc_int32_t code_point;
+    utf8proc_propval_t combining_class;
+  };
+  std::vector<Part> parts;
+  parts.reserve(code_points.size());
+  for (const utf8proc_int32_t code_point : code_points) {
+    // Unicode limits a canonical decomposition to 4 code points.
+    std::array<utf8proc_int32_t, 4> buffer{};
+    const utf8proc_ssize_t count =
+        utf8proc_decompose_char(code_point, buffer.data(), buffer.size(), kOptions, nullptr);
+    for (ptrdiff_t index = 0; index < std::min(count, std::ssize(buffer)); ++index) {
+      parts.push_back({buffer[index], utf8proc_get_property(buffer[index])->combining_class});
+    }
+  }
+  for (auto begin = parts.begin(); begin != parts.end();) {
+    const auto end = std::ranges::find(begin, parts.end(), 0, &Part::combining_class);
+    if (!std::ranges::is_sorted(begin, end, {}, &Part::combining_class)) {
+      std::ranges::stable_sort(begin, end, {}, &Part::combining_class);
+    }
+    begin = end == parts.end() ? end : end + 1;
+  }
+  // The encoding overwrites this, and appends a null character.
+  std::vector<utf8proc_int32_t> buffer(parts.size() + 1);
+  std::ranges::transform(parts, buffer.begin(), &Part::code_point);
+  const utf8proc_ssize_t size_bytes = utf8proc_reencode(buffer.data(), std::ssize(parts), kOptions);
+  return {reinterpret_cast<const char*>(buffer.data()), static_cast<size_t>(size_bytes)};
+}
+
+bool IsTrimmed(std::string_view character) {
+  utf8proc_int32_t code_point = 0;
+  return utf8proc_iterate(GetBytes(character), std::ssize(character), &code_point) ==
+             std::ssize(character) &&
+         (IsSpace(code_point) || code_point == kByteOrderMark);
+}
+
 }  // namespace
 
 std::string NormalizeText(std::string_view text, bool strips_selectors) {
   if (std::ranges::all_of(text, absl::ascii_isascii)) return std::string(TrimText(text));
   std::vector<utf8proc_int32_t> code_points;
+  code_points.reserve(text.size());
   for (ptrdiff_t offset = 0, length = 0; offset < std::ssize(text); offset += length) {
     utf8proc_int32_t code_point = 0;
     length = utf8proc_iterate(GetBytes(text) + offset, std::ssize(text) - offset, &code_point);
@@ -57,41 +99,27 @@ std::string NormalizeText(std::string_view text, bool strips_selectors) {
   const bool is_visibly_ascii = std::ranges::all_of(code_points, [](utf8proc_int32_t code_point) {
     return code_point < 0x80 || utf8proc_get_property(code_point)->ignorable;
   });
-  std::vector<utf8proc_uint8_t> bytes(text.size());
-  ptrdiff_t size_bytes = 0;
+  if (!is_visibly_ascii) return std::string(TrimText(ComposeText(code_points)));
+  std::string ascii_text;
   for (const utf8proc_int32_t code_point : code_points) {
-    if (is_visibly_ascii && code_point >= 0x80) continue;
-    size_bytes += utf8proc_encode_char(code_point, &bytes[size_bytes]);
+    if (code_point < 0x80) ascii_text += static_cast<char>(code_point);
   }
-  utf8proc_uint8_t* composed = nullptr;
-  size_bytes = utf8proc_map(
-      bytes.data(), size_bytes, &composed,
-      // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange): the options are a bit mask.
-      static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE));
-  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> owner(composed, &std::free);
-  if (size_bytes < 0) return std::string(text);
-  return std::string(
-      TrimText({reinterpret_cast<char*>(composed), static_cast<size_t>(size_bytes)}));
+  return std::string(TrimText(ascii_text));
 }
 
 std::string_view TrimText(std::string_view text) {
-  if (text.empty() || (absl::ascii_isgraph(text.front()) && absl::ascii_isgraph(text.back()))) {
-    return text;
+  // Every space has 1 to 3 bytes.
+  constexpr size_t kMaxSpaceBytes = 3;
+  for (size_t size = 1;
+       size <= std::min(kMaxSpaceBytes, text.size()) && !absl::ascii_isgraph(text.front());
+       ++size) {
+    if (IsTrimmed(text.substr(0, size))) text.remove_prefix(std::exchange(size, 0));
   }
-  size_t begin = text.size();
-  size_t end = 0;
-  for (size_t offset = 0; offset < text.size();) {
-    utf8proc_int32_t code_point = 0;
-    const utf8proc_ssize_t length =
-        utf8proc_iterate(GetBytes(text) + offset, std::ssize(text) - offset, &code_point);
-    const size_t next_offset = offset + std::max<utf8proc_ssize_t>(1, length);
-    if (length < 0 || !(IsSpace(code_point) || code_point == kByteOrderMark)) {
-      begin = std::min(begin, offset);
-      end = next_offset;
-    }
-    offset = next_offset;
+  for (size_t size = 1;
+       size <= std::min(kMaxSpaceBytes, text.size()) && !absl::ascii_isgraph(text.back()); ++size) {
+    if (IsTrimmed(text.substr(text.size() - size))) text.remove_suffix(std::exchange(size, 0));
   }
-  return begin < end ? text.substr(begin, end - begin) : std::string_view();
+  return text;
 }
 
 std::optional<long double> ParseNumber(std::string_view text) {

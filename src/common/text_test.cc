@@ -1,6 +1,12 @@
 #include "common/text.h"
 
 #include <gtest/gtest.h>
+#include <utf8proc.h>
+
+#include <array>
+#include <cstdlib>
+#include <memory>
+#include <random>
 
 namespace lockstep {
 namespace {
@@ -23,6 +29,31 @@ TEST(TextTest, TagsKeepTheCodePointsThatSelectAGlyph) {
     EXPECT_EQ(NormalizeText(std::string("\ufeff\u200f ") + text + "\u200b"), text);
   }
   EXPECT_EQ(NormalizeText("\u200dsa\u200cle\ufe0f"), "sale");
+}
+
+TEST(TextTest, CompositionEqualsThatOfUtf8proc) {
+  const std::array parts = {"a",      "\u00e9", "\u0301", "\u0316",    "\u0327", "\u0344",
+                            "\u0345", "\u0958", "\u0f73", "\u1100",    "\u1161", "\u11a8",
+                            "\u1f82", "\u212b", "\uac01", "\U0001d160"};
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 10'000; ++trial) {
+    std::string text;
+    for (int count = 0; count < trial % 20; ++count) text += parts[random() % parts.size()];
+    const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> expected(
+        utf8proc_NFC(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free);
+    ASSERT_EQ(NormalizeText(text), reinterpret_cast<const char*>(expected.get()));
+  }
+}
+
+// In quadratic time this takes hours.
+TEST(TextTest, OrdersAMillionCombiningMarks) {
+  std::string above;
+  std::string below;
+  for (int count = 0; count < 500'000; ++count) {
+    above += "\u0301";
+    below += "\u0316";
+  }
+  EXPECT_TRUE(NormalizeText("q" + above + below) == "q" + below + above);
 }
 
 TEST(TextTest, NumbersKeepEveryDigitOfA64BitInteger) {
