@@ -104,7 +104,10 @@ TEST_F(CoreTest, UnloadWaitsForPinnedQueriesUntilTheDrainTimeout) {
   RunCommand(RetireNow);
   EXPECT_THAT(cluster_.GetNode(0).warm_digests, SizeIs(12));
   EXPECT_EQ(cluster_.GetRollout().waiting_for(), "replicas to drain");
-  cluster_.AdvanceTime(CoreOptions().drain_timeout);
+  // The longest timeout of a call.
+  cluster_.AdvanceTime(5min);
+  EXPECT_THAT(cluster_.GetNode(0).warm_digests, SizeIs(12));
+  cluster_.AdvanceTime(CoreOptions().drain_timeout - 5min);
   EXPECT_THAT(cluster_.GetNode(0).warm_digests, SizeIs(6));
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
 }

@@ -22,7 +22,8 @@ struct CoreOptions {
   // A router that has not confirmed an activation by then loses its lease.
   Duration confirmation_timeout = std::chrono::seconds(5);
   // A replica is unloaded after this long even if a router still has a query pinned to its table.
-  Duration drain_timeout = std::chrono::seconds(15);
+  // It exceeds the longest timeout of a call, which is 5 minutes.
+  Duration drain_timeout = std::chrono::seconds(315);
 };
 
 // The reports of the processes that hold a lease, by name.
