@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/filter_flags.h"
 #include "client/search_client.h"
+#include "index/columns/string_ids.h"
 #include "index/types.h"
 #include "manifest/column_schema.h"
 #include "net/search_json.h"
@@ -38,27 +39,40 @@ struct SearchFlags {
   bool json = false;
 };
 
-// Unsigned ids are parsed here, so that a malformed one is a usage error.
+// Returns the version that would answer, or null if `epoch` does not list it.
+const v1::VersionInfo* FindAnsweringVersion(const SearchFlags& flags, const v1::EpochInfo& epoch) {
+  for (const v1::VersionInfo* version : {&epoch.active(), &epoch.previous(), &epoch.next()}) {
+    if (flags.version.empty() ? flags.item_id || version->space() == flags.space
+                              : version->version() == flags.version) {
+      return version;
+    }
+  }
+  return nullptr;
+}
+
+// The router reads the ids in the type of the version that answers. Unsigned ids are also checked
+// here, so that a malformed one is a usage error.
 absl::Status SetIds(SearchFlags& flags, client::SearchClient& client) {
   if (!flags.item_id && flags.exclude_ids.empty()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::EpochInfo epoch, client.GetEpoch());
-  const bool uses_previous = !flags.item_id && epoch.active().space() != flags.space &&
-                             epoch.previous().space() == flags.space;
-  const v1::IdType id_type = (uses_previous ? epoch.previous() : epoch.active()).id_type();
-  const auto parse_id = [id_type](const std::string& flag_name, const std::string& text) {
-    const absl::StatusOr<uint64_t> id = manifest::ParseIntegerId(text, id_type);
-    if (!id.ok()) throw CLI::ValidationError(flag_name, std::string(id.status().message()));
-    return *id;
+  const v1::VersionInfo* const version = FindAnsweringVersion(flags, epoch);
+  // A plain number is the same id in every type.
+  const auto parse_plain_id = [version](const std::string& flag_name, const std::string& text) {
+    if (version != nullptr && version->id_type() == v1::ID_TYPE_UNSIGNED) {
+      const absl::Status status = manifest::ParseIntegerId(text, v1::ID_TYPE_UNSIGNED).status();
+      if (!status.ok()) throw CLI::ValidationError(flag_name, std::string(status.message()));
+    }
+    return index::ParsePlainId(text);
   };
-  if (id_type != v1::ID_TYPE_UNSIGNED) {
-    if (flags.item_id) flags.request.set_string_item_id(*flags.item_id);
-    flags.request.mutable_exclude_string_ids()->Assign(flags.exclude_ids.begin(),
-                                                       flags.exclude_ids.end());
-    return absl::OkStatus();
+  v1::SearchRequest& request = flags.request;
+  if (flags.item_id) {
+    const std::optional<uint64_t> id = parse_plain_id("--item-id", *flags.item_id);
+    id ? request.set_item_id(*id) : request.set_string_item_id(*flags.item_id);
   }
-  if (flags.item_id) flags.request.set_item_id(parse_id("--item-id", *flags.item_id));
-  for (const std::string& text : flags.exclude_ids)
-    flags.request.add_exclude_ids(parse_id("--exclude-ids", text));
+  for (const std::string& text : flags.exclude_ids) {
+    const std::optional<uint64_t> id = parse_plain_id("--exclude-ids", text);
+    id ? request.add_exclude_ids(*id) : request.add_exclude_string_ids(text);
+  }
   return absl::OkStatus();
 }
 
