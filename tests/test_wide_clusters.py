@@ -150,6 +150,13 @@ def test_lost_shard_fails_the_queries_that_need_it_and_no_others(cell_store, sta
     assert 0 < sum(answer is None for answer in answers) < len(QUERIES)
     for answer, ids in zip(answers, expected_ids, strict=True):
         assert answer is None or answer.ids == ids
+    complete_count = 0
+    for item_id in range(50):
+        answer = cluster.try_search(k=K, item_id=item_id, allow_partial=True)
+        if answer is not None and not answer.missing_shards:
+            complete_count += 1
+            assert cluster.search(k=K, item_id=item_id).missing_shards == []
+    assert complete_count > 0
 
 
 def test_hot_shard_gets_extra_replicas(cell_store, start_cluster, tmp_path):

@@ -43,7 +43,14 @@ SearchResult ScoreLowestIds(const SearchQuery& query, InstructionSet instruction
   for (const Segment* segment : query.segments) {
     const bool has_bitmap = CanRejectRows(*segment, query.filter);
     if (has_bitmap && FindPassingRows(*segment, query.filter, bitmap) == 0) continue;
-    for (const uint32_t row : segment->GetRowsById()) {
+    // The rows ascend by unsigned id, so the negative ids come last.
+    const std::span<const uint32_t> rows = segment->GetRowsById();
+    const size_t first_index =
+        std::ranges::lower_bound(rows, query.rank_order.GetIdKey(0), {},
+                                 [&](uint32_t row) { return segment->GetIds()[row]; }) -
+        rows.begin();
+    for (size_t offset = 0; offset < rows.size(); ++offset) {
+      const uint32_t row = rows[(first_index + offset) % rows.size()];
       if (has_bitmap && !HasBit(bitmap, row)) continue;
       if (!rescorer.CanChangeResult({.id = segment->GetIds()[row], .score = 0})) break;
       const RowReference reference = {segment, row};

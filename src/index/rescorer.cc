@@ -17,16 +17,12 @@ constexpr size_t kMaxEarlyRowCount = 4096;
 // then returns their further hits, and the router excludes those groups with a filter.
 constexpr size_t kMaxGroupRejectionsPerHit = 8;
 
-// A closure, unlike a function pointer, is inlined into the algorithms.
-constexpr auto kRankOrder = [](const Hit& left, const Hit& right) {
-  return RanksBefore(left, right);
-};
-
 // Up to this many hits, counting the higher scores of each is faster than a comparison sort, whose
 // branches are unpredictable.
 constexpr size_t kMaxCountedHitCount = 512;
 
-std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> hits) {
+std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> hits,
+                          RankOrder order) {
   std::vector<Hit> sorted(hits.begin(), hits.end());
   if (hits.size() <= kMaxCountedHitCount) {
     constexpr size_t kBlockSize = 32;
@@ -51,7 +47,7 @@ std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> h
       }
     });
   }
-  if (!std::ranges::is_sorted(sorted, kRankOrder)) std::ranges::sort(sorted, kRankOrder);
+  if (!std::ranges::is_sorted(sorted, order)) std::ranges::sort(sorted, order);
   return sorted;
 }
 
@@ -63,7 +59,9 @@ void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSe
   instruction_set_ = instruction_set;
   score_functions_ = {GetScoreFunction(metric, instruction_set, VectorType::kFloat32),
                       GetScoreFunction(metric, instruction_set, VectorType::kFloat16)};
-  cutoff_ = {.id = std::numeric_limits<uint64_t>::max(), .score = query.minimum_score};
+  rank_order_ = query.rank_order;
+  cutoff_ = {.id = rank_order_.GetIdKey(std::numeric_limits<uint64_t>::max()),
+             .score = query.minimum_score};
   required_count_ = std::max(size_t{query.limit} + 1, min_hit_count);
   hits_.clear();
   groups_.clear();
@@ -107,6 +105,7 @@ void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key
       if (!CanChangeResult(hit)) continue;
       ++checked_count_;
       if ((excluded >> i & 1) != 0 || row.segment->IsDeleted(row.row) ||
+          row.HasBlockedStringId(*query_) ||
           (query_->max_group_count > 0 && !AddToGroup(row, hit))) {
         ++rejected_count_;
         continue;
@@ -125,9 +124,9 @@ bool Rescorer::AddToGroup(const RowReference& row, const Hit& hit) {
   if (value.empty()) return true;
   auto& heap = groups_[value];
   heap.push_back(hit);
-  std::ranges::push_heap(heap, kRankOrder);
+  std::ranges::push_heap(heap, rank_order_);
   if (heap.size() <= query_->max_group_count) return true;
-  std::ranges::pop_heap(heap, kRankOrder);
+  std::ranges::pop_heap(heap, rank_order_);
   const uint64_t worst_id = heap.back().id;
   heap.pop_back();
   if (worst_id == hit.id) return false;
@@ -176,17 +175,17 @@ void Rescorer::SelectBestHits() {
     // Only ties leave more than are required.
     if (count > required_count_) {
       std::ranges::nth_element(hits_, hits_.begin() + static_cast<ptrdiff_t>(required_count_),
-                               kRankOrder);
+                               rank_order_);
       hits_.resize(required_count_);
     }
-    cutoff_ = std::ranges::max(hits_, kRankOrder);
+    cutoff_ = std::ranges::max(hits_, rank_order_);
   }
   selected_count_ = hits_.size();
 }
 
 SearchResult Rescorer::FinishQuery() {
   SelectBestHits();
-  SearchResult result = {.hits = SortHits(instruction_set_, hits_),
+  SearchResult result = {.hits = SortHits(instruction_set_, hits_, rank_order_),
                          .truncated = hits_.size() > query_->limit};
   if (result.truncated) result.hits.resize(query_->limit);
   return result;

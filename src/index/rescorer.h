@@ -27,6 +27,10 @@ struct RowReference {
   }
   std::span<const std::byte> GetVectorBytes() const { return segment->GetVectorBytes(row); }
   void PrefetchVector() const { segment->PrefetchVector(row); }
+  bool HasBlockedStringId(const SearchQuery& query) const {
+    return query.is_blocked_string_id &&
+           query.is_blocked_string_id(segment->GetStringIds().GetValue(row));
+  }
 };
 
 // The last stage of every search: computes the true scores of one query's candidates and keeps the
@@ -48,7 +52,7 @@ class Rescorer {
   // No row with a lower score can change the result. Never decreases during a query.
   float GetThreshold() const { return cutoff_.score; }
   // Returns false if neither `hit` nor any that ranks after it can change the result.
-  bool CanChangeResult(const Hit& hit) const { return hit == cutoff_ || RanksBefore(hit, cutoff_); }
+  bool CanChangeResult(const Hit& hit) const { return hit == cutoff_ || rank_order_(hit, cutoff_); }
   // Unordered. Needs SelectBestHits after the last RescoreRows.
   std::span<const Hit> GetHits() const { return hits_; }
   // The part that was not omitted, of the rows that reached the threshold when they were rescored.
@@ -67,6 +71,7 @@ class Rescorer {
   bool AddToGroup(const RowReference& row, const Hit& hit);
 
   const SearchQuery* query_ = nullptr;
+  RankOrder rank_order_;
   InstructionSet instruction_set_ = InstructionSet::kPortable;
   // By VectorType.
   std::array<ScoreFunction, 2> score_functions_ = {};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <span>
@@ -67,10 +68,21 @@ struct Hit {
   bool operator==(const Hit& other) const { return id == other.id && score == other.score; }
 };
 
-// The order of every answer: descending score, then ascending id.
+// Descending score, then ascending unsigned id.
 inline bool RanksBefore(const Hit& left, const Hit& right) {
   return left.score != right.score ? left.score > right.score : left.id < right.id;
 }
+
+// The order of an answer: that of RanksBefore, with the ids read in their version's type.
+struct RankOrder {
+  bool has_signed_ids = false;
+
+  // Keys ascend with the ids. The conversion is its own inverse.
+  uint64_t GetIdKey(uint64_t id) const { return id ^ (uint64_t{has_signed_ids} << 63); }
+  bool operator()(const Hit& left, const Hit& right) const {
+    return RanksBefore({GetIdKey(left.id), left.score}, {GetIdKey(right.id), right.score});
+  }
+};
 
 // Both bounds are included, and in the encoding of columns/value.h.
 struct ValueRange {
@@ -111,6 +123,9 @@ struct SearchQuery {
   std::span<const uint64_t> blocked_ids;
   // Optional: the same ids as blocked_ids. A long list is much slower to search.
   const IdSet* blocked_id_set = nullptr;
+  // Optional, for segments with string ids: returns whether to omit an item.
+  std::function<bool(std::string_view)> is_blocked_string_id;
+  RankOrder rank_order;
   // If positive, an `ivf` search may omit an item if this many better ones have its value of
   // `group_attribute`.
   uint32_t max_group_count = 0;
@@ -138,7 +153,7 @@ struct SearchResult {
            kRescoringCost * rescored_row_count + kLookupCost * lookup_count;
   }
 
-  // Ordered by RanksBefore.
+  // In the query's rank_order.
   std::vector<Hit> hits;
   // The same query with a higher limit could return more hits.
   bool truncated = false;

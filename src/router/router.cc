@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/process.h"
+#include "net/listener/memory_budget.h"
 #include "net/socket.h"
 #include "router/api/http_api.h"
 
@@ -28,6 +29,9 @@ absl::Status Router::StartWorkers() {
   LOCKSTEP_ASSIGN_OR_RETURN(connections.connection.tls_context,
                             MakeClientTlsContext(runtime_.GetServerOptions().security));
   EngineOptions engine = options_.engine;
+  engine.max_reply_bytes =
+      std::min(engine.max_reply_bytes,
+               MemoryBudget::GetProcessBudget().GetLimitBytes() / 2 / options_.thread_count);
   for (size_t index = 0; index < options_.thread_count; ++index) {
     engine.seed = std::random_device()();
     workers_.push_back(std::make_unique<Worker>(engine, connections, routes_source_,

@@ -14,6 +14,7 @@
 
 #include "cluster/table.h"
 #include "common/status.h"
+#include "index/columns/string_ids.h"
 #include "index/filter/id_set.h"
 #include "lockstep/internal/frames.pb.h"
 #include "lockstep/internal/reports.pb.h"
@@ -52,6 +53,10 @@ class Blocklist {
   const absl::flat_hash_set<std::string>& GetStringIds() const { return string_ids_; }
   // Returns whether `string_id` is blocked other than by its index::HashStringId in GetIds.
   bool BlocksStringId(std::string_view string_id) const;
+  // False if BlocksStringId is false for every string.
+  bool MayBlockStringIds() const {
+    return !string_ids_.empty() || (!ids_.empty() && index::IsHashedId(ids_.back()));
+  }
 
   // Returns the list that a node with this one applies to `query`. That is the empty list if the
   // router has loaded a removal that this one lacks: the router then filters with its newer list.

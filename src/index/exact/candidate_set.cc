@@ -51,7 +51,7 @@ void CandidateSet::AddLowerBounds() {
   EraseExcludedIds(*query_, improving_candidates_, 0,
                    [](const Candidate& candidate) { return candidate.row.GetId(); });
   for (const Candidate& candidate : improving_candidates_) {
-    lower_bounds_.AddValue(candidate.lower_bound);
+    if (!candidate.row.HasBlockedStringId(*query_)) lower_bounds_.AddValue(candidate.lower_bound);
   }
 }
 

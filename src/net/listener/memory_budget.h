@@ -17,6 +17,7 @@ class MemoryBudget {
   // The budget of all listeners: at most 512 MiB, and half of what the default index limit leaves.
   static MemoryBudget& GetProcessBudget();
 
+  size_t GetLimitBytes() const { return limit_bytes_; }
   size_t GetUsedBytes() const { return used_bytes_; }
 
  private:

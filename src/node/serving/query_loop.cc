@@ -119,18 +119,20 @@ void QueryLoop::ConnectRouter(ReplyHandler on_reply) {
 void QueryLoop::OpenSession(asio::ip::tcp::socket socket) {
   const uint64_t session_id = ++last_session_id_;
   RouterSession& session = AddSession(session_id);
-  session.SetConnection(frames::FrameConnection::Accept(
-      std::move(socket), dependencies_.connection_options,
-      {.on_frame = [=, this](std::string_view payload) { ReceiveFrame(session_id, payload); },
-       .on_flush = [&session] { session.SendReplyFrame(); },
-       .on_close =
-           [=, this](const absl::Status& status) {
-             GetClosedCounter(absl::IsDeadlineExceeded(status)    ? "silent"
-                              : absl::IsResourceExhausted(status) ? "oversized"
-                                                                  : "disconnected")
-                 .Increment();
-             CloseSession(session_id);
-           }}));
+  session.SetConnection(
+      frames::FrameConnection::Accept(
+          std::move(socket), dependencies_.connection_options,
+          {.on_frame = [=, this](std::string_view payload) { ReceiveFrame(session_id, payload); },
+           .on_flush = [&session] { session.SendReplyFrame(); },
+           .on_close =
+               [=, this](const absl::Status& status) {
+                 GetClosedCounter(absl::IsDeadlineExceeded(status)    ? "silent"
+                                  : absl::IsResourceExhausted(status) ? "oversized"
+                                                                      : "disconnected")
+                     .Increment();
+                 CloseSession(session_id);
+               }}),
+      dependencies_.connection_options.max_output_bytes);
 }
 
 void QueryLoop::CloseSession(uint64_t session_id) {

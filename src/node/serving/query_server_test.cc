@@ -127,6 +127,27 @@ TEST_F(QueryServerTest, AppliesFilterExclusionsBlocklistAndMinimumScore) {
   version_.ExpectCorrectReply(query, client_.SendQuery(query), blocked_ids);
 }
 
+TEST_F(QueryServerTest, RefusesSubQueriesInsteadOfClosingAConnectionWithUnreadReplies) {
+  // The replies take 84 MB.
+  constexpr int kQueryCount = 14'000;
+  constexpr int kFrameQueryCount = 200;
+  for (int end = kFrameQueryCount; end <= kQueryCount; end += kFrameQueryCount) {
+    internal::RequestFrame frame;
+    for (int i = end - kFrameQueryCount; i < end; ++i) {
+      internal::SubQuery& query = *frame.add_queries() = version_.MakeQuery(i, {0, 1}, 500);
+      query.set_timeout_microseconds(600'000'000);
+    }
+    client_.SendFrame(frame);
+    ASSERT_TRUE(
+        WaitUntil([&] { return std::cmp_equal(statistics_.GetTotals().finished_count, end); }));
+  }
+  std::map<internal::SubReplyCode, int> counts;
+  for (const auto& [request_id, reply] : client_.ReceiveReplies(kQueryCount))
+    ++counts[reply.code()];
+  EXPECT_THAT(counts, ElementsAre(testing::Key(internal::SUB_REPLY_CODE_OK),
+                                  testing::Key(internal::SUB_REPLY_CODE_OVERLOADED)));
+}
+
 TEST_F(QueryServerTest, ShortSearchesOfOneFrameGetOneReplyFrame) {
   internal::RequestFrame frame;
   for (int i = 0; i < 1000; ++i) *frame.add_queries() = version_.MakeQuery(i, {0, 1});

@@ -42,13 +42,25 @@ void RouterSession::FinishTask(const SearchTask& task, Duration injected_delay) 
   if (!task.cancelled && injected_delay > Duration()) {
     SendDelayedReply(task, injected_delay);
   } else if (!task.cancelled) {
-    internal::SubReply& reply = *reply_frame_.add_replies();
-    FillTimedReply(task, reply);
-    reply_value_count_ += 1 + reply.ids_size() + reply.item_vector_size() +
-                          reply.hit_values().size() / sizeof(uint64_t);
-    if (connection_ != nullptr && reply_value_count_ > kMaxReplyFrameValueCount) SendReplyFrame();
+    FillTimedReply(task, *reply_frame_.add_replies());
+    CommitReply();
   }
   LeaveReplyGroup(task.reply_group);
+}
+
+void RouterSession::CommitReply() {
+  internal::SubReply& reply = *reply_frame_.mutable_replies()->rbegin();
+  const size_t buffered_bytes = connection_ != nullptr ? connection_->GetBufferedBytes() : 0;
+  // Closing the connection at its limit would fail all sub-queries, which the router would repeat.
+  if (buffered_bytes > 0 && buffered_bytes + reply.ByteSizeLong() > max_output_bytes_ / 8 * 7) {
+    internal::SubReply refusal;
+    refusal.set_request_id(reply.request_id());
+    refusal.set_code(internal::SUB_REPLY_CODE_OVERLOADED);
+    reply = std::move(refusal);
+  }
+  reply_value_count_ += 1 + reply.ids_size() + reply.item_vector_size() +
+                        reply.hit_values().size() / sizeof(uint64_t);
+  if (connection_ != nullptr && reply_value_count_ > kMaxReplyFrameValueCount) SendReplyFrame();
 }
 
 void RouterSession::LeaveReplyGroup(uint64_t reply_group) {
@@ -71,6 +83,7 @@ void RouterSession::SendDelayedReply(const SearchTask& task, Duration delay) {
     const std::shared_ptr<RouterSession> session = weak_session.lock();
     if (session == nullptr) return;
     *session->reply_frame_.add_replies() = std::move(reply);
+    session->CommitReply();
     session->RequestFlush();
   });
 }

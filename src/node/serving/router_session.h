@@ -23,8 +23,9 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
 
   // Exactly one of these is called, before any other method. The connection's on_flush must call
   // SendReplyFrame.
-  void SetConnection(std::shared_ptr<frames::FrameConnection> connection) {
+  void SetConnection(std::shared_ptr<frames::FrameConnection> connection, size_t max_output_bytes) {
     connection_ = std::move(connection);
+    max_output_bytes_ = max_output_bytes;
   }
   void SetLocalRouter(cluster::LocalNode::ReplyHandler on_reply) {
     on_local_reply_ = std::move(on_reply);
@@ -51,6 +52,8 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   std::string peer_address;
 
  private:
+  // Takes the last reply of `reply_frame_` into account, or replaces it with a refusal.
+  void CommitReply();
   void LeaveReplyGroup(uint64_t reply_group);
   void SendDelayedReply(const SearchTask& task, Duration delay);
 
@@ -58,6 +61,8 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   const FrameCompleter complete_frame_;
   // Null for the router of this process.
   std::shared_ptr<frames::FrameConnection> connection_;
+  // See frames::ConnectionOptions.
+  size_t max_output_bytes_ = 0;
   cluster::LocalNode::ReplyHandler on_local_reply_;
   bool is_local_flush_scheduled_ = false;
   // By request id.

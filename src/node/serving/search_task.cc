@@ -92,17 +92,26 @@ void FillItemVector(const SearchTask& task, internal::SubReply& reply) {
   }
 }
 
-void FillHitValues(const SearchTask& task, internal::SubReply& reply) {
-  const bool has_string_ids =
-      task.version->loaded->manifest.columns().id_type() == v1::ID_TYPE_STRING;
+bool HasIdType(const SearchTask& task, v1::IdType id_type) {
+  return task.version->loaded->manifest.columns().id_type() == id_type;
+}
+
+index::RankOrder GetRankOrder(const SearchTask& task) {
+  return {.has_signed_ids = HasIdType(task, v1::ID_TYPE_SIGNED)};
+}
+
+void FillHitValues(const SearchTask& task, std::span<const index::Hit> hits,
+                   internal::SubReply& reply) {
+  const bool has_string_ids = HasIdType(task, v1::ID_TYPE_STRING);
   const auto& names = task.query.attribute_query().returned_attributes();
   if (!has_string_ids && names.empty()) return;
   reply.set_hit_values(
-      index::EncodeHitValues(ListSegments(task), task.result.hits, has_string_ids,
+      index::EncodeHitValues(ListSegments(task), hits, has_string_ids,
                              std::vector<std::string_view>(names.begin(), names.end())));
 }
 
-// Only routers omit blocked string ids, and one without a lease may lack the node's list.
+// In a first pass only routers omit blocked string ids, and one without a lease may lack the node's
+// list.
 void FillBlockedIds(const SearchTask& task, internal::SubReply& reply) {
   const cluster::Blocklist& blocklist = *task.catalog->blocklist;
   if (task.version->loaded->manifest.columns().id_type() != v1::ID_TYPE_STRING ||
@@ -120,15 +129,14 @@ void FillBlockedIds(const SearchTask& task, internal::SubReply& reply) {
   }
 }
 
-void FillHits(const index::SearchResult& result, internal::SubReply& reply) {
-  const int hit_count = static_cast<int>(result.hits.size());
-  reply.set_truncated(result.truncated);
+void FillHits(std::span<const index::Hit> hits, internal::SubReply& reply) {
+  const int hit_count = static_cast<int>(hits.size());
   if (hit_count == 0) return;
   reply.mutable_ids()->Reserve(hit_count);
   reply.mutable_scores()->Reserve(hit_count);
-  std::ranges::transform(result.hits, reply.mutable_ids()->AddNAlreadyReserved(hit_count),
+  std::ranges::transform(hits, reply.mutable_ids()->AddNAlreadyReserved(hit_count),
                          &index::Hit::id);
-  std::ranges::transform(result.hits, reply.mutable_scores()->AddNAlreadyReserved(hit_count),
+  std::ranges::transform(hits, reply.mutable_scores()->AddNAlreadyReserved(hit_count),
                          &index::Hit::score);
 }
 
@@ -144,6 +152,13 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
                             .exclude_ids = MakeSpan(query.exclude_ids()),
                             .blocked_ids = blocklist.GetIds()};
   search.blocked_id_set = blocklist.GetIdSet();
+  // Reading each candidate's string is slow, so a router first omits blocked hits itself. If too
+  // few remain, it asks again and excludes their ids. An item query always excludes one id.
+  if (blocklist.MayBlockStringIds() && query.exclude_ids_size() > 1 &&
+      HasIdType(task, v1::ID_TYPE_STRING)) {
+    search.is_blocked_string_id = std::bind_front(&cluster::Blocklist::BlocksStringId, &blocklist);
+  }
+  search.rank_order = GetRankOrder(task);
   search.max_scanned_row_count = task.max_scanned_row_count;
   search.is_brute_force = task.is_brute_force;
   if (const auto& attributes = query.attribute_query(); attributes.returned_attributes_size() > 0) {
@@ -211,7 +226,7 @@ void MergeResult(absl::StatusOr<index::SearchResult> result, SearchTask& task) {
     return;
   }
   std::vector<index::Hit> hits(task.result.hits.size() + result->hits.size());
-  std::ranges::merge(task.result.hits, result->hits, hits.begin(), index::RanksBefore);
+  std::ranges::merge(task.result.hits, result->hits, hits.begin(), GetRankOrder(task));
   task.result.truncated |= result->truncated || hits.size() > task.query.limit();
   hits.resize(std::min<size_t>(hits.size(), task.query.limit()));
   task.result.hits = std::move(hits);
@@ -232,8 +247,17 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   reply.set_blocklist_fingerprint(cluster::GetBlocklistFingerprint(
       task.catalog->blocklist->SelectForQuery(task.query).GetDigest()));
   reply.set_applied_tag_groups(!task.query.filter().any_of_groups().empty());
-  FillHits(task.result, reply);
-  FillHitValues(task, reply);
+  reply.set_truncated(task.result.truncated);
+  std::span<const index::Hit> hits = task.result.hits;
+  // A reply lists equal scores by unsigned id, whichever order has selected them.
+  std::vector<index::Hit> sorted_hits;
+  if (GetRankOrder(task).has_signed_ids && !std::ranges::is_sorted(hits, index::RankOrder())) {
+    sorted_hits.assign(hits.begin(), hits.end());
+    std::ranges::sort(sorted_hits, index::RankOrder());
+    hits = sorted_hits;
+  }
+  FillHits(hits, reply);
+  FillHitValues(task, hits, reply);
   FillBlockedIds(task, reply);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/text.h"
 #include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
@@ -41,8 +42,14 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     call.is_validated = true;
     size_bytes_ = request_bytes;
     for (v1::SearchRequest& request : *call.batch.mutable_requests()) {
-      // The engine would otherwise sort them on its event loop.
+      // The engine would otherwise sort and trim the ids on its event loop, and copy the unknown
+      // fields of a filter to the nodes.
       std::ranges::sort(*request.mutable_exclude_ids());
+      for (std::string& text : *request.mutable_exclude_string_ids()) {
+        if (const std::string_view id = TrimText(text); id.size() < text.size())
+          text = std::string(id);
+      }
+      if (request.has_filter()) request.mutable_filter()->DiscardUnknownFields();
       size_bytes_ += kResponseBytes + request.k() * (kHitBytes + job_.encoded_hit_bytes);
     }
     return CountRefusal(job_.protocol, RefusalReason::kMemoryLimit, memory_.Resize(size_bytes_));

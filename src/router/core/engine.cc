@@ -48,7 +48,8 @@ Engine::Engine(const EngineOptions& options, NodeTransport& transport)
       outbox_(transport, statistics_),
       runner_(options_, monitor_, outbox_, statistics_),
       tracker_(monitor_, transport, statistics_),
-      admission_(options.overload_latency) {}
+      admission_(options.overload_latency),
+      reply_window_(options.max_reply_bytes) {}
 
 void Engine::SetRoutes(RoutesPointer routes, TimePoint now) {
   routes_ = std::move(routes);
@@ -93,18 +94,35 @@ bool Engine::HasCapacity(TimePoint now) {
          admission_.HasCapacity(runner_.GetOrdinaryCount(), now);
 }
 
-void Engine::StartDeferredCalls(TimePoint now) {
-  for (std::list<PinnedCall> expired = admission_.TakeExpiredCalls(now); !expired.empty();) {
-    waiting_calls_.splice(waiting_calls_.end(), expired, expired.begin());
-    FinishCall(waiting_calls_.back(), admission_.MakeOverloadError(), now);
+void Engine::ShedCalls(std::list<PinnedCall> calls, const std::function<absl::Status()>& make_error,
+                       TimePoint now) {
+  while (!calls.empty()) {
+    waiting_calls_.splice(waiting_calls_.end(), calls, calls.begin());
+    FinishCall(waiting_calls_.back(), make_error(), now);
   }
+}
+
+void Engine::StartDeferredCalls(TimePoint now) {
+  ShedCalls(
+      admission_.TakeExpiredCalls(now), [this] { return admission_.MakeOverloadError(); }, now);
+  ShedCalls(
+      reply_window_.TakeExpiredCalls(now), [this] { return reply_window_.MakeOverloadError(); },
+      now);
   while (admission_.GetDeferredCount() > 0 && HasCapacity(now)) {
     PinnedCall& pinned = admission_.ResumeNewestCall(waiting_calls_);
     pinned.wait_start = now;
     RouteCall(pinned, now);
   }
-  if (admission_.GetDeferredCount() > 0 && runner_.GetUnsentCount() >= kMaxUnsentQueryCount)
+  while (reply_window_.GetWaitingCount() > 0 && HasCapacity(now)) {
+    PinnedCall* const pinned = reply_window_.ResumeCall(waiting_calls_);
+    if (pinned == nullptr) break;
+    pinned->wait_start = now;
+    RouteCall(*pinned, now);
+  }
+  if (admission_.GetDeferredCount() + reply_window_.GetWaitingCount() > 0 &&
+      runner_.GetUnsentCount() >= kMaxUnsentQueryCount) {
     wait_end_ = now;
+  }
 }
 
 void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
@@ -173,6 +191,7 @@ void Engine::RouteWaitingCalls(TimePoint now) {
 }
 
 void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
+  if (!pinned.is_bulk && !reply_window_.ReserveBytes(pinned, waiting_calls_, now)) return;
   pinned.routes = routes_;
   ++pinned_counts_[routes_->table->number()];
   running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
@@ -243,6 +262,7 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   } else {
     RecordOutcome(outcome, now);
   }
+  if (!pinned.error.ok()) return HandleRequestError(pinned, outcome, now);
   if (outcome.status.ok()) {
     if (!AddResponseBytes(pinned, outcome.request_index)) {
       return FinishCall(pinned,
@@ -263,7 +283,7 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
       absl::IsUnavailable(outcome.status) || absl::IsNotFound(outcome.status);
   if (!depends_on_table || pinned.restart_count >= kMaxRestartCount ||
       tracker_.GetNewestNumber() <= table_number) {
-    return FinishCall(pinned, NameRequest(pinned.call, outcome.request_index, outcome.status), now);
+    return HandleRequestError(pinned, outcome, now);
   }
   // The replicas may have moved, or the version may have been retired. No result of the old table
   // is kept, so a batch still has one epoch.
@@ -296,6 +316,18 @@ void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
   while (!pinned.is_bulk && pinned.started_count < pinned.GetQueryCount()) {
     StartNextQuery(pinned, now);
   }
+}
+
+void Engine::HandleRequestError(PinnedCall& pinned, const QueryOutcome& outcome, TimePoint now) {
+  if (!outcome.status.ok() && (pinned.error.ok() || outcome.request_index < pinned.failed_index)) {
+    pinned.error = outcome.status;
+    pinned.failed_index = outcome.request_index;
+  }
+  // Other errors are not caused by one request, and a retry should not wait.
+  const bool is_request_specific =
+      absl::IsNotFound(pinned.error) || absl::IsInvalidArgument(pinned.error);
+  if (is_request_specific && runner_.HasQueryBefore(&pinned, pinned.failed_index)) return;
+  FinishCall(pinned, NameRequest(pinned.call, pinned.failed_index, pinned.error), now);
 }
 
 void Engine::RecordOutcome(const QueryOutcome& outcome, TimePoint now) {
@@ -332,7 +364,9 @@ void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
   if (pinned.routes == nullptr) return;
   if (pinned.finished_count < pinned.started_count) runner_.AbortQueries(&pinned, now);
   if (pinned.is_bulk) bulk_window_.RemoveCall(pinned);
+  reply_window_.ReleaseBytes(pinned);
   pinned.started_count = pinned.finished_count = 0;
+  pinned.error = absl::OkStatus();
   const auto count = pinned_counts_.find(pinned.routes->table->number());
   if (--count->second == 0) {
     if (count->first != routes_->table->number()) ++status_revision_;
@@ -395,6 +429,7 @@ void Engine::RecordPreviousVersionUse(const SearchCall& call, TimePoint now) {
 
 void Engine::FailCalls(const absl::Status& status, TimePoint now) {
   while (admission_.GetDeferredCount() > 0) admission_.ResumeNewestCall(waiting_calls_);
+  waiting_calls_.splice(waiting_calls_.end(), reply_window_.TakeExpiredCalls(TimePoint::max()));
   while (!running_calls_.empty()) FinishCall(running_calls_.front(), status, now);
   while (!waiting_calls_.empty()) FinishCall(waiting_calls_.front(), status, now);
 }
@@ -402,7 +437,8 @@ void Engine::FailCalls(const absl::Status& status, TimePoint now) {
 TimePoint Engine::GetWakeTime() {
   return std::min({runner_.GetRounds().GetWakeTime(), monitor_.GetCheckTime(),
                    outbox_.GetFlushTime(), wait_end_, tracker_.GetWakeTime(),
-                   bulk_window_.GetWakeTime(), admission_.GetWakeTime()});
+                   bulk_window_.GetWakeTime(), admission_.GetWakeTime(),
+                   reply_window_.GetWakeTime()});
 }
 
 EngineStatus Engine::GetStatus() const {

@@ -8,6 +8,7 @@
 
 #include "router/core/calls/admission_control.h"
 #include "router/core/calls/bulk_window.h"
+#include "router/core/calls/reply_window.h"
 #include "router/core/calls/table_tracker.h"
 #include "router/core/dispatch/node_monitor.h"
 #include "router/core/dispatch/outbox.h"
@@ -61,7 +62,8 @@ class Engine {
   void FailCalls(const absl::Status& status, TimePoint now);
 
   size_t GetCallCount() const {
-    return running_calls_.size() + waiting_calls_.size() + admission_.GetDeferredCount();
+    return running_calls_.size() + waiting_calls_.size() + admission_.GetDeferredCount() +
+           reply_window_.GetWaitingCount();
   }
   Duration GetHedgeDelay() const { return runner_.GetHedgeDelay(); }
   Duration GetSubQueryLatency() const { return FromSeconds(monitor_.GetMeanLatency()); }
@@ -79,6 +81,8 @@ class Engine {
   // Finishes a call whose queries have all succeeded, or repeats those whose responses hold an item
   // that has been blocked since their start.
   void CompleteCall(PinnedCall& pinned, TimePoint now);
+  // Fails the call with the error of its first failed request, once the earlier ones have ended.
+  void HandleRequestError(PinnedCall& pinned, const QueryOutcome& outcome, TimePoint now);
   void UnpinCall(PinnedCall& pinned, TimePoint now);
   void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
   // Keeps the previous version from being retired if `call` asks for it: through the router's
@@ -95,6 +99,8 @@ class Engine {
   bool HasCapacity(TimePoint now);
   // Sheds the calls that have been deferred for too long, and starts the newest that fit.
   void StartDeferredCalls(TimePoint now);
+  void ShedCalls(std::list<PinnedCall> calls, const std::function<absl::Status()>& make_error,
+                 TimePoint now);
   void RecordOutcome(const QueryOutcome& outcome, TimePoint now);
 
   const EngineOptions options_;
@@ -105,6 +111,7 @@ class Engine {
   TableTracker tracker_;
   AdmissionControl admission_;
   BulkWindow bulk_window_;
+  ReplyWindow reply_window_;
   Duration work_duration_{};
   RoutesPointer routes_;
   std::list<PinnedCall> running_calls_;

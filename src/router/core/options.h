@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "common/time.h"
@@ -22,6 +23,8 @@ struct EngineOptions {
   double truncation_margin = 3;
   // The upper bound of the time for which calls are deferred before shedding begins.
   Duration overload_latency = Duration::max();
+  // See ReplyWindow. The default is half of the output at which a node closes its connection.
+  size_t max_reply_bytes = 32 << 20;
   // Slower queries are listed in Statistics::slow_queries.
   Duration slow_query_threshold = Duration::max();
   // Seeds the choice among equally good replicas.

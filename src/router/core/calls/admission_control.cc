@@ -94,8 +94,7 @@ std::list<PinnedCall> AdmissionControl::TakeExpiredCalls(TimePoint now) {
   for (auto next = deferred_calls_.begin(); next != deferred_calls_.end();) {
     const PinnedCall& pinned = *next++;
     const TimePoint arrival_time = pinned.call.arrival_time;
-    const Duration max_deferral =
-        (GetQueryDeadline(pinned.call, 0, arrival_time) - arrival_time) / 2;
+    const Duration max_deferral = GetMaxDeferral(pinned.call);
     const Duration lasting_age =
         std::min(overload_latency_, std::max(kLastingBacklogAge, max_deferral));
     if (backlog_age >= lasting_age && now - arrival_time >= std::min(lasting_age, short_deferral)) {

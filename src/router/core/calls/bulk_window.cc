@@ -38,7 +38,7 @@ PinnedCall* BulkWindow::ReserveQuery(TimePoint now) {
   for (size_t step = 0; step < calls_.size() && cost_ < window_cost; ++step) {
     PinnedCall& pinned = *calls_.front();
     calls_.splice(calls_.end(), calls_, calls_.begin());
-    if (pinned.started_count == pinned.GetQueryCount()) continue;
+    if (pinned.started_count == pinned.GetQueryCount() || !pinned.error.ok()) continue;
     AddLoad(pinned, EstimateRequestCost(pinned.call.batch.requests(pinned.GetNextRequestIndex())));
     return &pinned;
   }

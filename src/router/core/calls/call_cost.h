@@ -18,14 +18,15 @@ inline int CountTags(const v1::TagFilter& filter) {
   return count;
 }
 
-// An ordinary query costs 1. Each 500 hits, 1,000 returned values, 500 excluded ids, 16 tags or 4
-// ranges add 1. A group limit doubles the hits.
+// An ordinary query costs 1. Each 500 hits, 1,000 returned values, 500 excluded ids, 16 tags, 4
+// ranges or 4 KiB of filter add 1. A group limit doubles the hits.
 inline int64_t EstimateRequestCost(const v1::SearchRequest& request) {
   const int64_t k = std::max(0, request.k());
   const int64_t hit_count =
       (request.has_group_limit() ? 2 : 1) * k + k * request.return_attributes_size() / 2;
   return 1 + (hit_count + request.exclude_ids_size() + request.exclude_string_ids_size()) / 500 +
-         CountTags(request.filter()) / 16 + request.filter().ranges_size() / 4;
+         CountTags(request.filter()) / 16 + request.filter().ranges_size() / 4 +
+         (request.has_filter() ? static_cast<int64_t>(request.filter().ByteSizeLong() / 4096) : 0);
 }
 
 inline bool IsBulkCall(const v1::BatchSearchRequest& batch) {

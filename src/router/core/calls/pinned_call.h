@@ -31,6 +31,11 @@ struct PinnedCall {
   TimePoint wait_start;
   TimePoint wait_end;
   std::list<PinnedCall>::iterator position;
+  // Set once a request has failed, while earlier ones still run.
+  absl::Status error;
+  int failed_index = 0;
+  // See reply_window.h.
+  size_t reserved_reply_bytes = 0;
   // See call_cost.h.
   bool is_bulk = false;
   // For a bulk call: the cost of its queries in flight.

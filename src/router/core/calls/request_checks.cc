@@ -36,9 +36,8 @@ absl::Status ValidateQueryVector(const v1::SearchRequest& request, int position)
     return MakeInvalid("vectors[{}] has dimension {}; it must be from 1 to {}", position,
                        vector.values_size(), index::kMaxDimension);
   }
-  // The conditions on values are the same for every metric.
-  if (const absl::Status status =
-          index::ValidateQueryVector(index::Metric::kDot, GetValues(vector));
+  // These conditions are the same for every metric.
+  if (const absl::Status status = index::ValidateVector(index::Metric::kDot, GetValues(vector));
       !status.ok()) {
     return MakeInvalid("vectors[{}]: {}", position, status);
   }
@@ -83,6 +82,23 @@ absl::Status ValidateAttributeFields(const v1::SearchRequest& request) {
   return absl::OkStatus();
 }
 
+absl::Status ValidateStringSizes(const v1::SearchRequest& request) {
+  absl::Status status;
+  const auto check_size = [&](std::string_view field, const std::string& text) {
+    if (text.size() <= kMaxRequestStringBytes || !status.ok()) return;
+    status = MakeInvalid("{} has a string of {} bytes; the limit is {}", field, text.size(),
+                         kMaxRequestStringBytes);
+  };
+  check_size("string_item_id", request.string_item_id());
+  for (const std::string& text : request.exclude_string_ids())
+    check_size("exclude_string_ids", text);
+  check_size("group_limit", request.group_limit().attribute());
+  for (const std::string& name : request.return_attributes()) check_size("return_attributes", name);
+  for (const v1::AttributeRange& range : request.filter().ranges())
+    check_size("filter.ranges", range.attribute());
+  return status;
+}
+
 const v1::QueryVector* FindVector(const v1::SearchRequest& request,
                                   const std::optional<VersionRoutes>& version) {
   if (!version) return nullptr;
@@ -111,6 +127,14 @@ absl::StatusOr<VersionChoice> MakeChoice(const VersionRoutes& version,
   if (GetValues(vector).size() != entry.dimension()) {
     return MakeInvalid(R"(the vector in space "{}" has dimension {}; version "{}" has {})",
                        entry.space(), vector.values_size(), entry.name(), entry.dimension());
+  }
+  // The l2 scores of a tiny vector do not underflow.
+  if (entry.metric() != index::GetMetricName(index::Metric::kL2)) {
+    if (const absl::Status status =
+            index::ValidateQueryVector(index::Metric::kDot, GetValues(vector));
+        !status.ok()) {
+      return MakeInvalid(R"(the vector in space "{}": {})", entry.space(), status);
+    }
   }
   return VersionChoice{&version, GetValues(vector)};
 }
@@ -165,7 +189,8 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
     return MakeInvalid("exclude_ids has {} entries; the limit is {}", count, kMaxExcludedIdCount);
   }
   LOCKSTEP_RETURN_IF_ERROR(ValidateAttributeFields(request));
-  return ValidateFilter(request.filter());
+  LOCKSTEP_RETURN_IF_ERROR(ValidateFilter(request.filter()));
+  return ValidateStringSizes(request);
 }
 
 absl::Status ValidateBatchSize(const v1::BatchSearchRequest& batch) {

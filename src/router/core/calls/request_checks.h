@@ -15,6 +15,9 @@ inline constexpr size_t kMaxSpaceNameBytes = 1024;
 inline constexpr int kMaxExcludedIdCount = 100'000;
 inline constexpr int kMaxFilterTagCount = 1024;
 inline constexpr size_t kMaxTagBytes = 1024;
+// Of a string id with the whitespace around it, and of an attribute's name. No version has a longer
+// one.
+inline constexpr size_t kMaxRequestStringBytes = 1024;
 inline constexpr int kMaxRangeCount = 16;
 inline constexpr int kMaxReturnedAttributeCount = 16;
 inline constexpr int kMaxBatchRequestCount = 10'000;

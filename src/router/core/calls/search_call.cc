@@ -40,4 +40,8 @@ TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint 
   return GetDeadline(call, request_index, call.is_batch ? now : call.arrival_time);
 }
 
+Duration GetMaxDeferral(const SearchCall& call) {
+  return (GetQueryDeadline(call, 0, call.arrival_time) - call.arrival_time) / 2;
+}
+
 }  // namespace lockstep::router

@@ -56,4 +56,7 @@ TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start
 // The deadline of a request that starts at `now`.
 TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now);
 
+// How long a call may wait for admission: half its timeout.
+Duration GetMaxDeferral(const SearchCall& call);
+
 }  // namespace lockstep::router

@@ -19,7 +19,7 @@ using index::Hit;
 constexpr uint64_t kMinSpareHitCount = 8;
 
 bool HasBlockedStringIds(const HitSelector::Options& options) {
-  return options.blocklist != nullptr && !options.blocklist->GetStringIds().empty();
+  return options.blocklist != nullptr && options.blocklist->MayBlockStringIds();
 }
 
 // Returns k plus the number of hits that the first pass is likely to skip.
@@ -116,9 +116,10 @@ bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t
   const StringIdSet excluded = FindExcludedStringIds(hits, exclude_ids);
   selected_hits_.clear();
   selected_hits_.reserve(std::min(k, hits.size() + full_group_hits_.size()));
+  const index::RankOrder ranks_before = {options_.schema.id_type() == v1::ID_TYPE_SIGNED};
   auto next_kept = full_group_hits_.begin();
   for (const Hit& hit : hits) {
-    for (; next_kept != full_group_hits_.end() && RanksBefore(*next_kept, hit); ++next_kept) {
+    for (; next_kept != full_group_hits_.end() && ranks_before(*next_kept, hit); ++next_kept) {
       selected_hits_.push_back(*next_kept);
     }
     if (selected_hits_.size() >= k) break;

@@ -12,7 +12,8 @@ using index::Hit;
 
 // Fills `output`, which is no longer than both inputs together, with their best hits. Which input
 // is next is unpredictable, so the loop selects without branching.
-void MergePair(std::span<const Hit> left, std::span<const Hit> right, std::span<Hit> output) {
+void MergePair(std::span<const Hit> left, std::span<const Hit> right, index::RankOrder order,
+               std::span<Hit> output) {
   const Hit* next_left = left.data();
   const Hit* next_right = right.data();
   const Hit* const left_end = next_left + left.size();
@@ -21,7 +22,7 @@ void MergePair(std::span<const Hit> left, std::span<const Hit> right, std::span<
   for (; count < output.size() && next_left != left_end && next_right != right_end; ++count) {
     bool takes_left = next_left->score > next_right->score;
     if (next_left->score == next_right->score) [[unlikely]] {
-      takes_left = next_left->id < next_right->id;
+      takes_left = order(*next_left, *next_right);
     }
     output[count] = *(__builtin_unpredictable(takes_left) ? next_left : next_right);
     next_left += static_cast<size_t>(takes_left);
@@ -48,7 +49,7 @@ void Merger::MergeReplies(const Query& query) {
     }
   }
   std::ranges::sort(missing_shards_);
-  MergeLists(query.GetK());
+  MergeLists(query.GetK(), query.GetRankOrder());
 
   incomplete_attempts_.clear();
   for (const AttemptIndex index : cover_) {
@@ -72,7 +73,7 @@ void Merger::CheckCoverage(const Query& query) {
 }
 
 // Treats `lists_` as a queue, which merges them as a balanced tree.
-void Merger::MergeLists(size_t k) {
+void Merger::MergeLists(size_t k, index::RankOrder order) {
   size_t hit_count = 0;
   for (const std::span<const Hit> list : lists_) hit_count += list.size();
   const size_t level_count = std::bit_width(lists_.size());
@@ -81,7 +82,7 @@ void Merger::MergeLists(size_t k) {
   std::span<Hit> unused = buffer_;
   for (size_t first = 0; first + 1 < lists_.size(); first += 2) {
     const size_t count = std::min(k, lists_[first].size() + lists_[first + 1].size());
-    MergePair(lists_[first], lists_[first + 1], unused.first(count));
+    MergePair(lists_[first], lists_[first + 1], order, unused.first(count));
     lists_.emplace_back(unused.first(count));
     unused = unused.subspan(count);
   }
@@ -98,7 +99,7 @@ bool Merger::MayHideHits(const Query& query, const Attempt& attempt) const {
   if (attempt.limit == query.GetK() && !attempt.had_blocked_hits) return false;
   // Everything that the node omitted ranks after its last hit.
   const std::span<const Hit> hits = query.GetHits(attempt);
-  return !is_full || hits.empty() || index::RanksBefore(hits.back(), hits_.back());
+  return !is_full || hits.empty() || query.GetRankOrder()(hits.back(), hits_.back());
 }
 
 void Merger::WriteResponse(const Query& query) const {

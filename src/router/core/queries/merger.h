@@ -27,7 +27,7 @@ class Merger {
 
  private:
   void CheckCoverage(const Query& query);
-  void MergeLists(size_t k);
+  void MergeLists(size_t k, index::RankOrder order);
   bool MayHideHits(const Query& query, const Attempt& attempt) const;
 
   std::vector<AttemptIndex> cover_;

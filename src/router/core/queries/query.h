@@ -94,6 +94,9 @@ struct Query {
   TimePoint wake_time = TimePoint::max();
 
   uint32_t GetK() const { return selector != nullptr ? selector->GetPassK() : task.request->k(); }
+  index::RankOrder GetRankOrder() const {
+    return {.has_signed_ids = task.version->entry->columns().id_type() == v1::ID_TYPE_SIGNED};
+  }
   void SortExcludedIds() {
     if (!std::ranges::is_sorted(exclude_ids)) std::ranges::sort(exclude_ids);
     exclude_ids.erase(std::ranges::unique(exclude_ids).begin(), exclude_ids.end());

@@ -247,6 +247,16 @@ void QueryRunner::AbortQueries(const PinnedCall* call, TimePoint now) {
   }
 }
 
+bool QueryRunner::HasQueryBefore(const PinnedCall* call, int request_index) const {
+  const auto is_before = [&](const auto& task) {
+    return task.call == call && task.request_index < request_index;
+  };
+  return request_index > 0 && (std::ranges::any_of(outcomes_, is_before) ||
+                               std::ranges::any_of(queries_, [&](const Query& query) {
+                                 return query.is_running && is_before(query.task);
+                               }));
+}
+
 std::optional<QueryOutcome> QueryRunner::TakeOutcome() {
   if (outcomes_.empty()) return std::nullopt;
   QueryOutcome outcome = std::move(outcomes_.front());

@@ -37,6 +37,8 @@ class QueryRunner {
   void StartQuery(const QueryTask& task);
   // Ends the call's queries without outcomes, and discards its outcomes that were not yet taken.
   void AbortQueries(const PinnedCall* call, TimePoint now);
+  // Returns whether a request of `call` below `request_index` runs, or has an outcome to take.
+  bool HasQueryBefore(const PinnedCall* call, int request_index) const;
 
   void HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now);
   // Takes the other events of the nodes.

@@ -105,6 +105,31 @@ TEST_F(QueryRunnerTest, SearchesByItemIdAndOmitsTheItem) {
   EXPECT_THAT(cluster_.RunSearch(request), HasError(StatusCode::kUnavailable, "shard 0"));
 }
 
+TEST_F(QueryRunnerTest, AsksAgainIfABlockedHitMayHaveDisplacedItsGroup) {
+  internal::AttributeSchema& attribute =
+      *cluster_.table.mutable_active()->mutable_columns()->add_attributes();
+  attribute.set_name("seller");
+  attribute.set_type("string");
+  const uint64_t blocked_id = cluster_.SearchByBruteForce("v1", 1)[0];
+  cluster_.blocked_ids = {blocked_id};
+  cluster_.PublishTable();
+  for (FakeNode& node : cluster_.nodes) {
+    node.edit_reply = [&](const internal::SubQuery&, SubReply& reply) {
+      if (!reply.ids().empty() && reply.ids(0) == blocked_id) {
+        reply.mutable_ids()->Truncate(1);
+        reply.mutable_scores()->Truncate(1);
+        reply.set_truncated(false);
+      }
+      // An empty field for each hit.
+      reply.mutable_hit_values()->resize(sizeof(uint16_t) * reply.ids_size());
+    };
+  }
+  v1::SearchRequest request = MakeRequest(100);
+  request.mutable_group_limit()->set_attribute("seller");
+  request.mutable_group_limit()->set_max_count(1);
+  EXPECT_EQ(ListIds(cluster_.RunSearch(request).value()), cluster_.SearchByBruteForce("v1", 100));
+}
+
 TEST_F(QueryRunnerTest, NeverMergesAReplyThatFailsACheck) {
   const std::vector<std::function<void(SubReply&)>> corruptions = {
       [](SubReply& reply) { reply.set_manifest_digest("v0"); },

@@ -11,6 +11,9 @@
 namespace lockstep::router {
 namespace {
 
+// With leading zeros and invisible characters. It bounds the time to parse 100,000 ids.
+constexpr size_t kMaxIntegerIdBytes = 48;
+
 absl::Status ResolveItem(Query& query, v1::IdType id_type) {
   const std::string_view text = TrimText(query.task.request->string_item_id());
   if (id_type != v1::ID_TYPE_STRING) {
@@ -26,8 +29,14 @@ absl::Status ResolveItem(Query& query, v1::IdType id_type) {
 absl::Status ResolveExclusions(Query& query, v1::IdType id_type) {
   if (id_type == v1::ID_TYPE_STRING) return absl::OkStatus();
   for (const std::string& text : query.task.request->exclude_string_ids()) {
+    const std::string_view digits = TrimText(text);
+    if (digits.size() > kMaxIntegerIdBytes) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} is not an id: expected an integer of at most {} bytes", QuoteText(digits),
+                      kMaxIntegerIdBytes));
+    }
     LOCKSTEP_ASSIGN_OR_RETURN(query.exclude_ids.emplace_back(),
-                              manifest::ParseIntegerId(TrimText(text), id_type));
+                              manifest::ParseIntegerId(digits, id_type));
   }
   return absl::OkStatus();
 }

@@ -152,7 +152,9 @@ void RoundRunner::DispatchLeaves(Query& query, TimePoint now) {
 absl::Status RoundRunner::AbandonLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
   const bool will_restart =
       query.task.may_restart && newest_table_number_ > query.task.routes->table->number();
-  if (!query.task.request->allow_partial() || will_restart || query.was_shed_by_node) {
+  // A lookup needs only the shard that has the item, so it fails at its end if none had it.
+  if (!query.is_lookup &&
+      (!query.task.request->allow_partial() || will_restart || query.was_shed_by_node)) {
     return MakeUnreachableError(query, query.attempts.GetShards(leaf));
   }
   SettleAttempt(query, leaf, State::kMissing, now);

@@ -48,6 +48,12 @@ bool AppliedBlocklist(const internal::SubReply& reply, const internal::RoutingTa
              cluster::GetBlocklistFingerprint(cluster::GetBlocklistDigest(table));
 }
 
+// A blocked hit may have displaced any other of its group, so the shards are asked again.
+void DiscardBlockedReply(Attempt& attempt) {
+  attempt.hits = {};
+  attempt.is_truncated = attempt.had_blocked_hits = true;
+}
+
 }  // namespace
 
 uint32_t ComputeLimit(uint32_t k, double share, double margin) {
@@ -116,12 +122,10 @@ bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubRep
 size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& reply) {
   Attempt& attempt = query.attempts[index];
   if (!reply.blocked_ids().empty()) {
-    // A blocked hit may have displaced any other of its group, so the reply counts as empty.
     query.exclude_ids.insert(query.exclude_ids.end(), reply.blocked_ids().begin(),
                              reply.blocked_ids().end());
     query.SortExcludedIds();
-    attempt.hits = {};
-    attempt.is_truncated = attempt.had_blocked_hits = true;
+    DiscardBlockedReply(attempt);
     return reply.blocked_ids_size();
   }
   const size_t offset = query.hits.size();
@@ -130,6 +134,11 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
                          [](uint64_t id, float score) { return index::Hit{id, score}; });
   if (query.selector != nullptr)
     query.selector->StoreRecords(reply, std::span(query.hits).subspan(offset));
+  // A reply lists equal scores by unsigned id.
+  if (const index::RankOrder order = query.GetRankOrder(); order.has_signed_ids) {
+    const std::span<index::Hit> hits = std::span(query.hits).subspan(offset);
+    if (!std::ranges::is_sorted(hits, order)) std::ranges::sort(hits, order);
+  }
 
   const size_t excluded_count = query.exclude_ids.size();
   const Routes& routes = query.task.GetBlocklistRoutes();
@@ -151,6 +160,7 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
   attempt.hits = {static_cast<uint32_t>(offset), static_cast<uint32_t>(query.hits.size() - offset)};
   attempt.is_truncated = reply.truncated();
   attempt.had_blocked_hits = blocked_count > 0;
+  if (blocked_count > 0 && query.task.request->has_group_limit()) DiscardBlockedReply(attempt);
   return blocked_count;
 }
 

@@ -1,0 +1,100 @@
+"""Queries with many equal scores, many blocked hits, or ids of a pinned version."""
+
+import json
+
+import lockstep
+import numpy as np
+import pytest
+from harness import wait_until
+from harness.binary import BINARY
+
+SPACE = "model-a"
+
+
+def connect(cluster):
+    addresses = lockstep.read_router_addresses(cluster.cluster_file)
+    return lockstep.Client(addresses, timeout_s=120, hedging=False)
+
+
+def make_vectors(row_count):
+    """Returns unit vectors of a low rank, for which the builder accepts an ivf index."""
+    random = np.random.default_rng(0)
+    vectors = random.standard_normal((row_count, 4)) @ random.standard_normal((4, 32))
+    return (vectors / np.linalg.norm(vectors, axis=1, keepdims=True)).astype(np.float32)
+
+
+def build_version(store, vectors, index, **inputs):
+    if index == "ivf":
+        inputs |= {"queries": vectors[-1000:], "require_index": True}
+    options = {"index": index, "shard_count": 4, "binary": BINARY}
+    lockstep.build_version(store.uri, "v1", SPACE, vectors, **options, **inputs)
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_equal_scores_ascend_by_signed_id(store, start_cluster, index):
+    vectors = make_vectors(20_000)
+    ids = np.random.default_rng(1).permutation(len(vectors)) - 1000
+    vectors[:600] = vectors[0]
+    groups = np.abs(ids) % 7
+    options = {"ids": ids, "attributes": {"group": groups}}
+    build_version(store, vectors, index, **options)
+    cluster = start_cluster(routers=1)
+    cluster.run_command("rollout", "v1")
+    tied_ids = sorted(ids[:600].tolist())
+    assert tied_ids[10] < 0 < tied_ids[100]
+    with connect(cluster) as client:
+        for k in (1, 10, 100, 600):
+            answer = client.search(vectors[0], k, space=SPACE, return_attributes=["group"])
+            assert answer.ids.tolist() == tied_ids[:k]
+            assert answer.attributes["group"].tolist() == (np.abs(answer.ids) % 7).tolist()
+        assert client.search(0 * vectors[0], 5, space=SPACE).ids.tolist() == sorted(ids)[:5]
+        answer = client.search(
+            vectors[0], 7, space=SPACE, group_limit=lockstep.GroupLimit("group", 1)
+        )
+        first_ids = {abs(item_id) % 7: item_id for item_id in reversed(tied_ids)}
+        assert answer.ids.tolist() == sorted(first_ids.values())
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_many_blocked_string_ids_take_one_further_pass(store, start_cluster, index):
+    vectors = make_vectors(20_000)
+    ids = [f"sku-{row}" for row in range(len(vectors))]
+    build_version(store, vectors, index, ids=ids)
+    cluster = start_cluster(routers=1)
+    cluster.run_command("rollout", "v1")
+    ranked_ids = [ids[row] for row in np.argsort(-(vectors @ vectors[0]))]
+    blocked_ids = "\n".join(ranked_ids[:8000])
+    (cluster.directory / "blocked.txt").write_text(blocked_ids)
+    cluster.run_command("blocklist", "add", "--file", cluster.directory / "blocked.txt")
+    [router] = cluster.routers
+
+    def takes_one_further_pass():
+        def count_queries():
+            return router.get_metric("lockstep_router_queries_total", code="OK")
+
+        query_count = count_queries()
+        pass_count = router.get_metric("lockstep_router_replans_total")
+        with connect(cluster) as client:
+            answer = client.search(vectors[0], 100, space=SPACE)
+        assert len(set(answer.string_ids) & set(ranked_ids[8000:8100])) >= 90
+        assert len(answer.string_ids) == 100
+        assert not set(answer.string_ids) & set(ranked_ids[:8000])
+        wait_until(lambda: count_queries() > query_count, "the metrics of the query")
+        return router.get_metric("lockstep_router_replans_total") <= pass_count + 1
+
+    wait_until(takes_one_further_pass, "the nodes to omit the blocked items", timeout_s=30)
+
+
+def test_search_command_reads_ids_in_the_type_of_the_pinned_version(store, start_cluster):
+    vectors = make_vectors(1000)
+    lockstep.build_version(store.uri, "v1", SPACE, vectors, binary=BINARY)
+    padded_ids = [f"{row:04}" for row in range(1000)]
+    lockstep.build_version(store.uri, "v2", "model-b", vectors, ids=padded_ids, binary=BINARY)
+    cluster = start_cluster(routers=1)
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "v2", "--hold", "--accept-content-change")
+    wait_until(lambda: cluster.try_search(vectors[0], space="model-b", version="v2"), "v2")
+    best_ids = [padded_ids[row] for row in np.argsort(-(vectors @ vectors[7]))[:3]]
+    flags = [f"--item-id={best_ids[0]}", f"--exclude-ids={best_ids[1]}", "--k=1", "--json"]
+    result = cluster.run_command("search", "--pin-version=v2", *flags)
+    assert json.loads(result.stdout)["string_ids"] == best_ids[2:]
