@@ -228,6 +228,19 @@ std::optional<TimePoint> Reconciler::GetNextRetryTime(TimePoint now) const {
   return earliest;
 }
 
+bool Reconciler::IsServedByPeer(const internal::RoutingTable& table,
+                                const std::string& digest) const {
+  const auto is_required_delta = [&](const AssignedDelta& delta) {
+    return delta.required && delta.digest == digest;
+  };
+  for (const auto& [segment_digest, deltas] : assigned_deltas_.by_segment) {
+    if (std::ranges::any_of(deltas, is_required_delta)) {
+      return CountServingPeers(table, node_name_, segment_digest) > 0;
+    }
+  }
+  return CountServingPeers(table, node_name_, digest) > 0;
+}
+
 bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) const {
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return false;
@@ -243,10 +256,9 @@ bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) cons
     if (found == replicas_.end()) return true;
     const Entry& replica = found->second;
     const bool over_limit = !replica.reserved_bytes && assigned_bytes > limit_bytes_;
-    if (replica.state != internal::REPLICA_STATE_WARM &&
-        replica.state != internal::REPLICA_STATE_FAILED && !over_limit) {
-      return true;
-    }
+    const bool is_lost = replica.state == internal::REPLICA_STATE_FAILED &&
+                         !IsServedByPeer(table, candidate.segment.digest());
+    if (replica.state != internal::REPLICA_STATE_WARM && !is_lost && !over_limit) return true;
   }
   return false;
 }

@@ -76,7 +76,8 @@ class Reconciler {
   std::optional<TimePoint> GetNextRetryTime(TimePoint now) const;
 
   // Returns whether a replica of the active or the previous version is still on its way. One that
-  // has failed, or that can never fit under the limit, is not.
+  // can never fit under the limit is not. Nor is a failed one that no other node serves: a corrupt
+  // blob in the store would otherwise keep every node unready, and prevent its replacement.
   bool IsLoadingVersionInUse(const internal::RoutingTable& table) const;
 
   // Sets the cluster id, the table number, the format version, the byte counts and the replicas.
@@ -102,6 +103,8 @@ class Reconciler {
   std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
   void AddDeltaStates(internal::ReplicaReport& report) const;
   std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, TimePoint now);
+  // `digest` is that of a segment or of a delta.
+  bool IsServedByPeer(const internal::RoutingTable& table, const std::string& digest) const;
   bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
   std::string node_name_;

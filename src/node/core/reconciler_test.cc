@@ -209,6 +209,16 @@ TEST_F(ReconcilerTest, LoadingCoversThePreviousVersionAndTransientErrors) {
   EXPECT_FALSE(reconciler_.IsLoadingVersionInUse(table_));
 }
 
+TEST_F(ReconcilerTest, FailedReplicaCountsAsLoadingWhileAnotherNodeServesIt) {
+  AssignSegments(table_, {"a0"});
+  AssignSegments(table_, {"a0"}, "peer").mutable_assignments(0)->set_routable(true);
+  EXPECT_THAT(StartLoads(), ElementsAre("a0"));
+  reconciler_.ReleaseReplica("a0", absl::DataLossError("wrong answers"), now_);
+  EXPECT_TRUE(reconciler_.IsLoadingVersionInUse(table_));
+  AssignSegments(table_, {}, "peer");
+  EXPECT_FALSE(reconciler_.IsLoadingVersionInUse(table_));
+}
+
 class RestorationTest : public ReconcilerTest {
  protected:
   // Activates version b with two serving replicas of b0, and assigns the third to this node.
