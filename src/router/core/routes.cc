@@ -23,8 +23,12 @@ std::vector<NodeRoute> BuildNodeRoutes(const internal::RoutingTable& table,
                                        const Routes* predecessor, TimePoint now) {
   std::vector<NodeRoute> nodes;
   std::map<std::string, size_t> indexes;
+  std::vector<size_t> free_indexes;
   if (predecessor != nullptr) {
     for (const NodeRoute& node : predecessor->nodes) {
+      if (node.query_address.empty() && cluster::FindNode(table, node.name) == nullptr) {
+        free_indexes.push_back(nodes.size());
+      }
       indexes[node.name] = nodes.size();
       nodes.push_back({.name = node.name});
     }
@@ -35,8 +39,12 @@ std::vector<NodeRoute> BuildNodeRoutes(const internal::RoutingTable& table,
     if (const auto known = indexes.find(entry.name()); known != indexes.end()) {
       nodes[known->second] =
           BuildNodeRoute(entry, &predecessor->nodes[known->second], slow_start_end);
-    } else {
+    } else if (free_indexes.empty() || FindNodeByAddress(*predecessor, entry.query_address())) {
+      // Of two nodes with one address, FindNodeByAddress must return the newer.
       nodes.push_back(BuildNodeRoute(entry, nullptr, slow_start_end));
+    } else {
+      nodes[free_indexes.back()] = BuildNodeRoute(entry, nullptr, slow_start_end);
+      free_indexes.pop_back();
     }
   }
   return nodes;

@@ -22,7 +22,8 @@ class HitPredictor;
 
 namespace lockstep::router {
 
-// Identifies a node name in all Routes that descend from one another.
+// Identifies a node name in all Routes that descend from one another. After a node has left the
+// table, another may get its index, which has the effect of a change of address.
 using NodeIndex = uint32_t;
 
 // The time over which a new replica, or a node that has recovered, rises to its full share.
