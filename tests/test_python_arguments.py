@@ -84,8 +84,32 @@ def test_malformed_search_argument_is_refused_before_any_call(arguments, monkeyp
 
 
 @pytest.mark.parametrize(
+    "call",
+    [
+        lambda client, _: client.search([1.0], 1, space="a", timeout_s=1e308),
+        lambda client, _: client.search([10**400], 1, space="a"),
+        lambda client, _: client.encode_and_search("shoes", 1, encoders=["a"]),
+        lambda client, _: client.observe_epoch(1.5),
+        lambda client, _: client.observe_epoch(2**64),
+        lambda _, admin: admin.roll_out("v1", retain_s=math.inf),
+        lambda _, admin: admin.roll_out("v1", max_retain_s=math.inf),
+        lambda *_: lockstep.Client("127.0.0.1:0", token=7),
+        lambda *_: lockstep.Client("127.0.0.1:0", token=b"token"),
+        lambda *_: lockstep.AdminClient("127.0.0.1:0", election_timeout_s=None),
+        lambda *_: lockstep.get_default_shards([1], 2.5),
+    ],
+)
+def test_malformed_scalar_raises_a_documented_error_before_any_call(call, monkeypatch):
+    for client_type in (lockstep.Client, lockstep.AdminClient):
+        monkeypatch.setattr(client_type, "_get_method", lambda *_: pytest.fail("a call started"))
+    with pytest.raises((TypeError, ValueError)):
+        call(lockstep.Client("127.0.0.1:0"), lockstep.AdminClient("127.0.0.1:0"))
+
+
+@pytest.mark.parametrize(
     "arguments",
     [
+        {"attributes": [("price", [9.5, 2.0, 7.0])]},
         {"attributes": {"price": {0: 9.5, 1: 2.0, 2: 7.0}}},
         {"attributes": {"price": {9.5, 2.0, 7.0}}},
         {"attributes": {"price": b"abc"}},

@@ -11,7 +11,7 @@ import numpy as np
 from google.protobuf.message import Message
 from numpy.typing import NDArray
 
-from lockstep._arrays import Ids, convert_ids, parse_plain_id
+from lockstep._arrays import Ids, convert_ids, convert_to_milliseconds, parse_plain_id
 from lockstep._connection import Connection, FilePath
 from lockstep._operation import Call, Invoke, Operation, Wait
 from lockstep.errors import LockstepError, make_error
@@ -62,6 +62,8 @@ class AdminSession(Connection):
         elected controller for election_timeout_s.
         """
         super().__init__(controller_addresses, token, tls_ca)
+        if math.isnan(election_timeout_s) or election_timeout_s < 0:
+            raise ValueError(f"election_timeout_s is {election_timeout_s}; expected at least 0")
         self._election_timeout_s = election_timeout_s
         self._leader_index = 0
 
@@ -216,8 +218,10 @@ def roll_out(
         force=force,
         accept_content_change=accept_content_change,
         discard_upserts=discard_upserts,
-        retain_ms=None if retain_s is None else math.ceil(1000 * retain_s),
-        max_retain_ms=None if max_retain_s is None else math.ceil(1000 * max_retain_s),
+        retain_ms=None if retain_s is None else convert_to_milliseconds(retain_s, "retain_s"),
+        max_retain_ms=(
+            None if max_retain_s is None else convert_to_milliseconds(max_retain_s, "max_retain_s")
+        ),
     )
     header = yield from session._make_header_at_current_epoch()
     request = admin_pb2.StartRolloutRequest(header=header, version=version, options=options)

@@ -1,6 +1,7 @@
 """Lossless conversion of callers' ids, numbers and timestamps, for builds and for searches."""
 
 import datetime
+import math
 import operator
 from collections.abc import Iterable, Mapping, MappingView, Set
 from decimal import Decimal
@@ -13,6 +14,7 @@ Ids = NDArray[Any] | Iterable[int] | Iterable[str]
 
 _EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _MAX_TIMESTAMP = np.datetime64(2**63 - 1, "us")
+_MAX_DURATION_S = 2**63 // 1000
 
 
 class RowError(ValueError):
@@ -83,6 +85,21 @@ def convert_scalar(value: Any) -> Any:
     if isinstance(value, Decimal) and value.as_tuple().exponent == 0:
         return int(value)
     return value.item() if isinstance(value, np.integer | np.bool_) else value
+
+
+def convert_to_milliseconds(seconds: float, parameter: str) -> int:
+    """Rounds up."""
+    if seconds != seconds or not 0 <= seconds < _MAX_DURATION_S:
+        raise ValueError(
+            f"{parameter} is {seconds}; expected a number of seconds from 0 to {_MAX_DURATION_S}"
+        )
+    return math.ceil(1000 * seconds)
+
+
+def convert_uint64(value: int, parameter: str, minimum: int = 0) -> int:
+    if not minimum <= (integer := operator.index(value)) < 2**64:
+        raise ValueError(f"{parameter} is {integer}; expected at least {minimum} and below 2^64")
+    return integer
 
 
 def convert_id(value: Any, parameter: str) -> int:

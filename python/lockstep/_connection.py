@@ -59,6 +59,8 @@ class Connection:
         self._addresses = addresses.split(",") if isinstance(addresses, str) else list(addresses)
         if not self._addresses or not all(self._addresses):
             raise ValueError(f"expected one or more host:port addresses, got {addresses!r}")
+        if not isinstance(token, str | None):
+            raise TypeError(f"token has type {type(token).__name__}; expected str")
         self._metadata = (("authorization", f"Bearer {token.strip()}"),) if token else ()
         self._tls = (
             None if tls_ca is None else grpc.ssl_channel_credentials(Path(tls_ca).read_bytes())

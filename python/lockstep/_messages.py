@@ -61,7 +61,10 @@ def convert_vectors(vectors: Vectors, space: str | None, axis_count: int) -> Vec
         named_vectors = {space: vectors}
     else:
         raise TypeError("pass either an array and space=, or a mapping from space to array")
-    arrays = {name: np.asarray(values, dtype="<f4") for name, values in named_vectors.items()}
+    try:
+        arrays = {name: np.asarray(values, dtype="<f4") for name, values in named_vectors.items()}
+    except OverflowError:
+        raise ValueError("a vector has an integer that does not fit float32") from None
     for name, array in arrays.items():
         if array.ndim != axis_count:
             raise ValueError(

@@ -10,7 +10,7 @@ from typing import Any, TypeVar, cast
 from numpy.typing import ArrayLike
 
 from lockstep import _messages
-from lockstep._arrays import Ids, convert_id
+from lockstep._arrays import Ids, convert_id, convert_to_milliseconds, convert_uint64
 from lockstep._connection import Connection, FilePath
 from lockstep._hedging import SILENCE_FRACTION, ReplyFilter, RouterPool, get_outcome
 from lockstep._messages import Vectors
@@ -26,8 +26,8 @@ Query = TypeVar("Query")
 
 
 def _check_timeout(timeout_s: float) -> float:
-    if not 0 < timeout_s < math.inf:
-        raise ValueError(f"timeout_s is {timeout_s}; expected a positive, finite number")
+    if convert_to_milliseconds(timeout_s, "timeout_s") == 0:
+        raise ValueError("timeout_s is 0; expected a positive number")
     return timeout_s
 
 
@@ -62,6 +62,7 @@ class SearchSession(Connection):
 
     def observe_epoch(self, epoch: int) -> None:
         """Raises min_epoch to an epoch learned elsewhere, such as from a rollout."""
+        epoch = convert_uint64(epoch, "epoch")
         with self._epoch_lock:
             self._min_epoch = max(self._min_epoch, epoch)
 
@@ -285,6 +286,8 @@ def encode_and_search(
     coroutine functions. The client follows an activation as soon as one answer has shown it.
     timeout_s covers all calls to routers, and not the time in the encoder.
     """
+    if not isinstance(encoders, Mapping):
+        raise TypeError(f"encoders is {encoders!r}; expected a mapping from space to function")
     request = session._make_request(
         k, filter, exclude_ids, group_limit, return_attributes, None, allow_partial, timeout_s
     )

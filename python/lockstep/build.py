@@ -17,7 +17,14 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from lockstep import _input_files
-from lockstep._arrays import Ids, check_column, convert_id, convert_ids, parse_plain_id
+from lockstep._arrays import (
+    Ids,
+    check_column,
+    convert_id,
+    convert_ids,
+    convert_uint64,
+    parse_plain_id,
+)
 from lockstep._connection import FilePath
 from lockstep.errors import BuildError, IndexFallbackWarning
 
@@ -32,8 +39,7 @@ def _hash_string_id(string_id: str) -> int:
 
 def get_default_shards(ids: Ids, shard_count: int) -> NDArray[np.uint64]:
     """Returns the shard of each id in a version built without shard_assignment (SplitMix64)."""
-    if shard_count < 1:
-        raise ValueError(f"shard_count is {shard_count}; expected at least 1")
+    shard_count = convert_uint64(shard_count, "shard_count", minimum=1)
     values = convert_ids(ids, "ids")
     if isinstance(values, list):
         values = np.fromiter(map(_hash_string_id, values), np.uint64)
@@ -111,6 +117,8 @@ def build_version(
     and then space. binary is the lockstep executable, by default the one on PATH.
     """
     check_column(tag_fields, "tag_fields", is_ordered=False)
+    if attributes is not None and not hasattr(attributes, "items"):
+        raise TypeError(f"attributes is a {type(attributes).__name__}; expected columns by name")
     if refresh_shards is not None:
         check_column(refresh_shards, "refresh_shards", is_ordered=False)
         refresh_shards = [convert_id(shard, "refresh_shards") for shard in refresh_shards]
