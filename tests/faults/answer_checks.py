@@ -2,19 +2,16 @@
 
 import bisect
 import math
+from collections import defaultdict
 
 import numpy as np
 from harness.reference import compute_scores
 
-from faults.record import Violation, find_barrier_time, list_lease_faults
+from faults.recall_checks import ALL_VERSIONS, MIN_MEAN_RECALL, MIN_SHARD_RECALL, RecallSample
+from faults.record import find_barrier_time, list_lease_faults
 
 # After a fault, a router without a lease has this long to learn of a removal.
 CATCH_UP_DELAY_S = 2.0
-# The default target of 0.95, less the sampling error of the builder's queries and of these.
-MIN_MEAN_RECALL = 0.94
-MIN_SHARD_RECALL = 0.85
-MIN_RECALL_SAMPLE_COUNT = 300
-MIN_CHANGED_HIT_COUNT = 3000
 # An ivf answer that misses every one of this many true hits of one shard has lost that shard.
 MIN_LOST_HIT_COUNT = 12
 # The reference keeps this many rows beyond k, to replace blocked ids.
@@ -153,50 +150,58 @@ def check_exact_hits(answer, reference, rows, missed_rows):
 
 
 class RecallTally:
-    """The true and the missed hits of one ivf version, by shard and among its changed rows."""
+    """The recall of each ivf version and of all together: overall, by shard and on changed rows."""
 
-    def __init__(self, catalog, base):
-        self._catalog = catalog
-        base_rows = Reference(base).find_rows(catalog.ids)
-        self._is_changed = (base_rows < 0) | (base.vectors[base_rows] != catalog.vectors).any(
-            axis=1
-        )
-        self.answer_count = self.true_counts = self.missed_counts = 0
-        self.changed_true_count = self.changed_missed_count = 0
-        self.time = 0
+    def __init__(self, catalogs):
+        self._catalogs = catalogs
+        self._changed_masks = {}
+        self._samples = defaultdict(RecallSample)
+        self._changed_samples = defaultdict(RecallSample)
+        self._shard_samples = defaultdict(RecallSample)
 
     def add_answer(self, answer, true_rows, missed_rows):
-        true_counts, missed_counts = (
-            np.bincount(self._catalog.shards[rows], minlength=self._catalog.shard_count)
-            for rows in (true_rows, missed_rows)
+        catalog, time = self._catalogs[answer.version], answer.send_time
+        row_lists = (true_rows, np.setdiff1d(true_rows, missed_rows, assume_unique=True))
+        true_counts, found_counts = (
+            np.bincount(catalog.shards[rows], minlength=catalog.shard_count) for rows in row_lists
         )
-        self.answer_count += 1
-        self.true_counts += true_counts
-        self.missed_counts += missed_counts
-        self.changed_true_count += self._is_changed[true_rows].sum()
-        self.changed_missed_count += self._is_changed[missed_rows].sum()
-        self.time = answer.send_time
-        is_lost = (true_counts == missed_counts) & (true_counts >= MIN_LOST_HIT_COUNT)
+        changed_counts = [self._get_changed_mask(answer.version)[rows].sum() for rows in row_lists]
+        for version in (answer.version, ALL_VERSIONS):
+            self._samples[version].add_answer(time, *map(len, row_lists))
+            self._changed_samples[version].add_answer(time, *changed_counts)
+            for shard, counts in enumerate(zip(true_counts, found_counts, strict=True)):
+                self._shard_samples[version, shard].add_answer(time, *counts)
+        is_lost = (found_counts == 0) & (true_counts >= MIN_LOST_HIT_COUNT)
         if is_lost.any():
             return answer.make_violation("P3", f"shards {np.flatnonzero(is_lost)} gave no hit")
         return None
 
-    def check_recall(self, version, recalls):
-        """Adds the recalls that it judges to the dictionary recalls."""
-        if self.answer_count < MIN_RECALL_SAMPLE_COUNT:
+    def check_recall(self, recalls):
+        """Adds the mean recalls to the dictionary recalls."""
+        changed_versions = [name for name, mask in self._changed_masks.items() if mask.any()]
+        yield from self._samples[ALL_VERSIONS].check_size(ALL_VERSIONS)
+        for version, sample in self._samples.items():
+            recalls[version] = sample.compute_recall()
+            yield from sample.check_answer_gates(version)
+        for (version, shard), sample in self._shard_samples.items():
+            yield from sample.check_recall(f"shard {shard} of {version}", MIN_SHARD_RECALL)
+        if not changed_versions:
             return
-        if self.changed_true_count >= MIN_CHANGED_HIT_COUNT:
-            recall = 1 - self.changed_missed_count / self.changed_true_count
-            recalls[f"changed rows of {version}"] = recall
-            if recall < MIN_MEAN_RECALL:
-                message = f"version {version} has recall {recall:.3f} on its changed rows"
-                yield Violation("P4", self.time, message)
-        mean_recall = 1 - self.missed_counts.sum() / self.true_counts.sum()
-        recalls[version] = mean_recall
-        shard_recall = (1 - self.missed_counts / np.maximum(1, self.true_counts)).min()
-        if mean_recall < MIN_MEAN_RECALL or shard_recall < MIN_SHARD_RECALL:
-            message = f"mean recall {mean_recall:.3f}, and {shard_recall:.3f} in its worst shard"
-            yield Violation("P4", self.time, f"version {version} has {message}")
+        yield from self._changed_samples[ALL_VERSIONS].check_size("changed rows")
+        for version in [*changed_versions, ALL_VERSIONS]:
+            name, sample = f"changed rows of {version}", self._changed_samples[version]
+            recalls[name] = sample.compute_recall()
+            yield from sample.check_recall(name, MIN_MEAN_RECALL)
+
+    def _get_changed_mask(self, version):
+        """Returns which rows differ from the first version of their space."""
+        if version not in self._changed_masks:
+            catalog = self._catalogs[version]
+            base = self._catalogs[f"{catalog.space}1"]
+            base_rows = Reference(base).find_rows(catalog.ids)
+            is_replaced = (base.vectors[base_rows] != catalog.vectors).any(axis=1)
+            self._changed_masks[version] = (base_rows < 0) | is_replaced
+        return self._changed_masks[version]
 
 
 class AnswerChecker:
@@ -206,7 +211,7 @@ class AnswerChecker:
         self._references = {name: Reference(catalog) for name, catalog in self._catalogs.items()}
         self._blocklist = BlocklistHistory(record)
         self._first_answers = {}
-        self.tallies = {}
+        self.tally = RecallTally(self._catalogs)
 
     def check_answer(self, answer):
         """Returns the answer's first violation, or None."""
@@ -225,10 +230,7 @@ class AnswerChecker:
         true_rows = ranked_rows[[item_id not in optional_ids for item_id in ranked_ids]][: answer.k]
         missed_rows = np.setdiff1d(true_rows, rows, assume_unique=True)
         if not self._is_exact:
-            if answer.version not in self.tallies:
-                base = self._catalogs[f"{answer.space}1"]
-                self.tallies[answer.version] = RecallTally(reference.catalog, base)
-            return self.tallies[answer.version].add_answer(answer, true_rows, missed_rows)
+            return self.tally.add_answer(answer, true_rows, missed_rows)
         return check_exact_hits(answer, reference, rows, missed_rows) or self._compare_bits(
             answer, query, frozenset(optional_ids.difference(answer.ids.tolist()))
         )
@@ -245,5 +247,5 @@ def check_answers(record, dataset):
     checker = AnswerChecker(record, dataset)
     answers = (answer for answer in record.list_answers() if not answer.kind)
     yield from filter(None, map(checker.check_answer, answers))
-    for version, tally in checker.tallies.items():
-        yield from tally.check_recall(version, record.recalls)
+    if dataset.options.index == "ivf":
+        yield from checker.tally.check_recall(record.recalls)

@@ -1,23 +1,20 @@
 """P1 to P4 and P12 for the requests of catalog_client.py: filters, groups, items and attributes."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import replace
 from functools import cache
 
 import numpy as np
 
 from faults.answer_checks import (
-    MIN_MEAN_RECALL,
     SPARE_ROW_COUNT,
     BlocklistHistory,
     Reference,
     check_labels,
     check_scores,
 )
-from faults.record import Violation
-
-# A recall is judged from this many answers on.
-MIN_ANSWER_COUNT = 50
+from faults.catalog_fields import REQUEST_KINDS
+from faults.recall_checks import ALL_VERSIONS, RecallSample
 
 
 def find_passing_rows(catalog, fields, conditions):
@@ -68,8 +65,8 @@ class CatalogChecker:
         self._get_reference = cache(lambda version: Reference(self._catalogs[version]))
         self._get_fields = cache(dataset.derive_fields)
         self._rankings = {}
-        # By version and kind, and by kind over all versions: answers, true hits and found hits.
-        self.tallies = defaultdict(Counter)
+        # By version and kind.
+        self.samples = defaultdict(RecallSample)
 
     def check_answer(self, answer):
         """Returns the answer's first violation, or None."""
@@ -101,21 +98,15 @@ class CatalogChecker:
             return violation
         if not passes[rows].all() or len(limit_groups(rows, fields, group_limit)) < len(rows):
             return answer.make_violation("P4", f"an id fails the {answer.kind} condition")
-        for version in (answer.version, "any"):
-            self.tallies[version, answer.kind].update(
-                answers=1, true_hits=len(true_rows), found_hits=np.isin(true_rows, rows).sum()
+        found_count = np.isin(true_rows, rows).sum()
+        for version in (answer.version, ALL_VERSIONS):
+            self.samples[version, answer.kind].add_answer(
+                answer.send_time, len(true_rows), found_count
             )
         scores, tolerances = reference.compute_scores(true_rows, vectors[catalog.space])
         if self._is_exact and (scores - 2 * tolerances > answer.scores).any():
             return answer.make_violation("P4", f"better ids are missing from a {answer.kind} query")
         return None
-
-    def check_recall(self, time):
-        for (version, kind), tally in self.tallies.items():
-            recall = tally["found_hits"] / max(1, tally["true_hits"])
-            if tally["answers"] >= MIN_ANSWER_COUNT and recall < MIN_MEAN_RECALL:
-                message = f"{kind} queries of version {version} have mean recall {recall:.3f}"
-                yield Violation("P4", time, message)
 
     def _rank_rows(self, answer, reference, fields):
         """Returns the mask of passing rows, and the best of them with spares for blocked ids."""
@@ -136,14 +127,14 @@ class CatalogChecker:
 
 
 def check_catalog_answers(record, dataset):
-    answers = [answer for answer in record.list_answers() if answer.kind]
-    if answers:
-        checker = CatalogChecker(record, dataset)
-        yield from filter(None, map(checker.check_answer, answers))
-        yield from checker.check_recall(answers[-1].send_time)
-    if answers and dataset.options.index == "ivf":
-        record.recalls |= {
-            kind: tally["found_hits"] / max(1, tally["true_hits"])
-            for (version, kind), tally in checker.tallies.items()
-            if version == "any"
-        }
+    checker = CatalogChecker(record, dataset)
+    answers = (answer for answer in record.list_answers() if answer.kind)
+    yield from filter(None, map(checker.check_answer, answers))
+    for (version, kind), sample in checker.samples.items():
+        yield from sample.check_answer_gates(f"{kind} queries of {version}")
+    if dataset.options.has_attributes:
+        for kind in REQUEST_KINDS:
+            sample = checker.samples[ALL_VERSIONS, kind]
+            yield from sample.check_size(f"{kind} queries")
+            if dataset.options.index == "ivf":
+                record.recalls[kind] = sample.compute_recall()

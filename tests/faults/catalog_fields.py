@@ -25,6 +25,7 @@ CONDITIONS_BY_KIND = {
     },
     "group_limit": {"group_limit": {"attribute": "seller", "max_count": 3}},
 }
+REQUEST_KINDS = [*CONDITIONS_BY_KIND, "exclusions", "item"]
 
 
 @dataclass(frozen=True)

@@ -29,6 +29,8 @@ UPSERT_NUMBERS = {1: 3, 3: 4}
 # Two upserts of this fraction of the items exceed the threshold for merging.
 UPSERT_FRACTION = 0.09
 MERGED_SHARD_COUNT = 1
+# docs/upserts.md promises that upserts of this fraction of the items fit in 1.4 times the memory.
+SMALL_UPSERT_FRACTION = 0.02
 FIELD_UPSERT_FRACTION = 0.01
 BLOCKLIST_CANDIDATE_COUNT = 24
 
@@ -46,6 +48,8 @@ class DatasetOptions:
     # Adds tags and attributes, and a client that uses them.
     has_attributes: bool = False
     has_string_ids: bool = False
+    # Upserts of SMALL_UPSERT_FRACTION, which merge as many shards as the builder chooses.
+    has_small_upserts: bool = False
 
 
 class Dataset:
@@ -97,6 +101,7 @@ class Dataset:
         changes names the operator's changes. Some versions are built only if one uses them.
         """
         store = FieldStore(directory / "store", self.options)
+        merged_shard_count = None if self.options.has_small_upserts else MERGED_SHARD_COUNT
         for space in SPACES:
             np.save(directory / f"queries-{space}.npy", self.queries[space])
             base = self._build_version(store, f"{space}1", self.catalogs[f"{space}1"])
@@ -109,7 +114,7 @@ class Dataset:
                     rows,
                     deleted_ids,
                     shard_assignment=rows.shards,
-                    max_merged_shards=MERGED_SHARD_COUNT,
+                    max_merged_shards=merged_shard_count,
                 )
             assert read_manifest(store, base.name)["upsert"]["merged_shards"]
             if "field_upserts" in changes:
@@ -182,6 +187,8 @@ class Dataset:
     def _draw_upsert(self, name, base):
         """Replaces, adds and deletes items, and moves those that it replaces to random shards."""
         count = int(UPSERT_FRACTION * len(base.ids) / 4)
+        if self.options.has_small_upserts:
+            count = int(SMALL_UPSERT_FRACTION * len(base.ids) / 3)
         rows, deleted_ids = draw_changes(base, self._random, count, count, count)
         shards = self._random.integers(base.shard_count, size=len(rows.ids))
         self._changes[name] = (replace(rows, shards=shards), deleted_ids)

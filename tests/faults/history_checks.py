@@ -140,26 +140,35 @@ def list_replicas(status, state=None):
     }
 
 
+def list_cold_replicas(record, fault, state=None):
+    """Returns (time, node, version, shard) for the replicas that were assigned during the fault."""
+    statuses = [
+        status
+        for status in record.statuses
+        if fault["injection_time"] < status["start_time"]
+        and status["end_time"] < fault["healing_time"]
+    ]
+    # By space, because a refresh or an upsert lists its base's warm replicas as its own.
+    known_replicas = {
+        (node, version[0], shard)
+        for status in statuses[:1]
+        for node, version, shard in list_replicas(status)
+    }
+    return [
+        (status["start_time"], node, version, shard)
+        for status in statuses
+        for node, version, shard in list_replicas(status, state)
+        if node in fault["targets"] and (node, version[0], shard) not in known_replicas
+    ]
+
+
 def check_warm_first(record):
     """P6: a replica that is assigned while nodes load cold ones does not serve until that ends."""
     for fault in record.faults:
-        if get_action(fault) != "cold":
-            continue
-        statuses = [
-            status
-            for status in record.statuses
-            if fault["injection_time"] < status["start_time"]
-            and status["end_time"] < fault["healing_time"]
-        ]
-        if not statuses:
-            continue
-        # By node and shard, because a refresh lists its base's warm replicas as its own.
-        known_replicas = {(node, shard) for node, _, shard in list_replicas(statuses[0])}
-        for status in statuses:
-            for node, version, shard in list_replicas(status, "serving"):
-                if node in fault["targets"] and (node, shard) not in known_replicas:
-                    message = f"{node} serves the cold shard {shard} of version {version}"
-                    yield Violation("P6", status["start_time"], message)
+        if get_action(fault) == "cold":
+            for time, node, version, shard in list_cold_replicas(record, fault, "serving"):
+                message = f"{node} serves the cold shard {shard} of version {version}"
+                yield Violation("P6", time, message)
 
 
 def check_memory_limit(record):

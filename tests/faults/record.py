@@ -65,6 +65,8 @@ class Record:
     commands: list
     faults: list = field(default_factory=list)
     errors: list = field(default_factory=list)
+    # The names of the clients that were started.
+    clients: list = field(default_factory=list)
     # The checks of answers add the mean recall of each kind of request.
     recalls: dict = field(default_factory=dict)
 
@@ -168,4 +170,5 @@ def read_record(directory):
         commands=sort_events(events["command"]),
         faults=sort_events(events["fault"]),
         errors=[event["message"] for event in events["error"]],
+        clients=[client["name"] for client in events["client"]],
     )

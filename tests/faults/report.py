@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 
 from faults.answer_checks import check_answers
 from faults.catalog_checks import check_catalog_answers
+from faults.coverage_checks import check_coverage
 from faults.dataset import Dataset, DatasetOptions
 from faults.history_checks import HISTORY_CHECKS
 from faults.record import read_record
@@ -24,7 +25,7 @@ def check_directory(directory):
     """Returns the record in directory and its violations."""
     record = read_record(directory)
     options = DatasetOptions(**json.loads((directory / "dataset.json").read_text()))
-    return record, find_violations(record, Dataset(options))
+    return record, [*find_violations(record, Dataset(options)), *check_coverage(record)]
 
 
 def summarize_record(record):

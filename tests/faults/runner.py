@@ -13,9 +13,11 @@ from random import Random
 from harness import wait_until
 from harness.binary import BINARY
 
+from faults.catalog_fields import REQUEST_KINDS
 from faults.dataset import Dataset, DatasetOptions
 from faults.deployment import Deployment
 from faults.injection import ACTIONS, TARGETS, back_up_disks
+from faults.recall_checks import MIN_ANSWER_COUNT
 from faults.recorder import Recorder
 from faults.workload import CommandError, Operator
 
@@ -29,6 +31,8 @@ MAX_PART_INTERVAL_S = 3
 MAX_SUCCESSION_INTERVAL_S = 0.3
 # Shorter than the default, so that a fault of LONG_DURATION_S outlasts it.
 IDLE_PERIOD = "3s"
+# The kinds are drawn at random, so this gives each of them MIN_ANSWER_COUNT with a wide margin.
+MIN_CATALOG_ANSWER_COUNT = 2 * MIN_ANSWER_COUNT * len(REQUEST_KINDS)
 
 
 def run_scenario(scenario, seed, directory, every_phase=False):
@@ -114,6 +118,8 @@ class ScenarioRun:
         try:
             for index, episode in enumerate(episodes):
                 self._run_episode(episode, Random(f"{scenario.name} {self._seed} {index}"))
+            if self._has_attributes:
+                wait_until(self._has_catalog_answers, "catalog answers", interval_s=0.5)
         except (CommandError, TimeoutError) as error:
             self._recorder.record_event("error", message=f"{episode}: {error}")
         finally:
@@ -183,6 +189,10 @@ class ScenarioRun:
             return status and condition(status) and status
 
         return wait_until(check_status, description, RECOVERY_TIMEOUT_S, interval_s=0.1)
+
+    def _has_catalog_answers(self):
+        log = (self._directory / "requests-catalog.jsonl").read_text()
+        return log.count('"version_epoch"') >= MIN_CATALOG_ANSWER_COUNT
 
     def _has_every_member(self, status):
         live_node_count = sum(node["live"] for node in status["nodes"])

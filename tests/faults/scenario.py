@@ -13,8 +13,6 @@ LONG_DURATION_S = (7.5, 9.5)
 SHORT_FAULT_PROBABILITY = 0.25
 # Phases that a command passes through: the longest delay from its start to the fault.
 MAX_DELAY_S = {"staging": 0.6, "activating": 0.08, "retiring": 0.3}
-# A rollout needs 1.4 times the steady memory, and the deltas of the upserts add a quarter to that.
-MIN_UPSERT_MEMORY_FACTOR = 1.75
 
 
 @dataclass(frozen=True)
@@ -64,14 +62,12 @@ class Scenario:
             choices = ROLLOUT_PHASES if "of" in settings else PHASES
             phases = [settings["in"]] if "in" in settings else random.sample(choices, len(choices))
             for phase in phases if every_phase else phases[:1]:
-                episodes.append(draw_episode(fault, phase, settings, self.memory_factor, random))
+                episodes.append(draw_episode(fault, phase, settings, random))
         return random.sample(episodes, len(episodes))
 
 
-def draw_episode(fault, phase, settings, memory_factor, random):
+def draw_episode(fault, phase, settings, random):
     changes = [change for change, phases in PHASES_BY_CHANGE.items() if phase in phases]
-    if memory_factor < MIN_UPSERT_MEMORY_FACTOR:
-        changes = [change for change in changes if not change.startswith("upsert")]
     change = settings.get("of") or random.choice(changes)
     is_short = random.random() < SHORT_FAULT_PROBABILITY
     duration_s = random.uniform(*(SHORT_DURATION_S if is_short else LONG_DURATION_S))

@@ -7,7 +7,15 @@ import pytest
 
 from faults.catalog_fields import derive_fields, list_catalog_requests
 from faults.dataset import Dataset
-from faults.test_checks import DATASET, K, list_broken_promises, make_command, make_request
+from faults.test_checks import (
+    DATASET,
+    IVF_DATASET,
+    K,
+    list_broken_promises,
+    make_command,
+    make_lossy_answers,
+    make_request,
+)
 
 REQUESTS = list_catalog_requests(DATASET)
 CATALOG = DATASET.catalogs["a1"]
@@ -84,8 +92,14 @@ def test_blocked_id_breaks_p12():
 
 @pytest.mark.parametrize(("lost_ranks", "expected_promises"), [([3], set()), ([3, 4], {"P4"})])
 def test_recall_of_one_kind(lost_ranks, expected_promises):
-    dataset = Dataset(DATASET.options)
-    dataset.options = replace(DATASET.options, index="ivf")
     answers = [make_answer("common_tag", index, lost_ranks=lost_ranks) for index in range(50)]
     answers += [make_answer("plain", index) for index in range(50)]
+    answers += make_lossy_answers(2, "a1", 50, 0)
+    assert list_broken_promises(answers, dataset=IVF_DATASET) == expected_promises
+
+
+@pytest.mark.parametrize(("kinds", "expected_promises"), [(KINDS, set()), (KINDS[1:], {"P4"})])
+def test_every_kind_needs_answers(kinds, expected_promises):
+    dataset = Dataset(replace(DATASET.options, has_attributes=True))
+    answers = 50 * [make_answer(kind) for kind in kinds]
     assert list_broken_promises(answers, dataset=dataset) == expected_promises

@@ -6,12 +6,15 @@ import numpy as np
 import pytest
 from harness import search_by_brute_force
 
+from faults.coverage_checks import check_coverage
 from faults.dataset import REFRESHED_SHARDS, Dataset, DatasetOptions
 from faults.record import Record, Request
 from faults.report import find_violations
 
 K = 20
 DATASET = Dataset(DatasetOptions(seed=1, item_count=1200, shard_count=4))
+IVF_DATASET = Dataset(DATASET.options)
+IVF_DATASET.options = replace(DATASET.options, index="ivf")
 LIMIT_BYTES = 1000
 # Epoch 1 is a1 from time 1, and epoch 2 is b1 from time 11. a1 is retired at time 20.
 EPOCHS = {"a1": 1, "b1": 2}
@@ -124,6 +127,7 @@ LARGE_SERVER["nodes"][0] |= {"name": "server-0", "resident_set_bytes": 400 << 20
 DISRUPTED_SERVER = make_fault("disrupt node", ["server-0"])
 # It is sent before the activation of its space ends.
 WAITING_ANSWER = replace(make_answer(9, "b1", spaces="b"), end_time=10.5)
+REPLICAS_OF_BOTH_SPACES = [{"version": name, "shard": 0, "state": "serving"} for name in EPOCHS]
 
 CORRECT_RECORDS = {
     "peak before a lowered limit": dict(
@@ -206,6 +210,10 @@ DEFECTIVE_RECORDS = {
     "P6 cold replica": dict(
         statuses=[make_status(4), make_status(5, serving_count=3)],
         faults=[make_fault("cold nodes", ["node-2"])],
+    ),
+    "P6 cold replica beside the old version of its shard": dict(
+        statuses=[make_status(4), make_status(5, replicas=REPLICAS_OF_BOTH_SPACES)],
+        faults=[make_fault("cold nodes", ["node-0"])],
     ),
     "P7 index bytes": dict(statuses=[make_status(2, index_bytes=LIMIT_BYTES + 1)]),
     "P7 index bytes above a lowered limit": dict(
@@ -333,17 +341,72 @@ def test_id_must_return_after_its_removal_from_the_blocklist(busy_attempts):
 
 
 @pytest.mark.parametrize(
-    ("lost_fraction", "lossy_shards", "expected_promises"),
-    [(0.02, range(4), set()), (0.1, range(4), {"P4"}), (0.2, REFRESHED_SHARDS[:1], {"P4"})],
+    ("answer_count", "lost_fraction", "lossy_shards", "expected_promises"),
+    [
+        (400, 0.02, range(4), set()),
+        (400, 0.055, range(4), {"P4"}),
+        (400, 0.1, range(4), {"P4"}),
+        (400, 0.2, REFRESHED_SHARDS[:1], {"P4"}),
+        (60, 0.02, range(4), set()),
+        (60, 0.1, range(4), {"P4"}),
+        (49, 0, range(4), {"P4"}),
+        (0, 0, range(4), {"P4"}),
+    ],
 )
-def test_recall_of_ivf(lost_fraction, lossy_shards, expected_promises):
+def test_recall_of_ivf(answer_count, lost_fraction, lossy_shards, expected_promises):
     catalog = DATASET.catalogs["a1"]
-    dataset = Dataset(DATASET.options)
-    dataset.options = replace(DATASET.options, index="ivf")
     random = np.random.default_rng(0)
     answers = []
-    for index in range(400):
+    for index in range(answer_count):
         is_lost = np.isin(catalog.shards, lossy_shards) & (random.random(1200) < lost_fraction)
         conditions = {"exclude_ids": catalog.ids[is_lost]}
         answers.append(make_answer(2, query_index=index, conditions=conditions))
-    assert list_broken_promises(answers, dataset=dataset) == expected_promises
+    assert list_broken_promises(answers, dataset=IVF_DATASET) == expected_promises
+
+
+def make_lossy_answers(time, version, answer_count, lost_count):
+    answers = []
+    for index in range(answer_count):
+        conditions = {"exclude_ids": make_answer(time, version, query_index=index).ids[:lost_count]}
+        answers.append(make_answer(time, version, query_index=index, conditions=conditions))
+    return answers
+
+
+@pytest.mark.parametrize(("lost_count", "expected_promises"), [(2, set()), (4, {"P4"})])
+def test_recall_of_a_version_with_few_answers(lost_count, expected_promises):
+    answers = make_lossy_answers(2, "a1", 400, 0) + make_lossy_answers(12, "b1", 15, lost_count)
+    assert list_broken_promises(answers, dataset=IVF_DATASET) == expected_promises
+
+
+@pytest.mark.parametrize(("low_count", "expected_promises"), [(4, set()), (20, {"P4"})])
+def test_first_percentile_of_recall(low_count, expected_promises):
+    answers = make_lossy_answers(2, "a1", 400, 0) + make_lossy_answers(2, "a1", low_count, 5)
+    assert list_broken_promises(answers, dataset=IVF_DATASET) == expected_promises
+
+
+COLD_FAULT = make_fault("cold nodes", ["node-0"]) | dict(
+    phase="staging", change="new_space", command_delay_s=1, duration_s=6
+)
+COVERED_RECORD = Record(
+    requests=[make_answer(5)],
+    statuses=[make_status(4), make_status(5, replicas=REPLICAS_OF_BOTH_SPACES)],
+    commands=[],
+    faults=[COLD_FAULT],
+    clients=["both"],
+)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_promises"),
+    [
+        ({}, set()),
+        ({"statuses": []}, {"P6", "P7"}),
+        ({"statuses": [make_status(4), make_status(5)]}, {"P6"}),
+        ({"faults": []}, {"P8"}),
+        ({"clients": ["both", "batch"]}, {"P8"}),
+        ({"requests": [ANSWER, SHED], "faults": [OVERLOAD]}, {"P8"}),
+    ],
+)
+def test_record_without_samples_fails(fields, expected_promises):
+    violations = check_coverage(replace(COVERED_RECORD, **fields))
+    assert {violation.promise for violation in violations} == expected_promises

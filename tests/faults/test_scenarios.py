@@ -4,6 +4,7 @@ import os
 import re
 
 import pytest
+from harness.binary import skip_outside_ci
 
 from faults.network import can_create_namespaces
 from faults.report import check_directory, format_violations, summarize_record
@@ -23,7 +24,7 @@ def count_forwarded_queries(directory):
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_promises_hold(name, tmp_path):
     if not can_create_namespaces():
-        (pytest.fail if os.environ.get("CI") else pytest.skip)("cannot create network namespaces")
+        skip_outside_ci("cannot create network namespaces")
     print(f"seed {SEED}; the record and the logs are in {tmp_path}")
     run_scenario(SCENARIOS[name], SEED, tmp_path)
     record, violations = check_directory(tmp_path)
