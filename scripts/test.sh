@@ -137,7 +137,10 @@ run_many_node_tests() {
 }
 
 run_conda_python_tests() {
-  [[ ! -x .tools/bin/conda-python ]] || conda-python -m pytest tests/test_python_*.py
+  [[ -x .tools/bin/conda-python || ${CI:-} == true ]] || return 0
+  # Only this Python runs the Parquet tests, which would skip themselves without these modules.
+  PYTHONPATH=python conda-python -c 'import lockstep.parquet, pyarrow.parquet'
+  conda-python -m pytest tests/test_python_*.py
 }
 
 run_asan_tests() {

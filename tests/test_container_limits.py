@@ -1,7 +1,6 @@
 """Defaults under a container's limits, from mock cgroup files in a private mount namespace."""
 
 import contextlib
-import os
 import re
 import shlex
 import shutil
@@ -13,14 +12,14 @@ import psutil
 import pytest
 from faults.network import can_create_namespaces
 from harness import make_catalog
-from harness.binary import BINARY, make_environment
+from harness.binary import BINARY, make_environment, skip_outside_ci
 
 GIB = 1 << 30
 
 
 def start_with_cgroup_files(files, *arguments):
     if not can_create_namespaces():
-        (pytest.fail if os.environ.get("CI") else pytest.skip)("cannot create a mount namespace")
+        skip_outside_ci("cannot create a mount namespace")
     commands = [
         "mount -t tmpfs mock /sys/fs/cgroup",
         "mkdir /sys/fs/cgroup/cpu /sys/fs/cgroup/memory",

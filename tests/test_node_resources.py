@@ -68,7 +68,8 @@ def measure_resources(cluster):
         figures["resident_bytes", process.name] = int(re.search(r"VmRSS:\s+(\d+)", status)[1]) << 10
         call_thread_count = len(list_threads(process.pid, CALL_THREAD_NAME))
         # The controller's workers start on demand, up to one per core.
-        worker_count = min(call_thread_count, len(os.sched_getaffinity(0)) - 1)
+        max_worker_count = len(os.sched_getaffinity(0)) - 1 if process.role == "controller" else 0
+        worker_count = min(call_thread_count, max_worker_count)
         figures["threads", process.name] = len(list_threads(process.pid)) - worker_count
         figures["descriptors", process.name] = len(os.listdir(f"/proc/{process.pid}/fd"))
         figures["disk_bytes", process.name] = sum(

@@ -33,6 +33,8 @@ ITEM_COUNT = 12_000
 DIMENSION = 8
 SHARD_COUNT = 3
 K = 50
+# Below the lease of 4 s, so that a query that waits for a lease to expire fails.
+QUERY_TIMEOUT_MS = 3000
 QUERIES = make_queries(100, DIMENSION)
 LOAD_QUERIES = QUERIES[:8]
 FILTERS = [None, {"all_of": ["category:3"]}, {"any_of": ["size:0", "size:1"], "none_of": ["sale"]}]
@@ -107,7 +109,16 @@ def run_checked_load(cluster, takedowns, failover=False):
     with contextlib.ExitStack() as stack:
         loads = [
             stack.enter_context(
-                BackgroundLoad(cluster, queries, K, 1, 0.05, failover, filter=tag_filter)
+                BackgroundLoad(
+                    cluster,
+                    queries,
+                    K,
+                    1,
+                    0.05,
+                    failover,
+                    filter=tag_filter,
+                    timeout_ms=QUERY_TIMEOUT_MS,
+                )
             )
             for tag_filter in FILTERS
         ]
@@ -120,7 +131,7 @@ def run_checked_load(cluster, takedowns, failover=False):
             check_record(record, cluster.store.versions, takedowns, tag_filter)
             for record in load.records
         ]
-        assert np.mean(recalls) >= 0.9
+        assert np.mean(recalls) >= 0.95
 
 
 def list_cached_version_files(node, store, retired_names):
@@ -175,8 +186,12 @@ def start_previous_cluster(store, start_cluster, index, **flags):
 @pytest.mark.parametrize("index", ["exact", "ivf"])
 @pytest.mark.parametrize(
     "role_order",
-    [("node", "router", "controller", "etcd"), ("router", "etcd", "controller", "node")],
-    ids=["nodes_first", "routers_first"],
+    [
+        ("controller", "node", "router", "etcd"),
+        ("node", "router", "controller", "etcd"),
+        ("router", "etcd", "controller", "node"),
+    ],
+    ids=["documented_order", "nodes_first", "routers_first"],
 )
 def test_rolling_upgrade_fails_no_query_and_keeps_all_state(
     store, start_cluster, index, role_order

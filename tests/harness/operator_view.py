@@ -29,8 +29,10 @@ class OperatorView:
             lambda: re.search(pattern, "\n".join(list_texts(self.browser, f"main p.{severity}"))),
             f"{pattern} on the page",
         )
-        self.prometheus.wait_for_alerts(alert)
-        assert self.prometheus.list_alerts().get(alert, severity) == severity
+        alert_severity = wait_until(
+            lambda: self.prometheus.list_alerts().get(alert), alert, interval_s=0.2
+        )
+        assert alert_severity == severity
 
 
 @contextlib.contextmanager
