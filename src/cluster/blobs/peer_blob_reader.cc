@@ -40,6 +40,8 @@ std::shared_ptr<grpc::Channel> PeerBlobReader::GetChannel(const std::string& pee
 absl::Status PeerBlobReader::ReadBlob(const std::string& peer_address, const std::string& digest,
                                       store::ByteRange range, const store::ChunkConsumer& consume,
                                       uint32_t connection_index) {
+  // Outlives `context`, which releases its reference where ThreadSanitizer cannot see the atomics.
+  const std::shared_ptr<grpc::Channel> channel = GetChannel(peer_address, connection_index);
   grpc::ClientContext context;
   // The whole call has no deadline, because `consume` limits the rate.
   std::atomic<TimePoint> chunk_deadline = Clock::now() + kPeerChunkTimeout;
@@ -53,7 +55,7 @@ absl::Status PeerBlobReader::ReadBlob(const std::string& peer_address, const std
   request.set_digest(digest);
   request.set_offset(range.offset);
   if (range.size_bytes != store::ByteRange().size_bytes) request.set_size_bytes(range.size_bytes);
-  internal::PeerService::Stub stub(GetChannel(peer_address, connection_index));
+  internal::PeerService::Stub stub(channel);
   const auto reader = stub.ReadBlob(&context, request);
   absl::Status status;
   for (internal::BlobChunk chunk; status.ok() && range.size_bytes > 0 && reader->Read(&chunk);) {

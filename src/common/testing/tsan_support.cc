@@ -91,7 +91,6 @@ extern "C" const char* __tsan_default_suppressions() {
          "race_top:include/grpcpp/\n"
          // gRPC frees what this allocates on a thread of its own, after synchronizing internally.
          "race:grpc::Server::RegisterService\n"
-         "race:peer_blob_reader.h\n"  // Shares the reference count of a channel with gRPC.
          "race:libupb.so\n"
          "race:libabsl_strerror.so\n"
          "race:libabsl_time_zone.so\n"
