@@ -94,13 +94,13 @@ class Operator:
         space, held_version = self._activate_base(), self._get_other_space_version()
         self._run_command("rollout", held_version, "--hold", "--retain=0s")
         yield from self._roll_out_upserts(space)
-        self._run_command("activate", held_version, must_fail=True)
+        self._run_command("activate", held_version, expected_error="--discard-upserts")
         self._activate(held_version, "activate", held_version, "--discard-upserts")
         self._run_steps(self._retire())
         last_upsert = self._rollback_target
         self._run_steps(self._roll_out_upserts(held_version[0]))
         flags = ["--past-upserts", "--from", self._active_version]
-        self._run_command("rollback", *flags, must_fail=True)
+        self._run_command("rollback", *flags, expected_error="--discard-upserts")
         self._activate(last_upsert, "rollback", *flags, "--discard-upserts")
         yield from self._retire()
 
@@ -111,14 +111,10 @@ class Operator:
         for version in versions[:-1]:
             self._activate(version, "rollout", version)
             if version == f"{space}{min(FIELD_UPSERTS)}":
-                self._expect_lost_upserts(f"{STALE_EXPORT_VERSION}-{space}")
+                stale_version = f"{STALE_EXPORT_VERSION}-{space}"
+                self._run_command("rollout", stale_version, expected_error="--discard-upserts")
         yield from self._roll_out(versions[-1])
         yield from self._retire()
-
-    def _expect_lost_upserts(self, version):
-        message = self._run_command("rollout", version, must_fail=True)["stderr"]
-        if "--discard-upserts" not in message:
-            raise CommandError(f"expected {version} to be refused for lost upserts: {message}")
 
     def _activate_base(self):
         """Makes the first version of a space the active one, and returns that space."""
@@ -140,7 +136,9 @@ class Operator:
         self._activate(self._rollback_target, "rollback")
         # Repeating the command must not start another epoch.
         self._run_command("rollback")
-        self._run_command("rollback", "--from", withdrawn_version, must_fail=True)
+        self._run_command(
+            "rollback", "--from", withdrawn_version, expected_error="the active version is"
+        )
         yield from self._retire()
 
     def _apply_rollback_from_disk(self):
@@ -160,13 +158,24 @@ class Operator:
     def _apply_bad_versions(self):
         yield "staging"
         spaces = {name[0] for name in [self._active_version, self._rollback_target] if name}
-        mislabelled_versions = [f"{MISLABELLED_VERSION}-{space}" for space in sorted(spaces)]
-        for version in [CORRUPT_VERSION, *mislabelled_versions, STALE_VERSION, CORRUPT_VERSION]:
-            self._run_command("rollout", version, must_fail=True)
+        self._roll_out_corrupt_version()
+        for space in sorted(spaces):
+            self._run_command(
+                "rollout", f"{MISLABELLED_VERSION}-{space}", expected_error="is in another space"
+            )
+        self._run_command("rollout", STALE_VERSION, expected_error="is not the active version")
+        self._roll_out_corrupt_version()
         for damage in DAMAGED_VERSIONS:
-            self._run_command("rollout", f"{damage}-{self._active_version[0]}", must_fail=True)
+            version = f"{damage}-{self._active_version[0]}"
+            self._run_command("rollout", version, expected_error="--accept-content-change")
         # As in `rollout VERSION || rollback`.
-        self._run_command("rollback", must_fail=True)
+        error = "activated nothing" if self._rollback_target else "no other version has been active"
+        self._run_command("rollback", expected_error=error)
+
+    def _roll_out_corrupt_version(self):
+        # A rejection for lost upserts would precede the read of the corrupt segment.
+        flags = ["--discard-upserts"] if self._has_activated_upsert else []
+        self._run_command("rollout", CORRUPT_VERSION, *flags, expected_error="checksum")
 
     def _roll_out(self, version):
         # Only the queries of its own clients keep the previous space resident.
@@ -209,19 +218,20 @@ class Operator:
         for _ in steps:
             pass
 
-    def _run_command(self, *arguments, must_fail=False, **expectations):
+    def _run_command(self, *arguments, expected_error=None, **expectations):
+        """With expected_error, the command must exit with 1 and print that text to stderr."""
+        must_fail = expected_error is not None
         busy_count = 0
         for _ in range(MAX_ATTEMPT_COUNT):
             event = self._recorder.run_command(*arguments, must_fail=must_fail, **expectations)
-            lacks_memory = not must_fail and SHORTFALL_MESSAGE in event["stderr"]
+            lacks_memory = SHORTFALL_MESSAGE in event["stderr"]
             is_busy = event["exit_status"] == BUSY_EXIT_STATUS
             busy_count += is_busy
             if busy_count == MAX_BUSY_COUNT or not (is_busy or lacks_memory):
                 break
             time.sleep(0.2)
-        if event["exit_status"] != int(must_fail):
+        if event["exit_status"] != int(must_fail) or (expected_error or "") not in event["stderr"]:
             raise CommandError(
                 f"`{' '.join(arguments)}` exited with status {event['exit_status']}: "
                 f"{event['stderr'][-500:]}"
             )
-        return event
