@@ -6,7 +6,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import make_catalog, wait_until
+from harness import make_catalog, make_queries, wait_until
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.servers import reserve_address
 
@@ -131,3 +131,68 @@ def test_operator_discards_the_table_of_an_unreachable_process(cluster):
     assert (status["active"]["version"], status["epoch"]) == ("v1", 6)
     run_etcdctl(etcd, "del", key)
     assert "v2: active, epoch 7" in cluster.run_command("rollout", "v2").stdout
+
+
+@pytest.mark.slow
+def test_restore_of_etcd_and_the_store_waits_for_a_server(cluster, store, tmp_path):
+    (etcd,) = cluster.etcd_members
+    cluster.run_command("blocklist", "add", 1)
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+    backup_paths = set(store.path.glob("control/*/*/*"))
+    cluster.run_command("blocklist", "add", 2)
+    for process in cluster.controllers + cluster.servers:
+        process.kill()
+    etcd.erase_data()
+    restore_etcd_member(etcd, tmp_path / "backup.db")
+    for path in set(store.path.glob("control/*/*/*")) - backup_paths:
+        path.unlink()
+
+    for process in [etcd, *cluster.controllers]:
+        process.restart(wait_until_ready=False)
+    assert "server-0" in wait_for_blocked_recovery(cluster)
+    for server in cluster.servers:
+        server.restart(wait_until_ready=False)
+    cluster.run_command("blocklist", "add", 3)
+    assert cluster.run_command("blocklist", "list").stdout.split() == ["1", "2", "3"]
+
+
+def test_restore_of_etcd_does_not_return_a_removed_router(store, start_cluster, tmp_path):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(routers=2)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    (etcd,) = cluster.etcd_members
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+    cluster.routers[1].kill()
+    cluster.wait_for_status(lambda status: status["missing_routers"])
+    cluster.run_command("remove-node", cluster.routers[1].name)
+    etcd.erase_data()
+    restore_etcd_member(etcd, tmp_path / "backup.db")
+    etcd.restart()
+    controller = cluster.controllers[0]
+    wait_until(
+        lambda: controller.get_metric("lockstep_controller_adopted_tables_total"), "the recovery"
+    )
+    status = cluster.wait_for_status(lambda status: len(status["routers"]) == 1)
+    assert not status["missing_routers"]
+
+
+def test_server_with_a_new_disk_does_not_answer_from_a_restored_epoch(cluster, tmp_path):
+    (etcd,) = cluster.etcd_members
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+    cluster.run_command("activate", "v2")
+    for process in cluster.processes.values():
+        process.erase_data()
+    restore_etcd_member(etcd, tmp_path / "backup.db")
+    for process in [etcd, *cluster.servers]:
+        process.restart(wait_until_ready=False)
+    server, query = cluster.servers[0], make_queries(1)[0]
+    wait_until(
+        lambda: (
+            cluster.try_search(query, 1, server)
+            or "store has epoch 2" in server.log_path.read_text()
+        ),
+        "the comparison with the store",
+    )
+    assert not cluster.try_search(query, 1, server)
+    cluster.controllers[0].restart()
+    assert wait_until(lambda: cluster.try_search(query, 1, server), "an answer").version == "v2"

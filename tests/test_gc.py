@@ -1,6 +1,7 @@
 """`lockstep gc` against a running cluster."""
 
 import os
+import shutil
 import time
 
 from harness import Store, check_answer, make_catalog, make_queries, wait_until
@@ -126,4 +127,26 @@ def test_controller_restores_the_name_that_a_killed_gc_has_deleted(store, start_
     path.unlink()
     wait_until(path.exists, "the name of the active version")
     assert path.read_bytes() == content
+    run_gc(cluster)
+
+
+def test_gc_refuses_a_copy_of_the_store_and_a_name_of_another_version(
+    store, start_cluster, tmp_path
+):
+    store.build_version("v1", make_catalog())
+    name_path = store.path / "versions" / "v1.json"
+    earlier_manifest = name_path.read_bytes()
+    name_path.unlink()
+    store.build_version("v1", make_catalog(seed=1))
+    shutil.copytree(store.path, tmp_path / "copy")
+    make_files_old(store)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    copy = Store(tmp_path / "copy")
+    assert "another store" in run_gc(cluster, store=copy, expected_status=1).stderr
+
+    name_path.write_bytes(earlier_manifest)
+    assert "not the version of that name" in run_gc(cluster, expected_status=1).stderr
+    name_path.unlink()
+    wait_until(name_path.exists, "the restored name")
     run_gc(cluster)

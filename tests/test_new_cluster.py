@@ -41,21 +41,26 @@ def test_takedown_before_the_recovery_from_the_store(cluster, store):
     cluster.run_command("gc", f"--store={store.uri}")
 
 
-def test_takedown_before_the_refill_of_etcd(cluster):
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_takedown_before_the_refill_of_etcd(cluster, is_renamed):
     cluster_id = cluster.get_status()["cluster_id"]
     empty, *survivors = cluster.servers
     for server in survivors:
         server.pause()
     for process in [empty, *cluster.etcd_members]:
         process.erase_data()
+    if is_renamed:
+        empty.argv[empty.argv.index(f"--name={empty.name}")] = "--name=replacement"
     for process in [*cluster.etcd_members, empty]:
         process.restart(wait_until_ready=False)
     cluster.wait_for_status(lambda status: status["cluster_id"] not in ("", cluster_id))
-    cluster.run_command("blocklist", "add", 2)
+    cluster.run_command("blocklist", "add", 2, expected_status=0 if is_renamed else 75)
+    if not is_renamed:
+        assert "may have lost" in cluster.run_command("rollout", "v2", expected_status=75).stderr
     for server in survivors:
         server.resume()
     cluster.wait_for_status(lambda status: status["cluster_id"] == cluster_id)
-    assert list_blocked_ids(cluster) == [1, 2]
+    assert list_blocked_ids(cluster) == ([1, 2] if is_renamed else [1])
 
 
 def test_inherits_once_also_after_a_takedown(cluster):
@@ -68,7 +73,8 @@ def test_inherits_once_also_after_a_takedown(cluster):
     assert list_blocked_ids(cluster) == [2]
 
 
-def test_recovery_from_a_copy_leaves_the_original_alone(cluster, store, start_cluster, tmp_path):
+@pytest.fixture
+def drill(cluster, store, start_cluster, tmp_path):
     before = cluster.get_status()
     shutil.copytree(store.path, tmp_path / "copy", ignore=shutil.ignore_patterns("*write-probe*"))
     drill = start_cluster(
@@ -78,6 +84,10 @@ def test_recovery_from_a_copy_leaves_the_original_alone(cluster, store, start_cl
     drill.wait_for_status(lambda status: status["epoch"] == 1)
     for server in cluster.servers:
         drill.run_command("remove-node", server.name)
+    return drill
+
+
+def test_recovery_from_a_copy_leaves_the_original_alone(cluster, drill):
     query = make_queries(1)[0]
     wait_until(lambda: drill.try_search(query), "an answer of the drill")
     drill.run_command("rollout", "v2")
@@ -88,3 +98,45 @@ def test_recovery_from_a_copy_leaves_the_original_alone(cluster, store, start_cl
         assert cluster.search(query, router=server).version == "v1"
     after = cluster.get_status()
     assert (after["epoch"], len(after["nodes"])) == (1, 3)
+
+
+def test_data_directory_of_a_drill_does_not_change_the_original(cluster, drill):
+    drill.run_command("blocklist", "remove", 1)
+    drill.run_command("rollout", "v2", "--retain=0s", "--wait-for=complete")
+    spare, restarted, _ = cluster.servers
+    drill.nodes[0].kill()
+    spare.erase_data()
+    shutil.copytree(drill.nodes[0].data_directory, spare.data_directory)
+    spare.restart(wait_until_ready=False)
+    status = cluster.wait_for_status(
+        lambda status: "other_cluster" in [problem["name"] for problem in status["problems"]]
+    )
+    assert (status["epoch"], list_blocked_ids(cluster)) == (1, [1])
+    # The spare has a higher table number, for which a starting router must not wait.
+    restarted.restart()
+    wait_until(lambda: cluster.try_search(make_queries(1)[0], 1, restarted), "an answer")
+    for query in make_queries(20):
+        assert cluster.search(query, router=restarted).version == "v1"
+
+
+@pytest.mark.slow
+def test_removed_server_does_not_lead_another_etcd_to_its_cluster(cluster, start_cluster, tmp_path):
+    removed = cluster.servers[0]
+    removed.kill()
+    cluster.wait_for_status(lambda status: not status["nodes"][0]["live"])
+    cluster.run_command("remove-node", removed.name)
+    other = start_cluster(store=Store(str(tmp_path / "other")))
+    for process in other.processes.values():
+        process.erase_data()
+    shutil.copytree(removed.data_directory, other.nodes[0].data_directory)
+    for process in [*other.etcd_members, *other.controllers, other.nodes[0]]:
+        process.restart(wait_until_ready=False)
+    other.wait_for_status(
+        lambda status: "recovery_blocked" in [problem["name"] for problem in status["problems"]]
+    )
+    other.nodes[0].erase_data()
+    other.nodes[0].restart(wait_until_ready=False)
+    status = cluster.get_status()
+    other.wait_for_status(lambda own: own["cluster_id"] not in ("", status["cluster_id"]))
+    assert len(status["nodes"]) == 2
+    assert cluster.controllers[0].get_metric("lockstep_controller_adopted_tables_total") == 0

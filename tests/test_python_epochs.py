@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import queue
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -22,9 +24,12 @@ class FakeRouter:
 
     def __init__(self):
         self.watchers = []
+        self.before_search = lambda _context: None
         self.remaining_times_s = []
         self.set_epoch(1, active="a")
-        self._server = grpc.server(ThreadPoolExecutor(16))
+        self._server = grpc.server(
+            ThreadPoolExecutor(16), options=[("grpc.http2.max_ping_strikes", 0)]
+        )
         handlers = {
             "GetEpoch": grpc.unary_unary_rpc_method_handler(self.get_epoch),
             "Search": grpc.unary_unary_rpc_method_handler(self.answer_search),
@@ -57,6 +62,7 @@ class FakeRouter:
             yield from iter(changes.get, None)
 
     def answer_search(self, payload, context):
+        self.before_search(context)
         request = search_pb2.SearchRequest.FromString(payload)
         space, info = request.vectors[0].space, self.info
         if request.min_epoch > info.epoch or space == info.next.space:
@@ -112,6 +118,24 @@ def test_encoder_leaves_a_space_that_is_no_longer_served(routers, client, next_v
     for router in routers:
         router.set_epoch(2, active="b", **next_version)
     assert client.encode_and_search("", 1, encoders=ENCODERS).space == "b"
+
+
+def test_failed_hedge_does_not_end_the_running_attempt(routers):
+    search_numbers = itertools.count()
+
+    def answer_only_the_first_search(context):
+        if next(search_numbers) == 0:
+            has_hedged.wait(TIMEOUT_S)
+            time.sleep(0.2)
+        else:
+            has_hedged.set()
+            context.abort(grpc.StatusCode.UNAVAILABLE, "the router is down")
+
+    has_hedged = threading.Event()
+    for router in routers:
+        router.before_search = answer_only_the_first_search
+    with lockstep.Client([router.address for router in routers[:2]], timeout_s=15) as client:
+        assert client.encode_and_search("", 1, encoders=ENCODERS).space == "a"
 
 
 def test_timeout_of_encode_and_search_applies_to_get_epoch(routers, client):

@@ -1,7 +1,9 @@
 """Rollouts after a restore of the store from a backup that lacks the active version."""
 
+import numpy as np
 import pytest
-from harness import make_catalog
+from harness import make_catalog, make_queries, wait_until
+from harness.upserts import run_upsert
 
 
 @pytest.mark.parametrize("keeps_first_version", [True, False])
@@ -24,3 +26,44 @@ def test_a_new_version_can_become_active(store, start_cluster, keeps_first_versi
         arguments = ["rollout", "mislabelled", "--accept-content-change"]
         assert 'than version "v1"' in cluster.run_command(*arguments, expected_status=1).stderr
     cluster.run_command("rollout", "v3", "--accept-content-change")
+
+
+def test_a_lost_upsert_log_is_discarded_once(store, start_cluster):
+    catalog = make_catalog()
+    for number in (1, 2, 3, 4):
+        store.build_version(f"v{number}", catalog.perturb_shards([number]))
+    backup_paths = set(store.path.glob("*/*"))
+    run_upsert(store, "lost", "v1", delete_ids=np.array(catalog.ids[:1]))
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "lost", "--retain=0s", "--wait-for=complete")
+    for path in {*store.path.glob("blobs/*"), *store.path.glob("versions/*")} - backup_paths:
+        path.unlink(missing_ok=True)
+
+    arguments = ["rollout", "v2", "--accept-content-change"]
+    assert "cannot be compared" in cluster.run_command(*arguments, expected_status=1).stderr
+    cluster.run_command(*arguments, "--discard-upserts")
+    cluster.run_command("rollout", "v3")
+    run_upsert(store, "later", "v3", delete_ids=np.array(catalog.ids[1:2]))
+    cluster.run_command("rollout", "later")
+    assert "would return" in cluster.run_command("rollout", "v4", expected_status=1).stderr
+
+
+def test_rollback_from_an_upsert_that_no_node_can_load(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    backup_paths = set(store.path.glob("blobs/*"))
+    run_upsert(store, "lost", "v1", delete_ids=np.array(make_catalog().ids[:1]))
+    cluster = start_cluster(servers=3)
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "lost", "--retain=1h")
+    for server in cluster.servers:
+        server.erase_data()
+    for path in set(store.path.glob("blobs/*")) - backup_paths:
+        path.unlink(missing_ok=True)
+    cluster.wait_for_status(lambda status: not any(node["live"] for node in status["nodes"]))
+    for server in cluster.servers:
+        server.restart(wait_until_ready=False)
+    cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
+    cluster.run_command("rollback", "--from=lost")
+    answer = wait_until(lambda: cluster.try_search(make_queries(1)[0]), "an answer")
+    assert answer.version == "v1"

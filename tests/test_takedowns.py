@@ -147,9 +147,9 @@ def test_lost_list_must_be_replaced(cluster, store):
     for path in list_blobs(store) - blobs:
         path.unlink()
     cluster.controllers[0].restart()
-    assert "blocklist replace" in update_list(cluster, "add", [1], expected_status=1).stderr
     for process in cluster.nodes + cluster.routers:
         process.restart(wait_until_ready=False)
+    assert "blocklist replace" in update_list(cluster, "add", [1], expected_status=1).stderr
     update_list(cluster, "replace", [1, 2])
     assert "holds no id" in update_list(cluster, "replace", [], expected_status=1).stderr
     assert list_blocked_ids(cluster) == [1, 2]
@@ -170,6 +170,7 @@ def test_interrupted_update_whose_blob_is_gone_is_discarded(cluster, store, tmp_
     restore_etcd_member(etcd, tmp_path / "backup.db")
     for process in [etcd, *cluster.controllers]:
         process.restart()
+    cluster.nodes[0].restart(wait_until_ready=False)
     assert list_blocked_ids(cluster) == [best_id]
     for process in cluster.nodes + cluster.routers:
         process.restart()

@@ -218,7 +218,11 @@ class RouterPool:
                 starts_attempt = False
             else:
                 self._record_reply(reply, now)
-                outcome = filter_reply(reply)
+                outcome = reply.outcome
+                # A filter may end the call, although another attempt can still succeed.
+                is_failover = isinstance(outcome, LockstepError) and outcome.code in FAILOVER_CODES
+                if not is_failover or len(start_times) == 1:
+                    outcome = filter_reply(reply)
                 if not isinstance(outcome, LockstepError):
                     self._record_success(reply.call, start_times, now)
                     return Response(outcome, reply.call.address, now - start_times[reply.call])

@@ -47,8 +47,16 @@ absl::Status CheckReferences(store::Store& store, const ClusterReferences& refer
                    fmt::format("the cluster may use another store than {}", store.GetUri())));
   }
   for (const std::string& name : references.versions) {
-    LOCKSTEP_RETURN_IF_ERROR(AddContext(manifest::ReadManifest(store, name).status(),
-                                        fmt::format("the cluster uses version \"{}\"", name)));
+    const absl::StatusOr<manifest::StoredManifest> stored = manifest::ReadManifest(store, name);
+    LOCKSTEP_RETURN_IF_ERROR(
+        AddContext(stored.status(), fmt::format("the cluster uses version \"{}\"", name)));
+    // Blobs are kept through the name, which a restored backup may give to an earlier version.
+    if (!references.blob_digests.contains(stored->blob.digest())) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} is not the version of that name that the cluster uses; delete it, and the controller "
+          "restores the right one",
+          manifest::GetVersionKey(name)));
+    }
   }
   return absl::OkStatus();
 }

@@ -22,6 +22,7 @@ class GarbageCollectorTest : public ::testing::Test {
     BuildTestVersion(*store_, {.name = "old", .values = MakeGaussianValues(160, 1)});
     BuildTestVersion(*store_, {.name = "active", .values = MakeGaussianValues(160, 2)});
     store_.AgeObjects("", 48h);
+    references_.blob_digests = {manifest::ReadManifest(*store_, "active")->blob.digest()};
   }
 
   absl::StatusOr<CollectionResult> RunCollector(const ReferenceSource& get_references) {
@@ -80,7 +81,7 @@ TEST_F(GarbageCollectorTest, KeepsTheBlocklistRecentBlobsAndForeignObjects) {
   ASSERT_OK(store_->PutObject("control/own/state", "", store::PutMode::kReplace));
   store_.AgeObjects("", 48h);
   const auto recent = store::PutBlob(*store_, "the next blocklist").value();
-  references_.blob_digests = {blocklist.digest()};
+  references_.blob_digests.insert(blocklist.digest());
   options_.min_age = 0s;
   ASSERT_OK(RunCollector());
   EXPECT_OK(store::ReadBlob(*store_, blocklist));

@@ -14,8 +14,9 @@ struct GcFlags {
   builder::CollectionOptions options;
 };
 
-absl::StatusOr<builder::ClusterReferences> GetReferences(client::AdminClient& admin) {
-  const absl::StatusOr<v1::ListReferencesResponse> response = admin.ListReferences();
+absl::StatusOr<builder::ClusterReferences> GetReferences(client::AdminClient& admin,
+                                                         const std::string& lock_key) {
+  const absl::StatusOr<v1::ListReferencesResponse> response = admin.ListReferences(lock_key);
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(response.status(), "cannot ask the cluster which versions are in use"));
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status,
@@ -35,7 +36,8 @@ absl::Status RunGc(client::AdminClient& admin, const GcFlags& flags) {
                             store::LockStore(*unlocked_store, store::LockRole::kCollector));
   LOCKSTEP_ASSIGN_OR_RETURN(
       const builder::CollectionResult result,
-      builder::CollectGarbage(*store, [&] { return GetReferences(admin); }, flags.options));
+      builder::CollectGarbage(
+          *store, [&] { return GetReferences(admin, store->GetLockKey()); }, flags.options));
   const std::string_view verb = flags.options.dry_run ? "would delete" : "deleted";
   for (const std::string& name : result.versions) fmt::print("{} version \"{}\"\n", verb, name);
   uint64_t size_bytes = 0;

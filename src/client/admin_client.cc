@@ -259,8 +259,11 @@ absl::StatusOr<v1::ListBlocklistResponse> AdminClient::ListBlocklist() {
   return SendCommand(&Stub::ListBlocklist, v1::ListBlocklistRequest());
 }
 
-absl::StatusOr<v1::ListReferencesResponse> AdminClient::ListReferences() {
-  return SendCommand(&Stub::ListReferences, v1::ListReferencesRequest());
+absl::StatusOr<v1::ListReferencesResponse> AdminClient::ListReferences(
+    const std::string& lock_key) {
+  v1::ListReferencesRequest request;
+  request.set_lock_key(lock_key);
+  return SendCommand(&Stub::ListReferences, request);
 }
 
 absl::StatusOr<v1::BatchSearchRequest> AdminClient::ListQueries(const std::string& version,

@@ -62,7 +62,7 @@ class AdminClient {
   // Returns once the change is durable and every router with a lease applies it. Sets the header.
   absl::StatusOr<v1::UpdateBlocklistResponse> UpdateBlocklist(v1::UpdateBlocklistRequest request);
   absl::StatusOr<v1::ListBlocklistResponse> ListBlocklist();
-  absl::StatusOr<v1::ListReferencesResponse> ListReferences();
+  absl::StatusOr<v1::ListReferencesResponse> ListReferences(const std::string& lock_key);
   absl::StatusOr<v1::BatchSearchRequest> ListQueries(const std::string& version,
                                                      uint32_t max_count);
   absl::StatusOr<v1::BatchSearchResponse> SearchExactly(const v1::BatchSearchRequest& batch);

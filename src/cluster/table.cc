@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_identity.h"
 #include "manifest/merged_size.h"
 
 namespace lockstep::cluster {
@@ -9,7 +10,7 @@ namespace lockstep::cluster {
 bool SupersedesTable(const internal::RoutingTable& candidate,
                      const internal::RoutingTable& current) {
   if (candidate.number() == 0) return false;
-  if (candidate.cluster_id() != current.cluster_id()) return current.epoch() == 0;
+  if (GetClusterIdentity(candidate) != GetClusterIdentity(current)) return current.epoch() == 0;
   return std::pair(candidate.epoch(), candidate.number()) >
          std::pair(current.epoch(), current.number());
 }

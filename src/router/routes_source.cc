@@ -4,6 +4,7 @@
 
 #include "cluster/blobs/loaded_manifest.h"
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/cluster_identity.h"
 #include "cluster/membership/member.h"
 #include "common/metrics.h"
 #include "common/process.h"
@@ -78,7 +79,7 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
     const absl::MutexLock lock(&mutex_);
     change();
     const bool has_blocklist = blocklist_ != nullptr &&
-                               blocklist_->GetClusterId() == table_->cluster_id() &&
+                               blocklist_->GetClusterId() == cluster::GetClusterIdentity(*table_) &&
                                table_->conflicting_cluster_id().empty();
     snapshot_.blocklist_digest = has_blocklist ? blocklist_->GetDigest() : "";
     snapshot_.routes = BuildRoutes(table_, prepared_versions_, has_blocklist ? blocklist_ : nullptr,

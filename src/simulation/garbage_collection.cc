@@ -53,8 +53,18 @@ absl::StatusOr<uint64_t> RunCollector(SimulatedCluster& cluster,
     return cluster.bucket.is_available ? absl::OkStatus()
                                        : absl::UnavailableError("the store is down");
   });
+  // The simulated table has a placeholder for the digest of a manifest.
+  const auto add_manifest_digests = [&]() -> absl::StatusOr<builder::ClusterReferences> {
+    LOCKSTEP_ASSIGN_OR_RETURN(builder::ClusterReferences references, get_references());
+    SimulatedStore direct_store = OpenDirectStore(cluster);
+    for (const std::string& name : references.versions) {
+      const auto stored = manifest::ReadManifest(direct_store, name);
+      if (stored.ok()) references.blob_digests.insert(stored->blob.digest());
+    }
+    return references;
+  };
   const absl::StatusOr<builder::CollectionResult> result =
-      builder::CollectGarbage(store, get_references, {.min_age = 0s});
+      builder::CollectGarbage(store, add_manifest_digests, {.min_age = 0s});
   cluster.scheduler.TraceEvent("gc: {}", result.status().ToString());
   LOCKSTEP_RETURN_IF_ERROR(result.status());
 

@@ -32,6 +32,7 @@ class SimulatedStore final : public store::LockedStore {
   SimulatedStore(Bucket& bucket, Scheduler& scheduler, Incarnation& incarnation);
 
   std::chrono::system_clock::time_point GetLockTime() const override { return lock_time_; }
+  std::string GetLockKey() const override { return ""; }
   const std::string& GetUri() const override { return uri_; }
   absl::Status CreateIfAbsent() override { return send_request_(); }
   absl::Status ReadObject(const std::string& key, store::ByteRange range,

@@ -12,8 +12,6 @@
 namespace lockstep::store {
 namespace {
 
-constexpr std::string_view kLockPrefix = "locks/";
-
 std::string GetRolePrefix(LockRole role) {
   return fmt::format("{}{}-", kLockPrefix, role == LockRole::kBuild ? "build" : "gc");
 }
@@ -54,6 +52,7 @@ class LockHolder final : public LockedStore {
   }
 
   std::chrono::system_clock::time_point GetLockTime() const override { return lock_time_; }
+  std::string GetLockKey() const override { return key_; }
   const std::string& GetUri() const override { return store_.GetUri(); }
   absl::Status CreateIfAbsent() override { return store_.CreateIfAbsent(); }
 

@@ -17,6 +17,7 @@ namespace lockstep::store {
 
 enum class LockRole : uint8_t { kBuild, kCollector };
 
+inline constexpr std::string_view kLockPrefix = "locks/";
 inline constexpr Duration kDefaultLockTimeout = std::chrono::minutes(5);
 
 // A view of a store that holds the lock until it is destroyed. If the lock was not renewed in time,
@@ -25,6 +26,7 @@ class LockedStore : public Store {
  public:
   // By the clock of the store.
   virtual std::chrono::system_clock::time_point GetLockTime() const = 0;
+  virtual std::string GetLockKey() const = 0;
 };
 
 // A build waits for running collectors. A collector fails with ABORTED if a build is running.

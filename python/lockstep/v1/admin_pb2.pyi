@@ -542,8 +542,15 @@ global___ListBlocklistResponse = ListBlocklistResponse
 
 class ListReferencesRequest(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    LOCK_KEY_FIELD_NUMBER: builtins.int
+    lock_key: typing.Text
+    """If set, the call fails unless the controller's store has this lock, which a copy of it lacks."""
+
     def __init__(self,
+        *,
+        lock_key: typing.Text = ...,
         ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["lock_key",b"lock_key"]) -> None: ...
 global___ListReferencesRequest = ListReferencesRequest
 
 class ListReferencesResponse(google.protobuf.message.Message):

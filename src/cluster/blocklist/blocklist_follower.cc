@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/blocklist/record_log.h"
+#include "cluster/cluster_identity.h"
 #include "common/metrics.h"
 
 namespace lockstep::cluster {
@@ -16,7 +17,7 @@ constexpr Duration kStoreTimeout = 5s;
 
 RoutingTable MakeList(const RoutingTable& table, const internal::BlocklistRecord& record) {
   RoutingTable list;
-  list.set_cluster_id(table.cluster_id());
+  list.set_cluster_id(GetClusterIdentity(table));
   SetBlocklistRecord(record, list);
   list.set_blocklist_content(FindInlineBlob(table, record.blob()).value_or(""));
   return list;
@@ -43,7 +44,7 @@ BlocklistFollower::BlocklistFollower(BlocklistSources sources, Callback on_block
 
 void BlocklistFollower::FollowTable(TablePointer table) {
   const absl::MutexLock lock(&mutex_);
-  if (table_ == nullptr || table_->cluster_id() != table->cluster_id()) {
+  if (table_ == nullptr || GetClusterIdentity(*table_) != GetClusterIdentity(*table)) {
     reference_list_.reset();
     has_store_list_ = false;
     peer_time_ = scheduler_.GetTime() + kStoreTimeout;
@@ -126,20 +127,36 @@ absl::Status BlocklistFollower::ReadStoredList(const RoutingTable& table) {
   const RecordLog log = RecordLog::OpenBlocklistLog(sources_.store, table.cluster_id());
   internal::BlocklistRecord record = GetBlocklistRecord(table);
   const absl::StatusOr<uint64_t> sequence = log.FindLatestSequence();
-  const absl::Status status = sequence.ok() && *sequence > record.sequence()
-                                  ? log.ReadRecord(*sequence, record)
-                                  : sequence.status();
+  absl::Status status = sequence.ok() && *sequence > record.sequence()
+                            ? log.ReadRecord(*sequence, record)
+                            : sequence.status();
+  if (status.ok()) status = CheckStoredEpoch(table);
   if (status.ok()) {
     AddReferenceList(MakeList(table, record));
   } else {
     spdlog::warn("cannot compare the blocklist with the one in the store: {}", status);
   }
   const absl::MutexLock lock(&mutex_);
-  if (table_->cluster_id() == table.cluster_id()) {
+  if (GetClusterIdentity(*table_) == GetClusterIdentity(table)) {
     has_store_list_ = status.ok();
     peer_time_ = TimePoint();
   }
   return status;
+}
+
+absl::Status BlocklistFollower::CheckStoredEpoch(const RoutingTable& table) const {
+  RoutingTable stored;
+  const absl::Status status =
+      RecordLog::OpenTableLog(sources_.store, table.cluster_id()).ReadLatest(stored);
+  // The leader supersedes a corrupt record.
+  if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
+  const absl::MutexLock lock(&mutex_);
+  if (GetClusterIdentity(stored) != GetClusterIdentity(*table_) ||
+      stored.epoch() <= table_->epoch()) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(fmt::format(
+      "the store has epoch {}, and this process only epoch {}", stored.epoch(), table_->epoch()));
 }
 
 absl::Status BlocklistFollower::ReadPeerList(const RoutingTable& table) {
@@ -150,14 +167,15 @@ absl::Status BlocklistFollower::ReadPeerList(const RoutingTable& table) {
   }
   const internal::NodeEntry& peer = table.nodes(scheduler_.DrawRandomBits() % table.nodes_size());
   LOCKSTEP_ASSIGN_OR_RETURN(const RoutingTable list, sources_.fetch_peer_list(peer.grpc_address()));
-  if (list.cluster_id() != table.cluster_id()) return absl::UnavailableError("another cluster");
+  if (list.cluster_id() != GetClusterIdentity(table))
+    return absl::UnavailableError("another cluster");
   AddReferenceList(list);
   return absl::OkStatus();
 }
 
 void BlocklistFollower::AddReferenceList(const RoutingTable& list) {
   const absl::MutexLock lock(&mutex_);
-  if (list.cluster_id() != table_->cluster_id()) return;
+  if (list.cluster_id() != GetClusterIdentity(*table_)) return;
   if (!reference_list_) reference_list_ = list;
   KeepNewerList(list, *reference_list_);
   list_loader_.SubmitValue(table_);

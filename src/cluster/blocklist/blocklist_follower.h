@@ -13,7 +13,8 @@
 
 namespace lockstep::cluster {
 
-// A "list" here is a table that has only the cluster id and the fields of the blocklist.
+// A "list" here is a table that has only the fields of the blocklist, and the cluster's identity as
+// its cluster id.
 struct BlocklistSources {
   TaskScheduler& scheduler;
   store::Store& store;
@@ -58,6 +59,9 @@ class BlocklistFollower {
   absl::StatusOr<BlocklistPointer> LoadList(const internal::RoutingTable& list,
                                             const internal::RoutingTable& table);
   absl::Status ReadStoredList(const internal::RoutingTable& table);
+  // Fails while the store has a later activation than the process, which must not answer then.
+  absl::Status CheckStoredEpoch(const internal::RoutingTable& table) const
+      ABSL_LOCKS_EXCLUDED(mutex_);
   // Has no effect before `peer_time_`, or once there is a reference list.
   absl::Status ReadPeerList(const internal::RoutingTable& table);
   void AddReferenceList(const internal::RoutingTable& list) ABSL_LOCKS_EXCLUDED(mutex_);

@@ -6,6 +6,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/cluster_identity.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/etcd/table_codec.h"
@@ -35,8 +36,9 @@ EtcdPriority GetEtcdPriority(const MemberOptions& options) {
 // adopt each other's table.
 std::string FindConflictingClusterId(const internal::RoutingTable& etcd_table,
                                      const internal::RoutingTable& own_table) {
-  if (etcd_table.cluster_id() == own_table.cluster_id() || own_table.epoch() == 0) return "";
-  return etcd_table.epoch() > 0 ? etcd_table.cluster_id() : own_table.conflicting_cluster_id();
+  const std::string identity = GetClusterIdentity(etcd_table);
+  if (identity == GetClusterIdentity(own_table) || own_table.epoch() == 0) return "";
+  return etcd_table.epoch() > 0 ? identity : own_table.conflicting_cluster_id();
 }
 
 class CoordinatedMember final : public Member {
@@ -234,7 +236,7 @@ absl::Status CheckClusterConflict(const internal::RoutingTable& table) {
   return absl::UnavailableError(
       fmt::format("the data directory belongs to cluster {}, but etcd holds cluster {}; correct "
                   "--etcd-endpoints, or stop the process and delete its data directory",
-                  table.cluster_id(), table.conflicting_cluster_id()));
+                  GetClusterIdentity(table), table.conflicting_cluster_id()));
 }
 
 absl::StatusOr<std::unique_ptr<Member>> Member::Start(MemberOptions options) {

@@ -13,6 +13,7 @@
 #include "manifest/column_schema.h"
 #include "manifest/names.h"
 #include "manifest/upsert_history.h"
+#include "store/store_lock.h"
 
 namespace lockstep::controller {
 namespace {
@@ -249,8 +250,17 @@ absl::Status AdminService::ListBlocklist(const rpc::BlockingCall&,
 }
 
 absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
-                                          const v1::ListReferencesRequest& /*request*/,
+                                          const v1::ListReferencesRequest& request,
                                           v1::ListReferencesResponse& response) {
+  if (!request.lock_key().empty()) {
+    const auto locks = store_.ListObjects(std::string(store::kLockPrefix));
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(locks.status()));
+    if (std::ranges::count(*locks, request.lock_key(), &store::ObjectInfo::key) == 0) {
+      return absl::FailedPreconditionError(
+          fmt::format("the cluster uses another store: {} lacks the lock {:?}", store_.GetUri(),
+                      request.lock_key()));
+    }
+  }
   // Read before the table, so that a version that moves from here to the table is in one of them.
   mutex_.Lock();
   const std::multiset<std::string> validating_versions = validating_versions_;

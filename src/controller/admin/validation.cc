@@ -104,9 +104,9 @@ absl::Status GetTransientError(const absl::Status& status) {
 }
 
 absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& table,
-                          const internal::VersionEntry& version) {
+                          const internal::VersionEntry& version,
+                          std::span<const internal::UpsertLogEntry> logs) {
   const internal::VersionEntry& active = table.active();
-  const std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(table);
   if (logs.empty() || IsSameVersion(active, version)) return absl::OkStatus();
   // The table's entry of an upsert that replaced a held version has that version's base.
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest candidate,
@@ -123,7 +123,18 @@ absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& tab
 
 UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
                                     const internal::VersionEntry& version) {
-  absl::Status status = CheckUpserts(store, table, version);
+  std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(table);
+  absl::Status status = CheckUpserts(store, table, version, logs);
+  std::vector<std::string> lost_log_digests;
+  if (absl::IsDataLoss(status)) {
+    const auto is_discarded = [&](const internal::UpsertLogEntry& log) {
+      if (!absl::IsDataLoss(manifest::ListLogBlobs(store, log.blob()).status())) return false;
+      lost_log_digests.push_back(log.blob().digest());
+      return std::ranges::count(table.controller().discarded_log_digests(), log.blob().digest()) >
+             0;
+    };
+    if (std::erase_if(logs, is_discarded) > 0) status = CheckUpserts(store, table, version, logs);
+  }
   if (absl::IsDataLoss(status)) {
     status = absl::FailedPreconditionError(
         fmt::format("version {} cannot be compared with the upserts of the active version: {}",
@@ -131,7 +142,8 @@ UpsertComparison CompareWithUpserts(store::Store& store, const internal::Routing
   } else if (!absl::IsFailedPrecondition(status)) {
     status = MapStoreError(status);
   }
-  return {version.manifest().digest(), table.active().upsert_history(), std::move(status)};
+  return {version.manifest().digest(), table.active().upsert_history(), std::move(status),
+          std::move(lost_log_digests)};
 }
 
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,

@@ -51,7 +51,7 @@ BlocklistConfirmations::BlocklistConfirmations(const Snapshot& first,
       needs_id_conversion_(NeedsIdConversion(request, *first.table)) {
   // The table of a large cluster may lag behind the reports.
   for (const auto& [name, report] : first.reports.routers) {
-    routers_.push_back(MakeKnownRouter(name, *report));
+    routers_.push_back(MakeKnownRouter(name, *report, first.table->controller()));
   }
   for (const internal::KnownRouter& router : first.table->controller().routers()) {
     const auto is_same = [&](const auto& report) { return IsSameRouter(router, *report); };

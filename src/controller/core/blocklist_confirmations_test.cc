@@ -104,6 +104,20 @@ TEST_F(BlocklistConfirmationsTest, ReplacementUnderTheSameNameConfirmsNothing) {
   EXPECT_EQ(DescribeUnconfirmed(), "");
 }
 
+TEST_F(BlocklistConfirmationsTest, NodeThatIsReplacedBeforeTheRoutersLeaseEndsConfirmsNothing) {
+  for (const bool has_current_table : {false, true}) {
+    AddRouter("r", "r:1");
+    AddNode("n", "old:2");
+    UpdateTable();
+    AddNode("n", "new:2");
+    UpdateTable();
+    if (has_current_table) AddRouter("r", "r:1").set_table_number(snapshot_.table->number());
+    UpdateTable();
+    snapshot_.reports.routers.clear();
+    EXPECT_EQ(DescribeUnconfirmed().empty(), has_current_table);
+  }
+}
+
 TEST_F(BlocklistConfirmationsTest, ManyStoppedRoutersTakeBoundedSpaceAndStillCount) {
   AddNode("n", "n:1");
   for (int index = 0; index < 300; ++index) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_identity.h"
 #include "controller/core/capacity_gate.h"
 #include "controller/core/known_routers.h"
 #include "controller/core/membership.h"
@@ -117,14 +118,16 @@ const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable&
 
 bool IsAheadOfTable(const internal::RoutingTable& table, const std::string& cluster_id,
                     uint64_t table_number) {
-  if (cluster_id == table.cluster_id() || table.number() == 0) return table_number > table.number();
+  if (cluster_id == cluster::GetClusterIdentity(table) || table.number() == 0)
+    return table_number > table.number();
   // A table of another cluster wins only if it has an epoch and the one in etcd has none.
   return table.epoch() == 0 && table_number >= kTableNumbersPerEpoch;
 }
 
 std::optional<internal::RoutingTable> AdoptTable(const internal::RoutingTable& current,
                                                  internal::RoutingTable found) {
-  if (!IsAheadOfTable(current, found.cluster_id(), found.number())) return std::nullopt;
+  if (!IsAheadOfTable(current, cluster::GetClusterIdentity(found), found.number()))
+    return std::nullopt;
   found.set_number(std::max(found.number(), current.number()) + kAdoptionNumberGap);
   found.mutable_controller()->set_adoption_table_number(found.number());
   return found;

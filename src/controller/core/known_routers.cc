@@ -39,14 +39,16 @@ void MergeOlderRouters(std::vector<internal::KnownRouter>& routers) {
 
 }  // namespace
 
-internal::KnownRouter MakeKnownRouter(const std::string& name,
-                                      const internal::RouterReport& report) {
+internal::KnownRouter MakeKnownRouter(const std::string& name, const internal::RouterReport& report,
+                                      const internal::ControllerState& state) {
   internal::KnownRouter router;
   router.set_name(name);
   router.set_grpc_address(report.grpc_address());
   router.set_instance_id(report.instance_id());
   router.set_has_stopped(report.stopping());
   router.set_reads_blocked_ids(report.has_blocklist_sequence());
+  router.set_may_use_replaced_node(!report.stopping() &&
+                                   report.table_number() < state.node_replacement_table_number());
   return router;
 }
 
@@ -56,11 +58,18 @@ bool IsSameRouter(const internal::KnownRouter& router, const internal::RouterRep
 }
 
 void UpdateKnownRouters(TableUpdate& update) {
+  const bool has_replaced_node = HasReplacedNode(update);
+  internal::ControllerState& state = update.GetMutableState();
+  if (has_replaced_node) state.set_node_replacement_table_number(update.table.number());
   std::map<std::string, internal::KnownRouter> routers;
   for (const auto& [name, report] : update.reports.routers) {
-    routers[name] = MakeKnownRouter(name, *report);
+    // A backup of etcd includes the reports of routers that have been removed since.
+    if (report->table_number() < state.adoption_table_number() &&
+        std::ranges::count(state.routers(), name, &internal::KnownRouter::name) == 0) {
+      continue;
+    }
+    routers[name] = MakeKnownRouter(name, *report, state);
   }
-  const bool has_replaced_node = HasReplacedNode(update);
   std::vector<internal::KnownRouter> absent_routers;
   for (internal::KnownRouter router : update.GetState().routers()) {
     const auto is_same = [&](const auto& report) { return IsSameRouter(router, *report); };

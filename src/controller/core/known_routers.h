@@ -10,8 +10,8 @@
 namespace lockstep::controller {
 
 // `name` is the key of `report`.
-internal::KnownRouter MakeKnownRouter(const std::string& name,
-                                      const internal::RouterReport& report);
+internal::KnownRouter MakeKnownRouter(const std::string& name, const internal::RouterReport& report,
+                                      const internal::ControllerState& state);
 
 // Returns whether `report` comes from `router`, or from a process that cannot run beside it: one
 // with its address or its data directory.

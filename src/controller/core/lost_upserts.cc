@@ -79,6 +79,11 @@ void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
                        : state.mutable_included_upserts()) = history;
   };
   ClearUpsertComparison(update, rollout.upsert());
+  if (const auto& digests = comparison.lost_log_digests;
+      rollout.options().discard_upserts() && !digests.empty()) {
+    update.GetMutableState().mutable_discarded_log_digests()->Assign(digests.begin(),
+                                                                     digests.end());
+  }
   if (rollout.options().hold() && rollout.options().discard_upserts() && !rollout.rollback()) {
     rollout.mutable_options()->set_discard_upserts(false);
     set_included_upserts(update.table.active().upsert_history());

@@ -19,6 +19,8 @@ struct UpsertComparison {
   internal::UpsertHistory history;
   // FAILED_PRECONDITION if the version lacks some of their changes.
   absl::Status status;
+  // The logs that the store has lost.
+  std::vector<std::string> lost_log_digests;
 };
 
 // Returns the log of the active version and those of its predecessors, newest first.

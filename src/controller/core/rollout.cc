@@ -114,10 +114,9 @@ std::string DescribeMissingReplicas(const TableUpdate& update,
 std::vector<uint32_t> CountReplicasForReturn(const TableUpdate& update,
                                              const internal::VersionEntry& version) {
   uint32_t max_count = update.options.placement.min_replicas;
-  for (const uint32_t count :
-       CountServingReplicas(update.table, update.reports, update.table.active())) {
-    max_count = std::min(max_count, count);
-  }
+  const std::vector<uint32_t> active_counts =
+      CountServingReplicas(update.table, update.reports, update.table.active());
+  for (const uint32_t count : active_counts) max_count = std::min(max_count, count);
   const std::optional<NodeIndex> lagging_node =
       update.observations.FindLaggingNode(update.table, update.now);
   const ShardsByDigest shards = IndexShards(version);
@@ -130,7 +129,13 @@ std::vector<uint32_t> CountReplicasForReturn(const TableUpdate& update,
       if (shard != shards.end() && !assignment.draining()) ++counts[shard->second];
     }
   }
-  for (uint32_t& count : counts) count = std::max(1U, std::min(count, max_count));
+  // A shared segment loads through the active version, so not at all if that version is unreadable.
+  const ShardsByDigest active_shards = IndexShards(update.table.active());
+  for (const auto& [digest, shard] : shards) {
+    const auto shared = active_shards.find(digest);
+    const bool is_unavailable = shared != active_shards.end() && active_counts[shared->second] == 0;
+    counts[shard] = is_unavailable ? 0 : std::max(1U, std::min(counts[shard], max_count));
+  }
   return counts;
 }
 
@@ -178,9 +183,11 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
   rollout.set_phase(v1::ROLLOUT_PHASE_STAGED);
   HoldIfUpsertsFollowed(update, rollout);
   if (rollout.options().hold()) return "the activate command";
-  if (std::string waiting_for =
-          DescribeUnpreparedRouters(update, GetTargetVersion(update.table, rollout.upsert()));
-      !waiting_for.empty()) {
+  // No router is prepared for a version with a shard that loads only after the activation.
+  const internal::VersionEntry& version = GetTargetVersion(update.table, rollout.upsert());
+  if (std::string waiting_for = DescribeUnpreparedRouters(update, version);
+      !waiting_for.empty() &&
+      std::ranges::min(CountServingReplicas(update.table, update.reports, version)) > 0) {
     return waiting_for;
   }
   ActivateVersion(update, rollout);

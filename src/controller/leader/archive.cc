@@ -5,6 +5,7 @@
 #include "common/backoff.h"
 #include "common/digest.h"
 #include "controller/core/status.h"
+#include "controller/leader/lost_cluster.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::controller {
@@ -90,6 +91,8 @@ absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request)
   if (!absl::IsDataLoss(status) || !(request.replace() || request.replace_without_unblocking())) {
     LOCKSTEP_RETURN_IF_ERROR(status);
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(store_, *state));
   return blocklist_.UpdateList(request);
 }
 

@@ -323,16 +323,26 @@ absl::Status BlocklistArchive::CommitList(const LeaderState& state, const Loaded
   return leader_.RunCommand(header, apply_record).status();
 }
 
-absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlocklists(
-    store::Store& store, const std::string& cluster_id) {
+absl::StatusOr<std::set<std::string>> ListOtherClusters(store::Store& store,
+                                                        const std::string& cluster_id,
+                                                        const std::string& log_name) {
   const auto objects = store.ListObjects(std::string(store::kControlPrefix));
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(objects.status()));
-  std::map<std::string, internal::BlocklistRecord> records;
+  std::set<std::string> cluster_ids;
   for (const store::ObjectInfo& object : *objects) {
     const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();
-    const std::string other_id = directory.parent_path().filename();
-    if (directory.filename() != "blocklist" || other_id == cluster_id || records.contains(other_id))
-      continue;
+    if (directory.filename() == log_name) cluster_ids.insert(directory.parent_path().filename());
+  }
+  cluster_ids.erase(cluster_id);
+  return cluster_ids;
+}
+
+absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlocklists(
+    store::Store& store, const std::string& cluster_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto other_ids,
+                            ListOtherClusters(store, cluster_id, "blocklist"));
+  std::map<std::string, internal::BlocklistRecord> records;
+  for (const std::string& other_id : other_ids) {
     LOCKSTEP_RETURN_IF_ERROR(
         MapStoreError(RecordLog::OpenBlocklistLog(store, other_id).ReadLatest(records[other_id])));
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "cluster/blocklist/blocklist.h"
@@ -73,6 +74,11 @@ class BlocklistArchive {
   // The last record whose receipts are in `receipts_`.
   uint64_t receipts_sequence_ = 0;
 };
+
+// Returns the ids, except `cluster_id`, of the clusters that have the log `log_name` in the store.
+absl::StatusOr<std::set<std::string>> ListOtherClusters(store::Store& store,
+                                                        const std::string& cluster_id,
+                                                        const std::string& log_name);
 
 // Returns, by cluster id, the current records that block any item, except that of `cluster_id`.
 absl::StatusOr<std::map<std::string, internal::BlocklistRecord>> ReadOtherBlocklists(

@@ -293,7 +293,7 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
     term_->copy_time.reset();
   }
   PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
-                                             std::move(decision.progress)));
+                                             std::move(decision.progress), term_->start_time));
   for (const std::string& router : decision.expired_routers) {
     spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);
     GetCounter("lockstep_controller_revoked_leases_total", "Router leases revoked.").Increment();

@@ -18,6 +18,7 @@ struct LeaderState {
   int64_t term = 0;
   Snapshot snapshot;
   Progress progress;
+  TimePoint term_start_time;
   // Set in an unverified state: what the TableRecovery of this term waits for.
   std::string recovery_wait;
   bool is_recovery_overdue = false;

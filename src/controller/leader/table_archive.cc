@@ -5,9 +5,11 @@
 #include <tuple>
 
 #include "cluster/blocklist/record_log.h"
+#include "cluster/cluster_identity.h"
 #include "common/backoff.h"
 #include "common/units.h"
 #include "controller/leader/blocklist_archive.h"
+#include "controller/leader/lost_cluster.h"
 
 namespace lockstep::controller {
 namespace {
@@ -86,6 +88,7 @@ absl::StatusOr<uint64_t> TableArchive::ApplyCommand(const v1::CommandHeader& hea
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   if (MustContinueCluster(*state)) LOCKSTEP_RETURN_IF_ERROR(GetRecoveredState().status());
   if (const auto rollout_id = receipts_.FindRolloutId(header.request_id())) return *rollout_id;
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(store_, *state));
   return leader_.RunCommand(header, [&](TableUpdate& update) {
     update.GetMutableState().set_command_count(update.GetState().command_count() + 1);
     return command(update);
@@ -174,7 +177,7 @@ absl::Status TableArchive::ReadStore(const LeaderState& state) {
   if (!has_read) SetProgress({});
   const internal::RoutingTable& table = *state.snapshot.table;
   const RecordLog log = RecordLog::OpenTableLog(store_, table.cluster_id());
-  StoredTable stored{.cluster_id = table.cluster_id()};
+  StoredTable stored{.cluster_id = cluster::GetClusterIdentity(table)};
   const auto read_latest = [&]() -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(stored.min_table_number, log.FindLatestSequence());
     if (has_read && stored.min_table_number == latest_sequence_) return absl::OkStatus();
@@ -189,16 +192,16 @@ absl::Status TableArchive::ReadStore(const LeaderState& state) {
     return absl::OkStatus();
   }
 
-  const uint64_t recovery_count = stored.table.controller().recovery_count();
-  if (recovery_count > table.controller().recovery_count()) {
+  const bool is_foreign =
+      stored.table.number() > 0 && cluster::GetClusterIdentity(stored.table) != stored.cluster_id;
+  if (is_foreign &&
+      stored.table.controller().recovery_count() >= table.controller().recovery_count()) {
     stored.status = absl::FailedPreconditionError(fmt::format(
         "a cluster that was started with --recover-cluster-id {} has written to this store; stop "
         "one of the two, and if this one remains, delete {}",
         table.cluster_id(), log.GetPrefix()));
   }
-  if (!stored.status.ok() || recovery_count != table.controller().recovery_count()) {
-    stored.table.Clear();
-  }
+  if (!stored.status.ok() || is_foreign) stored.table.Clear();
   // Nodes and routers hold the table too, so the next record may supersede a corrupt one.
   const absl::Status status = absl::IsDataLoss(stored.status) ? absl::OkStatus() : stored.status;
   if (absl::IsDataLoss(stored.status)) spdlog::error("saved table: {}", stored.status);
@@ -214,7 +217,7 @@ absl::Status TableArchive::ReadStore(const LeaderState& state) {
   LOCKSTEP_RETURN_IF_ERROR(status);
   latest_sequence_ = sequence;
   next_read_time_ = scheduler_.GetTime() + kReadInterval;
-  SetProgress({state.term, table.cluster_id(), saved_table});
+  SetProgress({state.term, cluster::GetClusterIdentity(table), saved_table});
   return absl::OkStatus();
 }
 
@@ -241,7 +244,7 @@ bool TableArchive::MustContinueCluster(const LeaderState& state) const {
 }
 
 absl::Status TableArchive::ContinueCluster(const LeaderState& state) {
-  StoredTable stored{.cluster_id = recovered_cluster_id_};
+  StoredTable stored;
   const absl::Status status =
       RecordLog::OpenTableLog(store_, recovered_cluster_id_).ReadLatest(stored.table);
   if (absl::IsDataLoss(status)) {
@@ -257,6 +260,8 @@ absl::Status TableArchive::ContinueCluster(const LeaderState& state) {
   DetachProcesses(stored.table);
   internal::ControllerState& controller = *stored.table.mutable_controller();
   controller.set_recovery_count(controller.recovery_count() + 1);
+  controller.set_recovery_id(fmt::format("{:016x}", scheduler_.DrawRandomBits()));
+  stored.cluster_id = cluster::GetClusterIdentity(stored.table);
   stored.min_table_number = stored.table.number();
   LOCKSTEP_RETURN_IF_ERROR(leader_.OfferStoredTable(state.term, std::move(stored)));
   return absl::UnavailableError("the leader is recovering the cluster from the store");

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "absl/synchronization/mutex.h"
+#include "cluster/cluster_identity.h"
 #include "controller/leader/leader.h"
 #include "controller/leader/receipt_log.h"
 #include "store/store.h"
@@ -44,14 +45,14 @@ class TableArchive {
 
  private:
   struct Progress {
-    // The term and the cluster id for which the store has been read.
+    // The term and the cluster identity for which the store has been read.
     int64_t term = 0;
     std::string cluster_id;
     // Empty if the store has no usable table.
     cluster::TablePointer saved_table = std::make_shared<const internal::RoutingTable>();
 
     bool HasRead(const LeaderState& state) const {
-      return term == state.term && cluster_id == state.snapshot.table->cluster_id();
+      return term == state.term && cluster_id == cluster::GetClusterIdentity(*state.snapshot.table);
     }
   };
 

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/cluster_identity.h"
 #include "controller/core/core.h"
 #include "controller/core/membership.h"
 #include "controller/core/versions.h"
@@ -13,6 +14,8 @@
 
 namespace lockstep::controller {
 namespace {
+
+using cluster::GetClusterIdentity;
 
 // Each one is a thread and a whole table.
 constexpr size_t kMaxConcurrentFetchCount = 32;
@@ -31,7 +34,8 @@ void SampleAddresses(const std::map<std::string, std::string>& addresses_by_name
 
 bool IsStoreAhead(const StoredTable& stored, const internal::RoutingTable& table) {
   return IsAheadOfTable(table, stored.cluster_id, stored.min_table_number) ||
-         (stored.cluster_id == table.cluster_id() && RankTable(stored.table) > RankTable(table));
+         (stored.cluster_id == GetClusterIdentity(table) &&
+          RankTable(stored.table) > RankTable(table));
 }
 
 TableRecovery::TableRecovery(cluster::TablePointer etcd_table, TimePoint start_time)
@@ -57,12 +61,12 @@ void TableRecovery::RecordStoredTable(StoredTable stored) {
 }
 
 bool TableRecovery::DiscardPeerTable(const std::string& name, const Reports& reports) {
-  Evidence& evidence = clusters_.at(GetBestTable()->cluster_id());
+  Evidence& evidence = clusters_.at(GetClusterIdentity(*GetBestTable()));
   const uint64_t known_number = evidence.highest_number;
   const auto skip_number = [&](const auto& reports_by_name) {
     const auto report = reports_by_name.find(name);
     if (report == reports_by_name.end()) return;
-    if (report->second->cluster_id() != evidence.table->cluster_id()) return;
+    if (report->second->cluster_id() != GetClusterIdentity(*evidence.table)) return;
     evidence.highest_number = std::max(evidence.highest_number, report->second->table_number());
   };
   skip_number(reports.nodes);
@@ -73,7 +77,10 @@ bool TableRecovery::DiscardPeerTable(const std::string& name, const Reports& rep
 std::vector<std::string> TableRecovery::ChoosePeers(const Reports& reports, TimePoint now,
                                                     uint64_t seed) {
   std::vector<std::string> addresses;
-  if (!std::exchange(has_sampled_peers_, true)) {
+  if (IsRunningElsewhere(reports) && ListPeersAhead(*etcd_table_, reports).empty()) {
+    clusters_.erase(GetClusterIdentity(*GetBestTable()));
+  }
+  if (!std::exchange(has_sampled_peers_, true) || answered_addresses_.empty()) {
     addresses = SamplePeers(*GetBestTable(), reports, seed);
   }
   SampleAddresses(FindPeersAhead(reports), seed, addresses);
@@ -90,6 +97,16 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
         "it, or discard that table with `remove-node {0}`",
         peers.begin()->first, peers.begin()->second);
   }
+  if (IsRunningElsewhere(reports)) {
+    std::vector<std::string> names;
+    std::ranges::copy(ListPeersAhead(*etcd_table_, reports) | std::views::keys,
+                      std::back_inserter(names));
+    return fmt::format(
+        "the data directories of {} belong to cluster {}, which runs, but has no node in this "
+        "etcd; "
+        "reconnect its nodes, or stop those processes and delete their directories",
+        FormatNames(names), GetClusterIdentity(*GetBestTable()));
+  }
   if (IsWaitingForStore(now)) return "the leader is comparing its table with the store's";
   if (!NeedsAllNodes(now)) return "";
   std::vector<std::string> names;
@@ -99,7 +116,12 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
   const auto live_count =
       std::ranges::count(best.table->nodes(), false, &internal::NodeEntry::suspect);
   if (names.empty()) return "";
-  if (IsOverdue(now) && (has_read_store || 2 * std::ssize(names) <= live_count)) return "";
+  // The leases of a restored etcd have expired by kPeerTimeout, so a report then counts as an
+  // answer.
+  const bool has_peer = !answered_addresses_.empty() || !reports.nodes.empty();
+  const bool has_enough_answers =
+      has_read_store ? has_peer || best.table->epoch() == 0 : 2 * std::ssize(names) <= live_count;
+  if (IsOverdue(now) && has_enough_answers) return "";
   return fmt::format(
       "etcd may lack writes{}; waiting for the tables of nodes {}",
       has_read_store ? ""
@@ -115,7 +137,6 @@ std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable() const 
   internal::ControllerState& state = *table.mutable_controller();
   cluster::SetBlocklistRecord(cluster::GetBlocklistRecord(*best.blocklist_table), table);
   table.set_blocklist_content(best.blocklist_table->blocklist_content());
-  state.set_recovery_count(best.recovery_count);
   if (etcd_table_->number() > 0 && etcd_table_->cluster_id() != table.cluster_id()) {
     state.add_replaced_cluster_ids(etcd_table_->cluster_id());
     for (internal::NodeEntry& node : *table.mutable_nodes()) {
@@ -135,14 +156,13 @@ std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable() const 
 }
 
 TableRecovery::Evidence& TableRecovery::RecordTable(const cluster::TablePointer& table) {
-  Evidence& evidence = clusters_[table->cluster_id()];
+  Evidence& evidence = clusters_[GetClusterIdentity(*table)];
   const internal::ControllerState& state = table->controller();
   if (RankTable(*table) > RankTable(*evidence.table)) evidence.table = table;
   if (state.blocklist_sequence() > evidence.blocklist_table->controller().blocklist_sequence()) {
     evidence.blocklist_table = table;
   }
   evidence.highest_number = std::max(evidence.highest_number, table->number());
-  evidence.recovery_count = std::max(evidence.recovery_count, state.recovery_count());
   return evidence;
 }
 
@@ -151,7 +171,7 @@ const TableRecovery::Evidence& TableRecovery::GetBestCluster() const {
   const auto rank_cluster = [&](const auto& entry) {
     const internal::RoutingTable& table = *entry.second.table;
     return std::tuple(table.epoch() > 0, table.number() > 0,
-                      entry.first == etcd_table_->cluster_id(),
+                      entry.first == GetClusterIdentity(*etcd_table_),
                       entry.second.holder_addresses.size(), table.number());
   };
   return std::ranges::max_element(clusters_, {}, rank_cluster)->second;
@@ -163,19 +183,37 @@ bool TableRecovery::HasEtcdLostWrites() const {
          (best.table != etcd_table_ || best.highest_number > etcd_table_->number());
 }
 
+bool TableRecovery::IsRunningElsewhere(const Reports& reports) const {
+  const Evidence& best = GetBestCluster();
+  if (GetClusterIdentity(*best.table) == GetClusterIdentity(*etcd_table_)) return false;
+  std::set<std::string> unregistered_addresses = best.holder_addresses;
+  for (const auto& [name, report] : reports.nodes) {
+    if (cluster::FindNode(*best.table, name) != nullptr &&
+        report->cluster_id() == GetClusterIdentity(*best.table)) {
+      return false;
+    }
+    unregistered_addresses.erase(report->grpc_address());
+  }
+  for (const auto& [name, report] : reports.routers) {
+    unregistered_addresses.erase(report->peer_address());
+  }
+  return !unregistered_addresses.empty();
+}
+
 bool TableRecovery::IsWaitingForStore(TimePoint now) const {
   const Evidence& best = GetBestCluster();
   return best.table->number() > 0 && !best.store_status && now < start_time_ + kStoreTimeout;
 }
 
 bool TableRecovery::NeedsAllNodes(TimePoint now) const {
-  return HasEtcdLostWrites() || (!IsWaitingForStore(now) && !GetBestCluster().has_stored_table);
+  return HasEtcdLostWrites() || (answered_addresses_.empty() && GetBestTable()->epoch() > 0) ||
+         (!IsWaitingForStore(now) && !GetBestCluster().has_stored_table);
 }
 
 std::map<std::string, std::string> TableRecovery::FindPeersAhead(const Reports& reports) const {
   const Evidence& best = GetBestCluster();
   internal::RoutingTable known;
-  known.set_cluster_id(best.table->cluster_id());
+  known.set_cluster_id(GetClusterIdentity(*best.table));
   known.set_epoch(best.table->epoch());
   known.set_number(best.highest_number);
   return ListPeersAhead(known, reports);
@@ -187,7 +225,8 @@ std::map<std::string, std::string> TableRecovery::FindSilentNodes(const Reports&
     const auto report = reports.nodes.find(node.name());
     const std::string& address =
         report == reports.nodes.end() ? node.grpc_address() : report->second->grpc_address();
-    if (!node.suspect() && !answered_addresses_.contains(address)) addresses[node.name()] = address;
+    if (node.suspect() || address.empty() || answered_addresses_.contains(address)) continue;
+    addresses[node.name()] = address;
   }
   return addresses;
 }

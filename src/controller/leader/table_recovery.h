@@ -13,6 +13,7 @@ namespace lockstep::controller {
 
 // The result of reading a cluster's latest table from the store.
 struct StoredTable {
+  // As cluster::GetClusterIdentity returns it.
   std::string cluster_id;
   // An error if the store may hold a table that cannot be used.
   absl::Status status;
@@ -29,8 +30,9 @@ bool IsStoreAhead(const StoredTable& stored, const internal::RoutingTable& table
 // tables of etcd, the store, the nodes and the routers, the highest epoch wins, then the most
 // commands, then the highest number. No I/O. Not thread-safe.
 //
-// The store has every acknowledged command, so it suffices if it shows no loss. Otherwise the nodes
-// get kPeerTimeout to answer. While the store fails, half of them must answer.
+// The store has every acknowledged command, unless it was restored too. So if it shows no loss, one
+// process must answer. Otherwise the nodes get kPeerTimeout. While the store fails, half of them
+// must answer.
 class TableRecovery {
  public:
   static constexpr Duration kStoreTimeout = std::chrono::seconds(5);
@@ -55,13 +57,12 @@ class TableRecovery {
   std::optional<internal::RoutingTable> MakeRecoveredTable() const;
 
  private:
-  // What is known of one cluster id.
+  // What is known of one cluster identity.
   struct Evidence {
     cluster::TablePointer table = std::make_shared<const internal::RoutingTable>();
     // The table with the latest blocklist.
     cluster::TablePointer blocklist_table = table;
     uint64_t highest_number = 0;
-    uint64_t recovery_count = 0;
     std::set<std::string> holder_addresses;
     // Unset until a read of the store has ended.
     std::optional<absl::Status> store_status;
@@ -71,6 +72,9 @@ class TableRecovery {
   Evidence& RecordTable(const cluster::TablePointer& table);
   const Evidence& GetBestCluster() const;
   bool HasEtcdLostWrites() const;
+  // Returns whether the best cluster answers from processes that have not registered in this etcd,
+  // and lists no node that has. The data directory of a former member may have led to it.
+  bool IsRunningElsewhere(const Reports& reports) const;
   bool IsWaitingForStore(TimePoint now) const;
   bool NeedsAllNodes(TimePoint now) const;
   std::map<std::string, std::string> FindPeersAhead(const Reports& reports) const;

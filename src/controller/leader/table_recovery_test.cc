@@ -40,10 +40,12 @@ RoutingTable GetRecoveredTable(const TableRecovery& recovery) {
   return recovery.MakeRecoveredTable().value_or(RoutingTable());
 }
 
-TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStore) {
+TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStoreAndOneProcess) {
   TableRecovery recovery = StartRecovery(MakeTable(2, 5, 20));
   EXPECT_THAT(recovery.DescribeWait({}, kStartTime), HasSubstr("store"));
   recovery.RecordStoredTable(MakeStoredTable(MakeTable(2, 5, 10)));
+  EXPECT_THAT(recovery.DescribeWait({}, kOverdueTime), HasSubstr("nodes a, b, c"));
+  recovery.RecordPeerTable("b", MakeTable(2, 5, 20));
   EXPECT_EQ(recovery.DescribeWait({}, kStartTime), "");
   EXPECT_FALSE(recovery.MakeRecoveredTable());
 }
@@ -62,15 +64,19 @@ TEST(TableRecoveryTest, CommandsOutrankAHigherNumber) {
 }
 
 TEST(TableRecoveryTest, WaitsABoundedTimeForTheListedNodesAfterALoss) {
+  const auto report = std::make_shared<internal::NodeReport>();
+  report->set_cluster_id("cluster");
+  report->set_grpc_address("a");
+  const Reports reports{.nodes = {{"a", report}}};
   TableRecovery recovery = StartRecovery({});
   recovery.RecordPeerTable("a", MakeTable(2, 5, 10));
   recovery.RecordStoredTable(MakeStoredTable(MakeTable(1, 1, 0)));
-  EXPECT_THAT(recovery.ChoosePeers({}, kStartTime, 0), testing::IsSupersetOf({"b", "c"}));
-  EXPECT_THAT(recovery.DescribeWait({}, kStartTime), HasSubstr("nodes b, c"));
-  EXPECT_EQ(recovery.DescribeWait({}, kOverdueTime), "");
+  EXPECT_THAT(recovery.ChoosePeers(reports, kStartTime, 0), testing::IsSupersetOf({"b", "c"}));
+  EXPECT_THAT(recovery.DescribeWait(reports, kStartTime), HasSubstr("nodes b, c"));
+  EXPECT_EQ(recovery.DescribeWait(reports, kOverdueTime), "");
   recovery.RecordPeerTable("b", MakeTable(2, 7, 12));
   recovery.RecordPeerTable("c", {});
-  EXPECT_EQ(recovery.DescribeWait({}, kStartTime), "");
+  EXPECT_EQ(recovery.DescribeWait(reports, kStartTime), "");
   EXPECT_EQ(GetRecoveredTable(recovery).controller().command_count(), 7);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/cluster_identity.h"
 #include "cluster/table.h"
 #include "manifest/format_version.h"
 #include "node/core/segment_sources.h"
@@ -30,7 +31,7 @@ Reconciler::Reconciler(std::string node_name, uint64_t index_memory_limit_bytes,
       fetch_concurrency_(fetch_concurrency) {}
 
 ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& table, TimePoint now) {
-  cluster_id_ = table.cluster_id();
+  cluster_id_ = cluster::GetClusterIdentity(table);
   table_number_ = table.number();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return {};
@@ -101,6 +102,11 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
   std::vector<LoadAction> loads;
   for (LoadAction& candidate : candidates) {
     Entry& replica = replicas_[candidate.segment.digest()];
+    // The cause may have been a blob of that other version, and not the segment that both share.
+    if (replica.state == internal::REPLICA_STATE_FAILED &&
+        replica.manifest_digest != candidate.manifest.digest()) {
+      replica = Entry();
+    }
     replica.is_delta = candidate.delta_index.has_value();
     size_t& fetch_count = fetch_counts[replica.is_delta];
     if (replica.reserved_bytes || replica.retry_time > now) continue;
@@ -116,6 +122,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     }
     if (!replica.backoff) replica.error.clear();
     if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes_) continue;
+    replica.manifest_digest = candidate.manifest.digest();
     replica.reserved_bytes = size_bytes;
     replica.merged_share_bytes = merged_bytes;
     reserved_bytes_ += size_bytes;

@@ -95,6 +95,8 @@ class Reconciler {
     std::optional<Backoff> backoff;
     TimePoint retry_time;
     bool is_delta = false;
+    // The manifest of the last load.
+    std::string manifest_digest;
   };
 
   // Returns the bytes that count against the limit, after these additions to the three sums.

@@ -176,6 +176,14 @@ TEST_F(ReconcilerTest, LoweredLimitCoversRunningFetchesAndMergedLists) {
   EXPECT_EQ(GetReport().index_memory_limit_bytes(), 115);
 }
 
+TEST_F(ReconcilerTest, FailureUnderOneManifestDoesNotCountForAnother) {
+  AssignSegments(table_, {"a0"});
+  StartLoads();
+  reconciler_.ReleaseReplica("a0", absl::DataLossError("the manifest is missing"), now_);
+  table_.mutable_active()->mutable_manifest()->set_digest("refresh");
+  EXPECT_THAT(StartLoads(), ElementsAre("a0"));
+}
+
 TEST_F(ReconcilerTest, ContentErrorFailsUntilReassignmentOrRetry) {
   AssignSegments(table_, {"b0"});
   StartLoads();

@@ -173,10 +173,13 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
   const auto versions = versions_.RetainVersions(*table_, now);
   list_merger_.RunStep(*table_, warm_replicas_, now);
 
-  Step step = {.table = table_,
-               .versions = versions,
-               .warm_replicas = warm_replicas_,
-               .catalog = {.blocklist = blocklist_, .table_number = table_->number()}};
+  Step step = {
+      .table = table_,
+      .versions = versions,
+      .warm_replicas = warm_replicas_,
+      .catalog = {.blocklist = blocklist_,
+                  // Routers would wait for the table of another cluster, which they never adopt.
+                  .table_number = table_->conflicting_cluster_id().empty() ? table_->number() : 0}};
   internal::NodeReport& report = step.report;
   reconciler_.FillReport(report);
   list_merger_.AmendReport(report);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_identity.h"
 #include "common/logging.h"
 #include "manifest/format_version.h"
 
@@ -58,7 +59,7 @@ const internal::RouterReport& ReportBuilder::BuildReport(const internal::Routing
         std::exchange(window_shard_searches_, {}).ComputeRates(table.active(), seconds);
     if (report_.shard_loads().loads().empty()) report_.clear_shard_loads();
   }
-  report_.set_cluster_id(table.cluster_id());
+  report_.set_cluster_id(cluster::GetClusterIdentity(table));
   report_.set_table_number(table.number());
   report_.set_blocklist_digest(blocklist_digest);
   report_.set_blocklist_sequence(

@@ -1,0 +1,15 @@
+# Commands before the refill of etcd exited with 0 and did not apply
+
+**Found by** testers of recovery and of recorded histories. A server with a new disk registered first in an emptied
+etcd. `blocklist add` exited with 0 while the other servers returned the item, and `undrain-node` was undone.
+
+**Cause.** The leader created a cluster and accepted commands for it, without reading the other clusters in the store.
+
+**Fix.** A cluster without an epoch accepts no command for 10 s if another one in the store lists live nodes that have
+not registered. If the two share a process's name and address, commands stay busy until those nodes register.
+
+**Cost.** One listing of `control/` per command before the first activation. A smaller new cluster on the same hosts
+needs `--recover-cluster-id`, or the deletion of the old tables. Without a shared node, a refill cannot be told from a
+second cluster after the 10 s.
+
+**Test.** `test_takedown_before_the_refill_of_etcd` in `tests/test_new_cluster.py`.

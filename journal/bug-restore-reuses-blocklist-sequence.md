@@ -1,0 +1,14 @@
+# A restore of etcd and the store erased a takedown that the servers held
+
+**Found by** a tester of recovery. The control plane started before the servers and accepted a takedown. That replaced a
+later one, which only the servers had.
+
+**Cause.** etcd and the store agreed, so the leader saw no loss, and used the sequence number again.
+
+**Fix.** A term changes nothing until one process has answered with its table, unless the table lists no live node.
+Uniting the two lists afterwards was rejected, because a router replaces its saved list before the leader can read it.
+
+**Cost.** A controller that is elected while every node is down reports only `recovery_blocked`. If the first node has
+an empty disk, its answer proves nothing.
+
+**Test.** `test_restore_of_etcd_and_the_store_waits_for_a_server` in `tests/test_etcd_loss.py`.
