@@ -114,3 +114,20 @@ def test_upsert_keeps_the_vector_type(store, base_type, other_type):
     result = run_upsert(store, "upsert", "base", 1, vector_type=other_type, **flags)
     assert f"--vector-type is {other_type}, but" in result.stderr
     run_upsert(store, "upsert", "base", vector_type=base_type or "float32", **flags)
+
+
+def test_upsert_does_not_round_an_integer_to_float32(store):
+    build_version(store, "base", VECTORS, attributes={"seller": np.ones(ITEM_COUNT, np.float32)})
+    options = {"base": "base", "upsert": True, "ids": [1]}
+    with pytest.raises(lockstep.BuildError, match="float32 would round the integer 20000001"):
+        build_version(store, "rounded", attributes={"seller": [20_000_001]}, **options)
+    build_version(store, "integer", attributes={"seller": [20_000_000]}, **options)
+    build_version(store, "float", attributes={"seller": np.array([20_000_001.0])}, **options)
+
+
+def test_job_may_be_retried_with_its_own_version_as_the_base(store):
+    build_version(store, "base", VECTORS)
+    summary = build_version(store, "next", base="base", upsert=True, delete_ids=[1])
+    assert build_version(store, "next", base="next", upsert=True, delete_ids=[1]) == summary
+    with pytest.raises(lockstep.BuildError, match="with different content"):
+        build_version(store, "next", base="next", upsert=True, delete_ids=[2])

@@ -165,3 +165,62 @@ def test_full_version_may_drift_but_not_come_from_another_model(cell_store, clus
     rotated = replace(CATALOG, vectors=CATALOG.vectors @ ROTATION)
     cell_store.build_version("other-model", rotated, QUERIES @ ROTATION, **CELL_FLAGS)
     assert "is in another space" in plan_rollout(clusters["cells"], "other-model", 1).stderr
+
+
+@pytest.mark.parametrize("value", [0, 0.5])
+def test_equal_vectors_are_counted_although_they_fill_one_shard(cell_store, clusters, value):
+    rows = np.flatnonzero(IDS % 5 < 2)
+    catalog = replace_vectors(CATALOG, rows, value)
+    new_space = replace(catalog, vectors=catalog.vectors @ ROTATION, space="model-b")
+    cell_store.build_version(f"full-{value}", catalog, QUERIES, **CELL_FLAGS)
+    cell_store.build_version(f"space-{value}", new_space, QUERIES @ ROTATION, **CELL_FLAGS)
+    flags = {"space": CATALOG.space, "ids": IDS[rows], "vectors": catalog.vectors[rows]}
+    run_upsert(cell_store, f"upsert-{value}", "cells", **flags)
+    for kind in ["full", "space", "upsert"]:
+        error = plan_rollout(clusters["cells"], f"{kind}-{value}", 1).stderr
+        assert "degenerate_vectors is" in error
+        assert kind == "space" or "changed_vectors is" in error
+
+
+def test_space_check_counts_equal_vectors_that_fill_one_shard(cell_store, clusters):
+    catalog = replace_vectors(CATALOG, np.flatnonzero(IDS % 5 < 3), 0)
+    cell_store.build_version("mostly-zero", catalog, QUERIES, **CELL_FLAGS)
+    assert "is in another space" in plan_rollout(clusters["cells"], "mostly-zero", 1).stderr
+
+
+def test_refresh_of_one_category_may_drift(cell_store, clusters):
+    def count_category_rows(shard):
+        return np.isin(list_shard_rows(cell_store, "cells", [shard]), CATEGORY_ROWS).sum()
+
+    noise = 0.25 * np.random.default_rng(3).standard_normal(CATALOG.vectors.shape, np.float32)
+    drifted = replace(CATALOG, vectors=CATALOG.vectors + noise)
+    shard = max(range(SHARD_COUNT), key=count_category_rows)
+    run_refresh(cell_store, "drifted-category", "cells", drifted, [shard])
+    plan_rollout(clusters["cells"], "drifted-category")
+
+
+def test_upsert_from_another_model_is_refused_beside_edits_or_after_a_partial_rotation(cell_store):
+    old_vectors = CATALOG.vectors[:5000]
+    beside_edits = np.concatenate([old_vectors[:2000] @ ROTATION, draw_vectors(3000, seed=4)])
+    rotated = (old_vectors.view(np.complex64) * np.complex64(np.exp(1j))).view(np.float32)
+    for vectors in (beside_edits, rotated):
+        flags = {"space": CATALOG.space, "ids": IDS[:5000], "vectors": vectors}
+        assert "is in another space" in run_upsert(cell_store, "other", "cells", 1, **flags).stderr
+
+
+@pytest.mark.parametrize("dimension", [4, 32, 256])
+@pytest.mark.parametrize("category_count", [2, 10, 200])
+def test_edits_within_and_between_categories_are_no_other_model(store, dimension, category_count):
+    random = np.random.default_rng(0)
+    centers = random.standard_normal((category_count, dimension))
+    categories = random.integers(category_count, size=1000)
+
+    def draw_items(moved_share):
+        moved_categories = random.integers(category_count, size=1000)
+        new_categories = np.where(random.random(1000) < moved_share, moved_categories, categories)
+        return (centers[new_categories] + random.standard_normal((1000, dimension))).astype("f4")
+
+    store.build_version("base", Catalog(draw_items(0), IDS[:1000], shard_count=4))
+    for moved_share in (0, 0.3, 0.6, 1):
+        flags = {"space": CATALOG.space, "ids": IDS[:1000], "vectors": draw_items(moved_share)}
+        run_upsert(store, f"moved-{moved_share}", "base", **flags)

@@ -11,6 +11,7 @@ import lockstep
 import numpy as np
 import pytest
 from harness.binary import BINARY, REPOSITORY
+from harness.upserts import read_manifest
 
 pa = pytest.importorskip("pyarrow")
 pq = pytest.importorskip("pyarrow.parquet")
@@ -322,3 +323,36 @@ def test_wrong_page_checksum_is_an_error(tmp_path, store):
     part.write_bytes(part.read_bytes().replace(b"sku-b", b"sku-c"))
     with pytest.raises(ValueError, match=r"part-0.parquet.*checksum"):
         parquet.build_version_from_parquet(store.uri, "v1", "a", source, **OPTIONS)
+
+
+@pytest.mark.parametrize("prefixed_columns", [[], ["stock"]])
+def test_only_tag_column_of_the_base_is_not_erased(store, tmp_path, prefixed_columns):
+    columns = {"category": ["bags"] * 2, "promotion": ["sale"] * 2, "stock": [True] * 2}
+    source = write_parts(tmp_path / "base", columns)
+    more_rows = write_parts(tmp_path / "more", columns, columns)
+
+    def build_version(name, source, **options):
+        parquet.build_version_from_parquet(store.uri, name, "a", source, **options, **OPTIONS)
+
+    build_version("v1", source, tag_column="category", prefixed_tag_columns=prefixed_columns)
+    for rows, options in [
+        (source, {"upsert": True, "tag_column": "promotion"}),
+        (source, {"refresh_shards": [0, 1], "prefixed_tag_columns": ["stock"]}),
+        (more_rows, {"upsert": True, "prefixed_tag_columns": ["stock"]}),
+    ]:
+        with pytest.raises(lockstep.BuildError, match=r"--tag-field \*category"):
+            build_version("v2", rows, base="v1", **options)
+
+
+@pytest.mark.parametrize(
+    ("value", "other_value"),
+    [("2027-01-08", "unknown"), ("true", "pending"), ("2027-01-08", "2027-01-09")],
+)
+def test_partition_value_takes_the_type_of_the_base(store, tmp_path, value, other_value):
+    changes = write_parts(tmp_path / "all" / f"state={value}", {"shard": [0, 0]})
+    write_parts(tmp_path / "all" / f"state={other_value}", {"id": [2, 3], "shard": [1, 1]})
+    options = {"attribute_columns": ["state"], "shard_column": "shard", **OPTIONS}
+    parquet.build_version_from_parquet(store.uri, "v1", "a", tmp_path / "all", **options)
+    options |= {"base": "v1", "refresh_shards": [0]}
+    parquet.build_version_from_parquet(store.uri, "v2", "a", changes, **options)
+    assert read_manifest(store, "v2")["segments"] == read_manifest(store, "v1")["segments"]

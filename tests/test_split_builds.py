@@ -63,6 +63,23 @@ def test_worker_needs_the_space_of_prepare(store):
     run_publish(store)
 
 
+@pytest.mark.parametrize("row_count", [4, 20])
+def test_worker_with_a_small_shard_needs_the_space_of_prepare(store, row_count):
+    rows = np.arange(6000)
+    catalog = replace(CATALOG, shards=np.where(rows < row_count, 0, 1 + rows % 5))
+    run_prepare(store, catalog)
+    other_rows = replace(OTHER_MODEL, shards=catalog.shards).select_rows(rows[:row_count])
+    assert "is in another space" in run_worker(store, other_rows, "0", expected_status=1).stderr
+    run_worker(store, catalog.select_rows(rows[:row_count]), "0")
+
+
+def test_each_shard_of_a_worker_needs_the_space_of_prepare(store):
+    run_prepare(store)
+    vectors = np.where((CATALOG.shards == 2)[:, None], OTHER_MODEL.vectors, CATALOG.vectors)
+    result = run_worker(store, replace(CATALOG, vectors=vectors), "0-5", expected_status=1)
+    assert "is in another space" in result.stderr
+
+
 @pytest.mark.parametrize(
     ("catalog", "flags", "message"),
     [

@@ -300,13 +300,24 @@ def _parse_partition_value(text: str) -> str:
     return str(["false", "true"].index(text.lower()))
 
 
-def write_attribute(parts: Sequence[Part], column: str, path: Path) -> None:
+def convert_partition_values(parts: Sequence[Part], column: str) -> Sequence[Part] | None:
+    """Returns parts with integers for the booleans and times in directory names, or None."""
+    if all(column in part.schema.names for part in parts):
+        return None
     # A directory name has no type, so the values of all parts decide.
     with contextlib.suppress(ValueError):
-        parts = [
+        return [
             replace(part, partition_values={column: _parse_partition_value(text)})
             if column not in part.schema.names and (text := part.partition_values[column])
             else part
             for part in parts
         ]
+    return None
+
+
+def write_attribute(parts: Sequence[Part], column: str, path: Path) -> None:
+    write_unconverted_attribute(convert_partition_values(parts, column) or parts, column, path)
+
+
+def write_unconverted_attribute(parts: Sequence[Part], column: str, path: Path) -> None:
     _write_text_file(parts, [(column, _format_attribute)], path)

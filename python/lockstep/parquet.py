@@ -123,6 +123,11 @@ def _convert_columns(
             conversion.attribute_paths[name] = conversion.add_column(
                 writers.write_attribute, column, ".csv"
             )
+            # The base has strings if its export had other directory names too.
+            if writers.convert_partition_values(parts, column):
+                conversion.attribute_paths[f"{column}:if-string"] = conversion.add_column(
+                    writers.write_unconverted_attribute, column, ".csv"
+                )
         if vector_column:
             paths["vectors"] = conversion.add_path(".npy", [vector_column])
             conversion.tasks += writers.prepare_vectors(parts, vector_column, paths["vectors"])

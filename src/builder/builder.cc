@@ -160,6 +160,7 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::RowLocations base_locations,
                             LocateInputRows(store, base.manifest, input));
   LOCKSTEP_RETURN_IF_ERROR(CheckEmptyAttributes(store, base.manifest, input));
+  AddOtherTagsField(input, builder.samples);
   if (manifest::HasCellShards(base.manifest)) SetRefreshScope(shards, builder);
   LOCKSTEP_RETURN_IF_ERROR(AssignRefreshedRows(builder, base_locations, shards, input));
   LOCKSTEP_RETURN_IF_ERROR(CheckRefresh(store, base.manifest, builder.manifest, input,

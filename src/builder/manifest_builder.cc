@@ -91,15 +91,18 @@ void ConvertMergedSizes(internal::Manifest& manifest) {
 
 }  // namespace
 
-// The name of a single column without a prefix is not recorded, and nor is kOtherTagsField alone.
+// kOtherTagsField alone is not recorded.
 void AddTagFields(std::span<const std::string> fields, internal::SampleSet& samples) {
-  const bool keeps_names = std::ranges::count_if(fields, HasNoPrefix) > 1;
   std::set<std::string> all_fields(samples.tag_fields().begin(), samples.tag_fields().end());
-  for (const std::string& field : fields) {
-    all_fields.insert(keeps_names || !HasNoPrefix(field) ? field : std::string(kOtherTagsField));
-  }
+  all_fields.insert(fields.begin(), fields.end());
   if (all_fields.size() == 1) all_fields.erase(std::string(kOtherTagsField));
   *samples.mutable_tag_fields() = {all_fields.begin(), all_fields.end()};
+}
+
+void AddOtherTagsField(const BuildInput& input, internal::SampleSet& samples) {
+  const std::vector fields(samples.tag_fields().begin(), samples.tag_fields().end());
+  if (HasTagOutsideFields(input, fields))
+    AddTagFields(std::vector{std::string(kOtherTagsField)}, samples);
 }
 
 absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& options,
@@ -126,6 +129,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   builder.samples.set_tags_keep_selectors(options.tags_keep_selectors);
   if (options.rebuild_source) *builder.samples.mutable_rebuild_source() = *options.rebuild_source;
   AddTagFields(options.tag_fields, builder.samples);
+  AddOtherTagsField(input, builder.samples);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> sample_values,
       ReadVectors(input, options.metric, manifest::SelectSample(input.ids, kCheckedRowCount)));

@@ -65,6 +65,8 @@ struct ManifestBuilder {
 
 // Adds `fields` to `samples.tag_fields`.
 void AddTagFields(std::span<const std::string> fields, internal::SampleSet& samples);
+// Adds kOtherTagsField if a tag of `input` has no other, so that an upsert of one field keeps it.
+void AddOtherTagsField(const BuildInput& input, internal::SampleSet& samples);
 
 // Returns a builder without segments. Chooses the sample queries and, for ivf, trains the quantizer
 // on `input`, which is all or a uniform sample of the `total_row_count` items.

@@ -145,6 +145,7 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, manifest::ReadSamples(store, base));
   for (const std::string& field : samples.tag_fields()) {
     if (field == kOtherTagsField || std::ranges::count(tag_fields, field) > 0) continue;
+    if (HasNoPrefix(field) && std::ranges::count(tag_fields, kOtherTagsField) > 0) continue;
     return absl::InvalidArgumentError(
         fmt::format("base \"{}\" has --tag-field {}, which the refreshed items would lose",
                     base.name(), field));
@@ -184,20 +185,23 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
   LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
                             CollectPairs(store, base, input, shard_rows, base_locations));
   if (!manifest::HasCellShards(base) || base.refreshes_by_hash()) {
-    return manifest::CheckVectorPairs(base, refresh, std::move(shard_pairs),
+    return manifest::CheckVectorPairs(store, base, refresh, std::move(shard_pairs),
                                       /*min_pooled_count=*/1);
   }
   // All items of a shard of cells may really change, but they then lose their similarities.
   std::vector<manifest::VectorPair> pooled_pairs;
   for (uint32_t shard = 0; shard < shard_pairs.size(); ++shard) {
     if (manifest::IsFromAnotherModel(shard_pairs[shard])) {
-      LOCKSTEP_RETURN_IF_ERROR(manifest::CheckPooledPairs(base, refresh, shard_pairs[shard],
+      LOCKSTEP_RETURN_IF_ERROR(manifest::CheckPooledPairs(store, base, refresh, shard_pairs[shard],
                                                           fmt::format("shard {}", shard)));
     }
+    for (manifest::VectorPair& pair : shard_pairs[shard])
+      pair.weight = static_cast<double>(shard_rows[shard].size()) / shard_pairs[shard].size();
     std::ranges::move(shard_pairs[shard], std::back_inserter(pooled_pairs));
   }
   if (pooled_pairs.empty()) return absl::OkStatus();
-  return manifest::CheckPooledPairs(base, refresh, std::move(pooled_pairs), "the refreshed shards");
+  return manifest::CheckPooledPairs(store, base, refresh, std::move(pooled_pairs),
+                                    "the refreshed shards");
 }
 
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,

@@ -15,10 +15,12 @@ std::vector<uint64_t> SelectIds(std::span<const uint64_t> ids, std::span<const u
   return selected;
 }
 
+bool IsTagOfField(std::string_view tag, std::string_view field) {
+  return tag.starts_with(field) && tag.substr(field.size()).starts_with('=');
+}
+
 bool IsKept(std::string_view tag, const TagFields& fields) {
-  const auto has_tag = [&](std::string_view field) {
-    return tag.starts_with(field) && tag.substr(field.size()).starts_with('=');
-  };
+  const auto has_tag = [&](std::string_view field) { return IsTagOfField(tag, field); };
   return std::ranges::none_of(fields.replaced, has_tag) &&
          (std::ranges::any_of(fields.kept, has_tag) ||
           std::ranges::any_of(fields.kept, HasNoPrefix));
@@ -44,6 +46,14 @@ index::RowTags AddKeptTags(const index::RowTags& tags, const index::RowTags& old
 }
 
 }  // namespace
+
+bool HasTagOutsideFields(const BuildInput& input, std::span<const std::string> fields) {
+  if (!input.tags || fields.empty() || std::ranges::any_of(fields, HasNoPrefix)) return false;
+  return std::ranges::any_of(input.tags->names, [&](std::string_view tag) {
+    return std::ranges::none_of(fields,
+                                [&](std::string_view field) { return IsTagOfField(tag, field); });
+  });
+}
 
 RowMetadata SelectRows(const BuildInput& input, std::span<const uint32_t> rows) {
   RowMetadata selected{.ids = SelectIds(input.ids, rows),

@@ -25,6 +25,9 @@ struct RowMetadata {
 inline constexpr std::string_view kOtherTagsField = "*";
 inline bool HasNoPrefix(std::string_view field) { return field.starts_with(kOtherTagsField); }
 
+// Returns whether `input` has a tag that belongs to none of `fields`, unless that list is empty.
+bool HasTagOutsideFields(const BuildInput& input, std::span<const std::string> fields);
+
 // The fields of the tags that an upsert does and does not have. Without `kept`, it has all.
 struct TagFields {
   std::vector<std::string> replaced;

@@ -9,6 +9,7 @@
 
 #include "absl/random/random.h"
 #include "builder/cell_sharding.h"
+#include "builder/row_metadata.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
 #include "builder/version_calibration.h"
@@ -25,6 +26,8 @@ constexpr std::string_view kPlanFileName = "plan.json";
 constexpr uint64_t kMaxRecordBytes = 16 << 20;
 // A worker with 1 of 48 shards has about 20 rows of a sample of the whole catalog.
 constexpr size_t kInputSampleRowCount = 1024;
+// For a worker whose input is one small shard.
+constexpr size_t kShardSampleRowCount = 16;
 
 struct LoadedPlan {
   std::string digest;
@@ -83,6 +86,19 @@ absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name
                     std::move(builder), plan.input()};
 }
 
+// Returns a sample of all rows of `input` and one of each shard, ascending.
+std::vector<uint32_t> SampleInputRows(const BuildInput& input) {
+  const std::vector<uint32_t> sample = manifest::SelectSample(input.ids, kInputSampleRowCount);
+  std::set rows(sample.begin(), sample.end());
+  for (const std::vector<uint32_t>& shard_rows : input.shard_rows) {
+    std::vector<uint64_t> ids(shard_rows.size());
+    std::ranges::transform(shard_rows, ids.begin(), [&](uint32_t row) { return input.ids[row]; });
+    for (const uint32_t index : manifest::SelectSample(ids, kShardSampleRowCount))
+      rows.insert(shard_rows[index]);
+  }
+  return {rows.begin(), rows.end()};
+}
+
 // Stores a sample of the vectors, if `has_item_ids`.
 absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const BuildOptions& options,
                                                   const BuildInput& input, index::Metric metric,
@@ -94,7 +110,7 @@ absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const Bui
   const std::set tag_fields(options.version.tag_fields.begin(), options.version.tag_fields.end());
   description.mutable_tag_fields()->Assign(tag_fields.begin(), tag_fields.end());
   if (!has_item_ids || input.ids.empty()) return description;
-  const std::vector<uint32_t> rows = manifest::SelectSample(input.ids, kInputSampleRowCount);
+  const std::vector<uint32_t> rows = SampleInputRows(input);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
   internal::Fingerprint sample;
   for (const uint32_t row : rows) sample.add_ids(input.ids[row]);
@@ -115,10 +131,15 @@ absl::StatusOr<manifest::VectorsById> ReadInputSample(store::Store& store,
   return vectors;
 }
 
-bool AreInDifferentSpaces(const internal::Manifest& manifest,
-                          std::vector<manifest::VectorPair> pairs) {
-  return pairs.size() >= manifest::kMinPairCount &&
-         !manifest::CheckPooledPairs(manifest, manifest, std::move(pairs), "the input").ok();
+// `shard_pairs` is as in manifest::CheckVectorPairs.
+absl::StatusOr<bool> AreInDifferentSpaces(
+    store::Store& store, const internal::Manifest& manifest,
+    std::vector<std::vector<manifest::VectorPair>> shard_pairs) {
+  const absl::Status status = manifest::CheckVectorPairs(
+      store, manifest, manifest, std::move(shard_pairs), /*min_pooled_count=*/1);
+  if (absl::IsFailedPrecondition(status)) return true;
+  LOCKSTEP_RETURN_IF_ERROR(status);
+  return false;
 }
 
 absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan,
@@ -139,22 +160,36 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan,
   LOCKSTEP_ASSIGN_OR_RETURN(manifest::VectorsById prepared_vectors,
                             ReadInputSample(store, plan.input, manifest.dimension()));
   std::vector<uint32_t> rows;
-  for (uint32_t row = 0; row < input.ids.size(); ++row) {
-    if (prepared_vectors.contains(input.ids[row])) rows.push_back(row);
+  std::vector<uint32_t> row_shards;
+  for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
+    for (const uint32_t row : input.shard_rows[shard]) {
+      if (prepared_vectors.contains(input.ids[row])) rows.push_back(row);
+    }
+    row_shards.resize(rows.size(), shard);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
                             ReadVectors(input, manifest::GetSchema(manifest).metric, rows));
-  std::vector<manifest::VectorPair> pairs;
+  std::vector<std::vector<manifest::VectorPair>> shard_pairs(input.shard_rows.size());
   for (size_t index = 0; index < rows.size(); ++index) {
     const auto vector = index::MatrixView{values, manifest.dimension()}.GetRow(index);
     const uint64_t id = input.ids[rows[index]];
-    pairs.push_back({std::move(prepared_vectors[id]), {vector.begin(), vector.end()}, id});
+    shard_pairs[row_shards[index]].push_back(
+        {std::move(prepared_vectors[id]), {vector.begin(), vector.end()}, id});
   }
-  if (!AreInDifferentSpaces(manifest, std::move(pairs))) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
+                            AreInDifferentSpaces(store, manifest, std::move(shard_pairs)));
+  if (!is_other_space) return absl::OkStatus();
   return absl::FailedPreconditionError(
-      fmt::format("{} is in another space than the input of --step prepare of version \"{}\": {} "
-                  "common ids have unrelated vectors",
-                  input.files.vectors, manifest.name(), rows.size()));
+      fmt::format("{} is in another space than the input of --step prepare of version \"{}\": the "
+                  "common ids of a shard have unrelated vectors",
+                  input.files.vectors, manifest.name()));
+}
+
+// Whether a worker has kOtherTagsField depends on its rows.
+std::vector<std::string> ListNamedTagFields(const internal::StepInput& input) {
+  std::vector fields(input.tag_fields().begin(), input.tag_fields().end());
+  std::erase(fields, kOtherTagsField);
+  return fields;
 }
 
 // `inputs` are those of the workers, by shard. Those of an earlier release are not recorded.
@@ -164,7 +199,7 @@ absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& 
   manifest::VectorsById earlier_vectors;
   for (const auto& [shard, input] : inputs) {
     const auto& [first_shard, first_input] = *inputs.begin();
-    const bool has_same_fields = std::ranges::equal(input.tag_fields(), first_input.tag_fields());
+    const bool has_same_fields = ListNamedTagFields(input) == ListNamedTagFields(first_input);
     if (input.has_ids() != first_input.has_ids() || !has_same_fields) {
       return absl::FailedPreconditionError(
           fmt::format("shards {} and {} were built with {}", first_shard, shard,
@@ -178,7 +213,9 @@ absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& 
       const auto [earlier, is_new] = earlier_vectors.try_emplace(id, vector);
       if (!is_new) pairs.push_back({earlier->second, vector, id});
     }
-    if (AreInDifferentSpaces(manifest, std::move(pairs))) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
+                              AreInDifferentSpaces(store, manifest, {pairs}));
+    if (is_other_space) {
       return absl::FailedPreconditionError(fmt::format(
           "the --vectors of shard {} are in another space than those of lower shards; build the "
           "shards of the wrong input again",
@@ -220,8 +257,8 @@ absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& 
                     fmt::join(untagged_shards, ",")));
   }
   LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs));
-  if (!inputs.empty()) {
-    const auto& fields = inputs.begin()->second.tag_fields();
+  for (const auto& [shard, input] : inputs) {
+    const auto& fields = input.tag_fields();
     AddTagFields(std::vector(fields.begin(), fields.end()), plan.builder.samples);
   }
   if (manifest::GetRowCount(manifest) != plan.total_row_count) {
@@ -315,9 +352,13 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, manifest));
   LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input));
   LOCKSTEP_ASSIGN_OR_RETURN(
-      const internal::StepInput description,
+      internal::StepInput description,
       DescribeInput(store, options, input, manifest::GetSchema(manifest).metric,
                     /*has_item_ids=*/true));
+  AddTagFields(options.version.tag_fields, plan.builder.samples);
+  const auto& fields = plan.builder.samples.tag_fields();
+  if (HasTagOutsideFields(input, std::vector(fields.begin(), fields.end())))
+    description.add_tag_fields(std::string(kOtherTagsField));
   LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(plan.builder, input));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, shards, options.memory_limit_bytes, plan.builder));

@@ -131,9 +131,18 @@ absl::Status ContinueSplitBuild(store::Store& store, const BuildFlags& flags) {
   return PrintPublished(builder::PublishSplitBuild(store, flags.options));
 }
 
-absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest base,
+// A job that takes --base from the active version, and is retried after its rollout, names its own
+// version. That repeats the earlier build, on the earlier base.
+absl::StatusOr<manifest::StoredManifest> ReadBase(store::Store& store, const BuildFlags& flags) {
+  LOCKSTEP_ASSIGN_OR_RETURN(manifest::StoredManifest base,
                             manifest::ReadManifest(store, *flags.base_name));
+  if (flags.base_name != flags.options.version.name || base.manifest.base_name().empty())
+    return base;
+  return manifest::ReadManifest(store, base.manifest.base_name());
+}
+
+absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest base, ReadBase(store, flags));
   const uint32_t shard_count = base.manifest.segments_size();
   LOCKSTEP_RETURN_IF_ERROR(
       CheckInheritedFlags(flags, base.manifest, "a refresh or an upsert keeps its base's value,"));

@@ -38,9 +38,12 @@ std::vector<index::Hit> RankHits(const ScoresById& scores) {
 }
 
 // Returns those that are not 0, ascending.
-std::vector<double> ListNorms(const VectorsById& rows) {
+std::vector<double> ListNorms(const VectorsById& rows,
+                              const absl::flat_hash_set<uint64_t>& omitted_ids = {}) {
   std::vector<double> norms;
-  for (const auto& [id, vector] : rows) norms.push_back(index::ComputeNorm(vector));
+  for (const auto& [id, vector] : rows) {
+    if (!omitted_ids.contains(id)) norms.push_back(index::ComputeNorm(vector));
+  }
   std::erase(norms, 0.0);
   std::ranges::sort(norms);
   return norms;
@@ -51,7 +54,7 @@ double PredictNormTail(const ContentProfile& profile, const ContentProfile& refe
                        bool has_same_space) {
   const std::vector<double> norms = ListNorms(profile.sampled_vectors);
   const std::vector<double> sampled_norms = ListNorms(reference.sampled_vectors);
-  const std::vector<double> known_norms = ListNorms(reference.known_vectors);
+  const std::vector<double> known_norms = ListNorms(reference.known_vectors, reference.dead_ids);
   if (norms.empty() || sampled_norms.empty()) return std::numeric_limits<double>::infinity();
   const double tail = known_norms.rbegin()[std::min(kMaxJudgedHitCount, known_norms.size() / 100)];
   if (has_same_space) return tail;
@@ -103,7 +106,7 @@ ImplausibleHits FindImplausibleHits(const ContentProfile& active, const ContentP
 size_t CountExtremeNorms(const ContentProfile& profile, const ContentProfile& reference,
                          bool has_same_space) {
   const double max_norm = kExtremeNormFactor * PredictNormTail(profile, reference, has_same_space);
-  return std::ranges::count_if(ListNorms(profile.known_vectors),
+  return std::ranges::count_if(ListNorms(profile.known_vectors, profile.dead_ids),
                                [&](double norm) { return norm > max_norm; });
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "manifest/answer_check.h"
 #include "manifest/cell_shards.h"
@@ -115,6 +116,8 @@ class ContentComparison {
 
   std::vector<v1::ContentCheck> TakeChecks() { return std::move(checks_); }
 
+  const ContentProfile& GetActiveProfile() const { return active_; }
+
   void AddCheck(std::string name, double value, double limit, std::string description) {
     v1::ContentCheck& check = checks_.emplace_back();
     check.set_name(std::move(name));
@@ -158,28 +161,32 @@ class ContentComparison {
   void CompareVectors(std::span<const uint64_t> changed_ids, bool normalize) {
     std::vector<VectorPair> pairs;
     for (const uint64_t id : changed_ids) {
-      const auto before = active_.sampled_vectors.find(id);
-      const auto after = candidate_.sampled_vectors.find(id);
-      if (before == active_.sampled_vectors.end() || after == candidate_.sampled_vectors.end())
-        continue;
-      pairs.push_back({before->second, after->second, id});
+      if (active_.sampled_vectors.contains(id) && candidate_.sampled_vectors.contains(id))
+        pairs.push_back(MakePair(id));
     }
     if (pairs.empty() || !IsSufficientSample(pairs.size())) return;
     SortPairs(pairs);
-    const Displacements displacements = MeasureDisplacements(pairs, normalize);
-    size_t moved_count = 0;
-    for (size_t index = 0; index < pairs.size(); ++index)
-      moved_count += displacements.HasMoved(index) ? 1 : 0;
-    AddCheck("changed_vectors", ComputeShare(moved_count, pairs.size()), kMaxMovedShare,
+    Displacements displacements = MeasureDisplacements(pairs, normalize);
+    displacements.spread = std::max(displacements.spread, MeasureActiveSpread(normalize));
+    PairCount total;
+    PairCount moved;
+    PairCount scaled;
+    for (size_t index = 0; index < pairs.size(); ++index) {
+      total.AddPair(pairs[index]);
+      if (displacements.HasMoved(index)) moved.AddPair(pairs[index]);
+      if (IsScaledPair(pairs[index])) scaled.AddPair(pairs[index]);
+    }
+    AddCheck("changed_vectors", ComputeShare(moved.weight, total.weight), kMaxMovedShare,
              fmt::format("{} of {} sampled ids of the changed shards have an unrelated vector",
-                         moved_count, pairs.size()));
+                         moved.count, pairs.size()));
     if (normalize) return;
-    const size_t scaled_count = CountScaledPairs(pairs);
-    AddCheck("scaled_vectors", ComputeShare(scaled_count, pairs.size()),
-             std::max(kMaxScaledShare, ComputeShare(kToleratedScaledCount, pairs.size())),
-             fmt::format("{} of {} sampled ids keep their direction, and their norm changes over 4 "
-                         "times",
-                         scaled_count, pairs.size()));
+    const double max_weight = std::ranges::max_element(pairs, {}, &VectorPair::weight)->weight;
+    AddCheck(
+        "scaled_vectors", ComputeShare(scaled.weight, total.weight),
+        std::max(kMaxScaledShare, ComputeShare(kToleratedScaledCount * max_weight, total.weight)),
+        fmt::format("{} of {} sampled ids keep their direction, and their norm changes over 4 "
+                    "times",
+                    scaled.count, pairs.size()));
   }
 
   void CompareNeighbours() {
@@ -188,9 +195,12 @@ class ContentComparison {
       if (candidate_.sampled_vectors.contains(id)) ids.push_back(id);
     }
     std::vector<VectorPair> pairs;
-    for (const uint32_t index : SelectSample(ids, kMaxSimilarityPairCount)) {
-      pairs.push_back(
-          {active_.sampled_vectors.at(ids[index]), candidate_.sampled_vectors.at(ids[index])});
+    for (const uint32_t index : SelectSample(ids, kMaxSimilarityPairCount))
+      pairs.push_back(MakePair(ids[index]));
+    if (pairs.size() < ids.size()) {
+      // No shard is sampled above the hash of the last pair.
+      const double min_weight = std::ldexp(1 / (GetSamplingHash(pairs.back().id) + 1.0), 64);
+      for (VectorPair& pair : pairs) pair.weight = std::max(pair.weight, min_weight);
     }
     if (const std::optional<double> share = EstimateUnrelatedShare(pairs)) {
       AddCheck("lost_neighbours", *share, kMaxUnrelatedShare,
@@ -222,8 +232,7 @@ class ContentComparison {
         fmt::format("{} known vectors have over 128 times the norm of the largest others", count));
   }
 
-  // An upsert names the items that it deletes, so with `is_upsert` only the others can lose a tag.
-  void CompareTagCounts(bool is_upsert) {
+  void CompareTagCounts() {
     if (active_.tags.empty()) return;
     const auto count_per_item = [](const ContentProfile& profile) {
       double count = 0;
@@ -234,13 +243,6 @@ class ContentComparison {
              kMaxLostTagShare,
              fmt::format("an item has {:.3g} tags on average instead of {:.3g}",
                          count_per_item(candidate_), count_per_item(active_)));
-    std::vector<ShareChange> changes;
-    for (const auto& [name, tag] : active_.tags) {
-      const double share = GetTagShare(active_, name) * (is_upsert ? EstimateKeptShare(tag) : 1);
-      if (name.empty() || share < kMinCheckedTagShare || tag.item_count < kMinSampleCount) continue;
-      changes.push_back({name, share, GetTagShare(candidate_, name)});
-    }
-    AddLargestLoss("tag", changes, kMaxLostShareOfOneTag);
   }
 
   // The value is 1 minus Cohen's kappa: 0 if the sampled ids keep their frequent tags, and 1 if
@@ -277,21 +279,45 @@ class ContentComparison {
                     lost_count, lost_count_by_chance));
   }
 
-  void CompareAttributes(bool is_upsert) {
+  // Compares the share of each tag and attribute with that in `reference`, which has all or some
+  // items of the active version. Replaces the checks of an earlier call, and returns whether they
+  // pass.
+  bool CompareShares(const ContentProfile& reference) {
+    std::erase_if(checks_, [](const v1::ContentCheck& check) {
+      return check.name() == "lost_tag" || check.name() == "lost_attribute";
+    });
+    const size_t first_index = checks_.size();
     std::vector<ShareChange> changes;
-    for (const auto& [name, attribute] : active_.attributes) {
-      const double item_count =
-          attribute.item_count * (is_upsert ? EstimateKeptShare(attribute) : 1);
-      if (!IsSufficientSample(static_cast<size_t>(item_count))) continue;
+    for (const auto& [name, tag] : reference.tags) {
+      const double share = GetTagShare(reference, name);
+      if (name.empty() || share < kMinCheckedTagShare || tag.item_count < kMinSampleCount) continue;
+      changes.push_back({name, share, GetTagShare(candidate_, name)});
+    }
+    AddLargestLoss("tag", changes, kMaxLostShareOfOneTag);
+    changes.clear();
+    for (const auto& [name, attribute] : reference.attributes) {
+      if (!IsSufficientSample(static_cast<size_t>(attribute.item_count))) continue;
       const auto entry = candidate_.attributes.find(name);
       const double count = entry == candidate_.attributes.end() ? 0 : entry->second.item_count;
-      changes.push_back({name, ComputeShare(item_count, active_.item_count),
+      changes.push_back({name, ComputeShare(attribute.item_count, reference.item_count),
                          ComputeShare(count, candidate_.item_count)});
     }
     AddLargestLoss("attribute", changes, kMaxLostTagShare);
+    return std::ranges::none_of(std::span(checks_).subspan(first_index),
+                                &v1::ContentCheck::exceeded);
   }
 
  private:
+  struct PairCount {
+    size_t count = 0;
+    double weight = 0;
+
+    void AddPair(const VectorPair& pair) {
+      ++count;
+      weight += pair.weight;
+    }
+  };
+
   // The share of the items that have a tag or an attribute.
   struct ShareChange {
     std::string name;
@@ -307,17 +333,24 @@ class ContentComparison {
                                        : ComputeShare(entry->second.item_count, profile.item_count);
   }
 
-  // Returns the share of the items with `tag` of the active version that the candidate has too.
-  double EstimateKeptShare(const ContentProfile::Tag& tag) const {
-    size_t sampled_count = 0;
-    size_t kept_count = 0;
-    for (const uint64_t id : tag.sampled_ids) {
-      const bool is_kept = candidate_.sampled_vectors.contains(id);
-      kept_count += is_kept ? 1 : 0;
-      sampled_count += is_kept || GetSamplingHash(id) <= candidate_.complete_hash_limit ? 1 : 0;
+  // Like MeasureCatalogSpread, without a read.
+  double MeasureActiveSpread(bool normalize) const {
+    std::vector<uint64_t> ids;
+    ids.reserve(active_.sampled_vectors.size());
+    for (const auto& [id, vector] : active_.sampled_vectors) ids.push_back(id);
+    std::vector<VectorPair> pairs;
+    // The lowest hashes are a uniform sample up to the size of one shard's.
+    for (const uint32_t index : SelectSample(ids, kFingerprintRowCount)) {
+      const std::vector<float>& vector = active_.sampled_vectors.at(ids[index]);
+      pairs.push_back({vector, vector});
     }
-    // Ids above the limit count only if kept, which errs towards checking the tag.
-    return sampled_count == 0 ? 1 : ComputeShare(kept_count, sampled_count);
+    return MeasureDisplacements(pairs, normalize).spread;
+  }
+
+  // `id` is in both samples.
+  VectorPair MakePair(uint64_t id) const {
+    return {active_.sampled_vectors.at(id), candidate_.sampled_vectors.at(id), id,
+            std::max(active_.sample_weights.at(id), candidate_.sample_weights.at(id))};
   }
 
   bool IsSufficientSample(size_t sampled_count) const {
@@ -370,10 +403,14 @@ absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store
   }
   comparison.CompareDegenerateVectors();
   comparison.CompareAnswers(has_same_space);
-  const bool is_upsert = candidate.has_upsert() && candidate.base_name() == active.name();
-  comparison.CompareTagCounts(is_upsert);
+  comparison.CompareTagCounts();
   comparison.CompareTagsOfIds(has_same_space);
-  comparison.CompareAttributes(is_upsert);
+  // An upsert names the items that it deletes, so only the others can lose a tag or a value.
+  if (!comparison.CompareShares(comparison.GetActiveProfile()) &&
+      candidate.upsert().deleted_count() > 0 && candidate.base_name() == active.name()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const ContentProfile kept, CountKeptRows(store, active, candidate));
+    comparison.CompareShares(kept);
+  }
   return comparison.TakeChecks();
 }
 

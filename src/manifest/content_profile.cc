@@ -1,9 +1,11 @@
 #include "manifest/content_profile.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/parallel.h"
 #include "common/text.h"
+#include "manifest/id_list.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::manifest {
@@ -32,8 +34,11 @@ void AddShard(const internal::SegmentReference& segment, const ShardSample& samp
   profile.item_count += item_count;
   AddSummary(fingerprint.summary(), profile);
   AddVectors(fingerprint, dimension, profile.sampled_vectors);
+  for (const uint64_t id : fingerprint.ids())
+    profile.sample_weights[id] = GetSampleWeight(segment, fingerprint);
   AddVectors(fingerprint, dimension, profile.known_vectors);
   AddVectors(fingerprint.hits(), dimension, profile.known_vectors);
+  profile.dead_ids.insert(sample.dead_hit_ids.begin(), sample.dead_hit_ids.end());
   profile.hit_ids.insert(fingerprint.hits().ids().begin(), fingerprint.hits().ids().end());
   if (static_cast<uint64_t>(fingerprint.ids_size()) < item_count) {
     profile.complete_hash_limit = std::min(profile.complete_hash_limit, sample.hash_limit);
@@ -87,18 +92,57 @@ absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
   return profile;
 }
 
-double ComputeDegenerateShare(const ContentProfile& profile) {
-  absl::flat_hash_map<std::vector<float>, size_t> counts;
-  size_t zero_count = 0;
-  size_t largest_count = 1;
-  for (const auto& [id, vector] : profile.sampled_vectors) {
-    if (std::ranges::count(vector, 0.0F) == std::ssize(vector)) {
-      ++zero_count;
+absl::StatusOr<ContentProfile> CountKeptRows(store::Store& store, const internal::Manifest& base,
+                                             const internal::Manifest& upsert) {
+  const auto append_ids = [&](const internal::Manifest& manifest, uint32_t shard,
+                              absl::FunctionRef<bool(uint64_t)> select,
+                              std::vector<uint64_t>& ids) {
+    return VisitLiveIds(store, manifest, shard, select, [&](uint64_t id, RowLocation) {
+      ids.push_back(id);
+      return absl::OkStatus();
+    });
+  };
+  std::vector<uint64_t> upsert_ids;
+  for (const uint32_t shard : ListUnsharedShards(upsert, base)) {
+    LOCKSTEP_RETURN_IF_ERROR(append_ids(upsert, shard, [](uint64_t) { return true; }, upsert_ids));
+  }
+  std::ranges::sort(upsert_ids);
+  const auto is_deleted = [&](uint64_t id) { return !std::ranges::binary_search(upsert_ids, id); };
+  std::vector<std::vector<uint64_t>> deleted_ids(base.segments_size());
+  for (const uint32_t shard : ListUnsharedShards(base, upsert)) {
+    LOCKSTEP_RETURN_IF_ERROR(append_ids(base, shard, is_deleted, deleted_ids[shard]));
+  }
+  ContentProfile profile;
+  for (int shard = 0; shard < base.segments_size(); ++shard) {
+    profile.item_count += GetLiveRowCount(base.segments(shard)) - deleted_ids[shard].size();
+    if (deleted_ids[shard].empty()) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const ShardSample sample, ReadSummarizedSample(store, base, shard));
+      AddSummary(sample.fingerprint.summary(), profile);
     } else {
-      largest_count = std::max(largest_count, ++counts[vector]);
+      LOCKSTEP_ASSIGN_OR_RETURN(const internal::ContentSummary summary,
+                                SummarizeLiveRows(store, base.segments(shard), deleted_ids[shard]));
+      AddSummary(summary, profile);
     }
   }
-  return ComputeShare(zero_count + largest_count - 1, profile.sampled_vectors.size());
+  return profile;
+}
+
+double ComputeDegenerateShare(const ContentProfile& profile) {
+  // By vector: the weights of the sampled rows that have it.
+  absl::flat_hash_map<std::vector<float>, std::vector<double>> weights_by_vector;
+  for (const auto& [id, vector] : profile.sampled_vectors)
+    weights_by_vector[vector].push_back(profile.sample_weights.at(id));
+  double zero_count = 0;
+  double repeated_count = 0;
+  for (const auto& [vector, weights] : weights_by_vector) {
+    const double item_count = std::accumulate(weights.begin(), weights.end(), 0.0);
+    if (std::ranges::count(vector, 0.0F) == std::ssize(vector)) {
+      zero_count += item_count;
+    } else {
+      repeated_count = std::max(repeated_count, item_count - std::ranges::max(weights));
+    }
+  }
+  return std::min(1.0, ComputeShare(zero_count + repeated_count, profile.item_count));
 }
 
 }  // namespace lockstep::manifest

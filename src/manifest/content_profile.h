@@ -39,11 +39,15 @@ struct ContentProfile {
   // It holds every item whose sampling hash is at most `complete_hash_limit`, and possibly others.
   VectorsById sampled_vectors;
   uint64_t complete_hash_limit = std::numeric_limits<uint64_t>::max();
+  // By id of `sampled_vectors`: the GetSampleWeight of its shard.
+  absl::flat_hash_map<uint64_t, double> sample_weights;
   std::vector<Answer> answers;
   // The best hits of each base segment and delta.
   absl::flat_hash_set<uint64_t> hit_ids;
   // The sampled rows, and the hits whose vectors are in the fingerprints.
   VectorsById known_vectors;
+  // Those of `known_vectors` that are not live. Their scores still bound those of the unknown rows.
+  absl::flat_hash_set<uint64_t> dead_ids;
   // By normalized name. The entry without a name is the sum of the infrequent tags.
   std::map<std::string, Tag> tags;
   std::map<std::string, Tag> attributes;
@@ -54,6 +58,11 @@ struct ContentProfile {
 absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
                                                   const internal::Manifest& manifest,
                                                   std::optional<uint32_t> omitted_shard = {});
+
+// Returns the item, tag and attribute counts of the rows of `base` that `upsert` does not delete.
+// Reads the ids of the changed shards, and the tags and attributes of those with deletions.
+absl::StatusOr<ContentProfile> CountKeptRows(store::Store& store, const internal::Manifest& base,
+                                             const internal::Manifest& upsert);
 
 // Returns the share of the items that are zero or repeat the most frequent other vector.
 double ComputeDegenerateShare(const ContentProfile& profile);

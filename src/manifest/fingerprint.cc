@@ -15,8 +15,9 @@ namespace lockstep::manifest {
 namespace {
 
 constexpr uint64_t kMaxHash = std::numeric_limits<uint64_t>::max();
-// Bounds the number of listed tags to 200 times the mean number of tags per row.
-constexpr double kMinListedTagShare = 0.005;
+// Half of the lowest share that the content gate has to tell from 0: a tenth of a tag on 2% of the
+// items. Bounds the number of listed tags to 1,000 times the mean number of tags per row.
+constexpr double kMinListedTagShare = 0.001;
 
 // `sampled_rows` are the rows of the segment's fingerprint. `dead_rows` are unique, and not
 // counted.
@@ -80,29 +81,6 @@ bool NeedsLiveSummary(const internal::Manifest& manifest,
   for (const auto& delta : segment.changes().deltas()) row_count += delta.row_count();
   return row_count > GetLiveRowCount(segment) &&
          (manifest.has_tags() || !manifest.columns().attributes().empty());
-}
-
-absl::StatusOr<internal::ContentSummary> SummarizeLiveRows(
-    store::Store& store, const internal::SegmentReference& segment) {
-  internal::ContentSummary summary;
-  StoredShard stored(store, segment);
-  absl::flat_hash_set<uint64_t> later_ids;
-  for (size_t layer = stored.GetLayerCount(); layer-- > 0;) {
-    const absl::StatusOr<const index::Segment*> rows = stored.LoadMetadata(layer);
-    LOCKSTEP_RETURN_IF_ERROR(AddContext(rows.status(), "blob " + stored.GetBlob(layer).digest()));
-    std::vector<uint32_t> dead_rows;
-    for (const uint64_t id : later_ids) {
-      if (const auto row = (*rows)->FindRow(id)) dead_rows.push_back(*row);
-    }
-    summary.MergeFrom(SummarizeSegment(**rows, {}, dead_rows));
-    if (layer == 0) break;
-    const internal::DeltaReference& delta = segment.changes().deltas(static_cast<int>(layer) - 1);
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const std::vector<uint64_t> ids,
-        ReadIds(store, delta.ids(), delta.row_count() + delta.deleted_id_count()));
-    later_ids.insert(ids.begin(), ids.end());
-  }
-  return summary;
 }
 
 void AddRow(const index::Segment& segment, size_t row, internal::Fingerprint& fingerprint) {
@@ -182,7 +160,12 @@ ShardSample MergeFingerprints(const internal::SegmentReference& segment,
                  GetHashLimit(parts[index + 1], segment.changes().deltas(index).row_count()));
   }
   absl::flat_hash_set<uint64_t> later_ids;
+  absl::flat_hash_set<uint64_t> known_ids;
   for (const internal::Fingerprint& part : std::views::reverse(parts)) {
+    known_ids.insert(sample.fingerprint.ids().begin(), sample.fingerprint.ids().end());
+    for (const uint64_t id : part.hits().ids()) {
+      if (known_ids.insert(id).second && later_ids.contains(id)) sample.dead_hit_ids.push_back(id);
+    }
     AddLiveRows(part, sample.hash_limit, later_ids, dimension, sample.fingerprint);
     later_ids.insert(part.ids().begin(), part.ids().end());
     later_ids.insert(part.deleted_ids().begin(), part.deleted_ids().end());
@@ -191,6 +174,30 @@ ShardSample MergeFingerprints(const internal::SegmentReference& segment,
 }
 
 }  // namespace
+
+absl::StatusOr<internal::ContentSummary> SummarizeLiveRows(
+    store::Store& store, const internal::SegmentReference& segment,
+    std::span<const uint64_t> omitted_ids) {
+  internal::ContentSummary summary;
+  StoredShard stored(store, segment);
+  absl::flat_hash_set<uint64_t> later_ids(omitted_ids.begin(), omitted_ids.end());
+  for (size_t layer = stored.GetLayerCount(); layer-- > 0;) {
+    const absl::StatusOr<const index::Segment*> rows = stored.LoadMetadata(layer);
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(rows.status(), "blob " + stored.GetBlob(layer).digest()));
+    std::vector<uint32_t> dead_rows;
+    for (const uint64_t id : later_ids) {
+      if (const auto row = (*rows)->FindRow(id)) dead_rows.push_back(*row);
+    }
+    summary.MergeFrom(SummarizeSegment(**rows, {}, dead_rows));
+    if (layer == 0) break;
+    const internal::DeltaReference& delta = segment.changes().deltas(static_cast<int>(layer) - 1);
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::vector<uint64_t> ids,
+        ReadIds(store, delta.ids(), delta.row_count() + delta.deleted_id_count()));
+    later_ids.insert(ids.begin(), ids.end());
+  }
+  return summary;
+}
 
 absl::StatusOr<internal::Fingerprint> ReadFingerprintBlob(store::Store& store,
                                                           const internal::BlobReference& blob,
@@ -217,12 +224,21 @@ absl::StatusOr<internal::Fingerprint> ComputeDeltaFingerprint(
     store::Store& store, const internal::Manifest& manifest, const index::Segment& segment,
     const internal::SegmentAnswers& answers, std::span<const uint64_t> deleted_ids) {
   const internal::SegmentReference& base = manifest.segments(segment.GetShard());
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint base_fingerprint,
-                            ReadFingerprintBlob(store, base.fingerprint(), manifest.dimension()));
-  const uint64_t hash_limit = GetHashLimit(base_fingerprint, base.row_count());
+  internal::SegmentReference older_layers = base;
+  older_layers.mutable_changes()->mutable_deltas()->RemoveLast();
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto older_parts,
+                            ReadLayerFingerprints(store, older_layers, manifest.dimension()));
+  std::set<uint64_t> older_hit_ids;
+  for (const internal::Fingerprint& part : older_parts)
+    older_hit_ids.insert(part.hits().ids().begin(), part.hits().ids().end());
+  const uint64_t hash_limit = GetHashLimit(older_parts.front(), base.row_count());
   internal::Fingerprint fingerprint = SampleRows(segment, answers, hash_limit);
   for (const uint64_t id : deleted_ids) {
-    if (GetSamplingHash(id) <= hash_limit) fingerprint.add_deleted_ids(id);
+    if (GetSamplingHash(id) <= hash_limit || older_hit_ids.contains(id))
+      fingerprint.add_deleted_ids(id);
+  }
+  for (const uint64_t id : older_hit_ids) {
+    if (segment.FindRow(id).has_value()) fingerprint.add_deleted_ids(id);
   }
   if (NeedsLiveSummary(manifest, base)) {
     LOCKSTEP_ASSIGN_OR_RETURN(*fingerprint.mutable_live_summary(), SummarizeLiveRows(store, base));

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "common/status.h"
 #include "index/segment/segment.h"
@@ -18,8 +19,9 @@ internal::Fingerprint ComputeFingerprint(const index::Segment& segment,
                                          const internal::SegmentAnswers& answers);
 
 // Returns the fingerprint of the newest delta of a shard of `manifest`. It samples only those rows
-// and `deleted_ids` whose hashes are in the range of the base segment's sample, which it reads. It
-// reads the tags and attributes of a shard that has dead rows.
+// and `deleted_ids` whose hashes are in the range of the base segment's sample, and lists the hits
+// of older layers that the delta supersedes. It reads their fingerprints, and the tags and
+// attributes of a shard that has dead rows.
 absl::StatusOr<internal::Fingerprint> ComputeDeltaFingerprint(
     store::Store& store, const internal::Manifest& manifest, const index::Segment& segment,
     const internal::SegmentAnswers& answers, std::span<const uint64_t> deleted_ids);
@@ -39,6 +41,8 @@ struct ShardSample {
   internal::Fingerprint fingerprint;
   // `fingerprint` has every live row of the shard up to this sampling hash.
   uint64_t hash_limit = 0;
+  // The ids of the hits of `fingerprint` for which it has only a deleted or replaced vector.
+  std::vector<uint64_t> dead_hit_ids;
 };
 
 // Like ReadFingerprint, with the summary of the live rows. If that was not stored, it is computed
@@ -46,5 +50,11 @@ struct ShardSample {
 absl::StatusOr<ShardSample> ReadSummarizedSample(store::Store& store,
                                                  const internal::Manifest& manifest,
                                                  uint32_t shard);
+
+// Returns the counts of the live rows of `segment` apart from `omitted_ids`, without sampled ids.
+// Reads the tags and attributes of the shard.
+absl::StatusOr<internal::ContentSummary> SummarizeLiveRows(
+    store::Store& store, const internal::SegmentReference& segment,
+    std::span<const uint64_t> omitted_ids = {});
 
 }  // namespace lockstep::manifest

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/median.h"
 #include "manifest/cell_shards.h"
 #include "manifest/id_hash.h"
 #include "manifest/manifest.h"
@@ -16,6 +15,8 @@ namespace {
 constexpr double kMaxDisplacementRatio = 1.0 / 3;
 // Keeps a tolerance when the sampled items are all alike.
 constexpr double kMinSpreadPerNorm = 0.1;
+// Bounds the fingerprints that MeasureCatalogSpread reads.
+constexpr int kMaxSpreadShardCount = 64;
 
 Eigen::VectorXd ConvertVector(const std::vector<float>& values, bool normalize) {
   Eigen::VectorXd vector =
@@ -24,13 +25,18 @@ Eigen::VectorXd ConvertVector(const std::vector<float>& values, bool normalize) 
   return vector;
 }
 
-// Returns the median distance that an item moved, over the median distance between different
-// items. A cosine similarity would not do: it is near 1 for any two vectors of a model whose
-// embeddings share a large mean.
-double ComputeDisplacementRatio(std::span<const VectorPair> pairs, bool normalize) {
-  const Displacements displacements = MeasureDisplacements(pairs, normalize);
-  const double distance = ComputeMedian(displacements.distances);
-  return distance == 0 ? 0 : distance / displacements.spread;
+// `values[i]` belongs to `pairs[i]`. Returns the upper median, if there are two.
+double ComputeWeightedMedian(std::span<const double> values, std::span<const VectorPair> pairs) {
+  std::vector<size_t> order(values.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t index) { return values[index]; });
+  double remaining_weight = 0;
+  for (const VectorPair& pair : pairs) remaining_weight += pair.weight / 2;
+  for (const size_t index : order) {
+    remaining_weight -= pairs[index].weight;
+    if (remaining_weight < 0) return values[index];
+  }
+  return values[order.back()];
 }
 
 absl::Status MakeMislabelledError(const internal::Manifest& reference,
@@ -64,7 +70,30 @@ Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool norma
         std::max((reference - previous).norm(), kMinSpreadPerNorm * reference.norm()));
     previous = std::move(reference);
   }
-  return {std::move(distances), ComputeMedian(std::move(spreads))};
+  return {std::move(distances), ComputeWeightedMedian(spreads, pairs)};
+}
+
+double GetSampleWeight(const internal::SegmentReference& segment,
+                       const internal::Fingerprint& fingerprint) {
+  return static_cast<double>(GetLiveRowCount(segment)) / std::max(fingerprint.ids_size(), 1);
+}
+
+absl::StatusOr<double> MeasureCatalogSpread(store::Store& store, const internal::Manifest& manifest,
+                                            bool normalize) {
+  std::vector<VectorPair> pairs;
+  const int stride = ((manifest.segments_size() - 1) / kMaxSpreadShardCount) + 1;
+  for (int shard = 0; shard < manifest.segments_size(); shard += stride) {
+    if (GetLiveRowCount(manifest.segments(shard)) == 0) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, manifest, shard));
+    const double weight = GetSampleWeight(manifest.segments(shard), fingerprint);
+    for (int row = 0; row < fingerprint.ids_size(); ++row) {
+      const std::vector<float> vector = CopyVector(fingerprint, row, manifest.dimension());
+      pairs.push_back({vector, vector, fingerprint.ids(row), weight});
+    }
+  }
+  if (pairs.empty()) return 0;
+  SortPairs(pairs);
+  return MeasureDisplacements(pairs, normalize).spread;
 }
 
 void AddVectors(const internal::Fingerprint& fingerprint, uint32_t dimension,
@@ -85,13 +114,20 @@ absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
   return vectors;
 }
 
-absl::Status CheckPooledPairs(const internal::Manifest& reference,
+absl::Status CheckPooledPairs(store::Store& store, const internal::Manifest& reference,
                               const internal::Manifest& candidate, std::vector<VectorPair> pairs,
                               std::string_view location) {
   const bool normalize = GetSchema(reference).metric == index::Metric::kCosine ||
                          GetSchema(candidate).metric == index::Metric::kCosine;
   SortPairs(pairs);
-  const double ratio = ComputeDisplacementRatio(pairs, normalize);
+  // A cosine similarity would not do: it is near 1 for any two vectors of a model whose embeddings
+  // share a large mean.
+  const Displacements displacements = MeasureDisplacements(pairs, normalize);
+  const double distance = ComputeWeightedMedian(displacements.distances, pairs);
+  if (distance <= kMaxDisplacementRatio * displacements.spread) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const double catalog_spread,
+                            MeasureCatalogSpread(store, reference, normalize));
+  const double ratio = distance / std::max(displacements.spread, catalog_spread);
   if (ratio <= kMaxDisplacementRatio) return absl::OkStatus();
   return MakeMislabelledError(
       reference, candidate,
@@ -100,21 +136,22 @@ absl::Status CheckPooledPairs(const internal::Manifest& reference,
                   location, pairs.size(), ratio, kMaxDisplacementRatio));
 }
 
-absl::Status CheckVectorPairs(const internal::Manifest& reference,
+absl::Status CheckVectorPairs(store::Store& store, const internal::Manifest& reference,
                               const internal::Manifest& candidate,
                               std::vector<std::vector<VectorPair>> shard_pairs,
                               size_t min_pooled_count) {
   std::vector<VectorPair> pooled_pairs;
   for (size_t shard = 0; shard < shard_pairs.size(); ++shard) {
     if (shard_pairs[shard].size() >= kMinPairCount) {
-      LOCKSTEP_RETURN_IF_ERROR(CheckPooledPairs(reference, candidate, std::move(shard_pairs[shard]),
+      LOCKSTEP_RETURN_IF_ERROR(CheckPooledPairs(store, reference, candidate,
+                                                std::move(shard_pairs[shard]),
                                                 fmt::format("shard {}", shard)));
     } else {
       std::ranges::move(shard_pairs[shard], std::back_inserter(pooled_pairs));
     }
   }
   if (pooled_pairs.empty() || pooled_pairs.size() < min_pooled_count) return absl::OkStatus();
-  return CheckPooledPairs(reference, candidate, std::move(pooled_pairs),
+  return CheckPooledPairs(store, reference, candidate, std::move(pooled_pairs),
                           "the shards with few common ids");
 }
 
@@ -135,9 +172,16 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
         reference, candidate,
         fmt::format("its dimension is {}, not {}", candidate.dimension(), reference.dimension()));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      VectorsById reference_vectors,
-      ReadFingerprints(store, reference, ListComparedShards(reference, candidate)));
+  absl::flat_hash_map<uint64_t, VectorPair> reference_rows;
+  for (const uint32_t shard : ListComparedShards(reference, candidate)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, reference, shard));
+    for (int row = 0; row < fingerprint.ids_size(); ++row) {
+      reference_rows[fingerprint.ids(row)] = {
+          .reference = CopyVector(fingerprint, row, reference.dimension()),
+          .id = fingerprint.ids(row),
+          .weight = GetSampleWeight(reference.segments(shard), fingerprint)};
+    }
+  }
   // The pairs of shards of cells are judged together, or by the shards that a refresh lists.
   const bool is_hashed_refresh = candidate.refreshes_by_hash() && IsRefresh(candidate);
   const bool is_pooled = HasCellShards(candidate) && !is_hashed_refresh;
@@ -148,18 +192,19 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
     sampled_all_rows &= GetLiveRowCount(candidate.segments(shard)) <= kFingerprintRowCount;
     for (int row = 0; row < fingerprint.ids_size(); ++row) {
       const uint64_t id = fingerprint.ids(row);
-      auto entry = reference_vectors.extract(id);
+      auto entry = reference_rows.extract(id);
       if (!entry) continue;
       const uint32_t group = is_hashed_refresh ? GetDefaultShard(id, shard_pairs.size()) : shard;
-      shard_pairs[is_pooled ? 0 : group].push_back(
-          {std::move(entry.mapped()), CopyVector(fingerprint, row, candidate.dimension()), id});
+      VectorPair& pair = shard_pairs[is_pooled ? 0 : group].emplace_back(std::move(entry.mapped()));
+      pair.candidate = CopyVector(fingerprint, row, candidate.dimension());
+      pair.weight = std::max(pair.weight, GetSampleWeight(candidate.segments(shard), fingerprint));
     }
   }
   const size_t min_pooled_count = sampled_all_rows ? 1 : kMinPairCount;
   if (is_pooled && shard_pairs[0].size() >= min_pooled_count) {
-    return CheckPooledPairs(reference, candidate, std::move(shard_pairs[0]), "all shards");
+    return CheckPooledPairs(store, reference, candidate, std::move(shard_pairs[0]), "all shards");
   }
-  return CheckVectorPairs(reference, candidate, std::move(shard_pairs), min_pooled_count);
+  return CheckVectorPairs(store, reference, candidate, std::move(shard_pairs), min_pooled_count);
 }
 
 }  // namespace lockstep::manifest

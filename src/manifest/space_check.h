@@ -24,7 +24,14 @@ struct VectorPair {
   std::vector<float> reference;
   std::vector<float> candidate;
   uint64_t id = 0;
+  // The number of items that the pair stands for: the larger GetSampleWeight of its two shards.
+  double weight = 1;
 };
+
+// Returns the live rows of `segment` per row of its `fingerprint`. A sample has the same size for
+// every shard, so a statistic over unequal shards needs these weights.
+double GetSampleWeight(const internal::SegmentReference& segment,
+                       const internal::Fingerprint& fingerprint);
 
 // Orders `pairs` by the sampling hashes of their ids, which makes any range of them a random
 // sample.
@@ -44,6 +51,11 @@ struct Displacements {
 // the directions of the vectors count.
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize);
 
+// Returns Displacements::spread for the items of all shards of `manifest`, or 0 if it has none. The
+// items of a few shards of cells, or of assigned shards, may be much closer to one another.
+absl::StatusOr<double> MeasureCatalogSpread(store::Store& store, const internal::Manifest& manifest,
+                                            bool normalize);
+
 // Adds the rows of `fingerprint` whose ids `vectors` lacks.
 void AddVectors(const internal::Fingerprint& fingerprint, uint32_t dimension, VectorsById& vectors);
 
@@ -54,14 +66,14 @@ absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
 
 // Judges `pairs`, which is not empty, as one sample of the items of `location`. Fails with
 // FAILED_PRECONDITION.
-absl::Status CheckPooledPairs(const internal::Manifest& reference,
+absl::Status CheckPooledPairs(store::Store& store, const internal::Manifest& reference,
                               const internal::Manifest& candidate, std::vector<VectorPair> pairs,
                               std::string_view location);
 
 // `shard_pairs` is indexed by shard. Judges each shard that has kMinPairCount pairs, and the other
 // shards together if they have `min_pooled_count`. Not for shards of cells, one of which may hold
 // only items that really changed. Fails with FAILED_PRECONDITION.
-absl::Status CheckVectorPairs(const internal::Manifest& reference,
+absl::Status CheckVectorPairs(store::Store& store, const internal::Manifest& reference,
                               const internal::Manifest& candidate,
                               std::vector<std::vector<VectorPair>> shard_pairs,
                               size_t min_pooled_count);

@@ -19,6 +19,10 @@ constexpr size_t kMinRotationPairCount = 32;
 // Both are 0 for independent vectors and 1 for equal ones. A rotation keeps only the second.
 constexpr double kMaxCoordinateCorrelation = 0.3;
 constexpr double kMinSimilarityCorrelation = 0.5;
+// Of the second over the first. Items that change within one space lose both alike.
+constexpr double kMinCorrelationGap = 0.3;
+// The correlation of one item's similarities, in standard deviations of that of an unrelated item.
+constexpr double kMinItemSignificance = 5;
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
 
@@ -58,16 +62,56 @@ Eigen::MatrixXf ShiftDimensions(Eigen::MatrixXf vectors) {
   return vectors;
 }
 
+// Between the two sides of some pairs.
+struct Correlations {
+  // The absolute value.
+  double coordinates = 0;
+  double similarities = 0;
+};
+
+Correlations MeasureCorrelations(std::span<const VectorPair> pairs) {
+  const Eigen::MatrixXf reference = CenterDirections(pairs, &VectorPair::reference);
+  const Eigen::MatrixXf candidate = CenterDirections(pairs, &VectorPair::candidate);
+  const auto center_cosines = [](const Eigen::MatrixXf& directions) {
+    Eigen::MatrixXf cosines = ComputeCosines(directions);
+    cosines.array() -= cosines.mean();
+    cosines.diagonal().setZero();
+    return cosines;
+  };
+  return {std::abs(Correlate(reference, candidate)),
+          Correlate(center_cosines(reference), center_cosines(candidate))};
+}
+
+// Returns the pairs whose candidate vector has the item's old similarities to the other candidate
+// vectors, and clearly less so to the other reference vectors.
+std::vector<VectorPair> SelectRotatedPairs(std::span<const VectorPair> pairs) {
+  Eigen::MatrixXf reference = CenterDirections(pairs, &VectorPair::reference);
+  for (auto column : reference.colwise()) column.normalize();
+  const Eigen::MatrixXf candidate = CenterDirections(pairs, &VectorPair::candidate);
+  const Eigen::MatrixXf old_cosines = ComputeCosines(reference);
+  const Eigen::MatrixXf new_cosines = ComputeCosines(candidate);
+  Eigen::MatrixXf mixed_products = reference.transpose() * candidate;
+  mixed_products.diagonal().setZero();
+  const double min_correlation = kMinItemSignificance / std::sqrt(pairs.size());
+  std::vector<VectorPair> selected;
+  for (Eigen::Index item = 0; item < reference.cols(); ++item) {
+    const double mixed_correlation = Correlate(old_cosines.col(item), mixed_products.col(item));
+    if (Correlate(old_cosines.col(item), new_cosines.col(item)) >
+        std::max(min_correlation, mixed_correlation + kMinCorrelationGap)) {
+      selected.push_back(pairs[item]);
+    }
+  }
+  return selected;
+}
+
 }  // namespace
 
-size_t CountScaledPairs(std::span<const VectorPair> pairs) {
-  return std::ranges::count_if(pairs, [](const VectorPair& pair) {
-    const Eigen::VectorXd reference = ConvertVector(pair.reference);
-    const Eigen::VectorXd candidate = ConvertVector(pair.candidate);
-    const auto [low_norm, high_norm] = std::minmax({reference.norm(), candidate.norm()});
-    return high_norm > kMaxNormRatio * low_norm &&
-           reference.dot(candidate) > kMinScaledCosine * low_norm * high_norm;
-  });
+bool IsScaledPair(const VectorPair& pair) {
+  const Eigen::VectorXd reference = ConvertVector(pair.reference);
+  const Eigen::VectorXd candidate = ConvertVector(pair.candidate);
+  const auto [low_norm, high_norm] = std::minmax({reference.norm(), candidate.norm()});
+  return high_norm > kMaxNormRatio * low_norm &&
+         reference.dot(candidate) > kMinScaledCosine * low_norm * high_norm;
 }
 
 std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs) {
@@ -76,9 +120,14 @@ std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs) 
   const Eigen::MatrixXf reference = ComputeCosines(directions);
   const Eigen::MatrixXf candidate = ComputeCosines(CenterDirections(pairs, &VectorPair::candidate));
   // The correlation is positive for a related item, and has either sign for an unrelated one.
-  const auto negative_count =
-      (reference.cwiseProduct(candidate).colwise().sum().array() < 0).count();
-  const double share = std::min(1.0, ComputeShare(2.0 * negative_count, pairs.size()));
+  const Eigen::RowVectorXf correlations = reference.cwiseProduct(candidate).colwise().sum();
+  double negative_weight = 0;
+  double total_weight = 0;
+  for (Eigen::Index item = 0; item < correlations.size(); ++item) {
+    total_weight += pairs[item].weight;
+    if (correlations[item] < 0) negative_weight += pairs[item].weight;
+  }
+  const double share = std::min(1.0, ComputeShare(2 * negative_weight, total_weight));
   if (share < kMinShareOfUnrelatedModel) return share;
   const Eigen::MatrixXf control = ComputeCosines(ShiftDimensions(directions));
   const float advantage =
@@ -88,17 +137,14 @@ std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs) 
 
 bool IsFromAnotherModel(std::span<const VectorPair> pairs) {
   if (pairs.size() < kMinRotationPairCount) return false;
-  const Eigen::MatrixXf reference = CenterDirections(pairs, &VectorPair::reference);
-  const Eigen::MatrixXf candidate = CenterDirections(pairs, &VectorPair::candidate);
-  const auto center_cosines = [](const Eigen::MatrixXf& directions) {
-    Eigen::MatrixXf cosines = ComputeCosines(directions);
-    cosines.array() -= cosines.mean();
-    cosines.diagonal().setZero();
-    return cosines;
-  };
-  return std::abs(Correlate(reference, candidate)) < kMaxCoordinateCorrelation &&
-         Correlate(center_cosines(reference), center_cosines(candidate)) >
-             kMinSimilarityCorrelation;
+  const Correlations all = MeasureCorrelations(pairs);
+  if (all.coordinates < kMaxCoordinateCorrelation && all.similarities > kMinSimilarityCorrelation)
+    return true;
+  const std::vector<VectorPair> rotated_pairs = SelectRotatedPairs(pairs);
+  if (rotated_pairs.size() < kMinRotationPairCount) return false;
+  const Correlations rotated = MeasureCorrelations(rotated_pairs);
+  return rotated.similarities >
+         std::max(kMinSimilarityCorrelation, rotated.coordinates + kMinCorrelationGap);
 }
 
 bool DoTagsFollowVectors(const ContentProfile& profile) {

@@ -12,8 +12,8 @@
 
 namespace lockstep::manifest {
 
-// Counts the pairs of one space that keep their direction while their norm changes over 4 times.
-size_t CountScaledPairs(std::span<const VectorPair> pairs);
+// Returns whether a pair of one space keeps its direction while its norm changes over 4 times.
+bool IsScaledPair(const VectorPair& pair);
 
 // Estimates the share of the items whose similarities to the others are unrelated on the two sides,
 // as they are for shuffled ids. Returns nothing for fewer than 512 pairs, and if no item is related

@@ -17,7 +17,8 @@ namespace {
 using index::ValueType;
 
 // `is_integer` is false for a fraction, and for a float that may be a rounded integer.
-absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, ValueType type) {
+absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, ValueType file_type,
+                                         ValueType type) {
   if (std::isnan(number)) return "";
   const auto rounded = static_cast<double>(number);
   if (type == ValueType::kString) {
@@ -32,7 +33,9 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, Va
       return absl::InvalidArgumentError(fmt::format(
           "the float {} may be a rounded integer; type int64 needs all of its digits", rounded));
     }
-  } else if (is_integer && rounded != number) {
+  } else if (is_integer &&
+             (file_type == ValueType::kInt64 ? index::DecodeFloat(index::EncodeFloat(rounded, type))
+                                             : rounded) != number) {
     return absl::InvalidArgumentError(
         fmt::format("type {} would round the integer {:.0f}; use type int64 or string",
                     index::GetValueTypeName(type), number));
@@ -44,10 +47,11 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, Va
       fmt::format("{} is not a finite value of type {}", rounded, index::GetValueTypeName(type)));
 }
 
-absl::StatusOr<std::string> EncodeNumberText(std::string_view text, ValueType type) {
+absl::StatusOr<std::string> EncodeNumberText(std::string_view text, ValueType file_type,
+                                             ValueType type) {
   if (text.empty()) return "";
   if (const auto number = ParseNumber(text))
-    return EncodeNumber(*number, IsExactInteger(*number, text), type);
+    return EncodeNumber(*number, IsExactInteger(*number, text), file_type, type);
   return absl::InvalidArgumentError(fmt::format("{} is not a number, but the attribute has type {}",
                                                 QuoteText(text), index::GetValueTypeName(type)));
 }
@@ -123,7 +127,7 @@ absl::StatusOr<ConvertedAttribute> ReadTextAttribute(const AttributeFile& file,
       file_type == ValueType::kString && (file.type || type == ValueType::kInt64);
   const auto encode_row = [&](size_t row) -> absl::StatusOr<std::string> {
     const std::string_view text = lines.GetValue(row);
-    LOCKSTEP_ASSIGN_OR_RETURN(std::string value, EncodeNumberText(text, type));
+    LOCKSTEP_ASSIGN_OR_RETURN(std::string value, EncodeNumberText(text, file_type, type));
     if (!may_have_codes || value.empty() || !IsCode(text)) return value;
     return absl::InvalidArgumentError(fmt::format(
         "{0} is a string, but the attribute has type {1}; only a full build changes the type, and "
@@ -157,7 +161,7 @@ absl::StatusOr<ConvertedAttribute> ReadArrayAttribute(const AttributeFile& file,
       const long double number = values[row];
       const bool is_integer = std::is_integral_v<Number> ||
                               (std::abs(number) < kExactDoubleLimit && number == std::rint(number));
-      return EncodeNumber(number, is_integer, attribute.type);
+      return EncodeNumber(number, is_integer, file_type, attribute.type);
     };
     return EncodeRows(file.path, values.size(), encode_row, attribute.values);
   };
@@ -184,7 +188,9 @@ absl::StatusOr<AttributeFile> ParseAttributeArgument(std::string_view argument) 
   AttributeFile file = {std::string(argument.substr(0, separator)),
                         std::string(argument.substr(separator + 1))};
   if (const size_t colon = file.name.rfind(':'); colon != std::string::npos) {
-    file.type = index::ParseValueType(file.name.substr(colon + 1));
+    file.is_string_alternative = file.name.ends_with(":if-string");
+    file.type = file.is_string_alternative ? ValueType::kString
+                                           : index::ParseValueType(file.name.substr(colon + 1));
     if (!file.type) {
       return absl::InvalidArgumentError(fmt::format(
           "the type in {} is not string, int64, float16, float32 or float64", QuoteText(argument)));

@@ -19,6 +19,8 @@ struct AttributeFile {
   // strings. Text is int64 if all lines are plain integers, else float64 if all are plain numbers.
   // No type rounds an integer above 2^53: such a row is an error.
   std::optional<index::ValueType> type;
+  // The file replaces the other one of `name` if the base stores that attribute as strings.
+  bool is_string_alternative = false;
 };
 
 // Reads NAME=FILE or NAME:TYPE=FILE.

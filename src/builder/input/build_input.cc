@@ -118,6 +118,26 @@ internal::ColumnSchema MakeColumnSchema(const BuildInput& input) {
   return schema;
 }
 
+// Returns `files` with one file of each attribute that has a string alternative.
+absl::StatusOr<std::vector<AttributeFile>> SelectAttributeFiles(
+    std::span<const AttributeFile> files, const internal::ColumnSchema* base) {
+  std::vector<AttributeFile> selected;
+  std::ranges::remove_copy_if(files, std::back_inserter(selected),
+                              &AttributeFile::is_string_alternative);
+  for (const AttributeFile& file : files) {
+    if (!file.is_string_alternative) continue;
+    const auto primary = std::ranges::find(selected, file.name, &AttributeFile::name);
+    if (primary == selected.end()) {
+      return absl::InvalidArgumentError(
+          fmt::format("--attribute {0}:if-string needs --attribute {0}=FILE too", file.name));
+    }
+    if (base == nullptr) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto type, manifest::GetAttributeType(*base, file.name));
+    if (type == index::ValueType::kString) *primary = file;
+  }
+  return selected;
+}
+
 absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, uint32_t shard_count,
                                      const internal::ColumnSchema* base) {
   BuildInput input{.files = files};
@@ -126,10 +146,11 @@ absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, uint32_t shard_cou
     LOCKSTEP_RETURN_IF_ERROR(CheckRowLimit(files.vectors, input.vectors->GetRowCount()));
   }
   LOCKSTEP_RETURN_IF_ERROR(LoadIds(input, base));
+  LOCKSTEP_ASSIGN_OR_RETURN(input.files.attributes, SelectAttributeFiles(files.attributes, base));
   std::ranges::sort(input.files.attributes, {}, &AttributeFile::name);
-  input.columns.attributes.resize(files.attributes.size());
-  input.has_numbers_as_strings.resize(files.attributes.size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(2 + files.attributes.size(), [&](size_t task) {
+  input.columns.attributes.resize(input.files.attributes.size());
+  input.has_numbers_as_strings.resize(input.files.attributes.size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(2 + input.files.attributes.size(), [&](size_t task) {
     if (task == 0) return AssignShards(input, shard_count);
     return task == 1 ? LoadTags(input) : LoadAttribute(input, task - 2, base);
   }));

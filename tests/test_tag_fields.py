@@ -1,0 +1,39 @@
+"""An upsert with --tag-field replaces no tag of another field."""
+
+from dataclasses import replace
+
+import pytest
+from harness import make_catalog, run_lockstep
+from harness.upserts import run_upsert
+
+ITEM_COUNT = 300
+FIELDS = ["category", "stock"]
+CATALOG = make_catalog(ITEM_COUNT, tags=[["category=bags", "stock=yes"]] * ITEM_COUNT)
+MARKED = replace(CATALOG, tags=[[*CATALOG.tags[0], "adult"], *CATALOG.tags[1:]])
+
+
+def build_marked_version(store, kind):
+    """Publishes the version "marked", whose first item has a tag outside of FIELDS."""
+    base = store.build_version("base", CATALOG, tag_field=FIELDS)
+    if kind == "full":
+        store.build_version("marked", MARKED, tag_field=FIELDS)
+    elif kind == "refresh":
+        store.build_refresh("marked", base, MARKED, [MARKED.shards[0]])
+    elif kind == "upsert":
+        run_upsert(store, "marked", "base", ids=MARKED.ids[:1], tags=MARKED.tags[:1])
+    else:
+        store.run_build("marked", CATALOG, step="prepare", shards=6, tag_field=FIELDS)
+        for shard in range(6):
+            rows = MARKED if shard == MARKED.shards[0] else CATALOG
+            store.run_build("marked", rows, step="shards", only_shards=shard, tag_field=FIELDS)
+        run_lockstep("build", "--store", store.uri, "--version=marked", "--step=publish")
+
+
+@pytest.mark.parametrize("kind", ["full", "refresh", "split"])
+def test_upsert_of_one_field_keeps_a_tag_without_a_field(store, start_cluster, kind):
+    build_marked_version(store, kind)
+    run_upsert(store, "sold", "marked", ids=MARKED.ids[:1], tags=[["stock=no"]], tag_field="stock")
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "sold", "--force")
+    tag_filter = {"all_of": ["adult", "category=bags", "stock=no"], "none_of": ["stock=yes"]}
+    assert cluster.search(CATALOG.vectors[0], filter=tag_filter).ids == [MARKED.ids[0]]
