@@ -214,7 +214,7 @@ def test_ivf_keeps_its_recall_on_changed_rows(store, start_cluster, tmp_path):
         answer = cluster.search(query, 300)
         check_answer(answer, version, query, 300)
         recalls.append(measure_recall(answer, version, query, 300))
-    assert np.mean(recalls) >= 0.93
+    assert np.mean(recalls) >= 0.95
 
 
 def test_versions_of_the_first_release_serve_as_a_base(store, start_cluster, tmp_path):

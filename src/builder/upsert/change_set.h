@@ -37,6 +37,8 @@ struct ChangeSet {
   internal::UpsertSummary summary;
   // UpdateShard sets the written digests.
   manifest::UpsertChanges rows;
+  // Ascending. Their rows are in the outlier cell of every segment that is written.
+  std::vector<uint64_t> outlier_ids;
 };
 
 // Reads the id lists of `base`, but no segment. `delete_ids_file` may be empty.

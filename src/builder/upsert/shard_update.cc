@@ -50,6 +50,15 @@ class RowCollector {
     AppendRows(SelectRows(*stored.segment, stored.rows), rows_);
   }
 
+  // Call it after adding all rows. `outlier_ids` are ascending.
+  void MarkOutliers(std::span<const uint64_t> outlier_ids) {
+    for (size_t row = 0; row < rows_.ids.size(); ++row) {
+      if (!std::ranges::binary_search(outlier_ids, rows_.ids[row])) continue;
+      known_cells_.resize(rows_.ids.size(), index::kUnknownCell);
+      known_cells_[row] = quantizer_->GetModel().GetOutlierCell();
+    }
+  }
+
   absl::StatusOr<EncodedSegment> EncodeRows(const ManifestBuilder& builder, uint32_t shard) && {
     return EncodeSegment(builder, shard, rows_, std::move(vectors_), known_cells_);
   }
@@ -167,6 +176,7 @@ absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const ChangeSet& 
   RowCollector collector(std::move(buffer), manifest.dimension(), builder.quantizer.get());
   LOCKSTEP_RETURN_IF_ERROR(AddShardInput(stored, changes, shard, ViewFloats(vectors), collector));
   for (const LayerRows& layer : surviving.layers) collector.AddStoredRows(layer);
+  collector.MarkOutliers(changes.outlier_ids);
   return CollectedRows{std::move(collector),
                        manifest::UniteIds(surviving.deleted_ids, update.deleted_ids)};
 }

@@ -5,6 +5,7 @@
 
 #include "builder/shard_builder.h"
 #include "builder/upsert/change_set.h"
+#include "builder/upsert/outlier_ids.h"
 #include "builder/upsert/shard_update.h"
 #include "common/parallel.h"
 #include "manifest/vector_comparison.h"
@@ -103,8 +104,8 @@ absl::Status UpdateShards(store::Store& store, ChangeSet& changes, uint64_t memo
   std::vector<ShardTask> tasks;
   for (uint32_t shard = 0; shard < changes.updates.size(); ++shard) {
     const ShardUpdate& update = changes.updates[shard];
-    if (update.merge.merges_base || !update.deleted_ids.empty() ||
-        !changes.input.shard_rows[shard].empty()) {
+    if (update.merge.merges_base || update.merge.merged_delta_count > 0 ||
+        !update.deleted_ids.empty() || !changes.input.shard_rows[shard].empty()) {
       tasks.push_back({shard, CountReadRows(builder.manifest.segments(shard), update)});
     }
   }
@@ -133,6 +134,7 @@ absl::Status ApplyChanges(store::Store& store, const BuildOptions& options,
                           ChangeSet& changes, ManifestBuilder& builder) {
   if (!upsert.trust_space) LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base, changes));
   ChooseMerges(base, upsert, changes);
+  LOCKSTEP_RETURN_IF_ERROR(SelectOutlierIds(store, builder, changes));
   if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
   return UpdateShards(store, changes, options.memory_limit_bytes, builder);
 }

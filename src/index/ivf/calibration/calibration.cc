@@ -78,6 +78,20 @@ float FindMinCentroidScore(const Quantizer& quantizer, MatrixView queries) {
                                     static_cast<double>(scores.size()))];
 }
 
+AlphaRange FindAlphaRange(const Quantizer& quantizer, MatrixView queries) {
+  if (quantizer.GetModel().prior.mean_query.empty()) return {};
+  std::vector<float> alphas(queries.GetRowCount());
+  QueryTerms terms;
+  for (size_t row = 0; row < alphas.size(); ++row) {
+    quantizer.GetTransform().TransformQuery(queries.GetRow(row), terms);
+    alphas[row] = terms.alpha;
+  }
+  std::ranges::sort(alphas);
+  const auto rank =
+      static_cast<size_t>(kOutOfDistributionFraction / 2 * static_cast<double>(alphas.size()));
+  return {alphas[rank], alphas[alphas.size() - 1 - rank]};
+}
+
 // Calibrates one kind of request.
 class Calibrator {
  public:
@@ -247,6 +261,10 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
                                      by_id.FitRequests(base ? &base->item_queries : nullptr),
                                      static_cast<float>(1 - input.target_recall)};
   parameters.split_queries = vectors.FitSplitLevels(parameters.vector_queries.levels);
+  parameters.vector_alphas =
+      base ? base->vector_alphas : FindAlphaRange(*input.quantizer, input.queries);
+  parameters.item_alphas =
+      base ? base->item_alphas : FindAlphaRange(*input.quantizer, item_vectors);
   Calibration calibration = {.bytes = SerializeCalibration(parameters),
                              .meets_gates = vectors.MeetsGates() && by_id.MeetsGates()};
   const RecallMeasurement& reported = vectors.GetReportedMeasurement();

@@ -44,15 +44,9 @@ std::vector<absl::StatusOr<SearchResult>> SearchChunkExactly(const Segment& segm
   const uint32_t dimension = segment.GetSchema().dimension;
   std::vector<float> values(chunk.row_count * dimension);
   segment.ReadVectors(chunk.first_row, values);
-  const PageBuffer bytes =
-      BuildSegment({.schema = {segment.GetSchema().metric, IndexType::kExact, dimension},
-                    .ids = segment.GetIds().subspan(chunk.first_row, chunk.row_count),
-                    .vectors = {values, dimension}})
-          .value();
-  const std::unique_ptr<Segment> exact = Segment::Open(bytes.GetBytes()).value();
-  const Segment* const segments[] = {exact.get()};
-  for (SearchQuery& query : queries) query.segments = segments;
-  return Searcher().Search(queries, nullptr);
+  return SearchRowsExactly(segment.GetSchema().metric,
+                           segment.GetIds().subspan(chunk.first_row, chunk.row_count),
+                           {values, dimension}, std::move(queries));
 }
 
 // Returns the rank in the whole catalog of the k-th hit in `searched`.
@@ -64,6 +58,20 @@ float GetCatalogRank(const SearchedSegments& searched, uint32_t k) {
 }
 
 }  // namespace
+
+std::vector<absl::StatusOr<SearchResult>> SearchRowsExactly(Metric metric,
+                                                            std::span<const uint64_t> ids,
+                                                            MatrixView vectors,
+                                                            std::vector<SearchQuery> queries) {
+  const PageBuffer bytes = BuildSegment({.schema = {metric, IndexType::kExact, vectors.dimension},
+                                         .ids = ids,
+                                         .vectors = vectors})
+                               .value();
+  const std::unique_ptr<Segment> exact = Segment::Open(bytes.GetBytes()).value();
+  const Segment* const segments[] = {exact.get()};
+  for (SearchQuery& query : queries) query.segments = segments;
+  return Searcher().Search(queries, nullptr);
+}
 
 SearchQuery RecallMeter::MakeQuery(size_t query_index, uint32_t limit) const {
   SearchQuery query = {.vector = queries_.GetRow(query_index), .limit = limit};

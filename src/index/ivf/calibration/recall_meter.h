@@ -47,6 +47,12 @@ struct RecallMeasurement {
   }
 };
 
+// Returns the true hits of `queries` among the valid `vectors`, which have the unique `ids`.
+std::vector<absl::StatusOr<SearchResult>> SearchRowsExactly(Metric metric,
+                                                            std::span<const uint64_t> ids,
+                                                            MatrixView vectors,
+                                                            std::vector<SearchQuery> queries);
+
 // Measures the recall of real searches, on all threads of the current oneTBB arena. Not
 // thread-safe.
 class RecallMeter {

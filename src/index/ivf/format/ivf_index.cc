@@ -66,10 +66,14 @@ void AssignRows(const SegmentInput& input, std::span<const uint32_t> rows,
   }
   std::vector<float> centroid(dimension);
   for (size_t i = 0; i < rows.size(); ++i) {
+    const float priority = model.prior.GetPriority(terms[i].norm, terms[i].bias);
+    if (cells[i] == model.GetOutlierCell()) {
+      assignments[rows[i]] = {.cell = cells[i], .band = model.bands.FindBand(priority), .ratio = 0};
+      continue;
+    }
     const std::span<float> residual(&points[i * dimension], dimension);
     model.centroids.DecodeRow(cells[i], centroid);
     SubtractCentroid(model.metric, centroid, residual);
-    const float priority = model.prior.GetPriority(terms[i].norm, terms[i].bias);
     assignments[rows[i]] = {
         .cell = priority > model.max_priority ? model.GetOutlierCell() : cells[i],
         .band = model.bands.FindBand(priority),
@@ -78,7 +82,8 @@ void AssignRows(const SegmentInput& input, std::span<const uint32_t> rows,
   }
 }
 
-// Returns the list of each row of `input`.
+}  // namespace
+
 std::vector<uint32_t> FindListKeys(const SegmentInput& input) {
   std::vector<uint32_t> keys(input.ids.size());
   if (!input.quantizer->HasCells()) return keys;
@@ -99,8 +104,6 @@ std::vector<uint32_t> FindListKeys(const SegmentInput& input) {
   return keys;
 }
 
-}  // namespace
-
 EncodedIndex EncodeIvfIndex(const SegmentInput& input, std::span<const uint32_t> rows_by_id) {
   std::vector<uint32_t> keys = FindListKeys(input);
   EncodedIndex index = {.input_rows = {rows_by_id.begin(), rows_by_id.end()}};
@@ -117,7 +120,7 @@ std::vector<uint32_t> ListKnownCells(const Segment& segment, const Quantizer* qu
   const ListDirectory& lists = segment.GetLists();
   std::vector<uint32_t> cells(segment.GetRowCount(), kUnknownCell);
   for (const uint32_t cell : lists.ListCells()) {
-    if (cell >= quantizer->GetModel().GetOutlierCell()) continue;
+    if (cell > quantizer->GetModel().GetOutlierCell()) continue;
     const uint32_t* const offsets = lists.FindOffsets(cell);
     std::fill(cells.begin() + offsets[0], cells.begin() + offsets[lists.GetBandCount()], cell);
   }

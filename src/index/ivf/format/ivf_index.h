@@ -12,11 +12,14 @@
 
 namespace lockstep::index {
 
+// Returns the list of each row of `input`, as from GetListKey. Uses oneTBB.
+std::vector<uint32_t> FindListKeys(const SegmentInput& input);
+
 // `rows_by_id` lists the rows of the valid `input` in ascending order of id. Uses oneTBB.
 EncodedIndex EncodeIvfIndex(const SegmentInput& input, std::span<const uint32_t> rows_by_id);
 
-// Returns SegmentInput.known_cells for the rows of `segment`. The result is empty unless
-// `quantizer` has encoded the segment.
+// Returns SegmentInput.known_cells for the rows of `segment`; an outlier stays one. The result is
+// empty unless `quantizer` has encoded the segment.
 std::vector<uint32_t> ListKnownCells(const Segment& segment, const Quantizer* quantizer);
 
 }  // namespace lockstep::index

@@ -15,7 +15,7 @@ namespace {
 // (journal/ivf-calibration.md).
 constexpr float kUncalibratedToleranceFactor = 0.8F;
 // Calibration exploits the ways in which the model errs for the sample queries. That does not hold
-// for a query far from every cell, which gets this fraction of the tolerance.
+// for a query that is out of distribution, which gets this fraction of the tolerance.
 constexpr float kOutOfDistributionToleranceFactor = 0.5F;
 // The hits of a query that opposes a pronounced mean query are the rows that the prior describes
 // least, so it scans all lists. The vectors of items may do so too, but are calibrated.
@@ -26,6 +26,14 @@ bool OpposesMeanQuery(const Prior& prior, std::span<const float> vector) {
   const double norm = ComputeNorm(prior.mean_query);
   return norm > kMinMeanQueryNorm &&
          ComputeScore(Metric::kCosine, prior.mean_query, vector) < kMinAlpha * norm;
+}
+
+// The prior's error grows with a query's opposition to the mean query, so the calibrated tolerance
+// holds down to the middle of `alphas`, and falls to 0 at their minimum.
+float GetOpposedToleranceFactor(const AlphaRange& alphas, float alpha) {
+  const float middle = (alphas.min + alphas.max) / 2;
+  if (alphas == AlphaRange() || alpha >= middle) return 1;
+  return alpha <= alphas.min ? 0 : std::pow((alpha - alphas.min) / (middle - alphas.min), 2.0F);
 }
 
 size_t FindLevel(uint32_t k) {
@@ -60,14 +68,19 @@ class IvfPlanner final : public QueryPlanner {
     const RequestParameters& calibrated =
         request.is_item_vector ? parameters_.item_queries : parameters_.vector_queries;
     SearchParameters parameters = ChooseParameters(request, calibrated.levels);
-    if (!request.is_item_vector && OpposesMeanQuery(quantizer_->GetModel().prior, request.vector)) {
-      parameters.miss_tolerance = 0;
-    }
+    const AlphaRange& alphas =
+        request.is_item_vector ? parameters_.item_alphas : parameters_.vector_alphas;
+    const auto is_in_distribution = [&] {
+      return planner.GetBestCentroidScore() >= calibrated.min_centroid_score &&
+             alphas.Contains(planner.GetAlpha());
+    };
+    const bool opposes_mean_query = OpposesMeanQuery(quantizer_->GetModel().prior, request.vector);
+    if (opposes_mean_query && !request.is_item_vector) parameters.miss_tolerance = 0;
     const float hit_count = HasConditions(request.filter) ? 0 : static_cast<float>(request.k);
     if (const SplitParameters split = ChooseSplitParameters(request);
         request.node_count > split.min_node_count && parameters.miss_tolerance > 0) {
       SearchPlan plan = planner.StartQuery(*quantizer_, request.vector, split.search, hit_count);
-      if (planner.GetBestCentroidScore() >= calibrated.min_centroid_score) {
+      if (is_in_distribution()) {
         planner.ChooseLists(split.depth_factor * hit_count, plan);
         // For a node that rejects too many rows.
         plan.parameters.miss_tolerance = parameters.miss_tolerance;
@@ -78,12 +91,17 @@ class IvfPlanner final : public QueryPlanner {
     }
     SearchPlan plan = planner.StartQuery(*quantizer_, request.vector, parameters,
                                          kRankingDepthFactor * hit_count);
-    if (planner.GetBestCentroidScore() < calibrated.min_centroid_score) {
+    if (opposes_mean_query)
+      plan.parameters.miss_tolerance *= GetOpposedToleranceFactor(alphas, planner.GetAlpha());
+    if (!is_in_distribution()) {
       plan.is_out_of_distribution = true;
       plan.parameters.miss_tolerance =
           std::min(plan.parameters.miss_tolerance,
                    kOutOfDistributionToleranceFactor * parameters_.max_uncalibrated_tolerance);
       plan.parameters.spread_factor = std::max(plan.parameters.spread_factor, 1.0F);
+      // The bands, which are made for a typical alpha, add their error to that of the cells.
+      if (!alphas.Contains(planner.GetAlpha()))
+        plan.parameters.miss_tolerance *= kOutOfDistributionToleranceFactor;
     }
     return {SerializeSearchPlan(plan)};
   }

@@ -26,11 +26,11 @@ SearchPlan ListPlanner::StartQuery(const Quantizer& quantizer, std::span<const f
   ranker_.RankCells(quantizer, query_,
                     std::min(parameters.GetRankingSize(), kMaxPlannedRankingSize), hit_count,
                     cells_);
-  // A node that has the engine of format 2 expects a ranking of its own size, or none.
-  if (quantizer.GetFormatVersion() <= 2) return {parameters_};
   cells_.resize(std::min(cells_.size(), kMaxPlannedRankingSize));
   parameters_.residual_cosine =
       EstimateResidualCosine(GetInstructionSet(), quantizer, query_, cells_);
+  // A node that has the engine of format 2 expects a ranking of its own size, or none.
+  if (quantizer.GetFormatVersion() <= 2) return {parameters};
   SearchPlan plan = {parameters_, std::vector<uint16_t>(cells_.size())};
   std::ranges::transform(cells_, plan.best_cells.begin(), &CellScores::cell);
   return plan;

@@ -23,6 +23,7 @@ class ListPlanner {
 
   // The negative squared distance, or the cosine with what the mean query leaves.
   float GetBestCentroidScore() const;
+  float GetAlpha() const { return query_.alpha; }
   // Returns how many rows of the ranked cells are expected to reach `score`.
   float PredictHitCount(float score);
   // Its inverse, or a slightly lower score.

@@ -94,6 +94,8 @@ absl::Status ParseSearchPlan(std::string_view bytes, uint32_t cell_count, Search
 std::string SerializeCalibration(const CalibratedParameters& parameters) {
   std::string bytes;
   AppendValue(bytes, parameters);
+  if (parameters.vector_alphas != AlphaRange()) return bytes;
+  bytes.resize(offsetof(CalibratedParameters, vector_alphas));
   if (std::ranges::none_of(parameters.split_queries, IsUsed))
     bytes.resize(offsetof(CalibratedParameters, split_queries));
   return bytes;
@@ -108,8 +110,10 @@ absl::StatusOr<CalibratedParameters> ParseCalibration(std::string_view bytes) {
   };
   if (ReadValue(rest, parameters.vector_queries) && ReadValue(rest, parameters.item_queries) &&
       ReadValue(rest, parameters.max_uncalibrated_tolerance) &&
-      (rest.empty() || ReadValue(rest, parameters.split_queries)) && rest.empty() &&
-      std::ranges::all_of(parameters.split_queries, is_valid_split) &&
+      (rest.empty() || ReadValue(rest, parameters.split_queries)) &&
+      (rest.empty() ||
+       (ReadValue(rest, parameters.vector_alphas) && ReadValue(rest, parameters.item_alphas))) &&
+      rest.empty() && std::ranges::all_of(parameters.split_queries, is_valid_split) &&
       std::ranges::all_of(parameters.vector_queries.levels, IsValid) &&
       std::ranges::all_of(parameters.item_queries.levels, IsValid) &&
       parameters.max_uncalibrated_tolerance >= 0) {

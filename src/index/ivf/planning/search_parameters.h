@@ -90,6 +90,16 @@ struct SplitParameters {
 };
 using SplitParametersByK = std::array<SplitParameters, kCalibratedKs.size()>;
 
+// The values of QueryTerms::alpha that calibration has measured. A query outside them, such as the
+// mean of several others, is out of distribution.
+struct AlphaRange {
+  bool operator==(const AlphaRange&) const = default;
+  bool Contains(float alpha) const { return alpha >= min && alpha <= max; }
+
+  float min = -std::numeric_limits<float>::infinity();
+  float max = std::numeric_limits<float>::infinity();
+};
+
 // The content of Manifest.calibration.
 struct CalibratedParameters {
   RequestParameters vector_queries;
@@ -97,8 +107,11 @@ struct CalibratedParameters {
   RequestParameters item_queries;
   // The highest miss tolerance of a request that calibration does not measure.
   float max_uncalibrated_tolerance = 0;
-  // Stored only if a level uses them.
+  // Stored only if a level uses them, or the ranges follow.
   SplitParametersByK split_queries;
+  // Stored only for a model with a prior.
+  AlphaRange vector_alphas;
+  AlphaRange item_alphas;
 };
 
 std::string SerializeCalibration(const CalibratedParameters& parameters);

@@ -97,7 +97,7 @@ void IvfSearch::StartRounds() {
   outlier_cell_ = CellScores{quantizer_->GetModel().GetOutlierCell()};
   ScoreCentroids(instruction_set_, *quantizer_, terms_, {&*outlier_cell_, 1});
   if (!plan_.planned_cells.empty()) return FindPlannedRows();
-  selector_.StartQuery(*quantizer_, terms_, plan_, rescorer_.GetRequiredHitCount(),
+  selector_.StartQuery(*quantizer_, terms_, plan_, rescorer_.GetRequiredHitCount(), query_.limit,
                        /*has_exclusions=*/query_.exclude_ids.size() > 1, rows_);
 }
 

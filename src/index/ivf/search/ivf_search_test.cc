@@ -116,9 +116,9 @@ class IvfSearchTest : public ::testing::TestWithParam<Metric> {
 TEST_P(IvfSearchTest, MeetsTheTargetRecallOnUnseenQueriesForEveryK) {
   EXPECT_TRUE(GetCatalog().version.calibration.beats_exact);
   for (const uint32_t k : {1, 10, 50, 300, 1000}) {
-    EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = k}, 60), 0.94) << "k " << k;
+    EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = k}, 60), 0.95) << "k " << k;
   }
-  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 3000}, 5), 0.94);
+  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 3000}, 5), 0.95);
   EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = kMaxK}, 2), 0.99);
 }
 
@@ -236,7 +236,7 @@ TEST_P(IvfSearchTest, FillsTheLimitAndHoldsRecallAsTheBlocklistChanges) {
         EXPECT_TRUE(result.truncated) << "period " << period;
         for (const Hit& hit : result.hits) EXPECT_NE(hit.id % period, 0) << "period " << period;
       }
-      EXPECT_GE(MeasureMeanRecall(GetCatalog(), query, 30), 0.94) << "period " << period;
+      EXPECT_GE(MeasureMeanRecall(GetCatalog(), query, 30), 0.95) << "period " << period;
     }
   }
 }
@@ -541,7 +541,7 @@ TEST_P(IvfSearchTest, HoldsRecallInEveryDimension) {
   for (const uint32_t dimension : {2, 7, 100, 1030}) {
     const TestCatalog catalog = BuildCatalog(GetParam(), MakeClusteredItems(2000, dimension, 1), 2,
                                              MakeClusteredItems(150, dimension, 2));
-    EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 30}, 20), 0.92) << "dimension " << dimension;
+    EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 30}, 20), 0.95) << "dimension " << dimension;
   }
 }
 
@@ -558,7 +558,7 @@ TEST_P(IvfSearchTest, HoldsRecallWithOutliersAndAnOffset) {
   double sum = 0;
   for (const TestItem& query : make_items(7, 3))
     sum += MeasureRecall(catalog, {.vector = query.vector, .limit = 100});
-  EXPECT_GE(sum / 7, 0.9);
+  EXPECT_GE(sum / 7, 0.95);
 }
 
 TEST_P(IvfSearchTest, ReturnsKHitsAmongEqualItems) {
@@ -576,7 +576,7 @@ TEST_P(IvfSearchTest, HoldsRecallWithShardsSkewedByCategory) {
   const TestCatalog catalog =
       BuildCatalog(GetParam(), std::move(items), 12, MakeClusteredItems(300, kDimension, 2));
   EXPECT_GE(catalog.version.calibration.recall.worst_shard, 0.85);
-  EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 300}, 40), 0.94);
+  EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 300}, 40), 0.95);
 }
 
 // Their scores are near zero, so they are the hits where all others score below that.
@@ -635,9 +635,9 @@ TEST_P(IvfSearchTest, HoldsRecallBeyondTheCalibratedRows) {
       BuildCatalog(GetParam(), make_items(1100 * kClusterCount, 2), 2, make_items(150, 3));
   const TagFilter filter = {.all_of = {"fifth"}};
   for (const TestItem& query : make_items(5, 4)) {
-    EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 2000}), 0.93);
+    EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 2000}), 0.95);
     EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 300, .filter = &filter}),
-              0.9);
+              0.95);
   }
 }
 

@@ -88,7 +88,7 @@ constexpr Integers kBands = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 1
 }  // namespace
 
 void ListSelector::StartQuery(const Quantizer& quantizer, const QueryTerms& query,
-                              const SearchPlan& plan, size_t required_hit_count,
+                              const SearchPlan& plan, size_t required_hit_count, uint32_t limit,
                               bool has_exclusions, RowSet& rows) {
   quantizer_ = &quantizer;
   query_ = &query;
@@ -96,6 +96,7 @@ void ListSelector::StartQuery(const Quantizer& quantizer, const QueryTerms& quer
   rows_ = &rows;
   band_thresholds_ = {quantizer.GetModel(), query};
   required_hit_count_ = static_cast<float>(required_hit_count);
+  limit_ = static_cast<float>(limit);
   passing_fraction_ = rows.EstimatePassingFraction();
   probe_cost_ = 0;
   for (const RowSet::Table& table : rows.GetTables()) {
@@ -274,6 +275,15 @@ float ListSelector::EstimateCorrection(const Prediction& prediction,
                                             std::sqrt(kSparseFilterFraction * passing_fraction_)));
 }
 
+float ListSelector::GetMinHitCount() const {
+  // The misses of all nodes add up, so the sum of their results must not grow with their number.
+  const float catalog_fraction = rows_->GetNamedFraction() *
+                                 static_cast<float>(rows_->GetRowCount()) /
+                                 quantizer_->GetModel().row_count;
+  return std::min(is_ranking_complete_ ? kMinHitFraction * required_hit_count_ : kMinHitCount,
+                  catalog_fraction * limit_);
+}
+
 float ListSelector::GetTolerance(float scanned_row_count) const {
   const auto row_count = static_cast<float>(rows_->GetRowCount());
   // The model has then failed to locate the hits, and the other lists at most double the cost.
@@ -378,9 +388,7 @@ std::span<const ListSelector::Selection> ListSelector::SelectLists(const SearchP
         continue;
       }
       correction = EstimateCorrection(prediction, progress);
-      const float hit_count =
-          std::max(progress.hit_count,
-                   is_ranking_complete_ ? kMinHitFraction * required_hit_count_ : kMinHitCount);
+      const float hit_count = std::max(progress.hit_count, GetMinHitCount());
       allowed_hit_count = GetTolerance(scanned_row_count_) * hit_count;
       const float missed_hit_count = correction * prediction.unscanned_hit_count;
       if (missed_hit_count <= kToleranceSlack * allowed_hit_count) {

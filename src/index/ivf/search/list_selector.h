@@ -43,7 +43,7 @@ class ListSelector {
 
   // The arguments outlive the following calls.
   void StartQuery(const Quantizer& quantizer, const QueryTerms& query, const SearchPlan& plan,
-                  size_t required_hit_count, bool has_exclusions, RowSet& rows);
+                  size_t required_hit_count, uint32_t limit, bool has_exclusions, RowSet& rows);
   // Returns the lists of the next round, or none if the search is complete.
   std::span<const Selection> SelectLists(const SearchProgress& progress);
 
@@ -90,6 +90,8 @@ class ListSelector {
   bool LacksBestRows(const Prediction& prediction, const SearchProgress& progress) const;
   // Returns the factor by which the unscanned lists are expected to exceed their predicted hits.
   float EstimateCorrection(const Prediction& prediction, const SearchProgress& progress) const;
+  // Returns the number of hits to which the tolerance applies if the search has found fewer.
+  float GetMinHitCount() const;
   // Returns the fraction of the hits that a search may miss once it has scanned that many rows.
   float GetTolerance(float scanned_row_count) const;
   // Returns the highest density at which the selected lists have `max_row_count` rows, or have
@@ -108,6 +110,8 @@ class ListSelector {
   RowSet* rows_ = nullptr;
   BandThresholds band_thresholds_;
   float required_hit_count_ = 0;
+  // SearchQuery::limit, which is lower for a small k.
+  float limit_ = 0;
   float residual_cosine_ = 0;
   float passing_fraction_ = 1;
   // The search lacks the query's best rows. Finding few hits then says nothing about the unscanned

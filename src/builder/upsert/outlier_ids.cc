@@ -1,0 +1,134 @@
+#include "builder/upsert/outlier_ids.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/parallel.h"
+#include "index/ivf/calibration/outlier_detection.h"
+#include "index/ivf/format/ivf_index.h"
+#include "manifest/stored_shard.h"
+
+namespace lockstep::builder {
+namespace {
+
+// A shard's newest deltas are read up to this many rows, plus this fraction of its base segment.
+constexpr double kMinRecentRowCount = 64;
+constexpr double kRecentRowFraction = 0.001;
+
+// A row of a delta that is not in the outlier cell.
+struct InlierLocation {
+  uint64_t id;
+  size_t shard;
+  // The lowest ShardMerge::merged_delta_count that rewrites the row.
+  size_t merged_delta_count;
+};
+
+struct DeltaRows {
+  std::vector<uint64_t> ids;
+  std::vector<float> values;
+  std::vector<InlierLocation> inliers;
+};
+
+absl::StatusOr<DeltaRows> ReadRecentRows(store::Store& store, const ManifestBuilder& builder) {
+  const internal::Manifest& manifest = builder.manifest;
+  const index::Quantizer& quantizer = *builder.quantizer;
+  std::vector<DeltaRows> shard_rows(manifest.segments_size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_rows.size(), [&](size_t shard) -> absl::Status {
+    DeltaRows& rows = shard_rows[shard];
+    manifest::StoredShard stored(store, manifest.segments(shard));
+    const auto max_row_count = static_cast<uint64_t>(
+        kMinRecentRowCount + kRecentRowFraction * static_cast<double>(stored.GetRowCount(0)));
+    for (size_t layer = stored.GetLayerCount() - 1;
+         layer > 0 && rows.ids.size() + stored.GetRowCount(layer) <= max_row_count; --layer) {
+      if (stored.GetRowCount(layer) == 0) continue;
+      LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer delta, stored.LoadLayer(layer));
+      std::ranges::copy(delta.segment->GetIds(), std::back_inserter(rows.ids));
+      LOCKSTEP_RETURN_IF_ERROR(quantizer.CheckSegment(*delta.segment));
+      const std::vector<uint32_t> cells = index::ListKnownCells(*delta.segment, &quantizer);
+      for (size_t row = 0; row < cells.size(); ++row) {
+        std::ranges::copy(delta.segment->GetVector(row), std::back_inserter(rows.values));
+        if (cells[row] == quantizer.GetModel().GetOutlierCell()) continue;
+        rows.inliers.push_back(
+            {delta.segment->GetIds()[row], shard, stored.GetLayerCount() - layer});
+      }
+    }
+    return absl::OkStatus();
+  }));
+  DeltaRows all_rows;
+  for (const DeltaRows& rows : shard_rows) {
+    std::ranges::copy(rows.ids, std::back_inserter(all_rows.ids));
+    std::ranges::copy(rows.values, std::back_inserter(all_rows.values));
+    std::ranges::copy(rows.inliers, std::back_inserter(all_rows.inliers));
+  }
+  return all_rows;
+}
+
+// Checks the ascending `input_rows` of `input` and `delta_rows` as one set of rows.
+absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(const ManifestBuilder& builder,
+                                                       const BuildInput& input,
+                                                       std::span<const uint32_t> input_rows,
+                                                       const DeltaRows& delta_rows) {
+  const index::Schema& schema = builder.quantizer->GetSchema();
+  const auto read_vectors =
+      [&](std::span<const uint32_t> rows) -> absl::StatusOr<std::vector<float>> {
+    std::vector<uint32_t> file_rows;
+    for (const uint32_t row : rows) {
+      if (row < input_rows.size()) file_rows.push_back(input_rows[row]);
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(auto values, ReadVectors(input, schema.metric, file_rows));
+    const index::MatrixView delta_vectors = {delta_rows.values, schema.dimension};
+    for (const uint32_t row : rows.subspan(file_rows.size()))
+      std::ranges::copy(delta_vectors.GetRow(row - input_rows.size()), std::back_inserter(values));
+    return values;
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::vector<uint32_t> outlier_rows,
+      index::DetectOutliers({.quantizer = builder.quantizer.get(),
+                             .calibration = builder.manifest.calibration(),
+                             .target_recall = builder.manifest.recall().target(),
+                             .sample_queries = builder.GetQueries(),
+                             .row_count = input_rows.size() + delta_rows.ids.size(),
+                             .read_vectors = read_vectors}));
+  std::vector<uint64_t> ids(outlier_rows.size());
+  std::ranges::transform(outlier_rows, ids.begin(), [&](uint32_t row) {
+    return row < input_rows.size() ? input.ids[input_rows[row]]
+                                   : delta_rows.ids[row - input_rows.size()];
+  });
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return ids;
+}
+
+}  // namespace
+
+absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builder,
+                              ChangeSet& changes) {
+  const BuildInput& input = changes.input;
+  if (builder.quantizer == nullptr || !builder.quantizer->HasCells() || input.vectors == nullptr)
+    return absl::OkStatus();
+  std::vector<uint32_t> input_rows;
+  for (const auto& rows : input.shard_rows) std::ranges::copy(rows, std::back_inserter(input_rows));
+  if (input_rows.empty()) return absl::OkStatus();
+  std::ranges::sort(input_rows);
+  std::vector<uint64_t>& ids = changes.outlier_ids;
+  LOCKSTEP_ASSIGN_OR_RETURN(ids, DetectOutlierIds(builder, input, input_rows, {}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const DeltaRows recent_rows, ReadRecentRows(store, builder));
+  if (recent_rows.ids.size() >= input_rows.size()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> joint_ids,
+                              DetectOutlierIds(builder, input, input_rows, recent_rows));
+    ids = manifest::UniteIds(ids, joint_ids);
+    for (const InlierLocation& inlier : recent_rows.inliers) {
+      ShardMerge& merge = changes.updates[inlier.shard].merge;
+      if (!merge.merges_base && std::ranges::binary_search(joint_ids, inlier.id))
+        merge.merged_delta_count = std::max(merge.merged_delta_count, inlier.merged_delta_count);
+    }
+  }
+  if (!ids.empty()) {
+    spdlog::info("the quantizer does not describe {} changed rows, so every search scans them",
+                 ids.size());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::builder

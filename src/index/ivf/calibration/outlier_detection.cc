@@ -1,0 +1,224 @@
+#include "index/ivf/calibration/outlier_detection.h"
+
+#include <oneapi/tbb/parallel_for.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+#include <optional>
+
+#include "absl/synchronization/mutex.h"
+#include "common/parallel.h"
+#include "index/ivf/calibration/parameter_fit.h"
+#include "index/ivf/calibration/recall_meter.h"
+#include "index/ivf/format/ivf_index.h"
+#include "index/ivf/planning/list_planner.h"
+
+namespace lockstep::index {
+namespace {
+
+// Of each kind: sample queries, and the rows' own vectors.
+constexpr size_t kMaxQueryCount = 600;
+constexpr size_t kChunkValueCount = 1 << 19;
+constexpr uint32_t kMaxHitCount = kCalibratedKs.back();
+// In standard errors: how far the misses must exceed their allowance.
+constexpr double kMinSignificance = 3;
+// If the queries miss a larger fraction of the rows, the model does not describe the others either.
+constexpr double kMaxMissedRowFraction = 0.1;
+
+// The true hits of one query at one k.
+struct HitRows {
+  std::vector<uint32_t> found_rows;
+  std::vector<uint32_t> missed_rows;
+};
+
+struct TestQuery {
+  std::span<const float> vector;
+  const ParametersByK* parameters = nullptr;
+  // The row itself, for a search by item id.
+  std::vector<uint64_t> excluded_rows;
+  // Best first. Their ids are row indexes.
+  std::vector<Hit> hits;
+  std::array<HitRows, kCalibratedKs.size()> levels;
+};
+
+SearchPlan StartLevel(const Quantizer& quantizer, const TestQuery& query, size_t level,
+                      ListPlanner& planner) {
+  return planner.StartQuery(quantizer, query.vector, (*query.parameters)[level],
+                            kRankingDepthFactor * static_cast<float>(kCalibratedKs[level]));
+}
+
+// Sets the hits of `queries`, down to the lowest score that the model predicts for a hit of the
+// whole catalog. Returns the list key of each row.
+absl::StatusOr<std::vector<uint32_t>> FindTrueHits(const OutlierDetectionInput& input,
+                                                   std::span<TestQuery> queries) {
+  const Quantizer& quantizer = *input.quantizer;
+  const Schema& schema = quantizer.GetSchema();
+  std::vector<SearchQuery> searches(queries.size());
+  tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) {
+    ListPlanner planner;
+    StartLevel(quantizer, queries[i], kCalibratedKs.size() - 1, planner);
+    searches[i] = {.vector = queries[i].vector,
+                   .limit = kMaxHitCount,
+                   .minimum_score = planner.PredictScore(kMaxHitCount),
+                   .exclude_ids = queries[i].excluded_rows};
+  });
+  // Builds the assigner now: its parallel construction must not run inside tasks that wait for it.
+  quantizer.GetAssigner();
+  std::vector<uint32_t> list_keys(input.row_count);
+  const size_t chunk_row_count = kChunkValueCount / schema.dimension;
+  absl::Mutex mutex;
+  const auto search_chunk = [&](size_t chunk) -> absl::Status {
+    const size_t first_row = chunk * chunk_row_count;
+    std::vector<uint32_t> rows(std::min(chunk_row_count, input.row_count - first_row));
+    std::iota(rows.begin(), rows.end(), first_row);
+    const std::vector<uint64_t> ids(rows.begin(), rows.end());
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, input.read_vectors(rows));
+    const MatrixView vectors = {values, schema.dimension};
+    std::ranges::copy(FindListKeys({.ids = ids, .vectors = vectors, .quantizer = &quantizer}),
+                      &list_keys[first_row]);
+    const auto results = SearchRowsExactly(schema.metric, ids, vectors, searches);
+    const absl::MutexLock lock(&mutex);
+    for (size_t i = 0; i < queries.size(); ++i) {
+      LOCKSTEP_RETURN_IF_ERROR(results[i].status());
+      std::vector<Hit> hits;
+      std::ranges::merge(queries[i].hits, results[i]->hits, std::back_inserter(hits), RanksBefore);
+      hits.resize(std::min<size_t>(hits.size(), kMaxHitCount));
+      queries[i].hits = std::move(hits);
+    }
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      RunInParallel((input.row_count + chunk_row_count - 1) / chunk_row_count, search_chunk));
+  return list_keys;
+}
+
+// Omits the hits that are in the outlier cell already.
+HitRows ClassifyHits(const Quantizer& quantizer, std::span<const uint32_t> list_keys,
+                     const TestQuery& query, size_t level) {
+  if (query.hits.empty()) return {};
+  const uint32_t k = kCalibratedKs[level];
+  ListPlanner planner;
+  SearchPlan plan = StartLevel(quantizer, query, level, planner);
+  auto depth = static_cast<float>(k);
+  const float minimum_score = planner.PredictScore(depth);
+  // Rows that raise the k-th score make a search select fewer lists.
+  if (query.hits.size() >= k)
+    depth = std::min(depth, planner.PredictHitCount(query.hits[k - 1].score));
+  planner.ChooseLists(depth, plan);
+  // The model predicts no row at such a k-th score, so the search ends in the first cell with k
+  // hits.
+  if (depth < 1) {
+    std::erase_if(plan.planned_cells, [&](const PlannedCell& planned) {
+      return planned.cell != list_keys[query.hits.front().id] / kBandCount;
+    });
+  }
+  HitRows rows;
+  for (const Hit& hit : std::span(query.hits).first(std::min<size_t>(query.hits.size(), k))) {
+    const uint32_t cell = list_keys[hit.id] / kBandCount;
+    if (hit.score < minimum_score || cell == quantizer.GetModel().GetOutlierCell()) continue;
+    const auto planned = std::ranges::lower_bound(plan.planned_cells, cell, {}, &PlannedCell::cell);
+    const bool is_found = planned != plan.planned_cells.end() && planned->cell == cell &&
+                          list_keys[hit.id] % kBandCount < planned->band_count;
+    (is_found ? rows.found_rows : rows.missed_rows).push_back(hit.id);
+  }
+  return rows;
+}
+
+// Judges the rows that are not in `is_outlier`. `queries` are of one kind.
+bool MeetsRecall(const OutlierDetectionInput& input, std::span<const TestQuery> queries,
+                 QuerySubset subset, const std::vector<bool>& is_outlier) {
+  const auto count_rows = [&](const std::vector<uint32_t>& rows) {
+    return static_cast<double>(
+        std::ranges::count_if(rows, [&](uint32_t row) { return !is_outlier[row]; }));
+  };
+  const double row_fraction =
+      static_cast<double>(input.row_count) / input.quantizer->GetModel().row_count;
+  const RecallGates gates = RecallGates::ForTarget(input.target_recall);
+  for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
+    double found_count = 0;
+    double missed_count = 0;
+    double query_count = 0;
+    double low_query_count = 0;
+    // A node corrects the prediction by the hits that it finds, so it misses fewer ordinary rows
+    // than the model's lists do. Their share of the hits has the plan's tolerance in addition.
+    const double k = kCalibratedKs[level];
+    const double max_query_miss_count = (1 - gates.low_recall) * k * (1 + 2 * row_fraction);
+    for (size_t i = 0; i < queries.size(); ++i) {
+      if (subset == QuerySubset::kHeldOut && !IsHeldOutQuery(i)) continue;
+      found_count += count_rows(queries[i].levels[level].found_rows);
+      const double query_miss_count = count_rows(queries[i].levels[level].missed_rows);
+      missed_count += query_miss_count;
+      low_query_count += query_miss_count > max_query_miss_count ? 1 : 0;
+      ++query_count;
+    }
+    if (query_count == 0) break;
+    const double proportional_count = row_fraction * k * query_count;
+    const double tolerance =
+        std::max<double>(1 - gates.mean, (*queries.front().parameters)[level].miss_tolerance);
+    const double hit_count = found_count + missed_count;
+    const double allowed_count =
+        (1 - gates.mean) * hit_count + tolerance * std::min(hit_count, proportional_count);
+    if (missed_count - kMinSignificance * std::sqrt(missed_count) > allowed_count ||
+        low_query_count > gates.max_low_fraction * query_count)
+      return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<uint32_t>> DetectOutliers(const OutlierDetectionInput& input) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const CalibratedParameters parameters,
+                            ParseCalibration(input.calibration));
+  const size_t sample_count = std::min(input.sample_queries.GetRowCount(), kMaxQueryCount);
+  std::vector<uint32_t> item_rows(std::min(input.row_count, kMaxQueryCount));
+  for (size_t i = 0; i < item_rows.size(); ++i)
+    item_rows[i] = i * input.row_count / item_rows.size();
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> item_values, input.read_vectors(item_rows));
+  const MatrixView items = {item_values, input.quantizer->GetSchema().dimension};
+  std::vector<TestQuery> queries;
+  queries.reserve(sample_count + item_rows.size());
+  for (size_t i = 0; i < sample_count; ++i)
+    queries.push_back({input.sample_queries.GetRow(i), &parameters.vector_queries.levels});
+  for (size_t i = 0; i < item_rows.size(); ++i)
+    queries.push_back({items.GetRow(i), &parameters.item_queries.levels, {item_rows[i]}});
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> list_keys, FindTrueHits(input, queries));
+  tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) {
+    for (size_t level = 0; level < kCalibratedKs.size(); ++level)
+      queries[i].levels[level] = ClassifyHits(*input.quantizer, list_keys, queries[i], level);
+  });
+
+  std::vector<bool> is_outlier(input.row_count);
+  for (size_t row = 0; row < input.row_count; ++row)
+    is_outlier[row] = list_keys[row] / kBandCount == input.quantizer->GetModel().GetOutlierCell();
+  const auto meets_recall = [&](QuerySubset subset) {
+    return MeetsRecall(input, std::span(queries).first(sample_count), subset, is_outlier) &&
+           MeetsRecall(input, std::span(queries).subspan(sample_count), subset, is_outlier);
+  };
+  if (!meets_recall(QuerySubset::kAll)) {
+    // A few rows that many queries miss need not make outliers of all others.
+    double missed_row_count = 0;
+    for (size_t i = 0; i < queries.size(); ++i) {
+      if (IsHeldOutQuery(i)) continue;
+      for (const HitRows& rows : queries[i].levels) {
+        for (const uint32_t row : rows.missed_rows) {
+          missed_row_count += is_outlier[row] ? 0 : 1;
+          is_outlier[row] = true;
+        }
+      }
+    }
+    if (missed_row_count > kMaxMissedRowFraction * static_cast<double>(input.row_count) ||
+        !meets_recall(QuerySubset::kHeldOut)) {
+      is_outlier.assign(input.row_count, true);
+    }
+  }
+  std::vector<uint32_t> outlier_rows;
+  for (uint32_t row = 0; row < input.row_count; ++row) {
+    if (is_outlier[row]) outlier_rows.push_back(row);
+  }
+  return outlier_rows;
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,146 @@
+"""The recall of ivf on upserted rows that are unlike those of the quantizer's training."""
+
+import functools
+import re
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from harness import run_lockstep
+from harness.catalog import Catalog
+from harness.upserts import build_upsert, read_manifest, run_upsert
+
+ITEM_COUNT = 100_000
+ADDED_COUNT = 2000
+DIMENSION = 64
+SHARD_COUNT = 6
+K = 10
+LAYOUTS = [("dot", "hash"), ("dot", "cells"), ("l2", "hash")]
+
+
+@pytest.fixture(scope="module")
+def arrays(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("data")
+    flags = [f"--items={ITEM_COUNT}", f"--dimension={DIMENSION}", "--query-count=200", "--seed=5"]
+    run_lockstep("generate", f"--output={directory}", "--distribution=trained", *flags)
+    return {path.stem: np.load(path) for path in directory.glob("*.npy")}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(servers=3)
+
+
+@pytest.fixture(scope="module")
+def activate_base(cluster, arrays):
+    """Returns a function that makes the base of a layout active, and returns its Version."""
+
+    @functools.cache
+    def build_base(metric, sharding):
+        name, ids = f"{metric}-{sharding}", np.arange(ITEM_COUNT, dtype=np.uint64)
+        catalog = Catalog(arrays["vectors"], ids, metric=metric, shard_count=SHARD_COUNT)
+        queries = arrays["calibration_queries"][:1500]
+        flags = {"index": "ivf", "require_index": True, "sharding": sharding}
+        return cluster.store.build_version(name, replace(catalog, space=name), queries, **flags)
+
+    def activate(metric, sharding):
+        base = build_base(metric, sharding)
+        cluster.run_command("rollout", base.name, "--force", "--discard-upserts")
+        return base
+
+    return activate
+
+
+def average_rows(vectors, count, group_size):
+    rows = np.random.default_rng(1).integers(len(vectors), size=(count, group_size))
+    return vectors[rows].mean(axis=1)
+
+
+def draw_clusters(vectors, count, cluster_count):
+    """Returns tight clusters whose centers have the mean and the variance of vectors."""
+    random, mean = np.random.default_rng(2), vectors.mean(axis=0)
+    centers = mean + 3 * (average_rows(vectors, cluster_count, 9) - mean)
+    noise = 0.4 * vectors.std() * random.standard_normal((count, DIMENSION), dtype=np.float32)
+    return random.choice(centers, count) + noise
+
+
+def add_rows(cluster, name, base, vectors, **flags):
+    ids = len(base.catalog.ids) + np.arange(len(vectors), dtype=np.uint64)
+    rows = replace(base.catalog, vectors=vectors, ids=ids)
+    version = build_upsert(cluster.store, name, base, rows, **flags)
+    cluster.run_command("rollout", name, "--accept-content-change")
+    return version
+
+
+def measure_mean_recall(cluster, version, queries=(), item_ids=(), k=K):
+    """The id of each item is its row. Uses float32, which is many times faster than the harness."""
+    vectors = version.catalog.vectors
+    offsets = (vectors**2).sum(axis=1) / 2 if version.catalog.metric == "l2" else 0
+    requests = [(query, {"query": query, "space": version.catalog.space}) for query in queries]
+    requests += [(vectors[item_id], {"item_id": item_id}) for item_id in item_ids]
+    found_count = 0
+    for vector, arguments in requests:
+        scores = np.einsum("ij,j->i", vectors, vector) - offsets
+        scores[arguments.get("item_id", [])] = -np.inf
+        expected_ids = set(np.argpartition(scores, -k)[-k:].tolist())
+        found_count += len(expected_ids & set(cluster.search(k=k, **arguments).ids))
+    return found_count / (k * len(requests))
+
+
+def check_recall(cluster, version, queries):
+    item_count = len(version.catalog.ids)
+    assert measure_mean_recall(cluster, version, queries) >= 0.95
+    assert measure_mean_recall(cluster, version, item_ids=range(item_count)[-100:]) >= 0.95
+
+
+@pytest.mark.parametrize("kind", ["long", "averaged", "clustered", "partly-clustered"])
+@pytest.mark.parametrize(("metric", "sharding"), LAYOUTS)
+def test_added_rows_are_found(cluster, activate_base, arrays, metric, sharding, kind):
+    base, vectors = activate_base(metric, sharding), arrays["vectors"]
+    added_vectors = {
+        "long": 4 * vectors[:ADDED_COUNT],
+        "averaged": average_rows(vectors, ADDED_COUNT, 20),
+        "clustered": draw_clusters(vectors, ADDED_COUNT, 20),
+        "partly-clustered": np.vstack(
+            [np.float32(0.99) * vectors[:ADDED_COUNT], draw_clusters(vectors, 200, 4)]
+        ),
+    }[kind]
+    version = add_rows(cluster, f"{base.name}-{kind}", base, added_vectors)
+    check_recall(cluster, version, arrays["queries"])
+
+
+def test_added_rows_are_found_after_their_deltas_are_merged(cluster, activate_base, arrays):
+    base, vectors = activate_base("dot", "hash"), arrays["vectors"]
+    version = add_rows(cluster, "unmerged", base, draw_clusters(vectors, ADDED_COUNT, 20))
+    rows = base.catalog.select_rows(range(ITEM_COUNT * 6 // 10))
+    flags = {"ids": rows.ids, "vectors": rows.vectors, "space": rows.space}
+    run_upsert(cluster.store, "merged", "unmerged", **flags)
+    assert len(read_manifest(cluster.store, "merged")["upsert"]["merged_shards"]) == SHARD_COUNT
+    cluster.run_command("rollout", "merged", "--accept-content-change")
+    check_recall(cluster, version, arrays["queries"])
+
+
+def test_clusters_that_small_upserts_accumulate_are_found(cluster, activate_base, arrays):
+    version = activate_base("dot", "hash")
+    for step, vectors in enumerate(np.split(draw_clusters(arrays["vectors"], 400, 40), 20)):
+        version = add_rows(cluster, f"small-{step}", version, vectors)
+    check_recall(cluster, version, arrays["queries"])
+
+
+@pytest.mark.parametrize(("metric", "sharding"), LAYOUTS)
+def test_ordinary_rows_stay_in_their_cells(cluster, activate_base, metric, sharding):
+    base = activate_base(metric, sharding)
+    rows = base.catalog.select_rows(range(ADDED_COUNT))
+
+    def count_outliers(name, vectors):
+        flags = {"ids": rows.ids, "vectors": vectors, "space": rows.space}
+        log = run_upsert(cluster.store, f"{base.name}-{name}", base.name, **flags).stderr
+        return sum(map(int, re.findall(r"does not describe (\d+) changed rows", log)))
+
+    assert count_outliers("ordinary", rows.vectors) <= ADDED_COUNT // 100
+    assert count_outliers("scaled", 4 * rows.vectors) == ADDED_COUNT
+
+
+def test_means_of_many_queries_keep_their_recall(cluster, activate_base, arrays):
+    queries = average_rows(arrays["queries"], 100, 20)
+    assert measure_mean_recall(cluster, activate_base("dot", "hash"), queries, k=300) >= 0.95
