@@ -136,3 +136,12 @@ def test_ivf_plan_of_an_earlier_format_is_refused_before_any_shard(store, tmp_pa
     (store.path / "builds/v1/plan.json").write_text(json.dumps(plan))
     result = run_worker(store, make_catalog(6000, 8, shards=None), "0", expected_status=1)
     assert "repeat it from --step prepare" in result.stderr
+
+
+def test_worker_may_be_repeated_after_the_publication(store):
+    run_prepare(store)
+    run_worker(store, CATALOG, "0-5")
+    run_publish(store)
+    run_worker(store, CATALOG, "0-5")
+    result = run_worker(store, CATALOG.perturb_shards([3]), "0-5", expected_status=1)
+    assert "different content in shard 3" in result.stderr

@@ -29,7 +29,7 @@ def build_marked_version(store, kind):
         run_lockstep("build", "--store", store.uri, "--version=marked", "--step=publish")
 
 
-@pytest.mark.parametrize("kind", ["full", "refresh", "split"])
+@pytest.mark.parametrize("kind", ["full", "refresh", "upsert", "split"])
 def test_upsert_of_one_field_keeps_a_tag_without_a_field(store, start_cluster, kind):
     build_marked_version(store, kind)
     run_upsert(store, "sold", "marked", ids=MARKED.ids[:1], tags=[["stock=no"]], tag_field="stock")
@@ -37,3 +37,13 @@ def test_upsert_of_one_field_keeps_a_tag_without_a_field(store, start_cluster, k
     cluster.run_command("rollout", "sold", "--force")
     tag_filter = {"all_of": ["adult", "category=bags", "stock=no"], "none_of": ["stock=yes"]}
     assert cluster.search(CATALOG.vectors[0], filter=tag_filter).ids == [MARKED.ids[0]]
+
+
+def test_field_name_is_normalized_like_its_tags(store, start_cluster):
+    field = "gro\u0308sse"
+    store.build_version("v1", replace(CATALOG, tags=[[f"{field}=1"]] * ITEM_COUNT))
+    run_upsert(store, "v2", "v1", ids=CATALOG.ids[:1], tags=[[f"{field}=2"]], tag_field=field)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v2", "--force")
+    answer = cluster.search(CATALOG.vectors[0], filter={"none_of": [f"{field}=1"]})
+    assert answer.ids == [CATALOG.ids[0]]

@@ -184,9 +184,10 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
   }
   LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
                             CollectPairs(store, base, input, shard_rows, base_locations));
+  // So few common items may all have changed, which `trust_space` asserts.
+  const size_t min_pair_count = trust_space ? manifest::kMinPairCount : 1;
   if (!manifest::HasCellShards(base) || base.refreshes_by_hash()) {
-    return manifest::CheckVectorPairs(store, base, refresh, std::move(shard_pairs),
-                                      /*min_pooled_count=*/1);
+    return manifest::CheckVectorPairs(store, base, refresh, std::move(shard_pairs), min_pair_count);
   }
   // All items of a shard of cells may really change, but they then lose their similarities.
   std::vector<manifest::VectorPair> pooled_pairs;
@@ -199,7 +200,7 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
       pair.weight = static_cast<double>(shard_rows[shard].size()) / shard_pairs[shard].size();
     std::ranges::move(shard_pairs[shard], std::back_inserter(pooled_pairs));
   }
-  if (pooled_pairs.empty()) return absl::OkStatus();
+  if (pooled_pairs.size() < min_pair_count) return absl::OkStatus();
   return manifest::CheckPooledPairs(store, base, refresh, std::move(pooled_pairs),
                                     "the refreshed shards");
 }

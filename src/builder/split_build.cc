@@ -309,6 +309,27 @@ absl::Status DeleteBuildRecords(store::Store& store, const std::string& name) {
                        [&](size_t index) { return store.DeleteObject(objects[index].key); });
 }
 
+// For a worker that is retried after the publication. Fails unless it builds the same segments.
+absl::Status RepeatPublishedShards(store::Store& store, const BuildOptions& options,
+                                   const internal::Manifest& published,
+                                   const std::vector<std::string>& shard_list) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
+                            ParseShardList(shard_list, published.segments_size()));
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, published));
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, published));
+  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, input));
+  LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));
+  for (const uint32_t shard : shards) {
+    if (builder.manifest.segments(shard).blob().digest() !=
+        published.segments(shard).blob().digest()) {
+      return absl::AlreadyExistsError(
+          fmt::format("version \"{}\" is already published, with different content in shard {}",
+                      published.name(), shard));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
@@ -345,7 +366,12 @@ absl::StatusOr<internal::Manifest> ReadSplitBuildManifest(store::Store& store,
 
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list) {
-  LOCKSTEP_ASSIGN_OR_RETURN(LoadedPlan plan, LoadPlan(store, options.version.name));
+  absl::StatusOr<LoadedPlan> loaded = LoadPlan(store, options.version.name);
+  if (absl::IsNotFound(loaded.status())) {
+    if (const auto published = manifest::ReadManifest(store, options.version.name); published.ok())
+      return RepeatPublishedShards(store, options, published->manifest, shard_list);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedPlan plan, std::move(loaded));
   const internal::Manifest& manifest = plan.builder.manifest;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, manifest.segments_size()));

@@ -11,6 +11,7 @@
 #include "builder/upsert/upsert.h"
 #include "cli/command.h"
 #include "cli/input_flags.h"
+#include "common/text.h"
 #include "common/units.h"
 #include "manifest/cell_shards.h"
 #include "manifest/column_schema.h"
@@ -164,6 +165,7 @@ absl::Status CompleteVersionOptions(BuildFlags& flags) {
   if ((flags.step.empty() && has_vectors) || flags.step == "prepare") {
     LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("space", version.space));
   }
+  for (std::string& field : version.tag_fields) field = NormalizeText(field);
   version.shard_count = flags.shard_count.value_or(version.shard_count);
   version.target_recall = flags.target_recall.value_or(version.target_recall);
   if (flags.sharding == "cells") version.sharding = builder::Sharding::kCells;
@@ -315,9 +317,10 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
       ->needs("--tags");
   command.add_flag("--require-index", flags.options.requires_index,
                    "Fail instead of building an exact index in place of --index ivf");
-  command.add_flag("--trust-space", flags.trust_space,
-                   "Accept a refresh that has no id in common with its base, or an upsert that "
-                   "appears to be in another space");
+  command.add_flag(
+      "--trust-space", flags.trust_space,
+      "Accept a refresh that has under 9 ids in common with its base, or an upsert that "
+      "appears to be in another space");
 }
 
 void AddSplitBuildFlags(CLI::App& command, BuildFlags& flags) {

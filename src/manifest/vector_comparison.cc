@@ -15,7 +15,6 @@ constexpr size_t kMinSimilarityPairCount = 512;
 constexpr double kMinShareOfUnrelatedModel = 0.8;
 // In the mean cosine of the nearest neighbour. Trained models have 0.05 or more.
 constexpr float kMinNeighbourAdvantage = 0.02F;
-constexpr size_t kMinRotationPairCount = 32;
 // Both are 0 for independent vectors and 1 for equal ones. A rotation keeps only the second.
 constexpr double kMaxCoordinateCorrelation = 0.3;
 constexpr double kMinSimilarityCorrelation = 0.5;

@@ -12,6 +12,9 @@
 
 namespace lockstep::manifest {
 
+// The fewest pairs that IsFromAnotherModel judges.
+inline constexpr size_t kMinRotationPairCount = 32;
+
 // Returns whether a pair of one space keeps its direction while its norm changes over 4 times.
 bool IsScaledPair(const VectorPair& pair);
 

@@ -1,6 +1,8 @@
 #include "builder/upsert/upsert.h"
 
 #include <algorithm>
+#include <functional>
+#include <map>
 #include <set>
 
 #include "builder/shard_builder.h"
@@ -8,14 +10,71 @@
 #include "builder/upsert/outlier_ids.h"
 #include "builder/upsert/shard_update.h"
 #include "common/parallel.h"
+#include "manifest/stored_shard.h"
 #include "manifest/vector_comparison.h"
 
 namespace lockstep::builder {
 namespace {
 
 constexpr size_t kMaxComparedRowCount = 512;
+// Of the replaced rows, this many are compared even if they have to be read from the segments.
+constexpr size_t kMinComparedRowCount = 256;
 
-// Returns the rows of the input whose ids are in the base's fingerprints, in random order. A row
+// Adds the vectors of `ids` from the segment or delta `blob`.
+absl::Status AddLayerVectors(store::Store& store, const internal::BlobReference& blob,
+                             std::span<const uint64_t> ids, manifest::VectorsById& vectors) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      index::PartialSegment partial,
+      index::PartialSegment::Open(
+          std::bind_front(store::ReadBlobRange, std::ref(store), blob.digest()),
+          blob.size_bytes()));
+  const index::Segment& segment = partial.GetSegment();
+  std::vector<uint32_t> rows;
+  for (const uint64_t id : ids) {
+    const std::optional<size_t> row = segment.FindRow(id);
+    if (!row) return absl::DataLossError(fmt::format("id {} is missing", id));
+    rows.push_back(*row);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(partial.LoadUnverifiedVectors(rows));
+  for (const uint32_t row : rows) vectors[segment.GetIds()[row]] = segment.GetVector(row);
+  return absl::OkStatus();
+}
+
+// Adds old vectors of replaced rows to `fingerprints`, which are indexed by shard, if they have too
+// few of them.
+absl::Status ExtendFingerprints(store::Store& store, const internal::Manifest& base,
+                                const ChangeSet& changes,
+                                std::span<manifest::VectorsById> fingerprints) {
+  std::vector<uint64_t> ids;
+  std::vector<manifest::RowLocation> locations;
+  size_t known_count = 0;
+  for (size_t row = 0; row < changes.input.ids.size(); ++row) {
+    const auto& location = changes.rows.base_locations[row];
+    if (!location) continue;
+    ids.push_back(changes.input.ids[row]);
+    locations.push_back(*location);
+    known_count += fingerprints[location->shard].count(ids.back());
+  }
+  if (known_count >= kMinComparedRowCount || ids.size() < manifest::kMinRotationPairCount)
+    return absl::OkStatus();
+  std::vector<std::map<uint16_t, std::vector<uint64_t>>> ids_by_layer(fingerprints.size());
+  for (const uint32_t index : manifest::SelectSample(ids, kMinComparedRowCount)) {
+    const manifest::RowLocation& location = locations[index];
+    if (!fingerprints[location.shard].contains(ids[index]))
+      ids_by_layer[location.shard][location.layer].push_back(ids[index]);
+  }
+  return RunInParallel(fingerprints.size(), [&](size_t shard) -> absl::Status {
+    const manifest::StoredShard stored(store, base.segments(static_cast<int>(shard)));
+    for (const auto& [layer, layer_ids] : ids_by_layer[shard]) {
+      const internal::BlobReference& blob = stored.GetBlob(layer);
+      LOCKSTEP_RETURN_IF_ERROR(AddContext(
+          AddLayerVectors(store, blob, layer_ids, fingerprints[shard]), "blob " + blob.digest()));
+    }
+    return absl::OkStatus();
+  });
+}
+
+// Returns a sample of the replaced rows with their old and new vectors, in random order. A row
 // may leave the shard that has its id.
 absl::StatusOr<std::vector<manifest::VectorPair>> CollectSampledPairs(
     store::Store& store, const internal::Manifest& base, const ChangeSet& changes) {
@@ -33,6 +92,7 @@ absl::StatusOr<std::vector<manifest::VectorPair>> CollectSampledPairs(
                               manifest::ReadFingerprints(store, base, {&shard, 1}));
     return absl::OkStatus();
   }));
+  LOCKSTEP_RETURN_IF_ERROR(ExtendFingerprints(store, base, changes, fingerprints));
   std::vector<uint32_t> rows;
   std::vector<manifest::VectorPair> pairs;
   for (size_t shard = 0; shard < fingerprints.size(); ++shard) {
@@ -136,6 +196,7 @@ absl::Status ApplyChanges(store::Store& store, const BuildOptions& options,
   ChooseMerges(base, upsert, changes);
   LOCKSTEP_RETURN_IF_ERROR(SelectOutlierIds(store, builder, changes));
   if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
+  AddOtherTagsField(changes.input, builder.samples);
   return UpdateShards(store, changes, options.memory_limit_bytes, builder);
 }
 
