@@ -1,10 +1,15 @@
 """`lockstep etcd` keeps an intact member, and replaces several lost ones."""
 
+import contextlib
+import http.server
 import shutil
+import threading
+import urllib.parse
 
 import pytest
+import requests
 from harness import wait_until
-from harness.etcd import run_etcdctl
+from harness.etcd import get_flag, run_etcdctl
 
 
 def list_member_ids(member):
@@ -47,3 +52,46 @@ def test_two_of_five_members_lost_their_disks(start_cluster):
     new_ids = list_member_ids(members[4])
     assert (len(new_ids), len(new_ids - old_ids)) == (5, 2)
     assert run_etcdctl(members[4], "get", "key").stdout.split() == ["key", "value"]
+
+
+def get_peer_url(member):
+    return get_flag(member, "listen-peer-urls").partition("=")[2]
+
+
+def read_peer_path(member, path):
+    with contextlib.suppress(requests.ConnectionError, requests.Timeout):
+        response = requests.get(get_peer_url(member) + path, timeout=5, proxies={"http": ""})
+        return response.text if response.ok else None
+    return None
+
+
+@pytest.mark.slow
+def test_emptied_members_form_a_cluster_although_one_restarts(start_cluster):
+    members = first, stalled, restarted = start_cluster(etcd_members=3).etcd_members
+    for member in members:
+        member.erase_data()
+    state = b"waiting"
+
+    class StateHandler(http.server.BaseHTTPRequestHandler):
+        """Mocks the third member before its restart, so that the test sets the order of events."""
+
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(state)
+
+    url = urllib.parse.urlsplit(get_peer_url(restarted))
+    with http.server.HTTPServer((url.hostname, url.port), StateHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        for member in (first, stalled):
+            member.restart(wait_until_ready=False)
+        path = "/lockstep/bootstrap-state"
+        wait_until(lambda: read_peer_path(first, path) == read_peer_path(stalled, path) == "ready")
+        stalled.pause()
+        state = b"ready"
+        wait_until(lambda: read_peer_path(first, "/members"), "the first member to run etcd")
+        server.shutdown()
+    restarted.restart(wait_until_ready=False)
+    wait_until(lambda: read_peer_path(restarted, path) == "waiting")
+    stalled.resume()
+    wait_until(lambda: all(member.is_ready() for member in members), "etcd", timeout_s=120)

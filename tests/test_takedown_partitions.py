@@ -5,7 +5,7 @@ import os
 import shutil
 
 import pytest
-from harness import SearchError, make_catalog, make_queries, wait_until
+from harness import Catalog, SearchError, make_catalog, make_queries, wait_until
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.servers import reserve_address
 
@@ -150,3 +150,37 @@ def test_routers_wait_for_the_store_after_every_process_has_stopped(
             cluster.search(QUERY, 1, transport=transport)
     unmounted_path.rename(store.path)
     assert wait_until(lambda: cluster.try_search(QUERY, 1, transport="http")).ids == [second_id]
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_many_blocked_string_ids_need_few_rounds_on_a_router_without_the_list(
+    store, start_cluster, tmp_path, index
+):
+    catalog = make_catalog()
+    (ids_path := tmp_path / "ids.txt").write_text("".join(f"sku-{row}\n" for row in catalog.ids))
+    queries = make_queries(200) if index == "ivf" else None
+    store.build_version(
+        "v1", Catalog(catalog.vectors, None), queries, index=index, string_ids=ids_path
+    )
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    router = cluster.routers[1]
+    router.terminate()
+    router.argv = [flag for flag in router.argv if not flag.startswith("--etcd-endpoints=")]
+
+    def search_string_ids(k):
+        request = {"vectors": [{"space": catalog.space, "values": QUERY.tolist()}], "k": k}
+        request["timeout_ms"] = 20_000
+        return router.request_http("POST", "/v1/search", json=request).json()["string_ids"]
+
+    with reserve_address() as etcd_address:
+        router.restart(f"--etcd-endpoints={etcd_address}")
+        # Too many for the routing table. A named pipe in the cache blocks the read of their blob.
+        blocked_ids = sorted([*search_string_ids(1000), *(f"sold-{row}" for row in range(5000))])
+        blob = b"".join(bytes([10, len(text)]) + text.encode() for text in blocked_ids)
+        os.mkfifo(router.data_directory / "blobs" / hashlib.sha256(blob).hexdigest())
+        cluster.run_command("blocklist", "add", "--file=-", input="\n".join(blocked_ids))
+        assert len(set(search_string_ids(2)).difference(blocked_ids)) == 2
+        wait_until(lambda: router.get_metric("lockstep_router_queries_total") >= 2)
+        assert 0 < router.get_metric("lockstep_router_sub_queries_total") < 50
+        router.kill()

@@ -86,7 +86,7 @@ class AdminSession(Connection):
                 try:
                     # A long timeout is spent only on a controller that has just answered.
                     if timeout_s > READ_TIMEOUT_S:
-                        yield from _call_once(address, "GetStatus", SUMMARY_REQUEST, READ_TIMEOUT_S)
+                        yield from _check_leader(address)
                     has_answered = True
                     payload = yield from _call_once(address, method, request, timeout_s)
                 except LockstepError as error:
@@ -168,6 +168,22 @@ def _call_once(address: str, method: str, request: Message, timeout_s: float) ->
     if isinstance(outcome, LockstepError):
         raise outcome
     return outcome
+
+
+def _check_leader(address: str) -> Operation[None]:
+    """Raises unless the controller leads and is newer than 0.1.0, which lacks ListQueries."""
+    payload = yield from _call_once(address, "GetStatus", SUMMARY_REQUEST, READ_TIMEOUT_S)
+    if ClusterStatus.FromString(payload).controllers:
+        return
+    try:
+        probe = admin_pb2.ListQueriesRequest(version="/")
+        yield from _call_once(address, "ListQueries", probe, READ_TIMEOUT_S)
+    except LockstepError as error:
+        if error.code == "UNIMPLEMENTED":
+            message = f"controller {address} runs release 0.1.0; upgrade the cluster to 0.2.0 first"
+            raise make_error("FAILED_PRECONDITION", message) from None
+        if error.code in RETRY_CODES:
+            raise
 
 
 def _check_phase(phase: str) -> None:

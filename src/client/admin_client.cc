@@ -62,25 +62,45 @@ absl::StatusOr<Response> AdminClient::CallOnce(size_t controller_index,
   return response;
 }
 
+// For a leader before release 0.3.0. That of 0.1.0 acknowledges a takedown before it applies, and
+// ignores newer fields. It lacks ListQueries, which otherwise refuses this version name.
+absl::Status AdminClient::CheckRelease(size_t controller_index) const {
+  v1::ListQueriesRequest probe;
+  probe.set_version("/");
+  const absl::Status status =
+      CallOnce(controller_index, &Stub::ListQueries, probe, kReadTimeout, options_.stop_token)
+          .status();
+  if (!absl::IsUnimplemented(status)) return IsRetryable(status) ? status : absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("controller {} runs release 0.1.0; upgrade the cluster to 0.2.0 first",
+                  options_.controller_addresses[controller_index]));
+}
+
 // Asks all controllers at once, so that a paused one delays nothing.
 absl::Status AdminClient::FindLeader() {
   v1::GetStatusRequest probe;
   probe.set_omit_replicas(true);
   std::vector<absl::Status> statuses(stubs_.size());
+  std::vector<int> listed_controller_counts(stubs_.size());
   {
     std::stop_source found;
     std::vector<std::jthread> threads;
     threads.reserve(stubs_.size());
     for (size_t index = 0; index < stubs_.size(); ++index) {
       threads.emplace_back([&, index] {
-        statuses[index] =
-            CallOnce(index, &Stub::GetStatus, probe, kReadTimeout, found.get_token()).status();
-        if (statuses[index].ok()) found.request_stop();
+        const auto response =
+            CallOnce(index, &Stub::GetStatus, probe, kReadTimeout, found.get_token());
+        statuses[index] = response.status();
+        if (!response.ok()) return;
+        listed_controller_counts[index] = response->controllers_size();
+        found.request_stop();
       });
     }
   }
   if (const auto leader = std::ranges::find(statuses, absl::OkStatus()); leader != statuses.end()) {
-    leader_index_ = leader - statuses.begin();
+    const size_t index = leader - statuses.begin();
+    if (listed_controller_counts[index] == 0) LOCKSTEP_RETURN_IF_ERROR(CheckRelease(index));
+    leader_index_ = index;
     return absl::OkStatus();
   }
   for (size_t index = 0; index < statuses.size(); ++index) {

@@ -77,6 +77,7 @@ class AdminClient {
                                     const Request& request, Duration timeout,
                                     const std::stop_token& stop_token) const;
   absl::Status FindLeader();
+  absl::Status CheckRelease(size_t controller_index) const;
   // A longer `retry_timeout` replaces `timeout` once an attempt has exceeded that.
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallLeader(Method<Request, Response> method, const Request& request,

@@ -46,7 +46,6 @@ PeerService::PeerService(std::function<TablePointer()> get_table, const BlobCach
 grpc::Status PeerService::GetTable(grpc::ServerContext*, const internal::GetTableRequest*,
                                    internal::RoutingTable* response) {
   *response = *get_table_();
-  response->clear_conflicting_cluster_id();
   return grpc::Status::OK;
 }
 

@@ -1,8 +1,8 @@
 #include "cluster/runtime.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
-#include "absl/random/random.h"
 #include "cluster/blobs/loaded_manifest.h"
 #include "cluster/membership/table_file.h"
 #include "common/digest.h"
@@ -137,14 +137,17 @@ std::string Runtime::GetPeerAddress() const {
 }
 
 std::string Runtime::LoadInstanceId() const {
-  const std::filesystem::path path = options_.server.data_directory / "instance-id";
-  if (absl::IsNotFound(ReadFile(path).status())) {
-    WriteFileAtomically(path, fmt::format("{:016x}", absl::Uniform<uint64_t>(absl::BitGen())))
-        .IgnoreError();
+  // Not the content of a file, which a copy of the directory would share. The lock of one inode
+  // excludes other processes only under one kernel.
+  const absl::StatusOr<std::string> boot_id = ReadFile("/proc/sys/kernel/random/boot_id");
+  struct stat directory{};
+  if (!boot_id.ok() || boot_id->empty() ||
+      fstat(directory_lock_.GetDescriptor(), &directory) != 0) {
+    return "";
   }
-  const std::string id = ReadFile(path).value_or("");
-  // A machine image may give the file to routers of several names.
-  return id.empty() ? "" : ComputeDigest(id + options_.server.name).substr(0, kInstanceIdLength);
+  return ComputeDigest(fmt::format("{} {} {} {}", *boot_id, directory.st_dev, directory.st_ino,
+                                   options_.server.name))
+      .substr(0, kInstanceIdLength);
 }
 
 uint16_t Runtime::ChooseQueryPort(uint16_t configured_port) const {

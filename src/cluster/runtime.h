@@ -69,7 +69,7 @@ class Runtime {
   const ServerOptions& GetServerOptions() const { return options_.server; }
   BlobCache& GetBlobCache() { return blob_cache_; }
   std::string GetPeerAddress() const;
-  // See RouterReport.instance_id. Empty if the data directory is not writable.
+  // See RouterReport.instance_id. Empty if the kernel's boot id cannot be read.
   std::string LoadInstanceId() const;
   // Returns `configured_port`, or in place of 0 the port at which the saved table lists this node,
   // if that is free: only a controller can publish another.

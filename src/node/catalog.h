@@ -85,6 +85,8 @@ struct Catalog {
   // Null until it has been loaded; the node answers no search before that.
   std::shared_ptr<const cluster::Blocklist> blocklist;
   uint64_t table_number = 0;
+  // See ReplyFrame.cluster_hash.
+  uint64_t cluster_hash = 0;
 
   const ServedVersion* FindVersion(std::string_view manifest_digest) const;
 };

@@ -92,6 +92,8 @@ bool BlocklistConfirmations::HasConfirmed(const internal::RouterReport& report) 
   if (report.has_blocklist_sequence()) {
     return IsAcceptedList(report.blocklist_sequence(), report.blocklist_digest());
   }
+  // Release 0.1.0.
+  if (report.max_format_version() == 0) return false;
   // Such a router matches ids only in the form of their entry, and its calls keep their list.
   return !needs_id_conversion_ && report.drained_table_number() >= table_number_ &&
          std::ranges::count(accepted_digests_ | std::views::values, report.blocklist_digest()) > 0;

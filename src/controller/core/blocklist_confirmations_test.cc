@@ -1,7 +1,9 @@
 #include "controller/core/blocklist_confirmations.h"
 
 #include "common/testing/assertions.h"
+#include "controller/core/commands.h"
 #include "controller/core/core.h"
+#include "controller/core/format_check.h"
 #include "controller/core/known_routers.h"
 
 namespace lockstep::controller {
@@ -24,6 +26,8 @@ class BlocklistConfirmationsTest : public testing::Test {
 
   internal::RouterReport& AddRouter(const std::string& name, const std::string& address) {
     auto report = std::make_shared<internal::RouterReport>();
+    report->set_name(name.substr(0, name.find('@')));
+    report->set_max_format_version(2);
     report->set_grpc_address(address);
     report->set_blocklist_sequence(3);
     report->set_blocklist_digest("current");
@@ -151,6 +155,38 @@ TEST_F(BlocklistConfirmationsTest, NodeOfThePreviousReleaseCoversNoRouter) {
   EXPECT_EQ(DescribeUnconfirmed(), "");
   snapshot_.reports.routers.clear();
   EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("routers r and nodes n have not"));
+}
+
+TEST_F(BlocklistConfirmationsTest, StoppedServerMayHaveRestartedBesideItsReplacement) {
+  AddRouter("s", "old:1").set_stopping(true);
+  AddNode("s", "old:2");
+  UpdateTable();
+  AddRouter("s", "new:1");
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+  AddNode("s", "new:2");
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("routers s@old:1 have not"));
+}
+
+TEST_F(BlocklistConfirmationsTest, RouterThatIsReplacedWithinItsLeaseIsListedWithItsAddress) {
+  AddRouter("s", "old:1");
+  AddNode("s", "old:2");
+  AddRouter("s@new:1", "new:1");
+  UpdateTable();
+  snapshot_.reports.routers.erase("s");
+  AddNode("s", "new:2");
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("routers s@old:1 have not"));
+}
+
+TEST_F(BlocklistConfirmationsTest, FirstReleaseConfirmsNoTakedownAndGetsNoVersion) {
+  internal::RouterReport& router = AddRouter("r", "r:1");
+  router.clear_blocklist_sequence();
+  router.clear_max_format_version();
+  router.set_drained_table_number(1000);
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("have not applied it: r;"));
+  // The entries that release 0.1.0 wrote have no format_version.
+  EXPECT_FALSE(CanReadVersions(AddNode("n", "n:1"), *snapshot_.table));
+  EXPECT_THAT(CheckFormatSupport(snapshot_.reports, snapshot_.table->active()).ToString(),
+              HasSubstr("run release 0.1.0; upgrade them to 0.2.0 first: node n, router r"));
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ TEST_F(FormatCheckTest, RefusesBeforeStagingAndNamesTheOldProcesses) {
   EXPECT_THAT(cluster_.PredictWaves(second_format_), refusal);
   EXPECT_THAT(cluster_.BeginRollout(second_format_), refusal);
   EXPECT_FALSE(cluster_.GetTable().has_next());
-  EXPECT_OK(cluster_.CompleteRollout(MakeCandidate("v3", "b", MakeEvenSizes(12))));
+  EXPECT_THAT(cluster_.BeginRollout(MakeCandidate("v3", "b", MakeEvenSizes(12))), refusal);
 }
 
 TEST_F(FormatCheckTest, RejectsWhenAnOldProcessJoinsDuringStaging) {

@@ -16,7 +16,8 @@ constexpr const char* kOlderRoutersName = "older-routers";
 bool HasReplacedNode(const TableUpdate& update) {
   return std::ranges::any_of(update.table.nodes(), [&](const internal::NodeEntry& node) {
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
-    return report != nullptr && report->query_address() != node.query_address();
+    return report != nullptr && !node.query_address().empty() &&
+           report->query_address() != node.query_address();
   });
 }
 
@@ -47,8 +48,7 @@ internal::KnownRouter MakeKnownRouter(const std::string& name, const internal::R
   router.set_instance_id(report.instance_id());
   router.set_has_stopped(report.stopping());
   router.set_reads_blocked_ids(report.has_blocklist_sequence());
-  router.set_may_use_replaced_node(!report.stopping() &&
-                                   report.table_number() < state.node_replacement_table_number());
+  router.set_may_use_replaced_node(report.table_number() < state.node_replacement_table_number());
   return router;
 }
 
@@ -74,12 +74,14 @@ void UpdateKnownRouters(TableUpdate& update) {
   for (internal::KnownRouter router : update.GetState().routers()) {
     const auto is_same = [&](const auto& report) { return IsSameRouter(router, *report); };
     if (std::ranges::any_of(update.reports.routers | std::views::values, is_same)) continue;
-    if (routers.contains(router.name())) {
-      if (router.has_stopped()) continue;
+    // A replacement that started within the lease of `router` keeps the key NAME@ADDRESS.
+    const auto has_name = [&](const auto& report) { return report->name() == router.name(); };
+    if (routers.contains(router.name()) ||
+        std::ranges::any_of(update.reports.routers | std::views::values, has_name)) {
       router.set_name(fmt::format("{}@{}", router.name(), router.grpc_address()));
     }
     if (router.lease_end_time_ms() == 0) router.set_lease_end_time_ms(update.wall_time_ms);
-    if (has_replaced_node && !router.has_stopped()) router.set_may_use_replaced_node(true);
+    if (has_replaced_node) router.set_may_use_replaced_node(true);
     absent_routers.push_back(std::move(router));
   }
   MergeOlderRouters(absent_routers);

@@ -14,11 +14,11 @@ internal::KnownRouter MakeKnownRouter(const std::string& name, const internal::R
                                       const internal::ControllerState& state);
 
 // Returns whether `report` comes from `router`, or from a process that cannot run beside it: one
-// with its address or its data directory.
+// with its address or its lock on a data directory.
 bool IsSameRouter(const internal::KnownRouter& router, const internal::RouterReport& report);
 
 // Updates ControllerState.routers from the reports. Must precede UpdateNodes. A router whose name
-// another has taken becomes NAME@ADDRESS, unless it had announced its shutdown.
+// another has taken becomes NAME@ADDRESS.
 void UpdateKnownRouters(TableUpdate& update);
 
 // Forgets the router `name` if it holds no lease, and returns whether it did.

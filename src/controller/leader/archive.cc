@@ -93,12 +93,14 @@ absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request)
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(store_, *state));
+  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckStoreOwnership());
   return blocklist_.UpdateList(request);
 }
 
 absl::StatusOr<std::shared_ptr<const cluster::BlockedItems>> Archive::ReconcileBlocklist() {
   const TaskMutexLock lock(&update_mutex_);
   LOCKSTEP_RETURN_IF_ERROR(PrepareBlocklist());
+  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckStoreOwnership());
   return blocklist_.ReconcileList();
 }
 

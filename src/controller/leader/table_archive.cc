@@ -75,6 +75,13 @@ absl::StatusOr<LeaderStatePointer> TableArchive::GetRecoveredState() {
   return state;
 }
 
+absl::Status TableArchive::CheckStoreOwnership() {
+  const TaskMutexLock lock(&store_mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  next_read_time_ = TimePoint();
+  return ReadStore(*state);
+}
+
 absl::StatusOr<uint64_t> TableArchive::RunCommand(const v1::CommandHeader& header,
                                                   const CommandFunction& command) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());

@@ -22,6 +22,9 @@ class TableArchive {
 
   // Returns the leader's state, once that includes what the store has. May read the store.
   absl::StatusOr<LeaderStatePointer> GetRecoveredState();
+  // Reads the store, and fails if a cluster that continues this one has written to it. The two
+  // would share one log of blocklists.
+  absl::Status CheckStoreOwnership();
 
   // ApplyCommand, and then WaitForCommands.
   absl::StatusOr<uint64_t> RunCommand(const v1::CommandHeader& header,

@@ -46,8 +46,11 @@ TableRecovery::TableRecovery(cluster::TablePointer etcd_table, TimePoint start_t
 void TableRecovery::RecordPeerTable(const std::string& address, internal::RoutingTable table) {
   answered_addresses_.insert(address);
   if (table.number() == 0) return;
-  RecordTable(std::make_shared<const internal::RoutingTable>(std::move(table)))
-      .holder_addresses.insert(address);
+  const std::string conflicting_id = std::exchange(*table.mutable_conflicting_cluster_id(), "");
+  Evidence& evidence =
+      RecordTable(std::make_shared<const internal::RoutingTable>(std::move(table)));
+  evidence.holder_addresses.insert(address);
+  if (!conflicting_id.empty()) evidence.conflicting_cluster_ids[address] = conflicting_id;
 }
 
 void TableRecovery::RecordStoredTable(StoredTable stored) {
@@ -77,13 +80,16 @@ bool TableRecovery::DiscardPeerTable(const std::string& name, const Reports& rep
 std::vector<std::string> TableRecovery::ChoosePeers(const Reports& reports, TimePoint now,
                                                     uint64_t seed) {
   std::vector<std::string> addresses;
-  if (IsRunningElsewhere(reports) && ListPeersAhead(*etcd_table_, reports).empty()) {
+  if ((IsRunningElsewhere(reports) || IsBestClusterSuperseded()) &&
+      ListPeersAhead(*etcd_table_, reports).empty()) {
     clusters_.erase(GetClusterIdentity(*GetBestTable()));
   }
   if (!std::exchange(has_sampled_peers_, true) || answered_addresses_.empty()) {
     addresses = SamplePeers(*GetBestTable(), reports, seed);
   }
-  SampleAddresses(FindPeersAhead(reports), seed, addresses);
+  SampleAddresses(
+      IsBestClusterSuperseded() ? ListPeersAhead(*etcd_table_, reports) : FindPeersAhead(reports),
+      seed, addresses);
   if (NeedsAllNodes(now)) SampleAddresses(FindSilentNodes(reports), seed, addresses);
   std::ranges::sort(addresses);
   addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
@@ -96,6 +102,13 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
         "process {0} at {1} has a newer table than etcd, and does not answer; reconnect or stop "
         "it, or discard that table with `remove-node {0}`",
         peers.begin()->first, peers.begin()->second);
+  }
+  if (IsBestClusterSuperseded()) {
+    const auto& [address, cluster_id] = *GetBestCluster().conflicting_cluster_ids.begin();
+    return fmt::format(
+        "the data directory of the process at {0} belongs to cluster {1}, but etcd last held "
+        "cluster {2}; start a process of {2}, or stop those of {1} and delete their directories",
+        address, GetClusterIdentity(*GetBestTable()), cluster_id);
   }
   if (IsRunningElsewhere(reports)) {
     std::vector<std::string> names;
@@ -171,7 +184,7 @@ const TableRecovery::Evidence& TableRecovery::GetBestCluster() const {
   const auto rank_cluster = [&](const auto& entry) {
     const internal::RoutingTable& table = *entry.second.table;
     return std::tuple(table.epoch() > 0, table.number() > 0,
-                      entry.first == GetClusterIdentity(*etcd_table_),
+                      entry.first == GetClusterIdentity(*etcd_table_), !entry.second.IsSuperseded(),
                       entry.second.holder_addresses.size(), table.number());
   };
   return std::ranges::max_element(clusters_, {}, rank_cluster)->second;
@@ -198,6 +211,11 @@ bool TableRecovery::IsRunningElsewhere(const Reports& reports) const {
     unregistered_addresses.erase(report->peer_address());
   }
   return !unregistered_addresses.empty();
+}
+
+bool TableRecovery::IsBestClusterSuperseded() const {
+  const Evidence& best = GetBestCluster();
+  return best.IsSuperseded() && GetClusterIdentity(*best.table) != GetClusterIdentity(*etcd_table_);
 }
 
 bool TableRecovery::IsWaitingForStore(TimePoint now) const {

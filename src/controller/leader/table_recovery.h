@@ -64,9 +64,15 @@ class TableRecovery {
     cluster::TablePointer blocklist_table = table;
     uint64_t highest_number = 0;
     std::set<std::string> holder_addresses;
+    // By address, for the holders that have found another cluster in their etcd.
+    std::map<std::string, std::string> conflicting_cluster_ids;
     // Unset until a read of the store has ended.
     std::optional<absl::Status> store_status;
     bool has_stored_table = false;
+
+    bool IsSuperseded() const {
+      return !holder_addresses.empty() && conflicting_cluster_ids.size() == holder_addresses.size();
+    }
   };
 
   Evidence& RecordTable(const cluster::TablePointer& table);
@@ -75,6 +81,9 @@ class TableRecovery {
   // Returns whether the best cluster answers from processes that have not registered in this etcd,
   // and lists no node that has. The data directory of a former member may have led to it.
   bool IsRunningElsewhere(const Reports& reports) const;
+  // Returns whether the best cluster would replace etcd's, although all its known processes saw
+  // another one there before etcd lost its data.
+  bool IsBestClusterSuperseded() const;
   bool IsWaitingForStore(TimePoint now) const;
   bool NeedsAllNodes(TimePoint now) const;
   std::map<std::string, std::string> FindPeersAhead(const Reports& reports) const;

@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
+#include "cluster/cluster_hash.h"
 #include "common/backoff.h"
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
@@ -179,7 +180,8 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
       .warm_replicas = warm_replicas_,
       .catalog = {.blocklist = blocklist_,
                   // Routers would wait for the table of another cluster, which they never adopt.
-                  .table_number = table_->conflicting_cluster_id().empty() ? table_->number() : 0}};
+                  .table_number = table_->conflicting_cluster_id().empty() ? table_->number() : 0,
+                  .cluster_hash = cluster::HashClusterIdentity(*table_)}};
   internal::NodeReport& report = step.report;
   reconciler_.FillReport(report);
   list_merger_.AmendReport(report);

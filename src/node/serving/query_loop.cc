@@ -7,6 +7,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
+#include "cluster/cluster_hash.h"
 #include "common/process.h"
 #include "net/event_loop.h"
 
@@ -82,6 +83,7 @@ void QueryLoop::AdoptSocket(asio::ip::tcp::socket socket) {
 void QueryLoop::DeliverTasks(std::vector<TaskPointer> tasks) {
   asio::post(context_, [this, tasks = std::move(tasks)]() mutable {
     const TimePoint now = Clock::now();
+    UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
     for (TaskPointer& task : tasks) ConcludeSearch(std::move(task), now);
     SubmitToPool(now);
   });
@@ -104,6 +106,8 @@ RouterSession& QueryLoop::AddSession(uint64_t session_id) {
   sessions_[session_id] =
       std::make_shared<RouterSession>(context_, [this, session_id](internal::ReplyFrame& frame) {
         frame.set_table_number(table_number_);
+        frame.set_cluster_hash(cluster_hash_);
+        frame.set_blocklist_sequence(blocklist_sequence_);
         frame.set_queue_delay_microseconds(dependencies_.pool.GetQueueDelay() /
                                            std::chrono::microseconds(1));
         // The local router stops before this node does, so it gets no stopping flag.
@@ -157,12 +161,19 @@ void QueryLoop::ReceiveFrame(uint64_t session_id, std::string_view payload) {
   HandleFrame(session_id, frame);
 }
 
+void QueryLoop::UpdateAnnouncement(const Catalog& catalog) {
+  table_number_ = catalog.table_number;
+  cluster_hash_ = catalog.cluster_hash;
+  blocklist_sequence_ = catalog.blocklist ? catalog.blocklist->GetRecord().sequence() : 0;
+}
+
 void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) {
   RouterSession& session = *sessions_.at(session_id);
   const std::shared_ptr<const Catalog> catalog = dependencies_.catalog.GetCatalog();
-  table_number_ = catalog->table_number;
+  UpdateAnnouncement(*catalog);
   if (!frame.peer_address().empty()) session.peer_address = frame.peer_address();
-  if (frame.table_number() > table_number_ && session_id != kLocalSessionId) {
+  if (frame.table_number() > table_number_ && session_id != kLocalSessionId &&
+      !cluster::AreDifferentClusters(frame.cluster_hash(), cluster_hash_)) {
     dependencies_.on_newer_table(frame.table_number(), session.peer_address);
   }
   session.StartFrame();

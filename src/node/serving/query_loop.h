@@ -71,6 +71,7 @@ class QueryLoop final : public cluster::LocalNode {
   void OpenSession(boost::asio::ip::tcp::socket socket);
   void CloseSession(uint64_t session_id);
   void ReceiveFrame(uint64_t session_id, std::string_view payload);
+  void UpdateAnnouncement(const Catalog& catalog);
   // Takes the sub-queries out of `frame`.
   void HandleFrame(uint64_t session_id, internal::RequestFrame& frame);
   void StartTask(uint64_t session_id, RouterSession& session, internal::SubQuery& query,
@@ -101,7 +102,10 @@ class QueryLoop final : public cluster::LocalNode {
   std::vector<TaskPointer> free_tasks_;
   // A moving average of a short search's share of its batch, on this thread or in the pool.
   Duration short_search_time_{};
+  // What reply frames announce.
   uint64_t table_number_ = 0;
+  uint64_t cluster_hash_ = 0;
+  uint64_t blocklist_sequence_ = 0;
   bool stopping_ = false;
   std::jthread thread_;
 };

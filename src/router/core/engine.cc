@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_hash.h"
 #include "router/core/calls/call_cost.h"
 
 namespace lockstep::router {
@@ -31,6 +32,10 @@ size_t CountResponseBytes(const PinnedCall& pinned, int request_index) {
 bool AddResponseBytes(PinnedCall& pinned, int request_index) {
   pinned.response_bytes += CountResponseBytes(pinned, request_index);
   return pinned.response_bytes <= kMaxBatchResponseBytes;
+}
+
+uint64_t GetBlocklistSequence(const Routes& routes) {
+  return routes.blocklist ? routes.blocklist->GetRecord().sequence() : 0;
 }
 
 bool HasBlockedHit(const v1::SearchResponse& response, const cluster::Blocklist& blocklist) {
@@ -219,7 +224,17 @@ void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
 }
 
 void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
+  if (cluster::AreDifferentClusters(frame.cluster_hash(), outbox_.GetClusterHash())) {
+    return HandleDisconnect(node, now);
+  }
   monitor_.RecordFrame(node, frame, now);
+  if (tracker_.RecordNodeBlocklist(node, GetBlocklistSequence(*routes_), now)) {
+    for (PinnedCall& pinned : running_calls_) {
+      pinned.node_blocklist_sequence =
+          std::max(pinned.node_blocklist_sequence, frame.blocklist_sequence());
+      pinned.unchecked_count = std::min(pinned.started_count, pinned.call.batch.requests_size());
+    }
+  }
   runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
   runner_.HandleFrame(node, frame, now);
   if (tracker_.RecordFrame(node, now)) wait_end_ = now;
@@ -302,10 +317,24 @@ void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
     return FinishCall(pinned, absl::UnavailableError("the router has no verified blocklist"), now);
   }
   const Routes& applied = pinned.blocklist_routes ? *pinned.blocklist_routes : *pinned.routes;
-  if (applied.blocklist != routes_->blocklist) {
+  // The nodes may have confirmed a takedown for this router, which then cannot check its hits.
+  int unchecked_count = std::exchange(pinned.unchecked_count, 0);
+  if (pinned.node_blocklist_sequence <= GetBlocklistSequence(*routes_)) unchecked_count = 0;
+  if (unchecked_count > 0 &&
+      pinned.GetQueryCount() > kMaxRestartCount * pinned.call.batch.requests_size()) {
+    return FinishCall(
+        pinned,
+        absl::UnavailableError(
+            "the router has not loaded the blocklist, which keeps changing during the call"),
+        now);
+  }
+  if (applied.blocklist != routes_->blocklist || unchecked_count > 0) {
     pinned.blocklist_routes = routes_;
     for (int index = 0; index < pinned.responses.responses_size(); ++index) {
-      if (!HasBlockedHit(pinned.responses.responses(index), *routes_->blocklist)) continue;
+      if (index >= unchecked_count &&
+          !HasBlockedHit(pinned.responses.responses(index), *routes_->blocklist)) {
+        continue;
+      }
       pinned.response_bytes -= CountResponseBytes(pinned, index);
       pinned.repeated_indexes.push_back(index);
     }
@@ -365,7 +394,7 @@ void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
   if (pinned.finished_count < pinned.started_count) runner_.AbortQueries(&pinned, now);
   if (pinned.is_bulk) bulk_window_.RemoveCall(pinned);
   reply_window_.ReleaseBytes(pinned);
-  pinned.started_count = pinned.finished_count = 0;
+  pinned.started_count = pinned.finished_count = pinned.unchecked_count = 0;
   pinned.error = absl::OkStatus();
   const auto count = pinned_counts_.find(pinned.routes->table->number());
   if (--count->second == 0) {
@@ -449,7 +478,7 @@ EngineStatus Engine::GetStatus() const {
     status.drained_table_number =
         std::min(status.drained_table_number, pinned_counts_.begin()->first);
   }
-  if (routes_->blocklist) status.blocklist_sequence = routes_->blocklist->GetRecord().sequence();
+  status.blocklist_sequence = GetBlocklistSequence(*routes_);
   for (NodeIndex node = 0; node < routes_->nodes.size(); ++node) {
     status.has_reachable_node |= monitor_.GetState(node).reachability == Reachability::kUp;
   }

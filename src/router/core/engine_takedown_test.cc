@@ -58,5 +58,49 @@ TEST(EngineTakedownTest, OmitsAHitThatOnlyTheNodesKnowToBeBlocked) {
   }
 }
 
+TEST(EngineTakedownTest, RunningCallOmitsAnItemThatOnlyTheNodesBlock) {
+  for (const int request_count : {1, 4, 1000}) {
+    FakeCluster cluster;
+    const uint64_t best_id = cluster.SearchByBruteForce("v1", 1).front();
+    const CallResult& result = cluster.StartCall(std::vector(request_count, MakeRequest(5)));
+    cluster.AdvanceTime(request_count == 1000 ? 10ms : 1010us);
+    for (FakeNode& node : cluster.nodes) {
+      if (request_count == 1000) cluster.AdvanceTime(2ms);
+      node.blocklist_sequence = 1'000'000;
+      node.edit_reply = [&](const internal::SubQuery&, internal::SubReply& reply) {
+        if (std::ranges::count(reply.ids(), best_id) > 0) reply.add_blocked_ids(best_id);
+      };
+    }
+    ASSERT_FALSE(result.is_finished);
+    ASSERT_OK(cluster.WaitForCall(result).status);
+    for (const v1::SearchResponse& response : result.batch.responses()) {
+      ASSERT_EQ(ListIds(response), ListIdsAfterBest(cluster, 5)) << request_count;
+    }
+  }
+}
+
+TEST(EngineTakedownTest, NodesWithDifferentListsRepeatNoLaterQuery) {
+  FakeCluster cluster;
+  for (FakeNode& node : cluster.nodes) node.blocklist_sequence = 1'000'000;
+  cluster.nodes[0].blocklist_sequence = 0;
+  ASSERT_OK(cluster.RunSearch(MakeRequest(1)).status());
+  for (int count = 0; count < 20; ++count) {
+    const CallResult& result = cluster.WaitForCall(cluster.StartCall({MakeRequest(1)}));
+    ASSERT_OK(result.status);
+    EXPECT_LT(result.latency, 2 * FakeCluster::kRoundTrip);
+  }
+}
+
+TEST(EngineTakedownTest, NodeOfAnotherClusterGetsNoQueryAndDelaysNone) {
+  FakeCluster cluster;
+  cluster.nodes[0].cluster_hash = 7;
+  cluster.nodes[0].table_number = cluster.table.number() + 1000;
+  // An idle router asks all nodes for their table.
+  cluster.AdvanceTime(5s);
+  for (int count = 0; count < 20; ++count) ASSERT_OK(cluster.RunSearch(MakeRequest(5)).status());
+  EXPECT_TRUE(cluster.nodes[0].received_queries.empty());
+  EXPECT_TRUE(cluster.table_fetches.empty());
+}
+
 }  // namespace
 }  // namespace lockstep::router

@@ -212,6 +212,8 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
 void FakeCluster::SendReply(NodeIndex node, internal::ReplyFrame frame) {
   if (nodes[node].state != FakeNode::State::kRunning) return;
   frame.set_table_number(nodes[node].table_number);
+  frame.set_cluster_hash(nodes[node].cluster_hash);
+  frame.set_blocklist_sequence(nodes[node].blocklist_sequence);
   frame.set_stopping(nodes[node].stopping);
   ScheduleEvent(transmit_frame(node, true, now_) - now_, [this, node, frame] {
     if (nodes[node].state != FakeNode::State::kKilled) engine.HandleFrame(node, frame, now_);

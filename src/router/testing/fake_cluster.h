@@ -27,6 +27,8 @@ struct FakeNode {
   // Changes each reply before it is sent. Optional.
   std::function<void(const internal::SubQuery&, internal::SubReply&)> edit_reply;
   uint64_t table_number = 0;
+  uint64_t cluster_hash = 0;
+  uint64_t blocklist_sequence = 0;
   bool stopping = false;
 
   TimePoint busy_until;

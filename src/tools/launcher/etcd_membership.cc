@@ -235,6 +235,20 @@ absl::StatusOr<std::string> JoinMembers(const MemberSettings& settings,
   return absl::StrJoin(entries, ",");
 }
 
+// For a ready member, which has never voted. Once one member runs, a waiting one can only be added
+// by a quorum. So none starts first while another waits or a quorum is not ready, and every ready
+// one follows the first.
+bool MayStartNewCluster(const MemberSettings& settings,
+                        const std::map<std::string, std::string>& states) {
+  const size_t ready_count = std::ranges::count(states | std::views::values, kReadyState);
+  if (ready_count == states.size() && 2 * (ready_count + 1) > settings.peer_urls_by_name.size()) {
+    return true;
+  }
+  return std::ranges::any_of(settings.other_peer_urls, [&](const std::string& url) {
+    return !states.contains(url) && SendHttpRequest(url + "/members", settings.secrets).ok();
+  });
+}
+
 // Returns the values of etcd's flags, by name, with which a member without a log may start.
 absl::StatusOr<std::map<std::string, std::string>> WaitForAdmission(
     const MemberSettings& settings) {
@@ -247,8 +261,7 @@ absl::StatusOr<std::map<std::string, std::string>> WaitForAdmission(
        interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto states, FetchStates(settings));
     if (states.size() == settings.other_peer_urls.size()) is_ready = true;
-    // A member that is still waiting would take this one, once it runs, for an older cluster.
-    if (is_ready && std::ranges::count(states | std::views::values, kWaitingState) == 0) {
+    if (is_ready && MayStartNewCluster(settings, states)) {
       return Flags{{"initial-cluster-state", "new"}};
     }
     if (!is_ready) {

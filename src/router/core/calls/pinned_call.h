@@ -20,6 +20,10 @@ struct PinnedCall {
   // the routes with its blocklist. Null for those of `routes`.
   std::vector<int> repeated_indexes;
   RoutesPointer blocklist_routes;
+  // The first `unchecked_count` requests started before the nodes applied the blocklist with this
+  // sequence number. They run again unless the router has loaded that list when the call ends.
+  uint64_t node_blocklist_sequence = 0;
+  int unchecked_count = 0;
   // Of queries: the requests, and then those of `repeated_indexes`.
   int started_count = 0;
   int finished_count = 0;

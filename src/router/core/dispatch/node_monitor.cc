@@ -56,6 +56,7 @@ void NodeMonitor::RecordFrame(NodeIndex node, const internal::ReplyFrame& frame,
   state.last_frame_time = now;
   state.ping_time = TimePoint::max();
   state.missed_check_count = 0;
+  state.blocklist_sequence = frame.blocklist_sequence();
   state.table_number = frame.table_number();
   if (state.table_number >= nodes_[newest_node_].table_number) newest_node_ = node;
 }
@@ -135,6 +136,17 @@ void NodeMonitor::PingSomeNodes(TimePoint now) {
 
 void NodeMonitor::PingAllNodes(TimePoint now) {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) PingNode(node, now);
+}
+
+uint64_t NodeMonitor::PingNodesWithOlderBlocklist(uint64_t sequence, TimePoint now) {
+  uint64_t min_sequence = sequence;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    const NodeState& state = nodes_[node];
+    if (state.reachability != Reachability::kUp || state.blocklist_sequence >= sequence) continue;
+    min_sequence = std::min(min_sequence, state.blocklist_sequence);
+    PingNode(node, now);
+  }
+  return min_sequence;
 }
 
 bool NodeMonitor::AwaitsPeerSince(TimePoint time) const {

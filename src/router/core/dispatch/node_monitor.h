@@ -39,6 +39,7 @@ struct NodeState {
   TimePoint ping_time = TimePoint::max();
   uint32_t missed_check_count = 0;
   uint64_t table_number = 0;
+  uint64_t blocklist_sequence = 0;
 };
 
 // One thread's knowledge of the nodes' health and load. Not thread-safe.
@@ -76,6 +77,9 @@ class NodeMonitor {
   // has no peer.
   void PingSomeNodes(TimePoint now);
   void PingAllNodes(TimePoint now);
+  // Pings the nodes that are up and have announced a blocklist before `sequence`. Returns the
+  // lowest of their sequence numbers, or `sequence`.
+  uint64_t PingNodesWithOlderBlocklist(uint64_t sequence, TimePoint now);
   // Returns whether a remote node that is not down has sent no frame since `time`.
   bool AwaitsPeerSince(TimePoint time) const;
   // Returns whether a ping has had no answer for `threshold`. One late reply does not make a node

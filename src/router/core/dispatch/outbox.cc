@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_hash.h"
+
 namespace lockstep::router {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr Duration kMaxCancellationDelay = std::chrono::milliseconds(10);
 
 void Outbox::SetRoutes(const Routes& routes) {
   table_number_ = routes.table->number();
+  cluster_hash_ = cluster::HashClusterIdentity(*routes.table);
   frames_.resize(routes.nodes.size());
 }
 
@@ -43,6 +46,7 @@ void Outbox::DiscardFrame(NodeIndex node) {
 void Outbox::SendPing(NodeIndex node, const std::string& requested_manifest_digest) {
   internal::RequestFrame ping;
   ping.set_table_number(table_number_);
+  ping.set_cluster_hash(cluster_hash_);
   ping.set_requested_manifest_digest(requested_manifest_digest);
   transport_.SendFrame(node, ping);
 }
@@ -50,6 +54,7 @@ void Outbox::SendPing(NodeIndex node, const std::string& requested_manifest_dige
 void Outbox::SendFrame(NodeIndex node) {
   if (frames_[node].size_bytes == 0) return;
   frames_[node].message.set_table_number(table_number_);
+  frames_[node].message.set_cluster_hash(cluster_hash_);
   transport_.SendFrame(node, frames_[node].message);
   ++statistics_.frame_count;
   DiscardFrame(node);

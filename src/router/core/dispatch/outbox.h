@@ -30,6 +30,7 @@ class Outbox {
       : transport_(transport), statistics_(statistics) {}
 
   void SetRoutes(const Routes& routes);
+  uint64_t GetClusterHash() const { return cluster_hash_; }
 
   // Returns an empty message to fill, which will have about `size_bytes`.
   internal::SubQuery& AddSubQuery(NodeIndex node, size_t size_bytes);
@@ -52,6 +53,7 @@ class Outbox {
   NodeTransport& transport_;
   Statistics& statistics_;
   uint64_t table_number_ = 0;
+  uint64_t cluster_hash_ = 0;
   // Indexed by NodeIndex. A cleared message keeps its memory.
   std::vector<PendingFrame> frames_;
   std::vector<NodeIndex> pending_nodes_;

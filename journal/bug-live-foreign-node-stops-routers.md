@@ -1,0 +1,12 @@
+# A healthy node of another cluster at a dead node's address stopped routers
+
+**Found by** a tester of recorded histories, by reading. A router that restarted or was idle then failed every query.
+
+**Cause.** Frames had a table number but no cluster identity, and the router waited for a table that it can never adopt.
+
+**Fix.** Frames carry a hash of the identity. A router treats a node of another cluster as down, and a node ignores the table number of
+such a router. A process of 0.2.0 sends no hash, and is trusted as before.
+
+**Cost.** About 10 bytes per frame.
+
+**Tests.** `test_node_of_another_cluster_at_a_known_address_stops_no_router`, `NodeOfAnotherClusterGetsNoQueryAndDelaysNone`.
