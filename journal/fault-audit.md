@@ -482,3 +482,49 @@ k = 1 to 1,000, filters that pass 50% and 2%, or 500 exclusions. Routers chose t
 
 Not covered on separate machines: a rollout close to its predicted capacity (P13), memory pressure that lowers a node's limit (P7), full or
 slow disks, destroyed hosts, rolling restarts and upgrades, TLS, bad versions beside `ivf` (P10), and catalogs above 120,000 items.
+
+## Seventh audit
+
+A model that had written none of the changes since 8e92a03 restored weakened checks, compared the changed tests with their
+earlier form, and ran the suite. Nobody else has checked its own changes.
+
+### Restored checks
+
+| Check | What passed | Now |
+|---|---|---|
+| Recall | A mean of 0.94, any first percentile, and any sample below 300 answers (50 for a kind of request) | [The gates themselves](../tests/faults/README.md#scenarios). The lowest mean in the runs below was 0.964. |
+| `check_warm_first` | A cold replica on a node that held the old version of its shard, and a fault without status samples | It tells spaces apart. `cold_replicas` starts the rollout after the injection, and must see a cold replica. |
+| Commands that must fail | Any error. After an upsert, the corrupt version was rejected for lost upserts, and no node read it. | Each has its expected error. |
+| Any check | A record without statuses, a client without requests, or a fault without answers | `check_coverage` |
+| Upserts at 1.4x memory | They were never drawn. | They are drawn, with the promised 2% of the items. |
+| Upgrade | A stall of 9 s and a recall of 0.9; the documented order was not run. | 3 s and 0.95, in that order too |
+| ThreadSanitizer | Any race with a frame in `peer_blob_reader.h` | No pattern names Lockstep's code. That one hid a false report: gRPC released the last reference to a channel. `server_test` had 4 reports in 5 runs, and has none in 25 now that `ReadBlob` releases it. |
+| Parquet tests | CI without the conda Python | It fails. |
+
+Still lenient: an overload needs only one answer, overlapping faults excuse every failed query, and P11 allows a p99 of 300 ms.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `test_resources_are_flat_over_cutovers`: memory without the allocator's caches | Stricter: 2 MB for every process, instead of 4 MiB for the controller |
+| The same test: etcd's keys and values, instead of its pages in use | As strict for current data. History is bounded only by its age. |
+| The same test: one call thread per core is not counted | Weaker; restored for nodes and routers. In the controller, leaked call threads can still pass as workers that it never started. |
+| `test_live_recall.py` | Stricter: the bounds are the same, and a metric of 0 no longer passes. |
+| Takedowns and recovery expect exit status 75, or first restart the processes; 0.1.0 gets no rollout | They follow stricter rules of the product. |
+| Rebuilds of the stored fixtures are rolled out with `--force` | Their source is not active. The answers are checked as before, and a fallback to `exact` no longer passes. |
+
+The other changes keep or raise their bounds.
+
+### Runs
+
+One phase per fault, on 16 shared cores at load averages of 36 to 254.
+
+| Code | Scenarios | Runs (failed) |
+|---|---|---|
+| 36c41cd | Seed 1: the 14 `long_form_only` ones without `high_load`, and 8 others | 22 (1) |
+| 2ce39f4 | Seed 1: `catalog_ivf` and 19 of the short form | 20 (0) |
+| 183ae1b | Seed 2: the same 14. Seed 1: `high_load` and 5 of the short form | 20 (0) |
+
+In the failed run, `catalog_ivf` shed queries for 2 s, which gave 118 violations of P8. In the same 2.5 s, the median latency of
+an unrelated cluster on those cores rose from about 15 ms to over 140 ms, so the machine lacked the capacity that P8 presumes.
