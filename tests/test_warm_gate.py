@@ -1,6 +1,7 @@
 """Cold replicas get no client queries, and warm ones are not rejected."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -93,10 +94,12 @@ def test_capacity_gate_accepts_an_equal_version_and_rejects_a_costlier_one(store
     store.build_version("v3", make_catalog(item_count=60_000, dimension=256, space="model-2"))
     cluster = start_cluster(enable_fault_injection=True)
     cluster.run_command("rollout", "v1", "--wait-for=complete")
-    queries = make_queries(500)
+    # A larger batch is a bulk call, which is no part of the peak.
+    batches = np.split(make_queries(512), 32)
 
     def has_recorded_peak(status):
-        cluster.search_batch(queries, space="model-0")
+        with ThreadPoolExecutor(len(batches)) as pool:
+            list(pool.map(lambda batch: cluster.search_batch(batch, space="model-0"), batches))
         return status["query_qps"] > 1000
 
     cluster.wait_for_status(has_recorded_peak)
