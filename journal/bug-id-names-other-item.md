@@ -11,3 +11,7 @@ The range is now checked, also for `--delete-ids`. A refresh resolves its string
 which reads 8 more bytes per item. Python's builds already refuse the id with the mark.
 
 Tests: the first two of `tests/test_build_values.py`.
+
+The check for lost upserts still compared the integers. The log now has the second hash of each string id, 8 bytes per
+entry, and the check reads those of both versions, 8 more bytes per item. Test:
+`test_string_ids_with_one_hash_are_different_items`.

@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "common/parallel.h"
+#include "index/columns/string_ids.h"
 #include "manifest/id_hash.h"
 
 namespace lockstep::manifest {
@@ -72,6 +73,37 @@ absl::Status VisitLiveIds(store::Store& store, const internal::Manifest& manifes
     LOCKSTEP_RETURN_IF_ERROR(visit_layer(layer, delta, delta.deleted_id_count()));
   }
   return visit_layer(0, segment, 0);
+}
+
+absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
+                                                    const internal::Manifest& manifest,
+                                                    uint32_t shard,
+                                                    const absl::flat_hash_set<uint64_t>& hashes) {
+  const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
+  std::vector<std::vector<uint64_t>> layer_checks(1 + segment.changes().deltas_size());
+  const auto read_checks = [&](const auto& layer) {
+    return ReadIds(store, layer.id_checks(), layer.row_count());
+  };
+  std::vector<StoredId> found;
+  LOCKSTEP_RETURN_IF_ERROR(VisitLiveIds(
+      store, manifest, shard,
+      [&](uint64_t id) { return hashes.contains(index::GetStringHash(id)); },
+      [&](uint64_t id, RowLocation location) -> absl::Status {
+        if (manifest.columns().id_type() != v1::ID_TYPE_STRING || !index::IsHashedId(id)) {
+          found.push_back({id, 0, location});
+          return absl::OkStatus();
+        }
+        std::vector<uint64_t>& checks = layer_checks[location.layer];
+        if (checks.empty()) {
+          LOCKSTEP_ASSIGN_OR_RETURN(
+              checks, location.layer == 0
+                          ? read_checks(segment)
+                          : read_checks(segment.changes().deltas(location.layer - 1)));
+        }
+        found.push_back({id, checks[location.id_rank], location});
+        return absl::OkStatus();
+      }));
+  return found;
 }
 
 absl::StatusOr<RowLocations> LocateRows(store::Store& store, const internal::Manifest& manifest,

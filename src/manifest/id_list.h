@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "common/status.h"
 #include "store/store.h"
@@ -50,6 +51,21 @@ using RowLocations = std::vector<std::optional<RowLocation>>;
 absl::Status VisitLiveIds(store::Store& store, const internal::Manifest& manifest, uint32_t shard,
                           absl::FunctionRef<bool(uint64_t)> select,
                           absl::FunctionRef<absl::Status(uint64_t, RowLocation)> visit);
+
+struct StoredId {
+  uint64_t id = 0;
+  // index::StringIdDigest::check, or 0 in a version with integer ids.
+  uint64_t check = 0;
+  std::optional<RowLocation> location;
+
+  bool operator<(const StoredId& other) const { return id < other.id; }
+};
+
+// Returns the live ids of `shard` whose index::GetStringHash is one of `hashes`.
+absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
+                                                    const internal::Manifest& manifest,
+                                                    uint32_t shard,
+                                                    const absl::flat_hash_set<uint64_t>& hashes);
 
 // Returns the location of each of the unique `ids`. Searches `shards`, or all shards.
 absl::StatusOr<RowLocations> LocateRows(store::Store& store, const internal::Manifest& manifest,

@@ -8,13 +8,12 @@
 #include <array>
 #include <charconv>
 #include <cmath>
-#include <map>
 
 #include "common/digest.h"
-#include "common/parallel.h"
 #include "index/columns/value.h"
 #include "manifest/byte_view.h"
 #include "manifest/stored_shard.h"
+#include "manifest/tag_digests.h"
 
 namespace lockstep::manifest {
 namespace {
@@ -35,8 +34,6 @@ constexpr std::string_view kAttributePrefix = "attribute ";
 constexpr size_t kChecksumSize = 2;
 // A request to an object store takes about as long as the transfer of this many bytes.
 constexpr size_t kRequestCostBytes = 1 << 20;
-// Each read may have to load a segment.
-constexpr size_t kMaxConcurrentReadCount = 4;
 
 std::string GetDigestsKey(const internal::BlobReference& blob) {
   return std::string(kRowDigestsPrefix) + blob.digest();
@@ -172,7 +169,8 @@ absl::Status ReadStoredRows(store::Store& store, const internal::BlobReference& 
 }  // namespace
 
 size_t GetDigestSize(std::string_view field) {
-  if (field == kVectorField) return sizeof(VectorDigest);
+  if (field == kVectorField || field == kLastVectorField) return sizeof(VectorDigest);
+  if (field == kTagFieldsField) return sizeof(TagFieldDigest);
   return field == kVectorSumsField ? sizeof(VectorSums) : kHashSize;
 }
 
@@ -194,7 +192,7 @@ float MeasureDistance(std::string_view left, std::string_view right) {
 }
 
 RowDigests::RowDigests(const internal::Manifest& manifest, size_t row_count)
-    : fields_{std::string(kVectorField), std::string(kVectorSumsField), "tags"},
+    : fields_{std::string(kVectorField), std::string(kVectorSumsField), std::string(kTagsField)},
       row_size_(kChecksumSize) {
   for (const auto& attribute : manifest.columns().attributes()) {
     fields_.push_back(std::string(kAttributePrefix) + attribute.name());
@@ -266,32 +264,23 @@ absl::Status PutLayerDigests(store::Store& store, const internal::BlobReference&
 absl::StatusOr<RowDigests> ReadRowDigests(store::Store& store, const internal::Manifest& manifest,
                                           std::span<const uint64_t> ids,
                                           const RowLocations& locations) {
-  std::vector<std::map<uint16_t, std::vector<uint32_t>>> rows_by_layer(manifest.segments_size());
-  for (uint32_t row = 0; row < ids.size(); ++row) {
-    if (const auto& found = locations[row])
-      rows_by_layer[found->shard][found->layer].push_back(row);
-  }
   RowDigests digests(manifest, ids.size());
-  const auto read_shard = [&](size_t shard) -> absl::Status {
-    StoredShard stored(store, manifest.segments(static_cast<int>(shard)));
-    for (const auto& [layer, rows] : rows_by_layer[shard]) {
-      absl::Status status = ReadStoredRows(store, stored.GetBlob(layer), stored.GetRowCount(layer),
-                                           rows, ids, locations, digests);
-      if (status.ok()) continue;
-      if (!absl::IsDataLoss(status)) return status;
-      LOCKSTEP_ASSIGN_OR_RETURN(const ShardLayer loaded, stored.LoadLayer(layer));
-      const std::string bytes = ComputeLayerDigests(*loaded.segment);
-      PutLayerDigests(store, stored.GetBlob(layer), bytes).IgnoreError();
-      if (bytes.size() != stored.GetRowCount(layer) * digests.GetRowSize()) {
-        return absl::DataLossError(
-            fmt::format("segment {} does not match its manifest", stored.GetBlob(layer).digest()));
-      }
-      for (const uint32_t row : rows) digests.CopyRow(row, bytes, locations[row]->id_rank);
+  const auto read_layer = [&](StoredShard& stored, size_t layer,
+                              std::span<const uint32_t> rows) -> absl::Status {
+    absl::Status status = ReadStoredRows(store, stored.GetBlob(layer), stored.GetRowCount(layer),
+                                         rows, ids, locations, digests);
+    if (!absl::IsDataLoss(status)) return status;
+    LOCKSTEP_ASSIGN_OR_RETURN(const ShardLayer loaded, stored.LoadLayer(layer));
+    const std::string bytes = ComputeLayerDigests(*loaded.segment);
+    PutLayerDigests(store, stored.GetBlob(layer), bytes).IgnoreError();
+    if (bytes.size() != stored.GetRowCount(layer) * digests.GetRowSize()) {
+      return absl::DataLossError(
+          fmt::format("segment {} does not match its manifest", stored.GetBlob(layer).digest()));
     }
+    for (const uint32_t row : rows) digests.CopyRow(row, bytes, locations[row]->id_rank);
     return absl::OkStatus();
   };
-  LOCKSTEP_RETURN_IF_ERROR(
-      RunInParallel(rows_by_layer.size(), read_shard, kMaxConcurrentReadCount));
+  LOCKSTEP_RETURN_IF_ERROR(VisitLayers(store, manifest, locations, read_layer));
   return digests;
 }
 

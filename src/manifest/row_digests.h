@@ -27,6 +27,11 @@ inline constexpr std::string_view kRowDigestsPrefix = "digests/";
 inline constexpr std::string_view kVectorField = "vector";
 // 8 sums of the vector's values, as bfloat16. Only for the comparison with sampled changes.
 inline constexpr std::string_view kVectorSumsField = "vector sums";
+inline constexpr std::string_view kTagsField = "tags";
+// These two occur only in upsert logs: the digest of the vector that an item had last, after the
+// upsert, and a TagFieldDigest.
+inline constexpr std::string_view kLastVectorField = "last vector";
+inline constexpr std::string_view kTagFieldsField = "tag fields";
 
 inline bool IsVectorField(std::string_view field) {
   return field == kVectorField || field == kVectorSumsField;

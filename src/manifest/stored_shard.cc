@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
+
+#include "common/parallel.h"
 
 namespace lockstep::manifest {
 
@@ -73,6 +76,27 @@ absl::StatusOr<std::vector<StoredShard::LayerRows>> StoredShard::FindLiveRows(
   if (ids.empty()) return found;
   return absl::DataLossError(
       fmt::format("segment {} and its deltas lack id {}", reference_.blob().digest(), ids.front()));
+}
+
+absl::Status VisitLayers(
+    store::Store& store, const internal::Manifest& manifest, const RowLocations& locations,
+    absl::FunctionRef<absl::Status(StoredShard&, size_t layer, std::span<const uint32_t> rows)>
+        visit) {
+  // Each visit may have to load a segment.
+  constexpr size_t kMaxConcurrentShardCount = 4;
+  std::vector<std::map<uint16_t, std::vector<uint32_t>>> rows_by_layer(manifest.segments_size());
+  for (uint32_t row = 0; row < locations.size(); ++row) {
+    if (const auto& found = locations[row])
+      rows_by_layer[found->shard][found->layer].push_back(row);
+  }
+  const auto visit_shard = [&](size_t shard) -> absl::Status {
+    StoredShard stored(store, manifest.segments(static_cast<int>(shard)));
+    for (const auto& [layer, rows] : rows_by_layer[shard]) {
+      LOCKSTEP_RETURN_IF_ERROR(visit(stored, layer, rows));
+    }
+    return absl::OkStatus();
+  };
+  return RunInParallel(rows_by_layer.size(), visit_shard, kMaxConcurrentShardCount);
 }
 
 }  // namespace lockstep::manifest

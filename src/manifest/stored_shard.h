@@ -10,6 +10,7 @@
 #include "common/status.h"
 #include "index/segment/partial_segment.h"
 #include "manifest/delta.h"
+#include "manifest/id_list.h"
 #include "store/store.h"
 
 namespace lockstep::manifest {
@@ -57,5 +58,12 @@ class StoredShard {
   const internal::SegmentReference& reference_;
   std::vector<Layer> layers_;
 };
+
+// Calls `visit` with each layer that has some of `locations`, and with their indexes. The calls for
+// different shards are concurrent.
+absl::Status VisitLayers(
+    store::Store& store, const internal::Manifest& manifest, const RowLocations& locations,
+    absl::FunctionRef<absl::Status(StoredShard&, size_t layer, std::span<const uint32_t> rows)>
+        visit);
 
 }  // namespace lockstep::manifest

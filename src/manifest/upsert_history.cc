@@ -8,8 +8,11 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/escaping.h"
 #include "common/parallel.h"
+#include "index/columns/string_ids.h"
+#include "manifest/byte_view.h"
 #include "manifest/delta.h"
 #include "manifest/manifest.h"
+#include "manifest/tag_digests.h"
 
 namespace lockstep::manifest {
 namespace {
@@ -28,6 +31,41 @@ constexpr float kMinVectorMovement = 0.004F;
 // movement of the same size ends there with a probability below 1e-8.
 constexpr float kOldVectorRadius = 0.1F;
 
+// An id and its check, which is 0 if the id identifies the item by itself.
+using ItemKey = std::pair<uint64_t, uint64_t>;
+using IdField = google::protobuf::RepeatedField<uint64_t>;
+
+// Strings with one hash may exchange their ids between versions.
+ItemKey MakeItemKey(uint64_t id, uint64_t check) {
+  return {check == 0 ? id : index::GetStringHash(id), check};
+}
+
+ItemKey GetItemKey(const IdField& ids, const IdField& checks, int index) {
+  return MakeItemKey(ids[index], index < checks.size() ? checks[index] : 0);
+}
+
+ItemKey GetChangedItem(const UpsertChanges& changes, size_t row) {
+  return {changes.ids[row], changes.id_checks.empty() ? 0 : changes.id_checks[row]};
+}
+
+void AddItem(ItemKey item, IdField& ids, IdField& checks) {
+  if (item.second != 0 || !checks.empty()) {
+    checks.Resize(ids.size(), 0);
+    checks.Add(item.second);
+  }
+  ids.Add(item.first);
+}
+
+void AddValue(ItemKey item, std::string_view digest, UpsertLog::OldValues& values) {
+  AddItem(item, *values.mutable_ids(), *values.mutable_id_checks());
+  values.mutable_digests()->append(digest);
+}
+
+std::string_view GetValue(const UpsertLog::OldValues& values, int index) {
+  const size_t digest_size = GetDigestSize(values.field());
+  return std::string_view(values.digests()).substr(index * digest_size, digest_size);
+}
+
 // Returns the distance within which a vector is the old one and not the new one, or 0 if it did not
 // move.
 float ComputeOldVectorRadius(std::string_view old_digest, std::string_view new_digest) {
@@ -36,7 +74,7 @@ float ComputeOldVectorRadius(std::string_view old_digest, std::string_view new_d
 }
 
 // Does nothing if the two digests are those of one value. A deleted row has an empty one.
-void AddOldValue(uint64_t id, std::string_view old_digest, std::string_view new_digest,
+void AddOldValue(ItemKey item, std::string_view old_digest, std::string_view new_digest,
                  UpsertLog::OldValues& values) {
   if (old_digest == new_digest) return;
   if (IsVectorField(values.field())) {
@@ -44,8 +82,7 @@ void AddOldValue(uint64_t id, std::string_view old_digest, std::string_view new_
     if (radius == 0) return;
     values.add_radii(radius);
   }
-  values.add_ids(id);
-  values.mutable_digests()->append(old_digest);
+  AddValue(item, old_digest, values);
 }
 
 std::string ConvertSampledValue(std::string_view field, const std::string& value) {
@@ -71,7 +108,7 @@ absl::StatusOr<UpsertLog> ReadLog(store::Store& store, const internal::BlobRefer
     UpsertLog::OldValues& values = *log.add_old_values();
     values.set_field(change.field() == kVectorField ? std::string(kVectorSumsField)
                                                     : change.field());
-    AddOldValue(change.id(), ConvertSampledValue(values.field(), change.old_value()),
+    AddOldValue({change.id(), 0}, ConvertSampledValue(values.field(), change.old_value()),
                 ConvertSampledValue(values.field(), change.new_value()), values);
   }
   log.clear_sampled_changes();
@@ -81,8 +118,13 @@ absl::StatusOr<UpsertLog> ReadLog(store::Store& store, const internal::BlobRefer
 void AddChanges(const UpsertChanges& changes, const RowDigests& old_digests, UpsertLog& log) {
   for (size_t row = 0; row < changes.ids.size(); ++row) {
     const bool is_written = row < changes.written_count;
-    if (is_written && !changes.base_locations[row]) log.add_added_ids(changes.ids[row]);
-    if (!is_written && changes.base_locations[row]) log.add_deleted_ids(changes.ids[row]);
+    if (is_written && !changes.base_locations[row]) {
+      AddItem(GetChangedItem(changes, row), *log.mutable_added_ids(),
+              *log.mutable_added_id_checks());
+    } else if (!is_written && changes.base_locations[row]) {
+      AddItem(GetChangedItem(changes, row), *log.mutable_deleted_ids(),
+              *log.mutable_deleted_id_checks());
+    }
   }
   for (const std::string& field : old_digests.GetFields()) {
     if (field == kVectorSumsField) continue;
@@ -91,26 +133,81 @@ void AddChanges(const UpsertChanges& changes, const RowDigests& old_digests, Ups
     for (size_t row = 0; row < changes.ids.size(); ++row) {
       if (!changes.base_locations[row]) continue;
       // A deleted item may be added again with other values.
-      AddOldValue(changes.ids[row], old_digests.GetDigest(row, field),
+      AddOldValue(GetChangedItem(changes, row), old_digests.GetDigest(row, field),
                   row < changes.written_count ? changes.written_digests.GetDigest(row, field) : "",
                   values);
     }
   }
 }
 
+// They stand for the vectors of the active version once that has another space.
+void AddLastVectors(const UpsertChanges& changes, const RowDigests& old_digests, UpsertLog& log) {
+  UpsertLog::OldValues& values = *log.add_old_values();
+  values.set_field(std::string(kLastVectorField));
+  for (size_t row = 0; row < changes.ids.size(); ++row) {
+    const std::string_view old_digest = old_digests.GetDigest(row, kVectorField);
+    if (row >= changes.written_count) {
+      if (changes.base_locations[row]) AddValue(GetChangedItem(changes, row), old_digest, values);
+    } else if (const auto digest = changes.written_digests.GetDigest(row, kVectorField);
+               digest != old_digest) {
+      AddValue(GetChangedItem(changes, row), digest, values);
+    }
+  }
+}
+
+// An export may have the old value of one field of the tags, and newer values of the others.
+absl::Status AddOldTagFields(store::Store& store, const internal::Manifest& base,
+                             const internal::Manifest& upserted, const UpsertChanges& changes,
+                             const RowDigests& old_digests, UpsertLog& log) {
+  const RowDigests no_digests(base, 1);
+  std::vector<ItemKey> items;
+  std::vector<uint64_t> written_ids;
+  RowLocations old_locations;
+  for (size_t row = 0; row < changes.ids.size(); ++row) {
+    const bool is_written = row < changes.written_count;
+    const std::string_view digest = is_written ? changes.written_digests.GetDigest(row, kTagsField)
+                                               : no_digests.GetDigest(0, kTagsField);
+    if (!changes.base_locations[row] || old_digests.HasDigest(row, kTagsField, digest)) continue;
+    items.push_back(GetChangedItem(changes, row));
+    old_locations.push_back(changes.base_locations[row]);
+    if (is_written) written_ids.push_back(changes.ids[row]);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      RowLocations new_locations,
+      LocateRows(store, upserted, written_ids, ListUnsharedShards(upserted, base)));
+  new_locations.resize(items.size());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto old_tags, ReadTagDigests(store, base, old_locations));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto new_tags, ReadTagDigests(store, upserted, new_locations));
+  UpsertLog::OldValues& values = *log.add_old_values();
+  values.set_field(std::string(kTagFieldsField));
+  for (size_t index = 0; index < items.size(); ++index) {
+    for (const TagFieldDigest& field : ListReplacedTagFields(old_tags[index], new_tags[index])) {
+      AddValue(items[index], ViewBytes(std::span(&field, 1)), values);
+    }
+  }
+  return absl::OkStatus();
+}
+
 // Keeps one list of them, because a pipeline may repeat all of its deletions in every upsert.
 absl::Status AddAbsentIds(store::Store& store, const UpsertChanges& changes, UpsertLog& head) {
-  std::vector<uint64_t> ids;
+  std::vector<ItemKey> items;
   for (size_t row = changes.written_count; row < changes.ids.size(); ++row) {
-    if (!changes.base_locations[row]) ids.push_back(changes.ids[row]);
+    if (!changes.base_locations[row]) items.push_back(GetChangedItem(changes, row));
   }
-  if (ids.empty()) return absl::OkStatus();
+  if (items.empty()) return absl::OkStatus();
   UpsertLog absent;
   if (head.has_absent_ids()) {
     LOCKSTEP_ASSIGN_OR_RETURN(absent, ReadLog(store, head.absent_ids()));
   }
-  ids = UniteIds(ids, std::span(absent.deleted_ids().data(), absent.deleted_ids_size()));
-  absent.mutable_deleted_ids()->Assign(ids.begin(), ids.end());
+  for (int index = 0; index < absent.deleted_ids_size(); ++index) {
+    items.push_back(GetItemKey(absent.deleted_ids(), absent.deleted_id_checks(), index));
+  }
+  std::ranges::sort(items);
+  items.erase(std::ranges::unique(items).begin(), items.end());
+  absent.Clear();
+  for (const ItemKey& item : items) {
+    AddItem(item, *absent.mutable_deleted_ids(), *absent.mutable_deleted_id_checks());
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(*head.mutable_absent_ids(),
                             store::PutBlob(store, absent.SerializeAsString()));
   return absl::OkStatus();
@@ -124,66 +221,124 @@ struct LostChanges {
   std::array<uint64_t, 3> lost_counts{};
 };
 
-// The rows of one version that have the ids of some logs.
+// The items of some logs, numbered as rows.
+struct LoggedItems {
+  absl::flat_hash_map<ItemKey, uint32_t> rows;
+  // index::GetStringHash of their ids.
+  absl::flat_hash_set<uint64_t> hashes;
+
+  void AddItems(const IdField& ids, const IdField& checks) {
+    for (int index = 0; index < ids.size(); ++index) {
+      rows.try_emplace(GetItemKey(ids, checks, index), rows.size());
+      hashes.insert(index::GetStringHash(ids[index]));
+    }
+  }
+  uint32_t GetRow(const IdField& ids, const IdField& checks, int index) const {
+    return rows.at(GetItemKey(ids, checks, index));
+  }
+};
+
+// The LoggedItems in one version.
 struct LoggedRows {
   RowLocations locations;
   RowDigests digests;
+  std::vector<TagDigests> tags;
 };
 
 // A shard that both versions have cannot differ, so its rows count as absent from both.
 absl::StatusOr<LoggedRows> ReadLoggedRows(store::Store& store, const internal::Manifest& version,
-                                          const internal::Manifest& other,
-                                          std::span<const uint64_t> ids, bool reads_digests) {
-  LoggedRows rows;
-  LOCKSTEP_ASSIGN_OR_RETURN(rows.locations,
-                            LocateRows(store, version, ids, ListUnsharedShards(version, other)));
+                                          const internal::Manifest& other, const LoggedItems& items,
+                                          bool reads_digests) {
+  LoggedRows rows = {.locations = RowLocations(items.rows.size())};
+  std::vector<uint64_t> ids(items.rows.size());
+  const std::vector<uint32_t> shards = ListUnsharedShards(version, other);
+  const auto search_shard = [&](size_t index) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto found,
+                              FindStoredIds(store, version, shards[index], items.hashes));
+    for (const StoredId& stored : found) {
+      for (const uint64_t check : {stored.check, uint64_t{0}}) {
+        const auto item = items.rows.find(MakeItemKey(stored.id, check));
+        if (item == items.rows.end()) continue;
+        rows.locations[item->second] = stored.location;
+        ids[item->second] = stored.id;
+      }
+    }
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(ids.empty() ? 0 : shards.size(), search_shard));
   if (!reads_digests) return rows;
   LOCKSTEP_ASSIGN_OR_RETURN(rows.digests, ReadRowDigests(store, version, ids, rows.locations));
   return rows;
 }
 
-// Returns whether `row` has the old value `index` of `values` in `candidate`, and not in `active`.
-// That is null if the active version has no comparable value.
-bool RestoresOldValue(const RowDigests& candidate, const RowDigests* active, size_t row,
-                      const UpsertLog::OldValues& values, int index) {
-  const std::string& field = values.field();
-  const size_t digest_size = GetDigestSize(field);
-  const auto old_digest =
-      std::string_view(values.digests()).substr(index * digest_size, digest_size);
-  if (!IsVectorField(field)) {
-    return candidate.HasDigest(row, field, old_digest) &&
-           (active == nullptr || !active->HasDigest(row, field, old_digest));
+// Sets `rows.tags` for the items that have old tag fields in `log`, and other tags in `other`.
+absl::Status ReadDifferentTags(store::Store& store, const internal::Manifest& version,
+                               const UpsertLog& log, const LoggedItems& items,
+                               const LoggedRows& other, LoggedRows& rows) {
+  RowLocations locations(items.rows.size());
+  for (const UpsertLog::OldValues& values : log.old_values()) {
+    for (int index = 0; values.field() == kTagFieldsField && index < values.ids_size(); ++index) {
+      const uint32_t row = items.GetRow(values.ids(), values.id_checks(), index);
+      if (rows.digests.GetDigest(row, kTagsField) != other.digests.GetDigest(row, kTagsField)) {
+        locations[row] = rows.locations[row];
+      }
+    }
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(rows.tags, ReadTagDigests(store, version, locations));
+  return absl::OkStatus();
+}
+
+// For a field other than the vector.
+bool HasValue(const LoggedRows& rows, size_t row, std::string_view field, std::string_view digest) {
+  if (!rows.locations[row]) return false;
+  if (field != kTagFieldsField) return rows.digests.HasDigest(row, field, digest);
+  TagFieldDigest tag_field;
+  digest.copy(reinterpret_cast<char*>(&tag_field), sizeof(tag_field));
+  return HasTagField(rows.tags[row], tag_field);
+}
+
+// `current_digest` is empty if the item has no current vector in the space of the other two.
+bool IsOldVector(std::string_view digest, std::string_view old_digest, float radius,
+                 std::string_view current_digest) {
   // A later upsert may have moved the vector back towards the old one, or added it again near it.
-  float radius = values.radii(index);
-  if (active != nullptr) {
-    radius = std::min(radius, ComputeOldVectorRadius(old_digest, active->GetDigest(row, field)));
+  if (!current_digest.empty()) {
+    radius = std::min(radius, ComputeOldVectorRadius(old_digest, current_digest));
   }
-  return MeasureDistance(candidate.GetDigest(row, field), old_digest) < radius;
+  return MeasureDistance(digest, old_digest) < radius;
+}
+
+using LastVectors = absl::flat_hash_map<ItemKey, std::string>;
+
+// `log` lists the newest values first, and is older than those that `last_vectors` has.
+void CollectLastVectors(const UpsertLog& log, LastVectors& last_vectors) {
+  for (const UpsertLog::OldValues& values : log.old_values()) {
+    for (int index = 0; values.field() == kLastVectorField && index < values.ids_size(); ++index) {
+      last_vectors.try_emplace(GetItemKey(values.ids(), values.id_checks(), index),
+                               GetValue(values, index));
+    }
+  }
 }
 
 absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
                               const internal::Manifest& active, const internal::Manifest& candidate,
-                              LostChanges& lost) {
-  absl::flat_hash_map<uint64_t, uint32_t> rows_by_id;
-  std::vector<uint64_t> ids;
-  const auto add_ids = [&](const auto& logged_ids) {
-    for (const uint64_t id : logged_ids) {
-      if (rows_by_id.try_emplace(id, ids.size()).second) ids.push_back(id);
-    }
-  };
-  for (const UpsertLog::OldValues& values : log.old_values()) add_ids(values.ids());
-  const bool has_values = !ids.empty();
-  add_ids(log.deleted_ids());
-  add_ids(log.added_ids());
-  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedRows after,
-                            ReadLoggedRows(store, candidate, active, ids, has_values));
-  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedRows before,
-                            ReadLoggedRows(store, active, candidate, ids, has_values));
+                              const LastVectors& last_vectors, LostChanges& lost) {
+  LoggedItems items;
+  for (const UpsertLog::OldValues& values : log.old_values()) {
+    if (values.field() != kLastVectorField) items.AddItems(values.ids(), values.id_checks());
+  }
+  const bool has_values = !items.rows.empty();
+  items.AddItems(log.deleted_ids(), log.deleted_id_checks());
+  items.AddItems(log.added_ids(), log.added_id_checks());
+  LOCKSTEP_ASSIGN_OR_RETURN(LoggedRows after,
+                            ReadLoggedRows(store, candidate, active, items, has_values));
+  LOCKSTEP_ASSIGN_OR_RETURN(LoggedRows before,
+                            ReadLoggedRows(store, active, candidate, items, has_values));
+  LOCKSTEP_RETURN_IF_ERROR(ReadDifferentTags(store, candidate, log, items, before, after));
+  LOCKSTEP_RETURN_IF_ERROR(ReadDifferentTags(store, active, log, items, after, before));
 
   // An item counts once per kind, and is lost once.
-  std::vector<uint8_t> compared_kinds(ids.size());
-  std::vector<bool> is_lost(ids.size());
+  std::vector<uint8_t> compared_kinds(items.rows.size());
+  std::vector<bool> is_lost(items.rows.size());
   const auto count_change = [&](ChangeKind kind, uint32_t row, bool is_undone) {
     lost.compared_counts[kind] += (compared_kinds[row] >> kind & 1) ^ 1;
     compared_kinds[row] |= 1 << kind;
@@ -191,38 +346,52 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
     is_lost[row] = true;
     ++lost.lost_counts[kind];
   };
-  for (const uint64_t id : log.deleted_ids()) {
-    const uint32_t row = rows_by_id.at(id);
+  for (int index = 0; index < log.deleted_ids_size(); ++index) {
+    const uint32_t row = items.GetRow(log.deleted_ids(), log.deleted_id_checks(), index);
     count_change(kDeleted, row, after.locations[row] && !before.locations[row]);
   }
-  for (const uint64_t id : log.added_ids()) {
-    const uint32_t row = rows_by_id.at(id);
+  for (int index = 0; index < log.added_ids_size(); ++index) {
+    const uint32_t row = items.GetRow(log.added_ids(), log.added_id_checks(), index);
     count_change(kAdded, row, !after.locations[row] && before.locations[row]);
   }
+  const auto get_current_vector = [&](const ItemKey& item, uint32_t row, std::string_view field) {
+    if (active.space() == candidate.space()) {
+      return before.locations[row] ? before.digests.GetDigest(row, field) : std::string_view();
+    }
+    const auto last = field == kVectorField ? last_vectors.find(item) : last_vectors.end();
+    return last != last_vectors.end() ? std::string_view(last->second) : std::string_view();
+  };
   for (const UpsertLog::OldValues& values : log.old_values()) {
-    const bool is_comparable =
-        !IsVectorField(values.field()) || active.space() == candidate.space();
-    for (int index = 0; index < values.ids_size(); ++index) {
-      const uint32_t row = rows_by_id.at(values.ids(index));
+    const std::string& field = values.field();
+    for (int index = 0; field != kLastVectorField && index < values.ids_size(); ++index) {
+      const ItemKey item = GetItemKey(values.ids(), values.id_checks(), index);
+      const uint32_t row = items.rows.at(item);
       if (!after.locations[row] || (is_lost[row] && !before.locations[row])) continue;
-      const RowDigests* active_digests =
-          is_comparable && before.locations[row] ? &before.digests : nullptr;
+      const std::string_view old_digest = GetValue(values, index);
       count_change(kReplaced, row,
-                   RestoresOldValue(after.digests, active_digests, row, values, index));
+                   IsVectorField(field)
+                       ? IsOldVector(after.digests.GetDigest(row, field), old_digest,
+                                     values.radii(index), get_current_vector(item, row, field))
+                       : HasValue(after, row, field, old_digest) &&
+                             !HasValue(before, row, field, old_digest));
     }
   }
   return absl::OkStatus();
 }
 
-// Returns the changes of all `blobs`. The flag of a blob says whether to include its vectors.
+// Returns the changes of all `blobs`, with the newest values first, like `blobs`. The flag of a
+// blob says whether to include its vectors.
 absl::StatusOr<UpsertLog> ReadBatch(
     store::Store& store, std::span<const std::pair<internal::BlobReference, bool>> blobs) {
   std::vector<UpsertLog> logs(blobs.size());
   const auto read_blob = [&](size_t index) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(logs[index], ReadLog(store, blobs[index].first));
     for (UpsertLog::OldValues& values : *logs[index].mutable_old_values()) {
-      if (IsVectorField(values.field()) && !blobs[index].second) values.Clear();
+      const bool has_vectors = IsVectorField(values.field()) || values.field() == kLastVectorField;
+      if (has_vectors && !blobs[index].second) values.Clear();
     }
+    auto& old_values = *logs[index].mutable_old_values();
+    std::reverse(old_values.pointer_begin(), old_values.pointer_end());
     return absl::OkStatus();
   };
   LOCKSTEP_RETURN_IF_ERROR(RunOnThreads(blobs.size(), read_blob, kReadThreadCount));
@@ -235,7 +404,7 @@ absl::StatusOr<UpsertLog> ReadBatch(
 
 absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
                                                             const internal::Manifest& base,
-                                                            const internal::UpsertSummary& summary,
+                                                            const internal::Manifest& upserted,
                                                             const UpsertChanges& changes) {
   internal::UpsertHistory history = base.upsert_history();
   if (changes.ids.empty()) return history;
@@ -250,6 +419,8 @@ absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
   references.set_allocated_absent_ids(head.release_absent_ids());
   LOCKSTEP_RETURN_IF_ERROR(AddAbsentIds(store, changes, references));
   AddChanges(changes, old_digests, head);
+  AddLastVectors(changes, old_digests, head);
+  LOCKSTEP_RETURN_IF_ERROR(AddOldTagFields(store, base, upserted, changes, old_digests, head));
   if (head.ByteSizeLong() > kMaxHeadBytes) {
     LOCKSTEP_ASSIGN_OR_RETURN(*references.add_parts(),
                               store::PutBlob(store, std::exchange(head, {}).SerializeAsString()));
@@ -257,6 +428,7 @@ absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
   head.MergeFrom(references);
   LOCKSTEP_ASSIGN_OR_RETURN(*history.mutable_sample(),
                             store::PutBlob(store, head.SerializeAsString()));
+  const internal::UpsertSummary& summary = upserted.upsert();
   history.set_upsert_count(history.upsert_count() + 1);
   history.set_added_count(history.added_count() + summary.added_count());
   history.set_replaced_count(history.replaced_count() + summary.replaced_count());
@@ -292,10 +464,12 @@ absl::Status CheckIncludesUpserts(store::Store& store,
       batch_bytes += blob.size_bytes();
     }
   }
+  LastVectors last_vectors;
   for (const auto& blobs : batches) {
     LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog batch, ReadBatch(store, blobs));
+    if (active.space() != candidate.space()) CollectLastVectors(batch, last_vectors);
     LostChanges lost;
-    LOCKSTEP_RETURN_IF_ERROR(CountLostChanges(store, batch, active, candidate, lost));
+    LOCKSTEP_RETURN_IF_ERROR(CountLostChanges(store, batch, active, candidate, last_vectors, lost));
     if (std::ranges::max(lost.lost_counts) == 0) continue;
     const auto format_count = [&](ChangeKind kind) {
       return fmt::format("{} of {}", lost.lost_counts[kind], lost.compared_counts[kind]);

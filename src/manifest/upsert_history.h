@@ -20,16 +20,19 @@ struct UpsertChanges {
   // The `written_count` ids that it writes, and then those that it deletes.
   std::vector<uint64_t> ids;
   size_t written_count = 0;
+  // Of `ids`: index::StringIdDigest::check. Empty for integer ids.
+  std::vector<uint64_t> id_checks;
   // Of `ids`.
   RowLocations base_locations;
   // Of the written rows, as they are stored.
   RowDigests written_digests;
 };
 
-// Returns the history of `base` followed by `changes`, and writes its log.
+// Returns the history of `base` followed by `changes`, and writes its log. `upserted` has the
+// segments and the summary of the upsert.
 absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
                                                             const internal::Manifest& base,
-                                                            const internal::UpsertSummary& summary,
+                                                            const internal::Manifest& upserted,
                                                             const UpsertChanges& changes);
 
 // Returns `log` and the blobs that it refers to. Fails with DATA_LOSS if it is missing or corrupt.
@@ -39,7 +42,7 @@ absl::StatusOr<std::vector<internal::BlobReference>> ListLogBlobs(
 // Fails with FAILED_PRECONDITION and the figures if `candidate` has a value that an upsert of
 // `logs` replaced and that `active` does not have. Fails with DATA_LOSS if a blob is corrupt, and
 // other errors are transient. Reads the id lists and row digests of the shards that the two do not
-// share.
+// share, and their tags where those of a changed item differ.
 absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,

@@ -175,7 +175,14 @@ absl::StatusOr<ChangeSet> MakeChangeSet(store::Store& store, const internal::Man
   rows.written_digests = manifest::RowDigests(base, rows.written_count);
   rows.ids.insert(rows.ids.end(), deleted_ids.begin(), deleted_ids.end());
   if (resolved) {
-    for (const uint64_t id : rows.ids) rows.base_locations.push_back(resolved->base_locations[id]);
+    absl::flat_hash_map<uint64_t, uint64_t> checks(resolved->ids.size());
+    for (size_t index = 0; index < resolved->ids.size(); ++index) {
+      checks[resolved->ids[index]] = resolved->checks[index];
+    }
+    for (const uint64_t id : rows.ids) {
+      rows.base_locations.push_back(resolved->base_locations[id]);
+      rows.id_checks.push_back(checks[id]);
+    }
   } else {
     LOCKSTEP_ASSIGN_OR_RETURN(rows.base_locations, manifest::LocateRows(store, base, rows.ids));
   }

@@ -13,46 +13,14 @@
 namespace lockstep::builder {
 namespace {
 
+using manifest::StoredId;
+
 struct InputId {
   index::StringIdDigest digest;
   uint32_t position = 0;
 
   auto operator<=>(const InputId&) const = default;
 };
-
-struct StoredId {
-  uint64_t id = 0;
-  uint64_t check = 0;
-  std::optional<manifest::RowLocation> location;
-
-  bool operator<(const StoredId& other) const { return id < other.id; }
-};
-
-// Returns the live ids of `shard` that have one of `hashes`.
-absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
-                                                    const internal::Manifest& base, uint32_t shard,
-                                                    const absl::flat_hash_set<uint64_t>& hashes) {
-  const internal::SegmentReference& segment = base.segments(static_cast<int>(shard));
-  std::vector<std::vector<uint64_t>> layer_checks(1 + segment.changes().deltas_size());
-  const auto read_checks = [&](const auto& layer) {
-    return manifest::ReadIds(store, layer.id_checks(), layer.row_count());
-  };
-  std::vector<StoredId> found;
-  LOCKSTEP_RETURN_IF_ERROR(manifest::VisitLiveIds(
-      store, base, shard, [&](uint64_t id) { return hashes.contains(index::GetStringHash(id)); },
-      [&](uint64_t id, manifest::RowLocation location) -> absl::Status {
-        std::vector<uint64_t>& checks = layer_checks[location.layer];
-        if (checks.empty()) {
-          LOCKSTEP_ASSIGN_OR_RETURN(
-              checks, location.layer == 0
-                          ? read_checks(segment)
-                          : read_checks(segment.changes().deltas(location.layer - 1)));
-        }
-        found.push_back({id, checks[location.id_rank], location});
-        return absl::OkStatus();
-      }));
-  return found;
-}
 
 // Returns them ascending.
 absl::StatusOr<std::vector<StoredId>> FindBaseIds(store::Store& store,
@@ -62,7 +30,8 @@ absl::StatusOr<std::vector<StoredId>> FindBaseIds(store::Store& store,
   for (const InputId& input : inputs) hashes.insert(input.digest.hash);
   std::vector<std::vector<StoredId>> shard_ids(base.segments_size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard], FindStoredIds(store, base, shard, hashes));
+    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard],
+                              manifest::FindStoredIds(store, base, shard, hashes));
     return absl::OkStatus();
   }));
   std::vector<StoredId> stored;
@@ -92,7 +61,8 @@ absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal
   tbb::parallel_sort(inputs);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<StoredId> stored, FindBaseIds(store, base, inputs));
 
-  ResolvedIds resolved = {.ids = std::vector<uint64_t>(inputs.size())};
+  ResolvedIds resolved = {.ids = std::vector<uint64_t>(inputs.size()),
+                          .checks = std::vector<uint64_t>(inputs.size())};
   resolved.base_locations.reserve(stored.size());
   auto next_stored = stored.begin();
   // The ids of the current hash that are taken, by the base or by earlier inputs.
@@ -105,6 +75,7 @@ absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal
       taken.push_back(*next_stored);
       resolved.base_locations[next_stored->id] = next_stored->location;
     }
+    resolved.checks[inputs[index].position] = check;
     uint64_t& id = resolved.ids[inputs[index].position];
     if (const auto same = std::ranges::find(taken, check, &StoredId::check); same != taken.end()) {
       id = same->id;

@@ -25,6 +25,8 @@ struct ResolvedIds {
   // By string. Equal strings have equal ids, and a string that is not in the base has an id that no
   // other string of the base or of the input has.
   std::vector<uint64_t> ids;
+  // By string: index::StringIdDigest::check.
+  std::vector<uint64_t> checks;
   // Includes those of `ids` that are live in the base.
   absl::flat_hash_map<uint64_t, std::optional<manifest::RowLocation>> base_locations;
 };

@@ -212,7 +212,7 @@ absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
   *builder.manifest.mutable_upsert() = changes.summary;
   LOCKSTEP_ASSIGN_OR_RETURN(
       *builder.manifest.mutable_upsert_history(),
-      manifest::ExtendUpsertHistory(store, base.manifest, changes.summary, changes.rows));
+      manifest::ExtendUpsertHistory(store, base.manifest, builder.manifest, changes.rows));
   builder.manifest.mutable_upsert()->set_written_bytes(
       CountNewBytes(base.manifest, builder.manifest));
   return PublishVersion(store, builder);
