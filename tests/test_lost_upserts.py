@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY
+from harness.shop import COLLIDING_IDS
 from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
 
 ITEM_COUNT = 3000
@@ -232,3 +233,97 @@ def test_rollback_past_upserts_needs_consent_or_the_changes(store, cluster):
     output = cluster.run_command("rollback", "--past-upserts", "--discard-upserts").stdout
     assert "withdraws 1 upsert that added 0, replaced 0 and deleted 2 items" in output
     assert get_active_version(cluster) == "v1"
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        ["rollback --past-upserts --discard-upserts", "rollout u2 --force"],
+        ["rollback --past-upserts --discard-upserts", "rollback --from=v1"],
+        ["rollout v1 --hold --discard-upserts", "activate v1", "rollback --from=v1"],
+        ["rollout v1 --discard-upserts", "rollout v2", "rollout u2 --force"],
+    ],
+)
+def test_return_to_discarded_upserts_protects_them_again(store, cluster, commands):
+    store.build_version("v2", replace(CATALOG, space="model-b"))
+    cluster.run_command("rollout", "v2")
+    roll_out_upsert(cluster, "u1", "v2", (NO_ROWS, [7]))
+    roll_out_upsert(cluster, "u2", "u1", (NO_ROWS, [8]))
+    for command in commands:
+        cluster.run_command(*command.split())
+    for flags in [[], ["--past-upserts"]]:
+        assert "2 upserts" in run_refused_command(cluster, "rollback", "--from=u2", *flags)
+
+
+def test_rollbacks_between_versions_with_the_same_changes_need_no_flag(store, cluster):
+    roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [7]))
+    store.build_version("v2", replace(store.versions["u1"].catalog, space="model-b"))
+    cluster.run_command("rollout", "v2")
+    for name in ["v2", "u1", "v2", "u1"]:
+        cluster.run_command("rollback", f"--from={name}")
+
+
+@pytest.mark.parametrize("arguments", [[], ["v2"], ["misspelt"]])
+def test_rollback_after_a_refused_activation_keeps_the_upsert(store, cluster, arguments):
+    roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [7]))
+    store.build_version("v2", replace(CATALOG, space="model-b"))
+    cluster.run_command("rollout", "v2", "--hold")
+    cluster.run_command("activate", *arguments, expected_status=1)
+    assert "activated nothing" in cluster.run_command("rollback", expected_status=1).stderr
+
+
+def build_version(store, name, *arguments, **options):
+    lockstep.build_version(store.uri, name, *arguments, binary=BINARY, **options)
+
+
+@pytest.mark.parametrize("tag_fields", [[], ["stock", "*"]])
+def test_old_value_of_one_tag_field_is_refused(store, start_cluster, tag_fields):
+    def build_export(name, *first_tags):
+        tags = [*first_tags, *CATALOG.tags[3:]]
+        build_version(store, name, "a", CATALOG.vectors, tags=tags, tag_fields=["stock", "age"])
+
+    old_tags = [["stock=yes"], [], ["listed", "red"]]
+    new_tags = [["stock=no"], ["stock=no"], ["blue"]]
+    build_export("v1", *([*tags, "age=1"] for tags in old_tags))
+    upsert_tags = new_tags if tag_fields else [[*tags, "age=1"] for tags in new_tags]
+    options = {"ids": [0, 1, 2], "tags": upsert_tags, "tag_fields": tag_fields}
+    build_version(store, "u1", base="v1", upsert=True, **options)
+    cluster = start_cluster()
+    for name in ["v1", "u1"]:
+        cluster.run_command("rollout", name)
+    build_export("stale", *([*tags, "age=2", "popular"] for tags in old_tags))
+    assert "3 of 3 replaced" in run_refused_command(cluster, "rollout", "stale")
+    build_export("newer", ["stock=no", "age=2"], ["stock=low", "age=1"], ["green"])
+    cluster.run_command("rollout", "newer")
+
+
+def test_last_vector_of_a_space_is_no_old_value_after_another_space(store, cluster):
+    rows = CATALOG.select_rows(np.arange(1, 3))
+    roll_out_upsert(cluster, "u1", "v1", (replace(rows, vectors=-rows.vectors), [0]))
+    roll_out_upsert(cluster, "u2", "u1", (CATALOG.select_rows(np.arange(2)), []))
+    current = store.versions["u2"].catalog
+    store.build_version("v2", replace(current, vectors=-current.vectors, space="model-b"))
+    cluster.run_command("rollout", "v2")
+    store.build_version("stale", CATALOG)
+    assert "1 of 3 replaced" in run_refused_command(cluster, "rollout", "stale")
+    store.build_version("current", current)
+    cluster.run_command("rollout", "current", "--dry-run")
+
+
+@pytest.mark.parametrize("deleted_id", COLLIDING_IDS)
+def test_string_ids_with_one_hash_are_different_items(store, start_cluster, deleted_id):
+    ids = [*COLLIDING_IDS, *(f"item-{row}" for row in range(2, ITEM_COUNT))]
+
+    def build_export(name, omitted_id):
+        rows = [row for row in range(ITEM_COUNT) if ids[row] != omitted_id]
+        build_version(store, name, "a", CATALOG.vectors[rows], ids=[ids[row] for row in rows])
+
+    build_export("v1", None)
+    build_version(store, "u1", base="v1", upsert=True, delete_ids=[deleted_id])
+    cluster = start_cluster()
+    for name in ["v1", "u1"]:
+        cluster.run_command("rollout", name)
+    build_export("stale", *set(COLLIDING_IDS) - {deleted_id})
+    assert "1 of 1 deleted" in run_refused_command(cluster, "rollout", "stale")
+    build_export("current", deleted_id)
+    cluster.run_command("rollout", "current")

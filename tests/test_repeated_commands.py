@@ -53,7 +53,9 @@ def test_activate_releases_only_the_intended_version(cluster):
     assert "the held version is v4" in run_refused(cluster, "activate", "v3")
     assert get_activation(cluster) == ("v2", 2)
     cluster.run_command("activate", "v4")
-    run_refused(cluster, "activate", "v4")
+    # A retried job succeeds, and activates nothing.
+    cluster.run_command("activate", "v4")
+    run_refused(cluster, "activate")
     assert get_activation(cluster) == ("v4", 3)
 
 

@@ -37,6 +37,15 @@ bool IsHeldForUpserts(const v1::Rollout& rollout) {
   return rollout.phase() == v1::ROLLOUT_PHASE_STAGED && !rollout.reason().empty();
 }
 
+// The refusal is the outcome of its command even if it cannot be recorded.
+void RecordRefusal(Leader& leader, const std::string& version, bool is_upsert) {
+  const bool is_valid = manifest::ValidateName("version", version).ok();
+  const auto command = [&](TableUpdate& update) {
+    return RecordRefusedRollout(update, is_valid ? version : "(invalid name)", is_upsert);
+  };
+  leader.RunInternalCommand("refusal", command).IgnoreError();
+}
+
 }  // namespace
 
 absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replicas) const {
@@ -91,14 +100,7 @@ absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
     LOCKSTEP_RETURN_IF_ERROR(archive_.GetTables().WaitForCommands(state->term));
     response.set_rollout_id(*rollout_id);
   } else {
-    // The refusal is the outcome even if it cannot be recorded.
-    const std::string version = manifest::ValidateName("version", request.version()).ok()
-                                    ? request.version()
-                                    : "(invalid name)";
-    const auto command = [&](TableUpdate& update) {
-      return RecordRefusedRollout(update, version, is_upsert);
-    };
-    leader_.RunInternalCommand("refusal", command).IgnoreError();
+    RecordRefusal(leader_, request.version(), is_upsert);
   }
   return rollout_id.status();
 }
@@ -310,9 +312,11 @@ absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
   UpsertComparison comparison;
+  const v1::Rollout* named = nullptr;
   for (const v1::Rollout& rollout : table.controller().rollouts()) {
     if (rollout.epoch() != 0 || HasEnded(rollout)) continue;
     const bool is_named = request.version().empty() || request.version() == rollout.version();
+    if (is_named && (named == nullptr || named->upsert())) named = &rollout;
     if (is_named && !request.discard_upserts() && !MayReplaceUpserts(table, rollout)) {
       comparison = CompareWithUpserts(store_, table, GetTargetVersion(table, rollout.upsert()));
     }
@@ -323,7 +327,13 @@ absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
         ReleaseUpsertHold(update, rollout_id, comparison, request.discard_upserts()));
     return rollout_id;
   };
-  return RunCommand(request.header(), command, response);
+  absl::Status status = RunCommand(request.header(), command, response);
+  const std::string& version = named != nullptr ? named->version() : request.version();
+  if (!status.ok() && !absl::IsUnavailable(status) && !version.empty() &&
+      version != table.active().name()) {
+    RecordRefusal(leader_, version, named != nullptr && named->upsert());
+  }
+  return status;
 }
 
 absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& call,

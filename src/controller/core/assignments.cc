@@ -100,9 +100,10 @@ void AddUpsertSegments(const internal::RoutingTable& table, SegmentList& list) {
   }
 }
 
-// A replica holds the deltas of all versions that list its segment, each once.
+// A replica holds the deltas of all versions that list its segment, each once. Different segments
+// can have the same delta.
 void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
-  absl::flat_hash_set<std::string_view> delta_digests;
+  absl::flat_hash_set<std::pair<std::string_view, std::string_view>> delta_digests;
   const internal::VersionEntry* final_version = table.has_next()          ? &table.next()
                                                 : table.has_next_upsert() ? &table.next_upsert()
                                                                           : &table.active();
@@ -111,7 +112,7 @@ void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
   for (const internal::VersionEntry* version : versions) {
     for (const internal::SegmentEntry& entry : version->segments()) {
       for (int delta = 0; delta < entry.deltas_size(); ++delta) {
-        if (!delta_digests.insert(entry.deltas(delta).digest()).second) continue;
+        if (!delta_digests.emplace(entry.digest(), entry.deltas(delta).digest()).second) continue;
         PlacementSegment& segment = list.segments[list.indexes.at(entry.digest())];
         const uint64_t size_bytes = cluster::GetIndexBytes(*version, entry, delta);
         segment.size_bytes += size_bytes;

@@ -34,6 +34,15 @@ absl::StatusOr<v1::Rollout*> FindUnnamedRollout(TableUpdate& update, std::string
                   full->version(), upsert->version(), command));
 }
 
+bool IsAwaitingActivation(const v1::Rollout* rollout) {
+  return rollout != nullptr &&
+         (rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE || rollout->options().hold());
+}
+
+absl::Status MakeNoHoldError() {
+  return absl::FailedPreconditionError("no rollout is waiting to be activated");
+}
+
 absl::Status CheckIsActive(const TableUpdate& update, const std::string& version) {
   if (version == update.table.active().name()) return absl::OkStatus();
   return absl::FailedPreconditionError(
@@ -94,7 +103,8 @@ absl::StatusOr<uint64_t> BeginRollback(TableUpdate& update, bool upsert,
                                      update.table.active().upsert_history());
   if (!upsert && !withdrawn_upserts.empty() && !discards_upserts) {
     return absl::FailedPreconditionError(fmt::format(
-        "a rollback to version {0} would undo {1}; add --discard-upserts to roll back at once, or "
+        "a rollback to version {0} would undo {1}; add --past-upserts --discard-upserts to roll "
+        "back at once, or "
         "build those changes with `build --base {0} --upsert` and roll that version out with "
         "--force",
         version.name(), withdrawn_upserts));
@@ -129,7 +139,7 @@ absl::StatusOr<uint64_t> RecordRefusedRollout(TableUpdate& update, const std::st
 
 absl::StatusOr<uint64_t> ReleaseHold(TableUpdate& update) {
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::Rollout* open, FindUnnamedRollout(update, "activate"));
-  if (open == nullptr) return ReleaseHoldOf(update, "");
+  if (!IsAwaitingActivation(open)) return MakeNoHoldError();
   const std::string dropped = FindOtherDroppedHold(update, open->version());
   if (!dropped.empty() && open->phase() != v1::ROLLOUT_PHASE_ACTIVE) {
     return absl::FailedPreconditionError(fmt::format(
@@ -142,10 +152,14 @@ absl::StatusOr<uint64_t> ReleaseHold(TableUpdate& update) {
 
 absl::StatusOr<uint64_t> ReleaseHoldOf(TableUpdate& update, const std::string& version) {
   v1::Rollout* rollout = FindNamedRollout(update, version);
-  if (rollout == nullptr ||
-      (rollout->phase() == v1::ROLLOUT_PHASE_ACTIVE && !rollout->options().hold())) {
-    return absl::FailedPreconditionError("no rollout is waiting to be activated");
+  // A repeated command returns the rollout that has activated the version.
+  if (version == update.table.active().name()) {
+    for (const v1::Rollout& earlier : update.GetState().rollouts()) {
+      if (earlier.version() == version && earlier.epoch() == update.table.epoch())
+        return earlier.id();
+    }
   }
+  if (!IsAwaitingActivation(rollout)) return MakeNoHoldError();
   if (rollout->version() != version) {
     return absl::FailedPreconditionError(
         fmt::format("the held version is {}, not {:?}", rollout->version(), version));

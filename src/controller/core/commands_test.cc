@@ -154,6 +154,18 @@ TEST_F(CommandsTest, RollbackPastUpsertsAfterRefreshesNamesTheVersionBeforeTheBu
   EXPECT_EQ(GetActiveName(), "u1");
 }
 
+TEST_F(CommandsTest, WithdrawnVersionIsNotTheVersionBeforeTheBuild) {
+  Candidate base = second_;
+  for (const std::string name : {"r1", "r2"}) {
+    RunRollout(MakeVersion("withdrawn-" + name));
+    RunCommand(StartRollback);
+    base = MakeRefresh(name, base, {0});
+    RunRollout(base);
+    EXPECT_THAT(cluster_.ApplyCommand(RollBackPastUpserts),
+                HasError(StatusCode::kFailedPrecondition, "rollout v1 "));
+  }
+}
+
 TEST_F(CommandsTest, RefreshesDoNotDisplaceTheLogOfAnEarlierBuild) {
   const auto roll_out_upsert = [&](const std::string& name) {
     Candidate upsert = MakeUpsert(name, {.version = GetTable().active()}, {0}, 0);
@@ -186,6 +198,14 @@ TEST_F(CommandsTest, ReplacedHoldIsNotReportedAsActive) {
   EXPECT_THAT(GetRollout(id).reason(), HasSubstr("v3-1"));
   RunCommand(ReleaseHold);
   EXPECT_EQ(GetActiveName(), "v3-1");
+}
+
+TEST_F(CommandsTest, RepeatedActivationOfANamedVersionSucceeds) {
+  RunRollout(third_, MakeHoldOptions());
+  RunCommand(MakeActivateCommand("v3"));
+  RunCommand(MakeActivateCommand("v3"));
+  EXPECT_EQ(GetTable().epoch(), 3);
+  EXPECT_FALSE(cluster_.ApplyCommand(ReleaseHold).ok());
 }
 
 TEST_F(CommandsTest, RetriedJobEndsWithoutAHold) {

@@ -86,6 +86,7 @@ void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
   }
   if (rollout.options().hold() && rollout.options().discard_upserts() && !rollout.rollback()) {
     rollout.mutable_options()->set_discard_upserts(false);
+    if (!rollout.upsert()) update.GetMutableState().set_has_discarded_upserts(true);
     set_included_upserts(update.table.active().upsert_history());
   } else if (comparison.status.ok() && IsComparisonOf(comparison, update.table, rollout)) {
     set_included_upserts(comparison.history);
@@ -95,6 +96,7 @@ void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
 void ClearUpsertComparison(TableUpdate& update, bool upsert) {
   internal::ControllerState& state = update.GetMutableState();
   upsert ? state.clear_upsert_included_upserts() : state.clear_included_upserts();
+  if (!upsert) state.clear_has_discarded_upserts();
 }
 
 absl::Status CheckUpsertComparison(const UpsertComparison& comparison, const std::string& version) {

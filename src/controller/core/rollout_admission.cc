@@ -75,22 +75,45 @@ absl::Status CheckUpserts(const Candidate& candidate, const v1::RolloutOptions& 
   return CheckUpsertComparison(candidate.upserts, candidate.version.name());
 }
 
+absl::Status CheckBaseIsActive(const TableUpdate& update, const Candidate& candidate,
+                               const v1::RolloutOptions& options) {
+  const internal::VersionEntry& active = update.table.active();
+  if (!options.force() && !candidate.base_manifest_digest.empty() &&
+      candidate.base_manifest_digest != active.manifest().digest()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "version {} is {} of base {}, which is not the active version ({}); rebuild it on "
+        "the active version or use --force",
+        candidate.version.name(), candidate.version.upsert() ? "an upsert" : "a refresh",
+        candidate.base_name, update.table.has_active() ? active.name() : "none"));
+  }
+  return absl::OkStatus();
+}
+
+// Like CheckMayStage, but a version that no retry can admit is refused for its base.
+absl::Status CheckMayStageCandidate(TableUpdate& update, const Candidate& candidate,
+                                    const v1::RolloutOptions& options, bool upsert) {
+  absl::Status status = CheckMayStage(update, candidate.version, upsert);
+  const auto is_base_pending = [&](bool is_upsert) {
+    return candidate.base_manifest_digest ==
+           GetPendingVersion(update, is_upsert).manifest().digest();
+  };
+  if (!status.ok() && !is_base_pending(false) && !is_base_pending(true) &&
+      !IsSameVersion(candidate.version, update.table.active())) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckBaseIsActive(update, candidate, options));
+  }
+  return status;
+}
+
 absl::Status CheckContent(TableUpdate& update, const Candidate& candidate,
                           const v1::RolloutOptions& options) {
-  const internal::VersionEntry& active = update.table.active();
   if (IsUpsertOfHeldVersion(update, candidate.version)) {
     if (!options.hold()) {
       return absl::FailedPreconditionError(fmt::format(
           "version {} is an upsert of the held version {}; use --hold to hold it in its place",
           candidate.version.name(), candidate.base_name));
     }
-  } else if (!options.force() && !candidate.base_manifest_digest.empty() &&
-             candidate.base_manifest_digest != active.manifest().digest()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "version {} is {} of base {}, which is not the active version ({}); rebuild it on "
-        "the active version or use --force",
-        candidate.version.name(), candidate.version.upsert() ? "an upsert" : "a refresh",
-        candidate.base_name, update.table.has_active() ? active.name() : "none"));
+  } else {
+    LOCKSTEP_RETURN_IF_ERROR(CheckBaseIsActive(update, candidate, options));
   }
   LOCKSTEP_RETURN_IF_ERROR(candidate.content_check);
   if (!options.force()) LOCKSTEP_RETURN_IF_ERROR(candidate.source_check);
@@ -141,7 +164,7 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
       RetirePreviousVersion(update);
       *update.table.mutable_next() = std::move(next);
     }
-    LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(update));
+    LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(update, upsert));
     if (!options.force())
       LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, CountSearchThreads(update.reports)));
   }
@@ -237,7 +260,7 @@ absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& cand
     LOCKSTEP_RETURN_IF_ERROR(CheckValidatedEpoch(update, candidate, upsert));
     return JoinRollout(update, candidate, options, upsert);
   }
-  LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate.version, upsert));
+  LOCKSTEP_RETURN_IF_ERROR(CheckMayStageCandidate(update, candidate, options, upsert));
   if (IsSameVersion(candidate.version, update.table.active())) {
     return RepeatRollout(update, candidate.version, options, upsert);
   }
@@ -272,7 +295,7 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate
   if (IsSameVersion(candidate.version, GetPendingVersion(update, upsert))) {
     LOCKSTEP_RETURN_IF_ERROR(JoinRollout(update, candidate, options, upsert).status());
   } else {
-    LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate.version, upsert));
+    LOCKSTEP_RETURN_IF_ERROR(CheckMayStageCandidate(update, candidate, options, upsert));
     if (!IsSameVersion(candidate.version, update.table.active())) {
       LOCKSTEP_RETURN_IF_ERROR(CheckContent(update, candidate, options));
     }

@@ -10,16 +10,18 @@
 #include "controller/core/versions.h"
 #include "controller/planner/dry_run.h"
 #include "controller/planner/release.h"
+#include "controller/planner/solver.h"
+#include "controller/planner/wave.h"
 
 namespace lockstep::controller {
 namespace {
 
 // Evicts extra replicas first, and other replicas of the active version last.
-void EvictUntilFits(Placement& placement, NodeIndex node) {
+void EvictUntilFits(Placement& placement, NodeIndex node, Priority priority) {
   while (!placement.HasFreeBytes(node, 0)) {
     std::vector<SegmentIndex> segments = placement.GetNodeSegments(node);
     std::erase_if(segments, [&](SegmentIndex segment) {
-      return !placement.IsEvictable(segment, node, Priority::kStagedMinimum);
+      return !placement.IsEvictable(segment, node, priority);
     });
     if (segments.empty()) return;
     placement.RemoveReplica(
@@ -31,6 +33,29 @@ void EvictUntilFits(Placement& placement, NodeIndex node) {
                                              segment);
                          }),
         node);
+  }
+}
+
+// Returns by how much `node` exceeds its limit once its leaving replicas are gone.
+uint64_t CountExcessBytes(const Placement& placement, NodeIndex node) {
+  uint64_t size_bytes = 0;
+  for (const SegmentIndex segment : placement.GetNodeSegments(node)) {
+    if (!placement.FindReplica(segment, node)->leaving) size_bytes += placement.GetSize(segment);
+  }
+  return size_bytes - std::min(size_bytes, placement.GetNodes()[node].limit_bytes);
+}
+
+// Starts moves to nodes that have free memory or evictable replicas.
+void MoveUntilFits(Placement& placement, NodeIndex node) {
+  for (const SegmentIndex segment : std::vector(placement.GetNodeSegments(node))) {
+    if (CountExcessBytes(placement, node) == 0) return;
+    if (!placement.IsServing(*placement.FindReplica(segment, node))) continue;
+    Placement without_replica = placement;
+    without_replica.RemoveReplica(segment, node);
+    Solver solver(without_replica);
+    if (solver.PlaceReplica(segment, Priority::kStagedMinimum, SearchDepth::kEvict)) {
+      StartWave(placement, solver.GetTarget(), Priority::kStagedMinimum, WaveScope::kAll);
+    }
   }
 }
 
@@ -74,9 +99,19 @@ absl::Status EvictForDeltas(const internal::RoutingTable& table, Placement& plac
   std::vector<std::string> node_names;
   for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
     if (!placement.IsEligible(node)) continue;
-    EvictUntilFits(placement, node);
+    EvictUntilFits(placement, node, Priority::kStagedMinimum);
     if (placement.HasFreeBytes(node, 0)) continue;
-    shortfall_bytes += placement.GetUsedBytes(node) - placement.GetNodes()[node].limit_bytes;
+    // The previous upsert is about to free memory.
+    if (node_names.empty() && !table.has_previous_upsert()) {
+      MoveUntilFits(placement, node);
+      // PredictStaging refuses an upsert that would make the full version incomplete in this way.
+      if (table.has_next() && table.has_next_upsert() && CountExcessBytes(placement, node) > 0) {
+        EvictUntilFits(placement, node, Priority::kPreviousMinimum);
+      }
+    }
+    const uint64_t excess_bytes = CountExcessBytes(placement, node);
+    if (excess_bytes == 0) continue;
+    shortfall_bytes += excess_bytes;
     node_names.push_back(placement.GetNodes()[node].name);
   }
   if (node_names.empty()) return absl::OkStatus();
@@ -86,13 +121,25 @@ absl::Status EvictForDeltas(const internal::RoutingTable& table, Placement& plac
       FormatSize(shortfall_bytes), shortfall_bytes, FormatNames(node_names)));
 }
 
-absl::StatusOr<v1::RolloutPlan> PredictStaging(TableUpdate update) {
+absl::StatusOr<v1::RolloutPlan> PredictStaging(TableUpdate update, bool upsert) {
   const bool has_previous_upsert = update.table.has_previous_upsert();
   update.table.clear_previous_upsert();
   Placement placement = ReadPlacement(update);
   if (has_previous_upsert) ReleaseReplicas(placement);
   LOCKSTEP_RETURN_IF_ERROR(EvictForDeltas(update.table, placement));
-  return PredictRollout(placement);
+  absl::StatusOr<v1::RolloutPlan> plan = PredictRollout(placement);
+  if (!upsert || !update.table.has_next()) return plan;
+  // The merged shards load at once. The other waves belong to the full rollout.
+  const int wave_count = HasMergedShards(update.table) ? 1 : 0;
+  if (!plan.ok()) {
+    // An upsert is not refused for a shortfall that the full rollout has without it.
+    update.table.clear_next_upsert();
+    Placement without_upsert = ReadPlacement(update);
+    if (has_previous_upsert) ReleaseReplicas(without_upsert);
+    if (!PredictRollout(without_upsert).ok()) plan = PredictUpsertAlone(placement);
+  }
+  while (plan.ok() && plan->waves_size() > wave_count) plan->mutable_waves()->RemoveLast();
+  return plan;
 }
 
 void EndUpsertRetention(TableUpdate& update) { update.GetMutableState().clear_upsert_retention(); }

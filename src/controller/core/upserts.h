@@ -23,11 +23,13 @@ bool UsesUpsertSlots(const TableUpdate& update, const internal::VersionEntry& ve
 bool HasMergedShards(const internal::RoutingTable& table);
 
 // Deltas enlarge replicas that are already placed. Evicts replicas above min_replicas from the
-// nodes that exceed their limit as a result. Fails with RESOURCE_EXHAUSTED if that is not enough.
+// nodes that exceed their limit as a result, and then starts to move other replicas away. Fails
+// with RESOURCE_EXHAUSTED if that is not enough.
 absl::Status EvictForDeltas(const internal::RoutingTable& table, Placement& placement);
 
-// Predicts the waves of the staged versions, once the previous upsert has been retired.
-absl::StatusOr<v1::RolloutPlan> PredictStaging(TableUpdate update);
+// Predicts the waves of the staged versions, once the previous upsert has been retired. `upsert`
+// says which of them is being admitted.
+absl::StatusOr<v1::RolloutPlan> PredictStaging(TableUpdate update, bool upsert);
 
 // Makes ApplyUpsertRetention wait only for the queries in flight.
 void EndUpsertRetention(TableUpdate& update);

@@ -1,6 +1,8 @@
 #include "controller/core/upserts.h"
 
 #include "common/testing/assertions.h"
+#include "controller/core/assignments.h"
+#include "controller/planner/release.h"
 #include "controller/testing/rollout_fixture.h"
 
 namespace lockstep::controller {
@@ -78,6 +80,69 @@ TEST_F(UpsertsTest, EvictsOnlyExtraReplicasOfAHeldVersion) {
   EXPECT_EQ(GetActiveName(), "v2");
   EXPECT_EQ(GetTable().previous().name(), "u5");
   EXPECT_FALSE(GetTable().has_previous_upsert());
+}
+
+TEST_F(UpsertsTest, RunsWhileAHeldVersionLacksTheMemoryOfALostZone) {
+  cluster_.RationMemory(1.7);
+  RunRollout(second_, MakeHoldOptions());
+  const auto nodes = GetTable().nodes();
+  for (const internal::NodeEntry& node : nodes) {
+    if (node.zone() == nodes[0].zone()) cluster_.nodes.at(node.name()).live = false;
+  }
+  cluster_.AdvanceTime(CoreOptions().repair_grace_period);
+  ASSERT_LT(cluster_.GetStatus().next().min_serving_replica_count(), 2);
+  const Candidate upsert = MakeUpsert("u1", first_);
+  for (const Candidate& candidate : {upsert, MakeUpsert("u2", upsert, {0, 1, 2})}) {
+    RunRollout(candidate);
+    ASSERT_EQ(GetActiveName(), candidate.version.name());
+  }
+  for (auto& [name, node] : cluster_.nodes) node.live = true;
+  RunCommand(ReleaseHold);
+  EXPECT_EQ(GetActiveName(), "v2");
+}
+
+TEST_F(UpsertsTest, PlanHasNoWaveOfAHeldVersion) {
+  cluster_.RationMemory(1.7);
+  RunRollout(second_, MakeHoldOptions());
+  EXPECT_EQ(cluster_.PredictWaves(MakeUpsert("u1", first_)).value().waves_size(), 0);
+  EXPECT_EQ(cluster_.PredictWaves(MakeUpsert("u1", first_, {0})).value().waves_size(), 1);
+}
+
+TEST_F(UpsertsTest, StaleBaseIsNotBusyBesideAHeldVersion) {
+  RunRollout(second_, MakeHoldOptions());
+  RunRollout(MakeUpsert("u1", first_));
+  EXPECT_THAT(cluster_.BeginRollout(MakeUpsert("stale", first_)),
+              HasError(StatusCode::kFailedPrecondition, "rebuild it"));
+}
+
+TEST_F(UpsertsTest, DeltaOfTwoSegmentsCountsForBoth) {
+  Candidate upsert = MakeUpsert("u1", first_, {}, 0.1);
+  for (auto& segment : *upsert.version.mutable_segments())
+    segment.mutable_deltas(0)->set_digest("shared");
+  RunCommand([&](TableUpdate& update) {
+    TableUpdate staged = update;
+    *staged.table.mutable_next_upsert() = upsert.version;
+    const Placement placement = ReadPlacement(staged);
+    EXPECT_GT(placement.GetSize(1), upsert.version.segments(1).size_bytes());
+    return 0;
+  });
+}
+
+TEST_F(UpsertsTest, MovesAReplicaFromANodeThatCanEvictNone) {
+  internal::RoutingTable table;
+  *table.mutable_active() = MakeUpsert("u1", first_).version;
+  Placement placement({}, {{"a", 0, 150}, {"b", 1, 300}, {"c", 2, 100}, {"d", 0, 100}},
+                      std::vector<PlacementSegment>(3, {.size_bytes = 100, .in_active = true}));
+  for (const auto& [segment, node] : std::vector<std::pair<SegmentIndex, NodeIndex>>{
+           {0, 0}, {0, 1}, {1, 0}, {1, 1}, {2, 1}, {2, 2}, {2, 3}}) {
+    placement.AddReplica(segment, {node, ReplicaStatus::kWarm});
+  }
+  ASSERT_OK(EvictForDeltas(table, placement));
+  EXPECT_FALSE(placement.HasFreeBytes(0, 0));
+  placement = FinishLoads(placement);
+  ReleaseReplicas(placement);
+  EXPECT_TRUE(placement.HasFreeBytes(0, 0));
+  for (const SegmentIndex segment : {0, 1, 2}) EXPECT_EQ(placement.CountServing(segment), 2);
 }
 
 TEST_F(UpsertsTest, DoesNotWaitForAStalledWave) {

@@ -65,14 +65,58 @@ bool SharesFullBuild(const internal::VersionEntry& version, const internal::Vers
          });
 }
 
-// For a full activation of `version` other than a rollback, before it changes the table.
-void UpdateVersionBeforeBuild(TableUpdate& update, const internal::VersionEntry& version) {
+// Returns the version that was active before the full build of the active one.
+internal::VersionReference GetVersionBeforeBuild(const internal::ControllerState& state) {
+  if (state.has_version_before_build()) return state.version_before_build();
+  internal::VersionReference reference;
+  reference.set_name(state.rollback_target().version().name());
+  reference.set_manifest_digest(state.rollback_target().version().manifest().digest());
+  return reference;
+}
+
+// Returns ControllerState.activated_upserts for a full activation of `version`.
+internal::UpsertHistory FindActivatedUpserts(const TableUpdate& update,
+                                             const internal::VersionEntry& version) {
+  const internal::UpsertHistory& history = version.upsert_history();
+  if (version.base_manifest_digest() == update.table.active().manifest().digest()) return history;
+  const internal::CachedVersion& target = update.GetState().rollback_target();
+  const bool is_target = IsSameVersion(version, target.version());
+  if (target.has_included_upserts() && (is_target || SharesFullBuild(version, target.version()))) {
+    return target.included_upserts();
+  }
+  if (is_target) return history;
+  const bool was_active = std::ranges::any_of(
+      update.GetState().earlier_upsert_logs(), [&](const internal::UpsertLogEntry& log) {
+        return log.blob().digest() == history.sample().digest();
+      });
+  return was_active ? internal::UpsertHistory() : history;
+}
+
+// For the full activation of `version` by `rollout`, before the active version changes.
+void UpdateRollbackTarget(TableUpdate& update, const v1::Rollout& rollout,
+                          const internal::VersionEntry& version) {
   internal::ControllerState& state = update.GetMutableState();
-  if (!SharesFullBuild(version, update.table.active())) return state.clear_version_before_build();
-  if (state.has_version_before_build()) return;
-  const internal::VersionEntry& earlier = state.rollback_target().version();
-  state.mutable_version_before_build()->set_name(earlier.name());
-  state.mutable_version_before_build()->set_manifest_digest(earlier.manifest().digest());
+  const internal::VersionEntry& active = update.table.active();
+  internal::CachedVersion target = RecordHolders(update.table, active);
+  *target.mutable_version_before_build() = GetVersionBeforeBuild(state);
+  if (!rollout.rollback()) {
+    if (rollout.options().discard_upserts() || state.has_discarded_upserts())
+      target.mutable_included_upserts();
+  } else if (state.activated_upserts().upsert_count() < active.upsert_history().upsert_count()) {
+    *target.mutable_included_upserts() = state.activated_upserts();
+  }
+
+  if (SharesFullBuild(version, active)) {
+    *state.mutable_version_before_build() = target.version_before_build();
+  } else if (rollout.rollback()) {
+    *state.mutable_version_before_build() = state.rollback_target().version_before_build();
+  } else {
+    state.clear_version_before_build();
+  }
+  state.clear_activated_upserts();
+  if (version.has_upsert_history())
+    *state.mutable_activated_upserts() = FindActivatedUpserts(update, version);
+  if (update.table.has_active()) *state.mutable_rollback_target() = std::move(target);
 }
 
 // Upserts take at most half of a full history, so that they do not displace the other activations.
@@ -156,16 +200,11 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
     table.set_upsert_count(table.upsert_count() + 1);
   } else {
     table.clear_next();
+    UpdateRollbackTarget(update, rollout, version);
     RetainUpsertLog(update, version);
-    if (!rollout.rollback()) UpdateVersionBeforeBuild(update, version);
-    if (table.has_active()) {
-      *state.mutable_rollback_target() = RecordHolders(table, table.active());
-      *table.mutable_previous() = table.active();
-    }
+    if (table.has_active()) *table.mutable_previous() = table.active();
     state.clear_upsert_rollback_target();
     state.clear_upsert_retention();
-    state.clear_activated_upserts();
-    if (version.has_upsert_history()) *state.mutable_activated_upserts() = version.upsert_history();
     table.set_upsert_count(0);
   }
   table.set_epoch(table.epoch() + 1);

@@ -146,15 +146,41 @@ absl::StatusOr<v1::RolloutPlan> PredictOutcome(const Placement& placement,
   return prediction.GetPlan();
 }
 
-}  // namespace
+absl::StatusOr<v1::RolloutPlan> PredictUpsertOutcome(const Placement& placement,
+                                                     NodeHealth suspect_outcome) {
+  Prediction prediction(placement, suspect_outcome);
+  prediction.RunWaves();
+  std::vector<PlacementSegment> segments = placement.GetSegments();
+  for (PlacementSegment& segment : segments)
+    segment.in_next = segment.in_active || segment.is_urgent;
+  const Placement& predicted = prediction.GetPlacement();
+  const uint32_t min_replicas = placement.GetPolicy().min_replicas;
+  const Shortfall shortfall = MeasureShortfall(
+      FinishLoads(predicted, predicted.GetNodes(), std::move(segments)), min_replicas);
+  if (shortfall.replica_count == 0) return prediction.GetPlan();
+  return MakeRefusal(predicted, shortfall,
+                     fmt::format("keep min_replicas={} of each shard", min_replicas));
+}
 
-absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
-  absl::StatusOr<v1::RolloutPlan> plan = PredictOutcome(placement, NodeHealth::kLost);
+// Assumes that suspect nodes return only if `predict` fails without them.
+absl::StatusOr<v1::RolloutPlan> PredictWithSuspects(const Placement& placement,
+                                                    decltype(PredictOutcome)& predict) {
+  absl::StatusOr<v1::RolloutPlan> plan = predict(placement, NodeHealth::kLost);
   if (plan.ok() ||
       std::ranges::count(placement.GetNodes(), NodeHealth::kSuspect, &PlacementNode::health) == 0) {
     return plan;
   }
-  return PredictOutcome(placement, NodeHealth::kLive);
+  return predict(placement, NodeHealth::kLive);
+}
+
+}  // namespace
+
+absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
+  return PredictWithSuspects(placement, PredictOutcome);
+}
+
+absl::StatusOr<v1::RolloutPlan> PredictUpsertAlone(const Placement& placement) {
+  return PredictWithSuspects(placement, PredictUpsertOutcome);
 }
 
 absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, double thread_count) {

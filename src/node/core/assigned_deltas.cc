@@ -1,5 +1,6 @@
 #include "node/core/assigned_deltas.h"
 
+#include <algorithm>
 #include <string_view>
 
 #include "cluster/table.h"
@@ -18,7 +19,8 @@ AssignedDeltas ListAssignedDeltas(const internal::RoutingTable& table,
       if (!assigned_digests.contains(segment.digest())) continue;
       const auto [entry, is_first] = deltas.by_segment.try_emplace(segment.digest());
       for (const internal::BlobReference& delta : segment.deltas()) {
-        if (deltas.digests.insert(delta.digest()).second) {
+        deltas.digests.insert(delta.digest());
+        if (std::ranges::count(entry->second, delta.digest(), &AssignedDelta::digest) == 0) {
           entry->second.push_back({delta.digest(), is_first});
         }
       }
