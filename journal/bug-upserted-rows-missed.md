@@ -24,6 +24,9 @@ parameters select. If the mean or the first percentile fails, the missed rows be
 rows, or held-out queries still fail, all rows do. Merges keep a row in the outlier cell. The newest small deltas are measured
 along with a small upsert, and rewritten if they fail, because a cluster can arrive a few rows at a time.
 
+A refresh measures its new ids in the same way, and keeps the outliers of the shards that it replaces. For that it reads those shards,
+unless its base is a full build. Its calibration alone had left averaged rows at a recall of 0.88 by id, while scanning 71% of the catalog.
+
 The measurement reads no base segment, so it takes the catalog's k-th score and the lists from the model, as a router does. The
 tests check the result on the real search. Recall at k = 10 on 100,000 generated `trained` items of dimension 64 and four nodes,
 after adding 2,000 rows:

@@ -9,6 +9,7 @@ import pytest
 from harness import run_lockstep
 from harness.catalog import Catalog
 from harness.upserts import build_upsert, read_manifest, run_upsert
+from lockstep import get_default_shards
 
 ITEM_COUNT = 100_000
 ADDED_COUNT = 2000
@@ -117,6 +118,21 @@ def test_added_rows_are_found_after_their_deltas_are_merged(cluster, activate_ba
     run_upsert(cluster.store, "merged", "unmerged", **flags)
     assert len(read_manifest(cluster.store, "merged")["upsert"]["merged_shards"]) == SHARD_COUNT
     cluster.run_command("rollout", "merged", "--accept-content-change")
+    check_recall(cluster, version, arrays["queries"])
+
+
+@pytest.mark.parametrize("source", ["upsert", "refresh"])
+def test_added_rows_are_found_after_a_refresh(cluster, activate_base, arrays, source):
+    base, name = activate_base("l2", "hash"), f"added-by-{source}"
+    added_vectors = average_rows(arrays["vectors"], ADDED_COUNT, 5)
+    vectors = np.vstack([arrays["vectors"], added_vectors])
+    ids = np.arange(len(vectors), dtype=np.uint64)
+    shards = get_default_shards(ids, SHARD_COUNT)
+    catalog = replace(base.catalog, vectors=vectors, ids=ids, shards=shards)
+    if source == "upsert":
+        base = add_rows(cluster, "before-refresh", base, added_vectors)
+    version = cluster.store.build_refresh(name, base, catalog, list(range(SHARD_COUNT)))
+    cluster.run_command("rollout", name, "--accept-content-change")
     check_recall(cluster, version, arrays["queries"])
 
 

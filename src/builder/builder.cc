@@ -11,6 +11,7 @@
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
 #include "builder/upsert/hashed_refresh.h"
+#include "builder/upsert/outlier_ids.h"
 #include "builder/upsert/string_id_resolver.h"
 #include "builder/upsert/upsert.h"
 #include "builder/version_calibration.h"
@@ -168,7 +169,12 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
   // A row outside its cell's shard would add its shard to every query for that cell.
   LOCKSTEP_ASSIGN_OR_RETURN(auto moved_rows,
                             MoveRefreshedRows(builder, base_locations, shards, input));
-  LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> outlier_ids,
+      FindRefreshOutlierIds(store, base.manifest, builder, input, base_locations, shards,
+                            options.memory_limit_bytes));
+  LOCKSTEP_RETURN_IF_ERROR(
+      BuildShards(store, input, shards, options.memory_limit_bytes, builder, outlier_ids));
   if (!options.version.queries_file.empty() && builder.quantizer != nullptr) {
     LOCKSTEP_RETURN_IF_ERROR(ReplaceSampleQueries(options.version.queries_file, builder));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "builder/segment_writer.h"
+#include "builder/upsert/outlier_ids.h"
 #include "common/parallel.h"
 #include "common/process.h"
 #include "common/units.h"
@@ -114,15 +115,16 @@ absl::Status ProcessShards(const BuildInput& input, const index::Schema& schema,
 
 absl::Status BuildShards(store::Store& store, const BuildInput& input,
                          std::span<const uint32_t> shards, uint64_t memory_limit_bytes,
-                         ManifestBuilder& builder) {
+                         ManifestBuilder& builder, std::span<const uint64_t> outlier_ids) {
   if (input.tags.has_value()) builder.manifest.set_has_tags(true);
   std::vector<ShardTask> tasks;
   for (const uint32_t shard : shards) tasks.push_back({.shard = shard});
   const auto build_shard = [&](uint32_t shard, PageBuffer vectors) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const EncodedSegment encoded,
-        EncodeSegment(builder, shard, SelectRows(input, input.shard_rows[shard]),
-                      std::move(vectors)));
+    const RowMetadata rows = SelectRows(input, input.shard_rows[shard]);
+    std::vector<uint32_t> known_cells;
+    MarkOutliers(builder.quantizer.get(), rows.ids, outlier_ids, known_cells);
+    LOCKSTEP_ASSIGN_OR_RETURN(const EncodedSegment encoded,
+                              EncodeSegment(builder, shard, rows, std::move(vectors), known_cells));
     return PutBaseSegment(store, encoded, builder);
   };
   return ProcessShards(input, manifest::GetSchema(builder.manifest), tasks, memory_limit_bytes,

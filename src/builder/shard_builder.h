@@ -29,9 +29,9 @@ absl::Status ProcessShards(const BuildInput& input, const index::Schema& schema,
                            const ShardFunction& process_shard);
 
 // Builds the segments of `shards`, writes their blobs, and sets their references and expected
-// answers in `builder`.
+// answers in `builder`. The rows of the ascending `outlier_ids` go to the outlier cell.
 absl::Status BuildShards(store::Store& store, const BuildInput& input,
                          std::span<const uint32_t> shards, uint64_t memory_limit_bytes,
-                         ManifestBuilder& builder);
+                         ManifestBuilder& builder, std::span<const uint64_t> outlier_ids = {});
 
 }  // namespace lockstep::builder

@@ -57,7 +57,7 @@ def check_version(cluster, directory, name, blocked_ids):
             answer = cluster.search(query, 300, space=space, filter=tag_filter)
             check_answer(answer, version, query, 300, **conditions)
             recalls.append(measure_recall(answer, version, query, 300, **conditions))
-    assert np.mean(recalls) >= 0.9
+    assert np.mean(recalls) >= 0.95
     everything = cluster.search(np.ones(8), 10_000, space=space).ids
     assert sorted(everything + blocked_ids) == version.catalog.ids.tolist()
 
@@ -90,7 +90,7 @@ def check_shop_version(cluster, directory, name):
         ].all()
         expected_ids = shop.search_ids(query, 100, filter=tag_filter, exclude_ids=exclude_ids)
         found_count += len(set(answer.string_ids) & set(expected_ids))
-    assert found_count >= 0.9 * 100 * len(queries)
+    assert found_count >= 0.95 * 100 * len(queries)
 
 
 def restore_cluster(cluster, directory, source):

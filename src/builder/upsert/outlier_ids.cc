@@ -100,6 +100,26 @@ absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(const ManifestBuilder& bu
   return ids;
 }
 
+absl::StatusOr<std::vector<uint64_t>> ReadOutlierIds(store::Store& store,
+                                                     const ManifestBuilder& builder,
+                                                     uint32_t shard) {
+  std::vector<uint64_t> ids;
+  manifest::StoredShard stored(store, builder.manifest.segments(shard));
+  for (size_t layer = 0; layer < stored.GetLayerCount(); ++layer) {
+    const absl::StatusOr<manifest::ShardLayer> loaded = stored.LoadLayer(layer);
+    // A refresh can replace a shard whose blob is lost or damaged.
+    if (absl::IsNotFound(loaded.status()) || absl::IsDataLoss(loaded.status())) continue;
+    LOCKSTEP_RETURN_IF_ERROR(loaded.status());
+    if (loaded->segment == nullptr) continue;
+    const auto cells = index::ListKnownCells(*loaded->segment, builder.quantizer.get());
+    for (size_t row = 0; row < cells.size(); ++row) {
+      if (cells[row] == builder.quantizer->GetModel().GetOutlierCell())
+        ids.push_back(loaded->segment->GetIds()[row]);
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
 absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builder,
@@ -129,6 +149,45 @@ absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builde
                  ids.size());
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
+    store::Store& store, const internal::Manifest& base, const ManifestBuilder& builder,
+    const BuildInput& input, const manifest::RowLocations& base_locations,
+    std::span<const uint32_t> shards, uint64_t memory_limit_bytes) {
+  std::vector<uint64_t> ids;
+  if (builder.quantizer == nullptr || !builder.quantizer->HasCells()) return ids;
+  std::vector<uint32_t> new_rows;
+  for (uint32_t row = 0; row < base_locations.size(); ++row) {
+    if (!base_locations[row]) new_rows.push_back(row);
+  }
+  if (!new_rows.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(ids, DetectOutlierIds(builder, input, new_rows, {}));
+  }
+  // The outliers of a full build follow from their vectors alone.
+  if (base.base_name().empty()) return ids;
+  uint64_t largest_bytes = 1;
+  for (const uint32_t shard : shards)
+    largest_bytes = std::max(largest_bytes, builder.manifest.segments(shard).blob().size_bytes());
+  std::vector<std::vector<uint64_t>> shard_ids(shards.size());
+  const auto read_shard = [&](size_t index) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[index], ReadOutlierIds(store, builder, shards[index]));
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      RunInParallel(shards.size(), read_shard, memory_limit_bytes / 2 / largest_bytes));
+  for (const auto& stored_ids : shard_ids) std::ranges::copy(stored_ids, std::back_inserter(ids));
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void MarkOutliers(const index::Quantizer* quantizer, std::span<const uint64_t> ids,
+                  std::span<const uint64_t> outlier_ids, std::vector<uint32_t>& known_cells) {
+  for (size_t row = 0; row < ids.size(); ++row) {
+    if (!std::ranges::binary_search(outlier_ids, ids[row])) continue;
+    known_cells.resize(ids.size(), index::kUnknownCell);
+    known_cells[row] = quantizer->GetModel().GetOutlierCell();
+  }
 }
 
 }  // namespace lockstep::builder

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <cstdint>
+#include <span>
+#include <vector>
+
 #include "builder/manifest_builder.h"
 #include "builder/upsert/change_set.h"
 #include "common/status.h"
@@ -12,5 +16,17 @@ namespace lockstep::builder {
 // the input. Extends the merges of `changes` to the deltas whose rows must move to that cell.
 absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builder,
                               ChangeSet& changes);
+
+// For a refresh of `shards`: returns the ascending ids that `base` has in the outlier cell of
+// those shards, and the new ids of `input` that need it.
+absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
+    store::Store& store, const internal::Manifest& base, const ManifestBuilder& builder,
+    const BuildInput& input, const manifest::RowLocations& base_locations,
+    std::span<const uint32_t> shards, uint64_t memory_limit_bytes);
+
+// Sets the outlier cell in `known_cells`, which is as in SegmentInput, for those of `ids` that are
+// in the ascending `outlier_ids`.
+void MarkOutliers(const index::Quantizer* quantizer, std::span<const uint64_t> ids,
+                  std::span<const uint64_t> outlier_ids, std::vector<uint32_t>& known_cells);
 
 }  // namespace lockstep::builder

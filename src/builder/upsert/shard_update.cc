@@ -5,6 +5,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "builder/segment_writer.h"
+#include "builder/upsert/outlier_ids.h"
 #include "index/ivf/format/ivf_index.h"
 #include "manifest/delta.h"
 #include "manifest/stored_shard.h"
@@ -50,16 +51,9 @@ class RowCollector {
     AppendRows(SelectRows(*stored.segment, stored.rows), rows_);
   }
 
-  // Call it after adding all rows. `outlier_ids` are ascending.
-  void MarkOutliers(std::span<const uint64_t> outlier_ids) {
-    for (size_t row = 0; row < rows_.ids.size(); ++row) {
-      if (!std::ranges::binary_search(outlier_ids, rows_.ids[row])) continue;
-      known_cells_.resize(rows_.ids.size(), index::kUnknownCell);
-      known_cells_[row] = quantizer_->GetModel().GetOutlierCell();
-    }
-  }
-
-  absl::StatusOr<EncodedSegment> EncodeRows(const ManifestBuilder& builder, uint32_t shard) && {
+  absl::StatusOr<EncodedSegment> EncodeRows(const ManifestBuilder& builder, uint32_t shard,
+                                            std::span<const uint64_t> outlier_ids) && {
+    MarkOutliers(quantizer_, rows_.ids, outlier_ids, known_cells_);
     return EncodeSegment(builder, shard, rows_, std::move(vectors_), known_cells_);
   }
 
@@ -176,7 +170,6 @@ absl::StatusOr<CollectedRows> CollectRows(store::Store& store, const ChangeSet& 
   RowCollector collector(std::move(buffer), manifest.dimension(), builder.quantizer.get());
   LOCKSTEP_RETURN_IF_ERROR(AddShardInput(stored, changes, shard, ViewFloats(vectors), collector));
   for (const LayerRows& layer : surviving.layers) collector.AddStoredRows(layer);
-  collector.MarkOutliers(changes.outlier_ids);
   return CollectedRows{std::move(collector),
                        manifest::UniteIds(surviving.deleted_ids, update.deleted_ids)};
 }
@@ -202,8 +195,9 @@ absl::Status UpdateShard(store::Store& store, ChangeSet& changes, uint32_t shard
       manifest::GetLiveRowCount(reference) + update.added_count - update.deleted_ids.size();
   LOCKSTEP_ASSIGN_OR_RETURN(CollectedRows rows,
                             CollectRows(store, changes, shard, std::move(vectors), builder));
-  LOCKSTEP_ASSIGN_OR_RETURN(const EncodedSegment encoded,
-                            std::move(rows.collector).EncodeRows(builder, shard));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const EncodedSegment encoded,
+      std::move(rows.collector).EncodeRows(builder, shard, changes.outlier_ids));
   const std::vector<uint64_t> ids = manifest::ListSortedIds(*encoded.segment);
   const std::string digests = manifest::ComputeLayerDigests(*encoded.segment);
   for (const uint32_t row : changes.input.shard_rows[shard]) {
