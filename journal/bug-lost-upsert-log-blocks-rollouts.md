@@ -6,6 +6,7 @@
 **Cause.** The table kept the lost log for 7 days, and an unreadable log fails the check.
 
 **Fix.** `--discard-upserts` records the logs that are lost, and later checks omit those while they stay lost.
+The active version's log is never omitted: a tester showed that an aborted rollout otherwise left it unprotected.
 
 **Cost.** One more read per log, only if one is lost.
 

@@ -5,8 +5,9 @@ later one, which only the servers had.
 
 **Cause.** etcd and the store agreed, so the leader saw no loss, and used the sequence number again.
 
-**Fix.** A term changes nothing until one process has answered with its table, unless the table lists no live node.
+**Fix.** A term changes nothing until one node has answered with its table, unless the table lists no live node.
 Uniting the two lists afterwards was rejected, because a router replaces its saved list before the leader can read it.
+A first version also accepted a router's answer, which a tester defeated with a router that had no disk.
 
 **Cost.** A controller that is elected while every node is down reports only `recovery_blocked`. If the first node has
 an empty disk, its answer proves nothing.

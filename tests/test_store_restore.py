@@ -41,6 +41,8 @@ def test_a_lost_upsert_log_is_discarded_once(store, start_cluster):
         path.unlink(missing_ok=True)
 
     arguments = ["rollout", "v2", "--accept-content-change"]
+    cluster.run_command(*arguments, "--discard-upserts", "--hold")
+    cluster.run_command("abort")
     assert "cannot be compared" in cluster.run_command(*arguments, expected_status=1).stderr
     cluster.run_command(*arguments, "--discard-upserts")
     cluster.run_command("rollout", "v3")

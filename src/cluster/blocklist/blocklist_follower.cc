@@ -151,7 +151,7 @@ absl::Status BlocklistFollower::CheckStoredEpoch(const RoutingTable& table) cons
   // The leader supersedes a corrupt record.
   if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
   const absl::MutexLock lock(&mutex_);
-  if (GetClusterIdentity(stored) != GetClusterIdentity(*table_) ||
+  if (stored.controller().recovery_count() < table_->controller().recovery_count() ||
       stored.epoch() <= table_->epoch()) {
     return absl::OkStatus();
   }

@@ -130,8 +130,10 @@ UpsertComparison CompareWithUpserts(store::Store& store, const internal::Routing
     const auto is_discarded = [&](const internal::UpsertLogEntry& log) {
       if (!absl::IsDataLoss(manifest::ListLogBlobs(store, log.blob()).status())) return false;
       lost_log_digests.push_back(log.blob().digest());
-      return std::ranges::count(table.controller().discarded_log_digests(), log.blob().digest()) >
-             0;
+      // The log of the active version has no end time; the discarding rollout may have failed.
+      return log.end_time_ms() != 0 &&
+             std::ranges::count(table.controller().discarded_log_digests(), log.blob().digest()) >
+                 0;
     };
     if (std::erase_if(logs, is_discarded) > 0) status = CheckUpserts(store, table, version, logs);
   }

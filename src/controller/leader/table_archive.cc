@@ -56,6 +56,13 @@ void DetachProcesses(internal::RoutingTable& table) {
   table.mutable_controller()->clear_routers();
 }
 
+bool IsSuccessorInEtcd(const internal::RoutingTable& stored, const Snapshot& snapshot) {
+  return stored.controller().recovery_count() > snapshot.table->controller().recovery_count() &&
+         std::ranges::any_of(snapshot.reports.foreign_nodes, [&](const auto& entry) {
+           return entry.second->cluster_id() == cluster::GetClusterIdentity(stored);
+         });
+}
+
 }  // namespace
 
 TableArchive::TableArchive(Leader& leader, store::Store& store, std::string recovered_cluster_id)
@@ -167,6 +174,7 @@ absl::Status TableArchive::Synchronize() {
   LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*table));
   LOCKSTEP_RETURN_IF_ERROR(ReadStore(*state));
   if (!state->recovery_wait.empty()) return absl::OkStatus();
+  if (table->epoch() > 0) has_seen_epoch_ = true;
   if (MustContinueCluster(*state)) return ContinueCluster(*state);
   if (!HasUnsavedChanges(*table, *GetProgress().saved_table)) return absl::OkStatus();
   const absl::Status status = SaveTable(table);
@@ -201,6 +209,12 @@ absl::Status TableArchive::ReadStore(const LeaderState& state) {
 
   const bool is_foreign =
       stored.table.number() > 0 && cluster::GetClusterIdentity(stored.table) != stored.cluster_id;
+  if (is_foreign && IsSuccessorInEtcd(stored.table, state.snapshot)) {
+    stored.cluster_id = cluster::GetClusterIdentity(stored.table);
+    stored.is_successor = true;
+    LOCKSTEP_RETURN_IF_ERROR(leader_.OfferStoredTable(state.term, std::move(stored)));
+    return absl::UnavailableError("etcd holds a backup from before the cluster's recovery");
+  }
   if (is_foreign &&
       stored.table.controller().recovery_count() >= table.controller().recovery_count()) {
     stored.status = absl::FailedPreconditionError(fmt::format(
@@ -247,7 +261,7 @@ absl::Status TableArchive::SaveTable(const cluster::TablePointer& table) {
 }
 
 bool TableArchive::MustContinueCluster(const LeaderState& state) const {
-  return !recovered_cluster_id_.empty() && state.snapshot.table->epoch() == 0;
+  return !recovered_cluster_id_.empty() && !has_seen_epoch_ && state.snapshot.table->epoch() == 0;
 }
 
 absl::Status TableArchive::ContinueCluster(const LeaderState& state) {
@@ -263,6 +277,11 @@ absl::Status TableArchive::ContinueCluster(const LeaderState& state) {
     return absl::NotFoundError(
         fmt::format("--recover-cluster-id: store {} has no valid table of {}", store_.GetUri(),
                     recovered_cluster_id_));
+  }
+  // The flag may be left from the last recovery, whose nodes then get time to refill etcd.
+  if (stored.table.controller().recovery_count() > 0) {
+    const absl::Status wait = CheckNoLostCluster(store_, state);
+    if (absl::IsUnavailable(wait)) return wait;
   }
   DetachProcesses(stored.table);
   internal::ControllerState& controller = *stored.table.mutable_controller();

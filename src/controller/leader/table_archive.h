@@ -77,6 +77,8 @@ class TableArchive {
   store::Store& store_;
   const std::string recovered_cluster_id_;
   std::atomic<bool> is_shutting_down_ = false;
+  // Ends the effect of `recovered_cluster_id_`.
+  std::atomic<bool> has_seen_epoch_ = false;
 
   // Held during store I/O.
   TaskMutex store_mutex_{scheduler_};

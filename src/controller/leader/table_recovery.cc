@@ -33,7 +33,7 @@ void SampleAddresses(const std::map<std::string, std::string>& addresses_by_name
 }  // namespace
 
 bool IsStoreAhead(const StoredTable& stored, const internal::RoutingTable& table) {
-  return IsAheadOfTable(table, stored.cluster_id, stored.min_table_number) ||
+  return stored.is_successor || IsAheadOfTable(table, stored.cluster_id, stored.min_table_number) ||
          (stored.cluster_id == GetClusterIdentity(table) &&
           RankTable(stored.table) > RankTable(table));
 }
@@ -56,6 +56,7 @@ void TableRecovery::RecordPeerTable(const std::string& address, internal::Routin
 void TableRecovery::RecordStoredTable(StoredTable stored) {
   Evidence& evidence = clusters_[stored.cluster_id];
   evidence.store_status = stored.status;
+  evidence.is_successor |= stored.is_successor;
   evidence.has_stored_table = stored.table.number() > 0;
   evidence.highest_number = std::max(evidence.highest_number, stored.min_table_number);
   if (evidence.has_stored_table) {
@@ -84,13 +85,13 @@ std::vector<std::string> TableRecovery::ChoosePeers(const Reports& reports, Time
       ListPeersAhead(*etcd_table_, reports).empty()) {
     clusters_.erase(GetClusterIdentity(*GetBestTable()));
   }
-  if (!std::exchange(has_sampled_peers_, true) || answered_addresses_.empty()) {
+  if (!std::exchange(has_sampled_peers_, true) || !HasNodeAnswered(reports)) {
     addresses = SamplePeers(*GetBestTable(), reports, seed);
   }
   SampleAddresses(
       IsBestClusterSuperseded() ? ListPeersAhead(*etcd_table_, reports) : FindPeersAhead(reports),
       seed, addresses);
-  if (NeedsAllNodes(now)) SampleAddresses(FindSilentNodes(reports), seed, addresses);
+  if (NeedsAllNodes(reports, now)) SampleAddresses(FindSilentNodes(reports), seed, addresses);
   std::ranges::sort(addresses);
   addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
   return addresses;
@@ -121,7 +122,7 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
         FormatNames(names), GetClusterIdentity(*GetBestTable()));
   }
   if (IsWaitingForStore(now)) return "the leader is comparing its table with the store's";
-  if (!NeedsAllNodes(now)) return "";
+  if (!NeedsAllNodes(reports, now)) return "";
   std::vector<std::string> names;
   std::ranges::copy(FindSilentNodes(reports) | std::views::keys, std::back_inserter(names));
   const Evidence& best = GetBestCluster();
@@ -131,7 +132,7 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
   if (names.empty()) return "";
   // The leases of a restored etcd have expired by kPeerTimeout, so a report then counts as an
   // answer.
-  const bool has_peer = !answered_addresses_.empty() || !reports.nodes.empty();
+  const bool has_peer = HasNodeAnswered(reports) || !reports.nodes.empty();
   const bool has_enough_answers =
       has_read_store ? has_peer || best.table->epoch() == 0 : 2 * std::ssize(names) <= live_count;
   if (IsOverdue(now) && has_enough_answers) return "";
@@ -165,7 +166,7 @@ std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable() const 
     table.set_number(table.epoch() * kTableNumbersPerEpoch);
     state.set_activation_table_number(table.number());
   }
-  return AdoptTable(*etcd_table_, std::move(table));
+  return AdoptTable(best.is_successor ? internal::RoutingTable() : *etcd_table_, std::move(table));
 }
 
 TableRecovery::Evidence& TableRecovery::RecordTable(const cluster::TablePointer& table) {
@@ -183,7 +184,7 @@ TableRecovery::Evidence& TableRecovery::RecordTable(const cluster::TablePointer&
 const TableRecovery::Evidence& TableRecovery::GetBestCluster() const {
   const auto rank_cluster = [&](const auto& entry) {
     const internal::RoutingTable& table = *entry.second.table;
-    return std::tuple(table.epoch() > 0, table.number() > 0,
+    return std::tuple(entry.second.is_successor, table.epoch() > 0, table.number() > 0,
                       entry.first == GetClusterIdentity(*etcd_table_), !entry.second.IsSuperseded(),
                       entry.second.holder_addresses.size(), table.number());
   };
@@ -215,7 +216,8 @@ bool TableRecovery::IsRunningElsewhere(const Reports& reports) const {
 
 bool TableRecovery::IsBestClusterSuperseded() const {
   const Evidence& best = GetBestCluster();
-  return best.IsSuperseded() && GetClusterIdentity(*best.table) != GetClusterIdentity(*etcd_table_);
+  return !best.is_successor && best.IsSuperseded() &&
+         GetClusterIdentity(*best.table) != GetClusterIdentity(*etcd_table_);
 }
 
 bool TableRecovery::IsWaitingForStore(TimePoint now) const {
@@ -223,8 +225,18 @@ bool TableRecovery::IsWaitingForStore(TimePoint now) const {
   return best.table->number() > 0 && !best.store_status && now < start_time_ + kStoreTimeout;
 }
 
-bool TableRecovery::NeedsAllNodes(TimePoint now) const {
-  return HasEtcdLostWrites() || (answered_addresses_.empty() && GetBestTable()->epoch() > 0) ||
+// A router need not have a disk, so it may only repeat the table that it has read from etcd.
+bool TableRecovery::HasNodeAnswered(const Reports& reports) const {
+  const auto has_answered = [&](const auto& node) {
+    return answered_addresses_.contains(node.grpc_address());
+  };
+  return std::ranges::any_of(GetBestTable()->nodes(), has_answered) ||
+         std::ranges::any_of(reports.nodes,
+                             [&](const auto& entry) { return has_answered(*entry.second); });
+}
+
+bool TableRecovery::NeedsAllNodes(const Reports& reports, TimePoint now) const {
+  return HasEtcdLostWrites() || (!HasNodeAnswered(reports) && GetBestTable()->epoch() > 0) ||
          (!IsWaitingForStore(now) && !GetBestCluster().has_stored_table);
 }
 

@@ -21,6 +21,8 @@ struct StoredTable {
   internal::RoutingTable table;
   // The cluster's table number must be at least this for its next record to be the latest.
   uint64_t min_table_number = 0;
+  // The table continues etcd's cluster, and its nodes are in this etcd, which is thus a backup.
+  bool is_successor = false;
 };
 
 // Returns whether `stored` proves that etcd, which holds `table`, has lost writes.
@@ -31,7 +33,7 @@ bool IsStoreAhead(const StoredTable& stored, const internal::RoutingTable& table
 // commands, then the highest number. No I/O. Not thread-safe.
 //
 // The store has every acknowledged command, unless it was restored too. So if it shows no loss, one
-// process must answer. Otherwise the nodes get kPeerTimeout. While the store fails, half of them
+// node must answer. Otherwise the nodes get kPeerTimeout. While the store fails, half of them
 // must answer.
 class TableRecovery {
  public:
@@ -69,6 +71,7 @@ class TableRecovery {
     // Unset until a read of the store has ended.
     std::optional<absl::Status> store_status;
     bool has_stored_table = false;
+    bool is_successor = false;
 
     bool IsSuperseded() const {
       return !holder_addresses.empty() && conflicting_cluster_ids.size() == holder_addresses.size();
@@ -85,7 +88,8 @@ class TableRecovery {
   // another one there before etcd lost its data.
   bool IsBestClusterSuperseded() const;
   bool IsWaitingForStore(TimePoint now) const;
-  bool NeedsAllNodes(TimePoint now) const;
+  bool HasNodeAnswered(const Reports& reports) const;
+  bool NeedsAllNodes(const Reports& reports, TimePoint now) const;
   std::map<std::string, std::string> FindPeersAhead(const Reports& reports) const;
   // Returns the addresses, by name, of the live nodes of the best table that have not answered.
   std::map<std::string, std::string> FindSilentNodes(const Reports& reports) const;

@@ -40,10 +40,11 @@ RoutingTable GetRecoveredTable(const TableRecovery& recovery) {
   return recovery.MakeRecoveredTable().value_or(RoutingTable());
 }
 
-TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStoreAndOneProcess) {
+TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStoreAndOneNode) {
   TableRecovery recovery = StartRecovery(MakeTable(2, 5, 20));
   EXPECT_THAT(recovery.DescribeWait({}, kStartTime), HasSubstr("store"));
   recovery.RecordStoredTable(MakeStoredTable(MakeTable(2, 5, 10)));
+  recovery.RecordPeerTable("router", MakeTable(2, 5, 20));
   EXPECT_THAT(recovery.DescribeWait({}, kOverdueTime), HasSubstr("nodes a, b, c"));
   recovery.RecordPeerTable("b", MakeTable(2, 5, 20));
   EXPECT_EQ(recovery.DescribeWait({}, kStartTime), "");
