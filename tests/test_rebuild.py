@@ -163,3 +163,27 @@ def test_failed_rebuild_names_the_cause_and_publishes_nothing(store, tmp_path):
     path.write_bytes(content)
     assert digest in store.run_rebuild("v2", "v1", expected_status=1).stderr
     assert not (store.path / "versions/v2.json").exists()
+
+
+@pytest.mark.parametrize("held_name", ["rebuilt", "catch-up"])
+def test_staged_rebuild_does_not_undo_the_rollback_of_its_source(store, start_cluster, held_name):
+    catalog = store.build_version("u0", make_catalog(300, DIMENSION)).catalog
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "u0")
+    for number in (1, 2):
+        run_upsert(store, f"u{number}", f"u{number - 1}", delete_ids=catalog.ids[[number]])
+        cluster.run_command("rollout", f"u{number}")
+    store.run_rebuild("rebuilt", "u2")
+    run_upsert(store, "catch-up", "rebuilt", delete_ids=catalog.ids[[3]])
+    for name in ("rebuilt", held_name):
+        cluster.run_command("rollout", name, "--hold")
+    cluster.run_command("rollback", "--from", "u2")
+    cluster.run_command("activate", held_name, expected_status=1)
+    assert cluster.get_status()["active"]["version"] == "u1"
+
+    # The rollback of a later upsert leaves the source active.
+    store.run_rebuild("earlier", "u1")
+    cluster.run_command("rollout", "earlier", "--hold")
+    cluster.run_command("rollout", "u2")
+    cluster.run_command("rollback", "--from", "u2")
+    cluster.run_command("activate", "earlier")

@@ -14,8 +14,10 @@ absl::StatusOr<internal::RebuildSource> ResolveRebuildSource(store::Store& store
 
 // Fails with FAILED_PRECONDITION if `candidate` is a rebuild, unless the active version has the
 // items of its source or derives from them by upserts alone, which CheckIncludesUpserts covers.
-absl::Status CheckRebuildSource(store::Store& store, const internal::Manifest& candidate,
-                                const std::string& active_name,
-                                const internal::BlobReference& active_blob);
+// Returns the UpsertHistory.upsert_count of that source, and 0 for another candidate.
+absl::StatusOr<uint64_t> CheckRebuildSource(store::Store& store,
+                                            const internal::Manifest& candidate,
+                                            const std::string& active_name,
+                                            const internal::BlobReference& active_blob);
 
 }  // namespace lockstep::manifest

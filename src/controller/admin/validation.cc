@@ -176,8 +176,10 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.upserts.status));
   }
   if (content_check.ok() && table.has_active()) {
-    candidate.source_check = manifest::CheckRebuildSource(store, manifest, table.active().name(),
-                                                          table.active().manifest());
+    const absl::StatusOr<uint64_t> upsert_count = manifest::CheckRebuildSource(
+        store, manifest, table.active().name(), table.active().manifest());
+    candidate.source_check = upsert_count.status();
+    candidate.version.set_source_upsert_count(upsert_count.value_or(0));
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.source_check));
   }
   return candidate;

@@ -174,6 +174,21 @@ std::string DescribeStagingWait(const TableUpdate& update, bool upsert,
   return DescribeMissingReplicas(update, resident, CountReplicasForReturn(update, resident));
 }
 
+// A rebuild must not bring back an upsert that was withdrawn after its admission.
+void RejectOutdatedRebuild(TableUpdate& update) {
+  v1::Rollout* pending = FindPendingRollout(update, false);
+  const internal::VersionEntry& active = update.table.active();
+  if (pending == nullptr || pending->rollback() ||
+      GetPendingVersion(update, false).source_upsert_count() <=
+          active.upsert_history().upsert_count()) {
+    return;
+  }
+  FailRollout(
+      update, *pending, v1::ROLLOUT_PHASE_REJECTED,
+      fmt::format("it is a rebuild of an upsert that was withdrawn; run `rebuild --from {}`",
+                  active.name()));
+}
+
 std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
                            const std::string& plan_waiting_for) {
   if (std::string waiting_for = DescribeStagingWait(update, rollout.upsert(), plan_waiting_for);
@@ -192,6 +207,7 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
   }
   ActivateVersion(update, rollout);
   RejectPendingUpsert(update, rollout.version());
+  RejectOutdatedRebuild(update);
   return "routers to confirm the epoch";
 }
 

@@ -158,9 +158,12 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
     } else {
       internal::VersionEntry next = version;
       // An upsert of the held version replaces it, and so inherits its base for the stale-base
-      // check.
-      if (IsUpsertOfHeldVersion(update, version))
-        next.set_base_manifest_digest(GetPendingVersion(update, false).base_manifest_digest());
+      // check, and the upserts of its source.
+      if (IsUpsertOfHeldVersion(update, version)) {
+        const internal::VersionEntry& held = GetPendingVersion(update, false);
+        next.set_base_manifest_digest(held.base_manifest_digest());
+        next.set_source_upsert_count(held.source_upsert_count());
+      }
       RetirePreviousVersion(update);
       *update.table.mutable_next() = std::move(next);
     }
@@ -210,7 +213,14 @@ absl::StatusOr<uint64_t> JoinRollout(TableUpdate& update, const Candidate& candi
 // Frequent upserts must not keep a full version from ever being admitted.
 absl::Status CheckValidatedEpoch(const TableUpdate& update, const Candidate& candidate,
                                  bool upsert) {
-  const uint64_t tolerated_count = upsert ? 0 : update.table.upsert_count();
+  const bool may_lack_source =
+      candidate.version.source_upsert_count() > 0 &&
+      (candidate.version.source_upsert_count() >
+           update.table.active().upsert_history().upsert_count() ||
+       std::ranges::any_of(update.GetState().history(), [&](const v1::Activation& activation) {
+         return activation.rollback() && activation.epoch() > candidate.checked_epoch;
+       }));
+  const uint64_t tolerated_count = upsert || may_lack_source ? 0 : update.table.upsert_count();
   if (candidate.checked_epoch + tolerated_count >= update.table.epoch()) return absl::OkStatus();
   return absl::AbortedError("busy: another version became active during validation");
 }
