@@ -16,8 +16,8 @@ became 0.987 and 1.000. Such a query gets half the tolerance of other out-of-dis
 The cost: such queries scan more, up to every list, and where items oppose the mean query, half of the searches by id scan more.
 A model without a prior has no such test.
 
-The `als` filters and the mean of two `item2vec` queries were [fixed before](ivf-search.md#requests-that-missed-their-recall), and were not
-measured again.
+The `als` filters and the mean of two `item2vec` queries were [fixed before](ivf-search.md#requests-that-missed-their-recall). On 200,000 items at
+k = 300, the 10% and the 1% of `als` items that are hits least often have a recall of 0.998, and those `item2vec` queries 0.977.
 
 Tests: `test_means_of_many_queries_keep_their_recall` and the `averaged` cases of `test_added_rows_are_found` in
 `tests/test_upsert_recall.py`.
