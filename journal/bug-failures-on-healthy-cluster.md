@@ -14,3 +14,8 @@ Found by a tester of the query path: three failures without an overload.
 
 **Tests.** `UnloadWaitsForPinnedQueriesUntilTheDrainTimeout`, `test_many_blocked_string_ids_take_one_further_pass` and
 `test_lost_shard_fails_the_queries_that_need_it_and_no_others`.
+
+A second tester found two gaps. When a full rollout retired a version, nodes dropped its deltas at once and its manifest
+after a minute, although its replicas stayed. Both now stay as long as those. An item query by a large number did not try
+the string that it spells if a shard was lost. Tests: `DeltaOfARetiredVersionStaysWhileItsSegmentDrains`,
+`RetiredVersionStaysLoadedWhileItsReplicaDrains` and `test_number_names_its_string_id_beside_a_lost_shard`.

@@ -14,3 +14,8 @@ The burst is now answered in full, and the router with a slow node peaks at 115 
 k = 300. With 16 text attributes, k = 800 and a node that is 8 s late, 24 of 1,200 queries are answered and the rest shed.
 
 **Tests.** `reply_window_test.cc`; `RefusesSubQueriesInsteadOfClosingAConnectionWithUnreadReplies` in `query_server_test.cc`.
+
+**Later passes.** A second tester excluded a query's best 7,400 string ids. Each pass doubled its hits with all their
+attributes, outside the window. From the second pass on, nodes now get the excluded strings, and a pass grows only to
+256 KiB of attributes or twice the first. An older node ignores the strings, and needs more passes. Test:
+`test_many_excluded_string_ids_take_one_further_pass`.

@@ -85,6 +85,60 @@ def test_many_blocked_string_ids_take_one_further_pass(store, start_cluster, ind
     wait_until(takes_one_further_pass, "the nodes to omit the blocked items", timeout_s=30)
 
 
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_many_excluded_string_ids_take_one_further_pass(store, start_cluster, index):
+    vectors = make_vectors(20_000)
+    ids = [f"sku-{row}" for row in range(len(vectors))]
+    build_version(store, vectors, index, ids=ids)
+    cluster = start_cluster(routers=1)
+    cluster.run_command("rollout", "v1")
+    found_count = 0
+    with connect(cluster) as client:
+        for vector in vectors[:20]:
+            ranked_ids = [ids[row] for row in np.argsort(-(vectors @ vector))]
+            answer = client.search(vector, 10, space=SPACE, exclude_ids=ranked_ids[:3000])
+            assert len(set(answer.string_ids) - set(ranked_ids[:3000])) == 10
+            found_count += len(set(answer.string_ids) & set(ranked_ids[3000:3010]))
+    assert found_count >= 0.95 * 200
+    [router] = cluster.routers
+    wait_until(
+        lambda: router.get_metric("lockstep_router_queries_total", code="OK") == 20, "metrics"
+    )
+    assert router.get_metric("lockstep_router_replans_total") <= 20
+
+
+def test_number_names_its_string_id_beside_a_lost_shard(store, start_cluster):
+    ids = [2**63 + row for row in range(1000)]
+    build_version(store, make_vectors(1000), "exact", string_ids=list(map(str, ids)))
+    cluster = start_cluster(nodes=2, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    cluster.nodes[0].kill()
+
+    def is_answered(**fields):
+        return cluster.try_search(allow_partial=True, **fields) is not None
+
+    expected = [is_answered(string_item_id=str(item_id)) for item_id in ids[:20]]
+    assert any(expected)
+    assert [is_answered(item_id=item_id) for item_id in ids[:20]] == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one reply of 41 MB stalls the event loops"
+)
+def test_large_attributes_are_fetched_in_parts(store, start_cluster):
+    attributes = {f"text{index}": ["x" * 256] * 10_000 for index in range(16)}
+    vectors = make_vectors(10_000)
+    build_version(store, vectors, "exact", attributes=attributes)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    with connect(cluster) as client:
+        client.search(vectors[0], 10_000, space=SPACE, return_attributes=list(attributes))
+    [router] = cluster.routers
+    wait_until(lambda: router.get_metric("lockstep_router_queries_total", code="OK"), "metrics")
+    # Replies of at most 4 MB.
+    assert router.get_metric("lockstep_router_sub_queries_total") >= 10
+
+
 def test_search_command_reads_ids_in_the_type_of_the_pinned_version(store, start_cluster):
     vectors = make_vectors(1000)
     lockstep.build_version(store.uri, "v1", SPACE, vectors, binary=BINARY)

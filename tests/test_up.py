@@ -189,6 +189,32 @@ def test_failed_first_start_saves_no_flag_of_a_role(start_cluster):
     cluster.start()
 
 
+def test_smaller_resume_removes_the_other_processes(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(nodes=4, routers=2)
+    cluster.run_command("rollout", "v1")
+    cluster.stop()
+    cluster.flags = {"nodes": 3, "routers": 1}
+    cluster.start()
+    assert len(cluster.get_status()["nodes"]) == 3
+    cluster.run_command("blocklist", "add", "7")
+
+
+def test_resumes_without_the_blobs_of_the_previous_version(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    paths = list((store.path / "blobs").iterdir())
+    store.build_version("v2", make_catalog(3000, seed=1, space="model-b"))
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "v2", "--retain=1h", "--accept-content-change")
+    cluster.stop()
+    for path in paths:
+        for copy in [path, *cluster.directory.rglob(path.name)]:
+            copy.unlink()
+    cluster.start()
+    assert cluster.search(QUERY, space="model-b").version == "v2"
+
+
 def test_refuses_a_directory_in_use(start_cluster):
     cluster = start_cluster()
     assert "is in use" in run_refused_up(cluster)

@@ -68,8 +68,12 @@ absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
 absl::Status RoutesSource::CheckReadiness() const {
   LOCKSTEP_RETURN_IF_ERROR(GetEpochInfo().status());
   const RoutesPointer routes = GetSnapshot().routes;
-  for (const std::optional<VersionRoutes>* version : {&routes->active, &routes->previous}) {
-    if (*version && (*version)->prepared == nullptr) return MakeLoadingError(**version);
+  const auto& [active, previous] = std::tie(routes->active, routes->previous);
+  if (active && active->prepared == nullptr) return MakeLoadingError(*active);
+  // No router can answer from a version that no node serves, as after the loss of its manifest.
+  if (previous && previous->prepared == nullptr &&
+      !std::ranges::all_of(previous->replicas, std::ranges::empty)) {
+    return MakeLoadingError(*previous);
   }
   return absl::OkStatus();
 }

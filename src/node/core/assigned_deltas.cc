@@ -7,8 +7,19 @@
 
 namespace lockstep::node {
 
+std::set<std::string_view> ListRetiredSegments(const internal::RoutingTable& table,
+                                               const internal::NodeEntry& node) {
+  std::set<std::string_view> digests;
+  for (const auto& assignment : node.assignments()) digests.insert(assignment.segment_digest());
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    if (version == &table.previous_upsert()) continue;
+    for (const auto& segment : version->segments()) digests.erase(segment.digest());
+  }
+  return digests;
+}
+
 AssignedDeltas ListAssignedDeltas(const internal::RoutingTable& table,
-                                  const internal::NodeEntry& node) {
+                                  const internal::NodeEntry& node, const AssignedDeltas& earlier) {
   std::set<std::string_view> assigned_digests;
   for (const internal::Assignment& assignment : node.assignments()) {
     assigned_digests.insert(assignment.segment_digest());
@@ -23,6 +34,15 @@ AssignedDeltas ListAssignedDeltas(const internal::RoutingTable& table,
         if (std::ranges::count(entry->second, delta.digest(), &AssignedDelta::digest) == 0) {
           entry->second.push_back({delta.digest(), is_first});
         }
+      }
+    }
+  }
+  const std::set<std::string_view> retired_digests = ListRetiredSegments(table, node);
+  for (const auto& [segment_digest, segment_deltas] : earlier.by_segment) {
+    if (!retired_digests.contains(segment_digest)) continue;
+    for (const AssignedDelta& delta : segment_deltas) {
+      if (deltas.digests.insert(delta.digest).second) {
+        deltas.by_segment[segment_digest].push_back({delta.digest});
       }
     }
   }

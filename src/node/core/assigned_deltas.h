@@ -23,8 +23,14 @@ struct AssignedDeltas {
   std::map<std::string, std::vector<AssignedDelta>> by_segment;
 };
 
+// Returns the segments of `node` that stay only until their queries have ended: those that no
+// version lists, other than the previous upsert.
+std::set<std::string_view> ListRetiredSegments(const internal::RoutingTable& table,
+                                               const internal::NodeEntry& node);
+
 // Returns the deltas that the versions of `table` list for the segments that `node` is assigned.
+// A retired segment also keeps those of `earlier`.
 AssignedDeltas ListAssignedDeltas(const internal::RoutingTable& table,
-                                  const internal::NodeEntry& node);
+                                  const internal::NodeEntry& node, const AssignedDeltas& earlier);
 
 }  // namespace lockstep::node

@@ -35,7 +35,7 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   table_number_ = table.number();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return {};
-  assigned_deltas_ = ListAssignedDeltas(table, *entry);
+  assigned_deltas_ = ListAssignedDeltas(table, *entry, assigned_deltas_);
   ReconcileActions actions;
   actions.unloaded_digests = UnloadUnassigned(*entry);
   std::vector<LoadAction> candidates = ListCandidates(table, *entry);

@@ -89,6 +89,20 @@ TEST_F(ReconcilerTest, DeltasFollowTheirBaseSegmentAndOnlyActiveOnesDelayIt) {
   EXPECT_THAT(unloaded_digests_, ElementsAre("a0", "delta"));
 }
 
+TEST_F(ReconcilerTest, DeltaOfARetiredVersionStaysWhileItsSegmentDrains) {
+  *table_.mutable_previous_upsert() = table_.active();
+  table_.mutable_active()->mutable_segments(0)->add_deltas()->set_digest("delta");
+  LoadAll({"a0"});
+  *table_.mutable_active() = table_.next();
+  for (int step = 0; step < 2; ++step) {
+    StartLoads();
+    EXPECT_THAT(unloaded_digests_, IsEmpty());
+  }
+  AssignSegments(table_, {});
+  StartLoads();
+  EXPECT_THAT(unloaded_digests_, ElementsAre("a0", "delta"));
+}
+
 TEST_F(ReconcilerTest, ReplicasWithoutAKnownAssignmentAreKept) {
   LoadAll({"a0"});
   table_.clear_active();

@@ -79,6 +79,16 @@ class ReplicaManagerTest : public testing::Test {
   std::optional<ReplicaManager> manager_;
 };
 
+TEST_F(ReplicaManagerTest, RetiredVersionStaysLoadedWhileItsReplicaDrains) {
+  const internal::VersionEntry version = version_.PublishTo(*store_);
+  VersionCache versions(blob_cache_, kTestNodeName);
+  ASSERT_OK(versions.LoadVersion(version.manifest(), table_));
+  AssignSegments(table_, {version.segments(0).digest()});
+  EXPECT_EQ(versions.RetainVersions(table_, Clock::now() + 5min).size(), 1);
+  AssignSegments(table_, {});
+  EXPECT_TRUE(versions.RetainVersions(table_, Clock::now() + 5min).empty());
+}
+
 TEST_F(ReplicaManagerTest, WarmReplicasEnterTheCatalog) {
   StageShards({0, 2});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));

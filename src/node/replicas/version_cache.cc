@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "index/kernels/score.h"
 #include "index/query_planner.h"
 #include "manifest/cell_shards.h"
+#include "node/core/assigned_deltas.h"
 
 namespace lockstep::node {
 namespace {
@@ -158,6 +160,17 @@ std::vector<std::shared_ptr<const LoadedVersion>> VersionCache::RetainVersions(
         remaining_slots, {}, [](const auto& item) { return item.second.last_listed_time; });
     if (now - newest->second.last_listed_time > kDepartedRetention) break;
     retain(newest->first);
+  }
+  const internal::NodeEntry* node = cluster::FindNode(table, node_name_);
+  if (remaining_slots.empty() || node == nullptr) return versions;
+  const std::set<std::string_view> retired_digests = ListRetiredSegments(table, *node);
+  const auto is_retired = [&](const internal::SegmentReference& segment) {
+    return retired_digests.contains(segment.blob().digest());
+  };
+  for (auto next = remaining_slots.begin(); next != remaining_slots.end();) {
+    const auto& [digest, slot] = *next++;
+    if (slot.version && std::ranges::any_of(slot.version->manifest.segments(), is_retired))
+      retain(digest);
   }
   return versions;
 }

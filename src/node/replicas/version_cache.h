@@ -18,7 +18,8 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
 // The versions that a node has loaded. Thread-safe.
 class VersionCache {
  public:
-  // A version that left the table stays for routers that are late, within both limits.
+  // A version that left the table stays for routers that are late, within both limits, and beyond
+  // them while its replicas drain.
   static constexpr Duration kDepartedRetention = std::chrono::minutes(1);
   static constexpr size_t kMaxDepartedCount = 2;
 

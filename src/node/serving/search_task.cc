@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "absl/container/flat_hash_set.h"
 #include "cluster/query_filter.h"
 #include "index/columns/hit_record.h"
 #include "index/columns/hit_values.h"
@@ -140,6 +141,17 @@ void FillHits(std::span<const index::Hit> hits, internal::SubReply& reply) {
                          &index::Hit::score);
 }
 
+// `fields` is AttributeQuery.excluded_string_ids, and outlives `search`.
+void ExcludeStringIds(std::string_view fields, index::SearchQuery& search) {
+  if (fields.empty()) return;
+  const auto string_ids = std::make_shared<absl::flat_hash_set<std::string_view>>();
+  while (const auto string_id = index::ConsumeField(fields)) string_ids->insert(*string_id);
+  search.is_blocked_string_id =
+      [string_ids, is_blocked = search.is_blocked_string_id](std::string_view string_id) {
+        return string_ids->contains(string_id) || (is_blocked && is_blocked(string_id));
+      };
+}
+
 index::SearchQuery MakeSearchQuery(const SearchTask& task,
                                    std::span<const index::Segment* const> segments) {
   const internal::SubQuery& query = task.query;
@@ -157,6 +169,9 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
   if (blocklist.MayBlockStringIds() && query.exclude_ids_size() > 1 &&
       HasIdType(task, v1::ID_TYPE_STRING)) {
     search.is_blocked_string_id = std::bind_front(&cluster::Blocklist::BlocksStringId, &blocklist);
+  }
+  if (HasIdType(task, v1::ID_TYPE_STRING)) {
+    ExcludeStringIds(query.attribute_query().excluded_string_ids(), search);
   }
   search.rank_order = GetRankOrder(task);
   search.max_scanned_row_count = task.max_scanned_row_count;

@@ -88,10 +88,7 @@ class RunningCluster : public LocalCluster {
   }
 
   absl::Status WaitForController(const std::stop_token& stop_token) {
-    client::AdminClient admin({.controller_addresses = ListGrpcAddresses(Role::kController),
-                               .security = directory_->options.security,
-                               .election_timeout = Duration::zero(),
-                               .stop_token = stop_token});
+    client::AdminClient admin(MakeAdminOptions(stop_token));
     const TimePoint reload_deadline = Clock::now() + kReloadTimeout;
     return WaitUntilOk(stop_token, [&]() -> absl::Status {
       LOCKSTEP_ASSIGN_OR_RETURN(const auto status, admin.GetStatus(/*omit_replicas=*/true));
@@ -99,6 +96,23 @@ class RunningCluster : public LocalCluster {
       if (IsActiveVersionServing(status) || Clock::now() > reload_deadline) return absl::OkStatus();
       return absl::UnavailableError("the active version is loading");
     });
+  }
+
+  // Takedowns would wait for the processes of earlier runs that this one does not start.
+  void RemoveDroppedProcesses(const std::stop_token& stop_token) const {
+    client::AdminClient admin(MakeAdminOptions(stop_token));
+    std::error_code error;
+    for (const auto& entry :
+         std::filesystem::directory_iterator(directory_->options.directory / "data", error)) {
+      const std::string name = entry.path().filename();
+      if (std::ranges::count(directory_->specs, name, &ProcessSpec::name) > 0) continue;
+      // A process that was started by hand holds this lock.
+      if (!LockDirectory(entry.path()).ok()) continue;
+      if (const absl::Status status = admin.RemoveNode(name);
+          !status.ok() && !absl::IsNotFound(status)) {
+        spdlog::warn("cannot remove {}, which an earlier run started: {}", name, status);
+      }
+    }
   }
 
   absl::Status CommitSettings() {
@@ -129,6 +143,13 @@ class RunningCluster : public LocalCluster {
     const ProcessSpec* spec;
     std::unique_ptr<ChildProcess> process;
   };
+
+  client::AdminClientOptions MakeAdminOptions(const std::stop_token& stop_token) const {
+    return {.controller_addresses = ListGrpcAddresses(Role::kController),
+            .security = directory_->options.security,
+            .election_timeout = Duration::zero(),
+            .stop_token = stop_token};
+  }
 
   void RemoveClusterFile() const {
     std::error_code error;
@@ -203,6 +224,7 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
   LOCKSTEP_RETURN_IF_ERROR(cluster->StartProcesses(stop_token));
   LOCKSTEP_RETURN_IF_ERROR(cluster->WaitForController(stop_token));
   LOCKSTEP_RETURN_IF_ERROR(cluster->CommitSettings());
+  cluster->RemoveDroppedProcesses(stop_token);
   LOCKSTEP_RETURN_IF_ERROR(cluster->WriteClusterFile());
   return cluster;
 }

@@ -17,6 +17,11 @@ using index::Hit;
 
 // A second pass costs more than this many further hits in the first.
 constexpr uint64_t kMinSpareHitCount = 8;
+// Only the first pass is part of the reply window, so later ones grow to this size of attributes,
+// or to twice that of the first.
+constexpr size_t kMaxPassAttributeBytes = 256 << 10;
+// Every sub-query copies them. It suffices for any ordinary call.
+constexpr size_t kMaxSentExclusionBytes = 4 << 20;
 
 bool HasBlockedStringIds(const HitSelector::Options& options) {
   return options.blocklist != nullptr && options.blocklist->MayBlockStringIds();
@@ -37,6 +42,30 @@ uint32_t ChooseFirstPassK(const HitSelector::Options& options) {
     spare_count += 2 * expected_count + kMinSpareHitCount;
   }
   return std::min<uint64_t>(index::kMaxK, k + spare_count);
+}
+
+uint32_t ChooseMaxPassK(const HitSelector::Options& options) {
+  size_t hit_bytes = 1;
+  for (const std::string& name : options.request.return_attributes()) {
+    const bool is_string =
+        manifest::GetAttributeType(options.schema, name).value() == index::ValueType::kString;
+    hit_bytes += is_string ? index::kMaxValueBytes : index::kNumberBytes;
+  }
+  return std::min<size_t>(index::kMaxK, std::max(size_t{2} * ChooseFirstPassK(options),
+                                                 kMaxPassAttributeBytes / hit_bytes));
+}
+
+std::string EncodeExcludedStringIds(const v1::SearchRequest& request) {
+  std::string fields;
+  for (const std::string& text : request.exclude_string_ids()) {
+    const size_t offset = fields.size();
+    if (offset > kMaxSentExclusionBytes) break;
+    const std::string_view string_id = TrimText(text);
+    if (string_id.size() > index::kMaxValueBytes) continue;
+    fields.resize(offset + index::kFieldHeaderBytes + string_id.size());
+    index::WriteField(string_id, &fields[offset]);
+  }
+  return fields;
 }
 
 }  // namespace
@@ -141,7 +170,10 @@ bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t
 }
 
 void HitSelector::PrepareNextPass(const absl::flat_hash_set<std::string_view>& overfull_groups) {
-  pass_k_ = std::min(index::kMaxK, 2 * pass_k_);
+  pass_k_ = std::min(ChooseMaxPassK(options_), 2 * pass_k_);
+  if (HasStringIds() && options_.attribute_query.excluded_string_ids().empty()) {
+    options_.attribute_query.set_excluded_string_ids(EncodeExcludedStringIds(options_.request));
+  }
   auto& full_groups = *options_.attribute_query.mutable_full_groups();
   for (const std::string_view group : overfull_groups) full_groups.Add(std::string(group));
   const absl::flat_hash_set<std::string_view> full_group_set(full_groups.begin(),

@@ -54,6 +54,8 @@ struct Query {
   bool is_running = false;
   // The sub-queries look up the vector of item_id.
   bool is_lookup = false;
+  // Set once a lookup has missed a shard, so that the item's absence is unproven.
+  absl::Status lookup_error;
   uint64_t item_id = 0;
   // If not empty, `item_id` is its hash.
   std::string item_string_id;

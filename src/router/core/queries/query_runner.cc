@@ -67,6 +67,7 @@ void QueryRunner::StartQuery(const QueryTask& task) {
       task.version->prepared->hit_predictor != nullptr ? 1 / (1 - kSkippedMissShare) : 1;
   query.plan = {};
   query.item_vector.clear();
+  query.lookup_error = absl::OkStatus();
   query.excluded_replicas.clear();
   query.was_shed_by_node = false;
   query.partial_time = request.allow_partial()
@@ -204,14 +205,15 @@ void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
     return ReplanQuery(query, now);
   }
   merger_.MergeReplies(query);
-  if (merger_.GetMissingShards().empty() && PrepareStringLookup(query))
-    return ReplanQuery(query, now);
+  if (!merger_.GetMissingShards().empty()) {
+    query.lookup_error = MakeUnreachableError(query, merger_.GetMissingShards());
+  }
+  if (PrepareStringLookup(query)) return ReplanQuery(query, now);
+  if (!query.lookup_error.ok()) return FinishQuery(query, query.lookup_error, now);
   FinishQuery(query,
-              merger_.GetMissingShards().empty()
-                  ? absl::NotFoundError(fmt::format(R"(item_id {} is not in version "{}")",
-                                                    FormatItemId(*query.task.request),
-                                                    query.task.version->entry->name()))
-                  : MakeUnreachableError(query, merger_.GetMissingShards()),
+              absl::NotFoundError(fmt::format(R"(item_id {} is not in version "{}")",
+                                              FormatItemId(*query.task.request),
+                                              query.task.version->entry->name())),
               now);
 }
 
