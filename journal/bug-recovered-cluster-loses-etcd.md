@@ -7,7 +7,8 @@ refill while the controller still had `--recover-cluster-id`.
 **Causes.** The leader took its own successor for a drill. The flag started a second recovery as soon as one empty node
 had registered.
 
-**Fix.** A leader adopts a later recovery if the store has its table and one of its nodes is in this etcd. The flag ends
+**Fix.** A leader adopts a later recovery if the store has its table and most nodes in this etcd are
+its own; with one node as the proof, a tester made a running cluster adopt a stopped drill. The flag ends
 with the first epoch that the controller leads, and a repeated recovery waits 10 s for the listed nodes. Keeping the
 identity on hosts with the same names and addresses was rejected: a drill on a borrowed host would take over the
 original.

@@ -74,11 +74,13 @@ def test_inherits_once_also_after_a_takedown(cluster):
 
 
 @pytest.fixture
-def drill(cluster, store, start_cluster, tmp_path):
+def drill(request, cluster, store, start_cluster, tmp_path):
     before = cluster.get_status()
     shutil.copytree(store.path, tmp_path / "copy", ignore=shutil.ignore_patterns("*write-probe*"))
     drill = start_cluster(
-        store=Store(str(tmp_path / "copy")),
+        store=store
+        if getattr(request, "param", "") == "same store"
+        else Store(str(tmp_path / "copy")),
         controller_flag=[f"--recover-cluster-id={before['cluster_id']}"],
     )
     drill.wait_for_status(lambda status: status["epoch"] == 1)
@@ -98,6 +100,23 @@ def test_recovery_from_a_copy_leaves_the_original_alone(cluster, drill):
         assert cluster.search(query, router=server).version == "v1"
     after = cluster.get_status()
     assert (after["epoch"], len(after["nodes"])) == (1, 3)
+
+
+@pytest.mark.parametrize("drill", ["same store"], indirect=True)
+def test_one_node_of_a_later_recovery_does_not_replace_the_running_cluster(cluster, drill):
+    drill.run_command("rollout", "v2", "--retain=0s", "--wait-for=complete")
+    spare = cluster.servers[0]
+    drill.nodes[0].kill()
+    spare.erase_data()
+    cluster.wait_for_status(lambda status: not status["nodes"][0]["live"])
+    shutil.copytree(drill.nodes[0].data_directory, spare.data_directory)
+    spare.restart(wait_until_ready=False)
+    cluster.wait_for_status(
+        lambda status: "other_cluster" in [problem["name"] for problem in status["problems"]]
+    )
+    # The command makes the leader read the store.
+    assert "has written" in cluster.run_command("blocklist", "list", expected_status=1).stderr
+    assert cluster.get_status()["epoch"] == 1
 
 
 def test_data_directory_of_a_drill_does_not_change_the_original(cluster, drill):

@@ -36,11 +36,22 @@ def check_all_servers_follow(cluster):
         assert answer.version == "v2"
 
 
-def test_snapshot_from_before_the_recovery(cluster, tmp_path):
+@pytest.mark.parametrize("is_emptied_afterwards", [False, True])
+def test_snapshot_from_before_the_recovery(cluster, tmp_path, is_emptied_afterwards):
     (etcd,) = cluster.etcd_members
+    cluster.controllers[0].kill()
     etcd.erase_data()
     restore_etcd_member(etcd, tmp_path / "backup.db")
     etcd.restart()
+    if is_emptied_afterwards:
+        wait_until(
+            lambda: all(
+                "but etcd holds" in server.log_path.read_text() for server in cluster.servers
+            ),
+            "the conflict on every server",
+        )
+        etcd.erase_data()
+        etcd.restart()
     cluster.controllers[0].restart()
     check_all_servers_follow(cluster)
 

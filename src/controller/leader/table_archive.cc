@@ -57,10 +57,12 @@ void DetachProcesses(internal::RoutingTable& table) {
 }
 
 bool IsSuccessorInEtcd(const internal::RoutingTable& stored, const Snapshot& snapshot) {
+  const auto node_count =
+      std::ranges::count_if(snapshot.reports.foreign_nodes, [&](const auto& entry) {
+        return entry.second->cluster_id() == cluster::GetClusterIdentity(stored);
+      });
   return stored.controller().recovery_count() > snapshot.table->controller().recovery_count() &&
-         std::ranges::any_of(snapshot.reports.foreign_nodes, [&](const auto& entry) {
-           return entry.second->cluster_id() == cluster::GetClusterIdentity(stored);
-         });
+         node_count > std::ssize(snapshot.reports.nodes);
 }
 
 }  // namespace

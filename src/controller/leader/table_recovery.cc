@@ -216,8 +216,14 @@ bool TableRecovery::IsRunningElsewhere(const Reports& reports) const {
 
 bool TableRecovery::IsBestClusterSuperseded() const {
   const Evidence& best = GetBestCluster();
-  return !best.is_successor && best.IsSuperseded() &&
-         GetClusterIdentity(*best.table) != GetClusterIdentity(*etcd_table_);
+  // Between the recoveries of one cluster, the store decides.
+  const auto is_same_cluster = [&](const auto& entry) {
+    return entry.second.starts_with(best.table->cluster_id());
+  };
+  if (best.has_stored_table && std::ranges::all_of(best.conflicting_cluster_ids, is_same_cluster)) {
+    return false;
+  }
+  return best.IsSuperseded() && GetClusterIdentity(*best.table) != GetClusterIdentity(*etcd_table_);
 }
 
 bool TableRecovery::IsWaitingForStore(TimePoint now) const {
