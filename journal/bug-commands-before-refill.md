@@ -13,3 +13,7 @@ needs `--recover-cluster-id`, or the deletion of the old tables. Without a share
 second cluster after the 10 s.
 
 **Test.** `test_takedown_before_the_refill_of_etcd` in `tests/test_new_cluster.py`.
+
+**Open.** If only servers with new names and addresses register, `blocklist add` still exits with 0 while the old servers
+return the item. With two such servers a rollout succeeds too, and the old ones are then refused as `other_cluster`. The
+`emptied_etcd` tests of `tests/test_known_issues.py` show both.
