@@ -128,7 +128,8 @@ def test_routers_wait_for_the_store_after_every_process_has_stopped(
         process.kill()
     shutil.copytree(cluster.directory / "data", tmp_path / "backup")
     for process in processes:
-        process.restart()
+        process.restart(wait_until_ready=process is not router)
+    wait_until(router.is_ready, "the router to be ready")
     cluster.run_command("blocklist", "add", best_id)
 
     # The nodes have read the store, so one router can restart without it.

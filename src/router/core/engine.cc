@@ -217,6 +217,7 @@ void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
                       .version = pinned.choices[index].version,
                       .vector = pinned.choices[index].vector,
                       .start_time = call.is_batch ? now : call.arrival_time,
+                      .dispatch_time = now,
                       .deadline = GetQueryDeadline(call, index, now),
                       .may_restart = pinned.restart_count < kMaxRestartCount,
                       .is_bulk = pinned.is_bulk,

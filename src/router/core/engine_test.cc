@@ -152,6 +152,24 @@ TEST_F(EngineTest, BatchKeepsItsEpochAndDelaysTheDrain) {
   EXPECT_NE(cluster_.engine.GetStatusRevision(), revision);
 }
 
+TEST_F(EngineTest, PartialQueryThatRestartsLateStillWaitsForRunningNodes) {
+  const std::vector<NodeIndex> paused_nodes = cluster_.ListReplicas(0);
+  for (const NodeIndex node : paused_nodes) cluster_.nodes[node].state = FakeNode::State::kPaused;
+  for (FakeNode& node : cluster_.nodes) node.table_number = cluster_.table.number() + 1;
+  cluster_.transmit_frame = [](NodeIndex, bool, TimePoint now) { return now + 400ms; };
+  v1::SearchRequest request = MakeRequest(5);
+  request.set_allow_partial(true);
+  request.set_timeout_ms(10'000);
+  const CallResult& result = cluster_.StartCall({request});
+  cluster_.AdvanceTime(4900ms);
+  cluster_.PublishTable();
+  ASSERT_OK(cluster_.WaitForCall(result).status);
+  EXPECT_EQ(cluster_.engine.TakeStatistics().restart_count, 1);
+  for (const uint32_t shard : result.batch.responses(0).missing_shards()) {
+    EXPECT_THAT(cluster_.ListReplicas(shard), testing::IsSubsetOf(paused_nodes));
+  }
+}
+
 TEST_F(EngineTest, RestartsTheWholeBatchOnANewerTable) {
   v1::SearchRequest request = MakeRequest(5);
   request.set_allow_partial(true);

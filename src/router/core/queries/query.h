@@ -33,6 +33,8 @@ struct QueryTask {
   // Empty for a search by item_id.
   std::span<const float> vector;
   TimePoint start_time;
+  // Later than `start_time` if the call has waited or restarted.
+  TimePoint dispatch_time;
   TimePoint deadline;
   // If a newer table exists, a shard without a replica fails the query even with allow_partial,
   // so that the caller can restart it.

@@ -71,7 +71,7 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.excluded_replicas.clear();
   query.was_shed_by_node = false;
   query.partial_time = request.allow_partial()
-                           ? task.start_time + (task.deadline - task.start_time) / 2
+                           ? task.dispatch_time + (task.deadline - task.dispatch_time) / 2
                            : TimePoint::max();
   query.queue_delay = {};
   query.plan_time = TimePoint::max();

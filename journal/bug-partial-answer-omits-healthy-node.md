@@ -1,0 +1,12 @@
+# A partial answer omitted the shards of a healthy node
+
+**Found by** one failure of `test_shard_without_a_replica[pause]` on a loaded machine.
+
+**Cause.** The query gave up on a paused node at half its timeout, and restarted on a newer table. That time had then
+passed, so any node that took longer than the hedge delay counted as silent.
+
+**Fix.** A restarted query waits for half of the time that remains.
+
+**Cost.** Beside a paused node, such a query can take three quarters of its timeout.
+
+**Test.** `EngineTest.PartialQueryThatRestartsLateStillWaitsForRunningNodes`.
