@@ -9,7 +9,7 @@ later one, which only the servers had.
 Uniting the two lists afterwards was rejected, because a router replaces its saved list before the leader can read it.
 A first version also accepted a router's answer, which a tester defeated with a router that had no disk.
 
-**Cost.** A controller that is elected while every node is down reports only `recovery_blocked`. If the first node has
-an empty disk, its answer proves nothing.
+**Cost.** A controller that is elected while every node is down reports only `recovery_blocked`. After the first node, it
+waits up to 10 s for the others. If only nodes with empty or equally old disks start in that time, the loss goes unseen.
 
 **Test.** `test_restore_of_etcd_and_the_store_waits_for_a_server` in `tests/test_etcd_loss.py`.

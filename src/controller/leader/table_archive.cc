@@ -195,7 +195,7 @@ absl::Status TableArchive::ReadStore(const LeaderState& state) {
   const internal::RoutingTable& table = *state.snapshot.table;
   const RecordLog log = RecordLog::OpenTableLog(store_, table.cluster_id());
   StoredTable stored{.cluster_id = cluster::GetClusterIdentity(table)};
-  const auto read_latest = [&]() -> absl::Status {
+  const auto read_latest = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(store_mutex_) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(stored.min_table_number, log.FindLatestSequence());
     if (has_read && stored.min_table_number == latest_sequence_) return absl::OkStatus();
     if (!has_read) LOCKSTEP_RETURN_IF_ERROR(receipts_.LoadReceipts(table.cluster_id()));

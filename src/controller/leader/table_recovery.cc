@@ -85,6 +85,10 @@ std::vector<std::string> TableRecovery::ChoosePeers(const Reports& reports, Time
       ListPeersAhead(*etcd_table_, reports).empty()) {
     clusters_.erase(GetClusterIdentity(*GetBestTable()));
   }
+  if (has_sampled_peers_ && reports.nodes.empty() && !HasNodeAnswered(reports) &&
+      GetBestTable()->epoch() > 0) {
+    restart_deadline_ = now + kPeerTimeout;
+  }
   if (!std::exchange(has_sampled_peers_, true) || !HasNodeAnswered(reports)) {
     addresses = SamplePeers(*GetBestTable(), reports, seed);
   }
@@ -135,7 +139,7 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
   const bool has_peer = HasNodeAnswered(reports) || !reports.nodes.empty();
   const bool has_enough_answers =
       has_read_store ? has_peer || best.table->epoch() == 0 : 2 * std::ssize(names) <= live_count;
-  if (IsOverdue(now) && has_enough_answers) return "";
+  if (IsOverdue(now) && has_enough_answers && now >= restart_deadline_) return "";
   return fmt::format(
       "etcd may lack writes{}; waiting for the tables of nodes {}",
       has_read_store ? ""
@@ -242,7 +246,8 @@ bool TableRecovery::HasNodeAnswered(const Reports& reports) const {
 }
 
 bool TableRecovery::NeedsAllNodes(const Reports& reports, TimePoint now) const {
-  return HasEtcdLostWrites() || (!HasNodeAnswered(reports) && GetBestTable()->epoch() > 0) ||
+  return HasEtcdLostWrites() || now < restart_deadline_ ||
+         (!HasNodeAnswered(reports) && GetBestTable()->epoch() > 0) ||
          (!IsWaitingForStore(now) && !GetBestCluster().has_stored_table);
 }
 

@@ -96,6 +96,8 @@ class TableRecovery {
 
   cluster::TablePointer etcd_table_;
   TimePoint start_time_;
+  // kPeerTimeout after all nodes were last down. The first to start may have the oldest disk.
+  TimePoint restart_deadline_;
   std::map<std::string, Evidence> clusters_;
   std::set<std::string> answered_addresses_;
   bool has_sampled_peers_ = false;

@@ -51,6 +51,16 @@ TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStoreAndOneNode) {
   EXPECT_FALSE(recovery.MakeRecoveredTable());
 }
 
+TEST(TableRecoveryTest, TheFirstNodeAfterAnOutageOfAllDoesNotDecideAlone) {
+  TableRecovery recovery = StartRecovery(MakeTable(2, 5, 20));
+  recovery.RecordStoredTable(MakeStoredTable(MakeTable(2, 5, 10)));
+  recovery.ChoosePeers({}, kStartTime, 0);
+  recovery.ChoosePeers({}, kOverdueTime, 0);
+  recovery.RecordPeerTable("a", MakeTable(2, 5, 20));
+  EXPECT_THAT(recovery.DescribeWait({}, kOverdueTime), HasSubstr("nodes b, c"));
+  EXPECT_EQ(recovery.DescribeWait({}, kOverdueTime + TableRecovery::kPeerTimeout), "");
+}
+
 TEST(TableRecoveryTest, CommandsOutrankAHigherNumber) {
   RoutingTable stale = MakeTable(2, 5, 50'000);
   stale.mutable_controller()->set_blocklist_sequence(3);
