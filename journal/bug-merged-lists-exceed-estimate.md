@@ -10,7 +10,7 @@ with shards that lack it.
 
 **Fix.** `ConvertMergedSize` scales a size of format 2 by the largest ratio of the two codes. Nodes and controllers apply
 it when they read the table, so it covers a version that was active before the upgrade. A refresh or an upsert records
-the converted sizes. The builder counts the tags of assigned shards as row numbers.
+the converted sizes. The builder counts [the growth of the tags](bug-assigned-shards-overcount-tags.md) of assigned shards.
 
 **Cost.** Merged lists of format 2 count up to 21% more at dimensions 129 to 1,024, and a row of an assigned shard up to
 4 bytes more per tag. Stored versions keep their estimate for tags, and hashed shards are assumed to have similar tags.

@@ -8,6 +8,7 @@ import pytest
 from harness import make_catalog, wait_until
 from harness.binary import skip_outside_ci
 from harness.upserts import read_manifest, run_upsert
+from lockstep import get_default_shards
 from test_upgrade import PREVIOUS_BINARY, use_previous_binary
 
 
@@ -50,3 +51,20 @@ def test_index_bytes_cover_the_lists_with_tags_that_only_one_shard_has(store, st
     tags = [[f"field{field}={shard}" for field in range(8)] for shard in catalog.shards]
     store.build_version("v1", replace(catalog, tags=tags), queries, index="ivf", require_index=True)
     check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "v1")
+
+
+@pytest.mark.parametrize("tagged_shard_count", [3, 4])
+def test_tags_of_most_assigned_shards_count_as_bitmaps(store, start_cluster, tagged_shard_count):
+    vectors, queries = np.split(draw_low_rank_vectors(40_300, 8), [40_000])
+    hashed = replace(make_catalog(len(vectors), 1, shard_count=4), vectors=vectors)
+    shards = np.arange(len(vectors)) % 4
+    names = [f"ships={country}" for country in range(50)]
+    tags = [names if shard < tagged_shard_count else [] for shard in shards]
+    sizes = {}
+    for name, assignment in [("hashed", get_default_shards(hashed.ids, 4)), ("assigned", shards)]:
+        catalog = replace(hashed, tags=tags, shards=assignment)
+        store.build_version(name, catalog, queries, index="ivf", require_index=True)
+        segments = read_manifest(store, name)["segments"]
+        sizes[name] = sum(int(segment["merged_size_bytes"]) for segment in segments)
+    assert sizes["assigned"] == pytest.approx(sizes["hashed"], rel=0.01)
+    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "assigned")

@@ -34,3 +34,41 @@ def test_trust_space_accepts_a_refresh_whose_two_common_items_changed(store):
     flags = {"base": "v1", "refresh_shards": 0}
     assert "2 common ids" in store.run_build("v2", rows, expected_status=1, **flags).stderr
     store.run_build("v2", rows, trust_space=True, **flags)
+
+
+def test_vectors_of_a_shard_with_small_norms_are_compared(store, start_cluster):
+    catalog = make_catalog(6000, DIMENSION, shard_count=8)
+    scales = np.where(catalog.shards == 0, 0.2, 1).astype(np.float32)
+    catalog = replace(catalog, vectors=catalog.vectors * scales[:, None])
+    store.build_version("v1", catalog)
+    catalog = catalog.select_rows(np.flatnonzero(catalog.shards == 0))
+    rotated = replace(catalog, vectors=(catalog.vectors @ ROTATION).astype(np.float32))
+    flags = {"base": "v1", "refresh_shards": 0}
+    result = store.run_build("v2", rotated, expected_status=1, **flags)
+    assert "is in another space" in result.stderr
+
+    vectors = np.where(np.arange(750)[:, None] % 20 < 7, rotated.vectors, catalog.vectors)
+    store.run_build("v2", replace(catalog, vectors=vectors), **flags)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    assert "changed_vectors is" in cluster.run_command("rollout", "v2", expected_status=1).stderr
+
+
+@pytest.mark.parametrize("noise", [0, 0.15, 0.6, 1])
+@pytest.mark.parametrize("variant_count", [3, 10, 25])
+def test_edited_products_with_variants_are_no_other_model(store, variant_count, noise):
+    random = np.random.default_rng(0)
+
+    def draw_variants(row_count):
+        products, offsets = random.standard_normal((2, row_count, DIMENSION), np.float32)
+        return products[np.arange(row_count) // variant_count] + noise * offsets
+
+    catalog = replace(make_catalog(4000, 1, shard_count=4), vectors=draw_variants(4000))
+    store.build_version("base", catalog)
+    for row_count in (40, 100, 400, 1600):
+        flags = {"space": catalog.space, "ids": catalog.ids[:row_count]}
+        run_upsert(store, f"edit-{row_count}", "base", vectors=draw_variants(row_count), **flags)
+        if noise > 0 or row_count >= 10 * variant_count:
+            vectors = catalog.vectors[:row_count] @ ROTATION
+            result = run_upsert(store, "other", "base", 1, vectors=vectors, **flags)
+            assert "is in another space" in result.stderr

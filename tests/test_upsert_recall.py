@@ -121,6 +121,20 @@ def test_added_rows_are_found_after_their_deltas_are_merged(cluster, activate_ba
     check_recall(cluster, version, arrays["queries"])
 
 
+@pytest.mark.parametrize("sharding", ["hash", "cells"])
+def test_added_rows_are_found_after_their_tags_change(store, start_cluster, arrays, sharding):
+    cluster, ids = start_cluster(servers=3), np.arange(ITEM_COUNT, dtype=np.uint64)
+    catalog = Catalog(arrays["vectors"], ids, metric="l2", shard_count=SHARD_COUNT)
+    flags = {"index": "ivf", "require_index": True, "sharding": sharding}
+    base = store.build_version("base", catalog, arrays["calibration_queries"][:1500], **flags)
+    cluster.run_command("rollout", "base")
+    version = add_rows(cluster, "added", base, average_rows(catalog.vectors, ADDED_COUNT, 5))
+    added_ids = version.catalog.ids[ITEM_COUNT:]
+    run_upsert(store, "tagged", "added", ids=added_ids, tags=[["sale"]] * ADDED_COUNT)
+    cluster.run_command("rollout", "tagged")
+    check_recall(cluster, version, arrays["queries"])
+
+
 @pytest.mark.parametrize("source", ["upsert", "refresh"])
 def test_added_rows_are_found_after_a_refresh(cluster, activate_base, arrays, source):
     base, name = activate_base("l2", "hash"), f"added-by-{source}"

@@ -175,6 +175,7 @@ absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
   builder.manifest.set_name(options.name);
   ConvertMergedSizes(builder.manifest);
+  builder.base_merged_sizes = ListMergedSizes(builder.manifest);
   builder.samples.clear_refresh_scope();
   builder.manifest.set_base_name(base.manifest.name());
   builder.manifest.set_base_manifest_digest(base.blob.digest());
@@ -206,6 +207,7 @@ absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
   const std::vector<internal::BlobReference> blobs = manifest::ListBlobs(builder.manifest);
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(
       blobs.size(), [&](size_t index) { return CheckBlobExists(store, blobs[index]); }));
+  LOCKSTEP_RETURN_IF_ERROR(AddMergedTagSizes(store, builder.base_merged_sizes, builder.manifest));
   return manifest::PublishManifest(store, builder.manifest);
 }
 

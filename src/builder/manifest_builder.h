@@ -8,6 +8,7 @@
 #include <string>
 
 #include "builder/input/build_input.h"
+#include "builder/merged_tag_size.h"
 #include "common/status.h"
 #include "index/quantizer.h"
 #include "manifest/manifest.h"
@@ -56,6 +57,8 @@ struct ManifestBuilder {
   internal::SampleSet samples;
   // Null for an exact index.
   std::shared_ptr<const index::Quantizer> quantizer;
+  // Those of the base, for a refresh or an upsert.
+  MergedSizes base_merged_sizes;
 
   index::MatrixView GetQueries() const {
     return {std::span(samples.query_values().data(), samples.query_values_size()),

@@ -9,10 +9,8 @@
 #include "index/merged_lists.h"
 #include "index/segment/segment_builder.h"
 #include "manifest/byte_view.h"
-#include "manifest/cell_shards.h"
 #include "manifest/delta.h"
 #include "manifest/fingerprint.h"
-#include "manifest/id_hash.h"
 #include "manifest/row_digests.h"
 
 namespace lockstep::builder {
@@ -58,25 +56,6 @@ absl::Status PutIdChecks(store::Store& store, const index::Segment& segment, Ref
   return absl::OkStatus();
 }
 
-// With a shard assignment, a tag that has a bitmap in `segment` may be so rare in the other shards
-// that the merged lists store its row numbers. Shards of cells are not merged with one another.
-uint64_t EstimateMergedSize(const index::Segment& segment, const ManifestBuilder& builder) {
-  uint64_t size_bytes = index::MergedLists::EstimateSizeBytes(segment, builder.quantizer.get());
-  const auto is_hashed = [&](uint64_t id) {
-    return manifest::GetDefaultShard(id, builder.manifest.segments_size()) == segment.GetShard();
-  };
-  if (size_bytes == 0 || manifest::HasCellShards(builder.manifest) ||
-      std::ranges::all_of(segment.GetIds(), is_hashed)) {
-    return size_bytes;
-  }
-  const uint64_t bitmap_bytes = segment.GetRowCount() / 8;
-  for (size_t tag = 0; tag < segment.GetTags().GetTagCount(); ++tag) {
-    const uint64_t list_bytes = segment.GetTags().GetRows(tag).row_count * sizeof(uint32_t);
-    size_bytes += list_bytes - std::min(list_bytes, bitmap_bytes);
-  }
-  return size_bytes;
-}
-
 }  // namespace
 
 std::span<float> ViewFloats(PageBuffer& buffer) {
@@ -114,7 +93,8 @@ absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
   reference.set_row_count(segment.GetRowCount());
   reference.set_cells(DescribeSegmentCells(builder, segment));
   LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, reference));
-  reference.set_merged_size_bytes(EstimateMergedSize(segment, builder));
+  reference.set_merged_size_bytes(
+      index::MergedLists::EstimateSizeBytes(segment, builder.quantizer.get()));
   LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_blob(),
                             store::PutBlob(store, encoded.bytes.GetStringView()));
   LOCKSTEP_RETURN_IF_ERROR(
@@ -139,7 +119,8 @@ absl::Status PutDelta(store::Store& store, const EncodedSegment& encoded,
   internal::DeltaReference& delta = *reference.mutable_changes()->add_deltas();
   delta.set_row_count(segment.GetRowCount());
   delta.set_cells(std::move(cells));
-  delta.set_merged_size_bytes(EstimateMergedSize(segment, builder));
+  delta.set_merged_size_bytes(
+      index::MergedLists::EstimateSizeBytes(segment, builder.quantizer.get()));
   delta.set_deleted_id_count(deleted_ids.size());
   LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, delta));
   internal::DeltaTrailer trailer;

@@ -167,7 +167,7 @@ class ContentComparison {
     if (pairs.empty() || !IsSufficientSample(pairs.size())) return;
     SortPairs(pairs);
     Displacements displacements = MeasureDisplacements(pairs, normalize);
-    displacements.spread = std::max(displacements.spread, MeasureActiveSpread(normalize));
+    displacements.WidenSpread(MeasureActiveSpread(normalize));
     PairCount total;
     PairCount moved;
     PairCount scaled;
@@ -334,7 +334,7 @@ class ContentComparison {
   }
 
   // Like MeasureCatalogSpread, without a read.
-  double MeasureActiveSpread(bool normalize) const {
+  Displacements MeasureActiveSpread(bool normalize) const {
     std::vector<uint64_t> ids;
     ids.reserve(active_.sampled_vectors.size());
     for (const auto& [id, vector] : active_.sampled_vectors) ids.push_back(id);
@@ -344,7 +344,7 @@ class ContentComparison {
       const std::vector<float>& vector = active_.sampled_vectors.at(ids[index]);
       pairs.push_back({vector, vector});
     }
-    return MeasureDisplacements(pairs, normalize).spread;
+    return MeasureDisplacements(pairs, normalize);
   }
 
   // `id` is in both samples.

@@ -53,33 +53,10 @@ std::vector<float> CopyVector(const internal::Fingerprint& fingerprint, int row,
   return {begin, begin + dimension};
 }
 
-}  // namespace
-
-void SortPairs(std::vector<VectorPair>& pairs) {
-  std::ranges::sort(pairs, {}, [](const VectorPair& pair) { return GetSamplingHash(pair.id); });
-}
-
-Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize) {
-  std::vector<double> distances;
-  std::vector<double> spreads;
-  Eigen::VectorXd previous = ConvertVector(pairs.back().reference, normalize);
-  for (const VectorPair& pair : pairs) {
-    Eigen::VectorXd reference = ConvertVector(pair.reference, normalize);
-    distances.push_back((reference - ConvertVector(pair.candidate, normalize)).norm());
-    spreads.push_back(
-        std::max((reference - previous).norm(), kMinSpreadPerNorm * reference.norm()));
-    previous = std::move(reference);
-  }
-  return {std::move(distances), ComputeWeightedMedian(spreads, pairs)};
-}
-
-double GetSampleWeight(const internal::SegmentReference& segment,
-                       const internal::Fingerprint& fingerprint) {
-  return static_cast<double>(GetLiveRowCount(segment)) / std::max(fingerprint.ids_size(), 1);
-}
-
-absl::StatusOr<double> MeasureCatalogSpread(store::Store& store, const internal::Manifest& manifest,
-                                            bool normalize) {
+// Sets `spread` and `norm` for the items of all shards of `manifest`, or to 0 if it has none.
+absl::StatusOr<Displacements> MeasureCatalogSpread(store::Store& store,
+                                                   const internal::Manifest& manifest,
+                                                   bool normalize) {
   std::vector<VectorPair> pairs;
   const int stride = ((manifest.segments_size() - 1) / kMaxSpreadShardCount) + 1;
   for (int shard = 0; shard < manifest.segments_size(); shard += stride) {
@@ -91,9 +68,41 @@ absl::StatusOr<double> MeasureCatalogSpread(store::Store& store, const internal:
       pairs.push_back({vector, vector, fingerprint.ids(row), weight});
     }
   }
-  if (pairs.empty()) return 0;
+  if (pairs.empty()) return Displacements{};
   SortPairs(pairs);
-  return MeasureDisplacements(pairs, normalize).spread;
+  return MeasureDisplacements(pairs, normalize);
+}
+
+}  // namespace
+
+void Displacements::WidenSpread(const Displacements& catalog) {
+  spread = std::max(spread, catalog.spread * (norm < catalog.norm ? norm / catalog.norm : 1));
+}
+
+void SortPairs(std::vector<VectorPair>& pairs) {
+  std::ranges::sort(pairs, {}, [](const VectorPair& pair) { return GetSamplingHash(pair.id); });
+}
+
+Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize) {
+  std::vector<double> distances;
+  std::vector<double> spreads;
+  std::vector<double> norms;
+  Eigen::VectorXd previous = ConvertVector(pairs.back().reference, normalize);
+  for (const VectorPair& pair : pairs) {
+    Eigen::VectorXd reference = ConvertVector(pair.reference, normalize);
+    distances.push_back((reference - ConvertVector(pair.candidate, normalize)).norm());
+    spreads.push_back(
+        std::max((reference - previous).norm(), kMinSpreadPerNorm * reference.norm()));
+    norms.push_back(reference.norm());
+    previous = std::move(reference);
+  }
+  return {std::move(distances), ComputeWeightedMedian(spreads, pairs),
+          ComputeWeightedMedian(norms, pairs)};
+}
+
+double GetSampleWeight(const internal::SegmentReference& segment,
+                       const internal::Fingerprint& fingerprint) {
+  return static_cast<double>(GetLiveRowCount(segment)) / std::max(fingerprint.ids_size(), 1);
 }
 
 void AddVectors(const internal::Fingerprint& fingerprint, uint32_t dimension,
@@ -122,12 +131,13 @@ absl::Status CheckPooledPairs(store::Store& store, const internal::Manifest& ref
   SortPairs(pairs);
   // A cosine similarity would not do: it is near 1 for any two vectors of a model whose embeddings
   // share a large mean.
-  const Displacements displacements = MeasureDisplacements(pairs, normalize);
+  Displacements displacements = MeasureDisplacements(pairs, normalize);
   const double distance = ComputeWeightedMedian(displacements.distances, pairs);
   if (distance <= kMaxDisplacementRatio * displacements.spread) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const double catalog_spread,
+  LOCKSTEP_ASSIGN_OR_RETURN(const Displacements catalog,
                             MeasureCatalogSpread(store, reference, normalize));
-  const double ratio = distance / std::max(displacements.spread, catalog_spread);
+  displacements.WidenSpread(catalog);
+  const double ratio = distance / displacements.spread;
   if (ratio <= kMaxDisplacementRatio) return absl::OkStatus();
   return MakeMislabelledError(
       reference, candidate,

@@ -42,6 +42,12 @@ struct Displacements {
   std::vector<double> distances;
   // The median distance between the reference vectors of different items.
   double spread = 0;
+  // The median norm of the reference vectors.
+  double norm = 0;
+
+  // The items of a few shards may be much closer to one another than those of `catalog`. Raises
+  // `spread` to the distance that the catalog's items would have at a norm of at most `norm`.
+  void WidenSpread(const Displacements& catalog);
 
   // Whether the candidate vector of the pair `index` is unrelated to its reference vector.
   bool HasMoved(size_t index) const { return distances[index] > spread / 2; }
@@ -50,11 +56,6 @@ struct Displacements {
 // `pairs` is not empty, and consecutive pairs are no more alike than others. With `normalize`, only
 // the directions of the vectors count.
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize);
-
-// Returns Displacements::spread for the items of all shards of `manifest`, or 0 if it has none. The
-// items of a few shards of cells, or of assigned shards, may be much closer to one another.
-absl::StatusOr<double> MeasureCatalogSpread(store::Store& store, const internal::Manifest& manifest,
-                                            bool normalize);
 
 // Adds the rows of `fingerprint` whose ids `vectors` lacks.
 void AddVectors(const internal::Fingerprint& fingerprint, uint32_t dimension, VectorsById& vectors);

@@ -30,7 +30,7 @@ class StoredShard {
   // The result is valid as long as this object.
   absl::StatusOr<ShardLayer> LoadLayer(size_t layer);
 
-  // The same for the ids, tags and attributes of the layer, without its vectors and its index.
+  // The same for the ids, tags, attributes and cells of the layer, without its vectors.
   absl::StatusOr<const index::Segment*> LoadMetadata(size_t layer);
 
   struct LayerRows {

@@ -20,8 +20,10 @@ constexpr double kMaxCoordinateCorrelation = 0.3;
 constexpr double kMinSimilarityCorrelation = 0.5;
 // Of the second over the first. Items that change within one space lose both alike.
 constexpr double kMinCorrelationGap = 0.3;
-// The correlation of one item's similarities, in standard deviations of that of an unrelated item.
-constexpr double kMinItemSignificance = 5;
+// A correlation of similarities, in standard deviations of that of unrelated items.
+constexpr double kMinSignificance = 5;
+// Two items with a higher cosine on both sides may have changed together, as variants do.
+constexpr float kMaxIndependentCosine = 0.25F;
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
 
@@ -66,6 +68,8 @@ struct Correlations {
   // The absolute value.
   double coordinates = 0;
   double similarities = 0;
+  // Of the signs of the centered similarities, which a few very similar items cannot dominate.
+  double similarity_signs = 0;
 };
 
 Correlations MeasureCorrelations(std::span<const VectorPair> pairs) {
@@ -77,8 +81,10 @@ Correlations MeasureCorrelations(std::span<const VectorPair> pairs) {
     cosines.diagonal().setZero();
     return cosines;
   };
-  return {std::abs(Correlate(reference, candidate)),
-          Correlate(center_cosines(reference), center_cosines(candidate))};
+  const Eigen::MatrixXf old_cosines = center_cosines(reference);
+  const Eigen::MatrixXf new_cosines = center_cosines(candidate);
+  return {std::abs(Correlate(reference, candidate)), Correlate(old_cosines, new_cosines),
+          Correlate(old_cosines.cwiseSign(), new_cosines.cwiseSign())};
 }
 
 // Returns the pairs whose candidate vector has the item's old similarities to the other candidate
@@ -91,7 +97,7 @@ std::vector<VectorPair> SelectRotatedPairs(std::span<const VectorPair> pairs) {
   const Eigen::MatrixXf new_cosines = ComputeCosines(candidate);
   Eigen::MatrixXf mixed_products = reference.transpose() * candidate;
   mixed_products.diagonal().setZero();
-  const double min_correlation = kMinItemSignificance / std::sqrt(pairs.size());
+  const double min_correlation = kMinSignificance / std::sqrt(pairs.size());
   std::vector<VectorPair> selected;
   for (Eigen::Index item = 0; item < reference.cols(); ++item) {
     const double mixed_correlation = Correlate(old_cosines.col(item), mixed_products.col(item));
@@ -101,6 +107,61 @@ std::vector<VectorPair> SelectRotatedPairs(std::span<const VectorPair> pairs) {
     }
   }
   return selected;
+}
+
+// Returns one pair of each group of items that are alike on both sides.
+std::vector<VectorPair> SelectIndependentPairs(std::span<const VectorPair> pairs) {
+  const Eigen::MatrixXf cosines =
+      ComputeCosines(CenterDirections(pairs, &VectorPair::reference))
+          .cwiseMin(ComputeCosines(CenterDirections(pairs, &VectorPair::candidate)));
+  Eigen::VectorXf max_cosines = Eigen::VectorXf::Zero(cosines.rows());
+  std::vector<VectorPair> selected;
+  for (Eigen::Index item = 0; item < cosines.cols(); ++item) {
+    if (max_cosines[item] > kMaxIndependentCosine) continue;
+    selected.push_back(pairs[item]);
+    max_cosines = max_cosines.cwiseMax(cosines.col(item));
+  }
+  return selected;
+}
+
+// Returns the nonzero differences between items and their nearest reference neighbours. Each item
+// is used once, and whatever two neighbours share cancels, so the differences are independent.
+std::vector<VectorPair> SubtractNeighbours(std::span<const VectorPair> pairs) {
+  const Eigen::MatrixXf reference = CenterDirections(pairs, &VectorPair::reference);
+  const Eigen::MatrixXf candidate = CenterDirections(pairs, &VectorPair::candidate);
+  Eigen::MatrixXf cosines = ComputeCosines(reference);
+  cosines.diagonal().setConstant(-1);
+  std::vector<bool> is_used(pairs.size());
+  std::vector<VectorPair> differences;
+  for (Eigen::Index item = 0; item < cosines.cols(); ++item) {
+    Eigen::Index neighbour = 0;
+    cosines.col(item).maxCoeff(&neighbour);
+    if (is_used[item] || is_used[neighbour]) continue;
+    is_used[item] = is_used[neighbour] = true;
+    if (reference.col(item) == reference.col(neighbour)) continue;
+    const auto subtract_columns = [&](const Eigen::MatrixXf& directions) {
+      const Eigen::VectorXf difference = directions.col(item) - directions.col(neighbour);
+      return std::vector<float>(difference.begin(), difference.end());
+    };
+    differences.push_back({subtract_columns(reference), subtract_columns(candidate)});
+  }
+  return differences;
+}
+
+// Requires independent `pairs`.
+bool HasSignificantGap(std::span<const VectorPair> pairs) {
+  if (pairs.size() < 2) return false;
+  const auto count = static_cast<double>(pairs.size());
+  const Correlations correlations = MeasureCorrelations(pairs);
+  return correlations.similarity_signs > kMinSignificance / std::sqrt(count * (count - 1) / 2) &&
+         correlations.similarities > correlations.coordinates + kMinCorrelationGap;
+}
+
+// The variants of a product stay alike when it is edited. Only another model also keeps the
+// similarities between such groups, or those within them.
+bool KeepsIndependentSimilarities(std::span<const VectorPair> pairs) {
+  return HasSignificantGap(SelectIndependentPairs(pairs)) ||
+         HasSignificantGap(SubtractNeighbours(pairs));
 }
 
 }  // namespace
@@ -137,13 +198,16 @@ std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs) 
 bool IsFromAnotherModel(std::span<const VectorPair> pairs) {
   if (pairs.size() < kMinRotationPairCount) return false;
   const Correlations all = MeasureCorrelations(pairs);
-  if (all.coordinates < kMaxCoordinateCorrelation && all.similarities > kMinSimilarityCorrelation)
+  if (all.coordinates < kMaxCoordinateCorrelation && all.similarities > kMinSimilarityCorrelation &&
+      KeepsIndependentSimilarities(pairs)) {
     return true;
+  }
   const std::vector<VectorPair> rotated_pairs = SelectRotatedPairs(pairs);
   if (rotated_pairs.size() < kMinRotationPairCount) return false;
   const Correlations rotated = MeasureCorrelations(rotated_pairs);
   return rotated.similarities >
-         std::max(kMinSimilarityCorrelation, rotated.coordinates + kMinCorrelationGap);
+             std::max(kMinSimilarityCorrelation, rotated.coordinates + kMinCorrelationGap) &&
+         KeepsIndependentSimilarities(rotated_pairs);
 }
 
 bool DoTagsFollowVectors(const ContentProfile& profile) {

@@ -26,6 +26,11 @@ uint64_t ComputeChecksum(std::span<const std::byte> block) {
 }
 
 bool IsRowMetadata(SectionKind kind) {
+  // The list directory has the cell of each row.
+  if (kind == SectionKind::kFormat1QuantizerHash || kind == SectionKind::kIvfQuantizerHash ||
+      kind == SectionKind::kIvfLists) {
+    return true;
+  }
   return kind != SectionKind::kVectors &&
          (kind < SectionKind::kExactCenter || kind >= SectionKind::kFirstAttribute);
 }

@@ -15,8 +15,8 @@ namespace lockstep::index {
 size_t GetVectorChecksumBytes(size_t vector_size_bytes);
 void ComputeVectorChecksums(std::span<const std::byte> vectors, std::span<std::byte> section);
 
-// A segment of which only the ids, tags and attributes, and chosen vectors, are read from its file.
-// Checksums verify all of them. It cannot be searched. Not thread-safe.
+// A segment of which only the ids, tags, attributes and cells, and chosen vectors, are read from
+// its file. Checksums verify all of them. It cannot be searched. Not thread-safe.
 class PartialSegment {
  public:
   // The segment file is at the start of `size_bytes` bytes, which `fill_range` reads.

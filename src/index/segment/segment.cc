@@ -29,9 +29,6 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte
   segment->size_bytes_ = bytes.size();
   if (segment->GetSchema().type == IndexType::kExact) {
     LOCKSTEP_ASSIGN_OR_RETURN(segment->exact_index_, ExactIndex::Open(file));
-  } else {
-    LOCKSTEP_ASSIGN_OR_RETURN(ListDirectory lists, ListDirectory::Open(file));
-    segment->lists_ = std::make_shared<ListDirectory>(std::move(lists));
   }
   return segment;
 }
@@ -51,6 +48,10 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::OpenRows(const SegmentFile& fi
   LOCKSTEP_RETURN_IF_ERROR(ValidateIdLookup(segment->rows_by_id_, segment->ids_));
   LOCKSTEP_ASSIGN_OR_RETURN(segment->filter_index_, FilterIndex::Open(file));
   LOCKSTEP_ASSIGN_OR_RETURN(segment->string_ids_, StringIdList::Open(file));
+  if (segment->GetSchema().type != IndexType::kExact) {
+    LOCKSTEP_ASSIGN_OR_RETURN(ListDirectory lists, ListDirectory::Open(file));
+    segment->lists_ = std::make_shared<ListDirectory>(std::move(lists));
+  }
   return segment;
 }
 

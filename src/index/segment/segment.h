@@ -27,7 +27,7 @@ class Segment {
   // a search relies on; a damaged file gives DATA_LOSS.
   static absl::StatusOr<std::unique_ptr<Segment>> Open(std::span<const std::byte> bytes);
 
-  // Opens all but the index, so the result cannot be searched.
+  // Opens all but the codes of `exact`, so the result cannot be searched.
   static absl::StatusOr<std::unique_ptr<Segment>> OpenRows(const SegmentFile& file);
 
   // Returns a view of the same bytes in which `rows`, and no others, are deleted: no search returns
@@ -70,7 +70,7 @@ class Segment {
   // Each needs the index type that it belongs to: `exact`, and `ivf`.
   const ExactIndex& GetExactIndex() const { return *exact_index_; }
   const ListDirectory& GetLists() const { return *lists_; }
-  // False for `exact`, and for a segment from OpenRows.
+  // False for `exact`.
   bool HasLists() const { return lists_ != nullptr; }
 
  private:

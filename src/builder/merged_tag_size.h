@@ -1,0 +1,25 @@
+// A segment stores a tag as a bitmap or as row numbers, whichever is smaller. Merged lists choose
+// one form for all their segments, so a tag whose share differs between shards grows in a merge.
+
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/status.h"
+#include "manifest/manifest.h"
+
+namespace lockstep::builder {
+
+// The `merged_size_bytes` of segments and deltas, by digest.
+using MergedSizes = absl::flat_hash_map<std::string, uint64_t>;
+
+MergedSizes ListMergedSizes(const internal::Manifest& manifest);
+
+// Adds the growth of the tags of assigned shards to the `merged_size_bytes` of the new layers of
+// `manifest`. A layer in `base_sizes` gets its size from there.
+absl::Status AddMergedTagSizes(store::Store& store, const MergedSizes& base_sizes,
+                               internal::Manifest& manifest);
+
+}  // namespace lockstep::builder
