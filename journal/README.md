@@ -76,3 +76,143 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [The C++ client's transport](client-transport.md)
 - [The Python client](python-client.md)
 - [What the interfaces and the blocklist cost](interface-costs.md)
+
+## Bugs
+
+One entry per bug: who found it, how it showed, its cause, the fix with its cost, and its test.
+
+- [`abort` returned before the routers applied it](bug-abort-returns-early.md)
+- [An acknowledged activation was lost with all disks (L5)](bug-activation-lost-with-all-disks.md)
+- [Averaged queries missed the recall](bug-averaged-query-recall.md)
+- [A running batch returned items whose takedown only the nodes had confirmed](bug-batch-on-router-without-lease.md)
+- [One batch was recorded as the day's peak](bug-batch-recorded-as-peak.md)
+- [A blocked item hid its whole group](bug-blocked-hit-hides-group.md)
+- [Three small faults of the builder](bug-builder-small-refusals.md)
+- [Calibration ignored the memory limit](bug-calibration-memory.md)
+- [Clients took the epoch of a router that was cut off](bug-client-stale-epoch.md)
+- [A step of the wall clock freed the previous version](bug-clock-step-ends-retention.md)
+- [Commands acted on a version or a cluster that their caller did not choose](bug-command-acts-on-unchosen-target.md)
+- [Commands before the refill of etcd exited with 0 and did not apply](bug-commands-before-refill.md)
+- [The content gate counted dead rows](bug-content-gate-dead-rows.md)
+- [A controller died of SIGSEGV just after it had accepted a rollout](bug-controller-worker-shutdown.md)
+- [One client made the queries of others late or shed (O3)](bug-costly-client-delays-others.md)
+- [A rollout at 40% load shed queries (O2)](bug-cutover-sheds-queries.md)
+- [Damaged versions became active (L3)](bug-damaged-versions-pass.md)
+- [A server with the disk of an earlier cluster served that cluster (W12)](bug-data-directory-of-another-cluster.md)
+- [A drained node made every upsert and rollout fail](bug-drained-node-blocks-rollouts.md)
+- [A host of a finished drill overwrote the original cluster](bug-drill-host-overwrites-cluster.md)
+- [A recovered cluster on the same store shared its blocklist with the original](bug-drill-shares-blocklist.md)
+- [`encode_and_search` kept a withdrawn space, and Python duplicated calls under overload](bug-encode-and-search-retries.md)
+- [`lockstep etcd` never formed a cluster if a member restarted at the wrong moment](bug-etcd-bootstrap-deadlock.md)
+- [An etcd member on an old copy of its disk lost commands (L4)](bug-etcd-member-on-old-disk.md)
+- [`lockstep etcd` removed a healthy member, and could not replace two (O19)](bug-etcd-member-replacement.md)
+- [Replacing an etcd host under a new name lost the quorum (O4)](bug-etcd-new-name-loses-quorum.md)
+- [Refilling or restoring etcd lost commands (L13)](bug-etcd-recovery-loses-commands.md)
+- [A failed hedge ended the running attempt of `encode_and_search`](bug-failed-hedge-ends-encoded-search.md)
+- [Long batches, many blocked strings and item queries failed needlessly](bug-failures-on-healthy-cluster.md)
+- [Processes of release 0.1.0 were not refused (W13)](bug-first-release-not-refused.md)
+- [A node of another cluster stopped every router that restarted](bug-foreign-node-stops-routers.md)
+- [`status` missed a full store](bug-full-store-not-reported.md)
+- [Deleted rows excused extreme norms](bug-gate-counts-dead-hits.md)
+- [Estimates of the gates refused three right versions](bug-gate-estimates-refuse-right-versions.md)
+- [A version of cells with 60% equal vectors became active](bug-gate-ignores-shard-sizes.md)
+- [`gc` deleted a version that was about to be used](bug-gc-deletes-needed-version.md)
+- [`gc` deleted the active version's segments beside a copy of the store](bug-gc-on-copied-store.md)
+- [`activate` skipped the lost-upsert check for an upsert of a held refresh](bug-held-refresh-skips-upsert-check.md)
+- [Held rollouts reported another version's outcome](bug-held-rollout-status.md)
+- [An id named another item](bug-id-names-other-item.md)
+- [`--inherit-other-blocklists` inherited nothing after a takedown (L15)](bug-inheritance-skipped-after-takedown.md)
+- [A killed `gc` left the active version without its name](bug-killed-gc-loses-name.md)
+- [One large reply stalls a router's other queries (open)](bug-large-reply-stalls-loops.md)
+- [A healthy node of another cluster at a dead node's address stopped routers](bug-live-foreign-node-stops-routers.md)
+- [Live recall stopped on a busy host](bug-live-recall-on-busy-host.md)
+- [An export undid an upsert of one tag field](bug-lost-tag-field.md)
+- [After a restore of the store, every later full rollout was rejected](bug-lost-upsert-log-blocks-rollouts.md)
+- [A stale export undid upserts that were not in the sample (L1)](bug-lost-upserts-sampled.md)
+- [An older export undid upserts of vectors that moved by far over 1%](bug-lost-vector-upserts.md)
+- [Merged lists were larger than a node counted](bug-merged-lists-exceed-estimate.md)
+- [Processes of the previous release missed tags and takedowns (W13)](bug-mixed-releases.md)
+- [Nothing was repaired while a version was held](bug-no-repair-while-held.md)
+- [A node with failed replicas was ready](bug-node-ready-with-failed-replicas.md)
+- [A takedown was confirmed by the replacement of a node that a router still used](bug-node-replaced-before-lease-ends.md)
+- [Nodes could not restart without the store or a controller (O18)](bug-node-restart-without-control-plane.md)
+- [An older export undid upserts after an attribute changed its type](bug-old-value-in-another-type.md)
+- [Ties of negative ids, and ids of a pinned version](bug-order-and-id-types.md)
+- [Another model's vectors entered a version of cells](bug-other-model-on-cells.md)
+- [Upserts published a manifest that nothing could read](bug-oversized-manifest.md)
+- [`lockstep-parquet` dropped input and exited 0](bug-parquet-dropped-input.md)
+- [A Parquet upsert of one tag column erased the others (L2)](bug-parquet-upsert-erases-tags.md)
+- [A partial answer omitted the shards of a healthy node](bug-partial-answer-omits-healthy-node.md)
+- [A peak during a hold or a failure made the capacity seem ten times higher](bug-peak-without-cpu-time.md)
+- [The previous version was freed while a client used it](bug-previous-version-freed-in-use.md)
+- [Python dropped the builder's warnings, and Parquet refused `_SUCCESS`](bug-python-build-messages.md)
+- [A `TagFilter` from an iterator stopped filtering](bug-python-filter-iterator.md)
+- [Python raised undocumented errors for malformed arguments](bug-python-undocumented-errors.md)
+- [Python took keys, masks and sets for values](bug-python-wrong-containers.md)
+- [A rebuild changed the index or the vector type](bug-rebuild-changes-index.md)
+- [A rebuild undid a later refresh](bug-rebuild-undoes-refresh.md)
+- [Shards of cells missed the recall at a small k on many nodes](bug-recall-on-many-nodes.md)
+- [A recovered cluster stopped after a later loss of etcd](bug-recovered-cluster-loses-etcd.md)
+- [A recovery drill took over the running cluster (L16)](bug-recovery-drill-takes-over-cluster.md)
+- [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
+- [A deletion lost its protection after 256 refreshes](bug-refreshes-displace-upsert-logs.md)
+- [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
+- [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
+- [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
+- [A batch named a later request, and `l2` refused tiny queries](bug-request-errors.md)
+- [One request's strings stalled the event loops](bug-request-strings-stall.md)
+- [The test of resources over 400 cutovers failed without a leak](bug-resource-test-measured-caches.md)
+- [A restarted server answered from its old epoch (W4)](bug-restarted-server-old-epoch.md)
+- [A restore of etcd undid `remove-node` of a router](bug-restore-returns-removed-router.md)
+- [A restore of etcd and the store erased a takedown that the servers held](bug-restore-reuses-blocklist-sequence.md)
+- [A restore without the store served blocked items (W2)](bug-restore-serves-old-blocklist.md)
+- [Servers with new disks answered from the epoch of an etcd snapshot](bug-restored-epoch-served.md)
+- [A retried command acted twice (L7)](bug-retried-command-acts-twice.md)
+- [The documented upsert job failed when it was retried](bug-retried-upsert-job.md)
+- [Right versions were rejected on cells and after an upgrade](bug-right-versions-rejected.md)
+- [`rollout X || rollback` withdrew good data](bug-rollback-after-failed-rollout.md)
+- [The rollback of a bad nightly version kept it after a refresh](bug-rollback-after-refresh.md)
+- [`activate X || rollback` withdrew good data](bug-rollback-after-refused-activation.md)
+- [A return to a version forgot its upserts and its predecessor](bug-rollback-after-return.md)
+- [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
+- [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
+- [A router kept every node name that it had seen](bug-router-node-list-grows.md)
+- [A router was ready before it could answer (O20)](bug-router-ready-too-early.md)
+- [S3: a wrong range crashed `build`, and credentials stalled takedowns (O6)](bug-s3-ranges-and-credentials.md)
+- [A slow completion or an invalid listing failed a build on S3](bug-s3-slow-or-invalid-response.md)
+- [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
+- [A rollout could never start on a slow store](bug-slow-validation-never-starts.md)
+- [A small upsert from another model passed under the base's space name](bug-small-upsert-from-other-model.md)
+- [A split build of an earlier release failed after all of its shards](bug-split-build-across-upgrade.md)
+- [A split build mixed inputs](bug-split-build-mixed-inputs.md)
+- [A split build accepted another model from the worker of a small shard](bug-split-worker-with-small-shard.md)
+- [A staged rebuild brought back a withdrawn upsert](bug-staged-rebuild-undoes-rollback.md)
+- [Stock gRPC clients never left an unready router (O5)](bug-stock-clients-stay-on-unready-router.md)
+- [A repeated build did not sync its version's directory](bug-store-directory-sync.md)
+- [After a restore of the store, no version could be rolled out (O17)](bug-store-restore-blocks-rollouts.md)
+- [A takedown of many similar string ids failed a running batch](bug-string-takedown-fails-batch.md)
+- [A failed save was never retried, and a hung one kept a server stale (W11)](bug-table-save-not-retried.md)
+- [An upsert or a refresh of one tag field erased other tags](bug-tag-field-erases-other-tags.md)
+- [An outdated digest confirmed a takedown (W10)](bug-takedown-confirmed-by-old-digest.md)
+- [A running batch returned a blocked item (W8)](bug-takedown-during-batch.md)
+- [A takedown missed its item under another spelling (W2, W9)](bug-takedown-names-other-id.md)
+- [`blocklist add` exited with 0 beside a router that returned the item (W3)](bug-takedown-unconfirmed-routers.md)
+- [A takedown before a recovery was lost (L14)](bug-takedown-under-temporary-cluster-id.md)
+- [A truncated refresh of cells became active](bug-truncated-refresh-of-cells.md)
+- [Unblocking one id exposed another (W2)](bug-unblock-exposes-other-item.md)
+- [Large replies closed connections and exceeded the router's memory](bug-unbounded-replies.md)
+- [An active version that no node could load blocked its own rollback](bug-unloadable-version-blocks-rollback.md)
+- [An unreachable process with a newer table stopped the leader (O7)](bug-unreachable-process-blocks-leader.md)
+- [A resumed `up` blocked takedowns, or did not start](bug-up-cannot-resume.md)
+- [`up` forgot `--etcd-binary`](bug-up-forgets-etcd-binary.md)
+- [A resumed `up` overwrote its saved settings](bug-up-resume-overwrites-settings.md)
+- [An upsert stored other attribute values than it was given](bug-upsert-changes-attribute-values.md)
+- [An upsert wrote the previous model's vectors into a new space (W1)](bug-upsert-from-previous-model.md)
+- [Release 0.2.0 read a new upsert log as empty](bug-upsert-log-across-releases.md)
+- [An upsert accepted another model beside edited items](bug-upsert-mixes-other-model-with-edits.md)
+- [An upsert without vectors crashed on `ivf` (O1)](bug-upsert-without-vectors-crash.md)
+- [`ivf` missed upserted rows](bug-upserted-rows-missed.md)
+- [A held version or one full node blocked upserts](bug-upserts-blocked-by-held-version.md)
+- [Frequent upserts kept an unused previous version](bug-upserts-keep-previous-version.md)
+- [Values changed silently, and ordinary input was refused (W5, O12)](bug-values-change-silently.md)
+- [Values changed their type in refreshes and upserts](bug-values-change-type.md)

@@ -84,7 +84,7 @@ build_preset() {
 }
 
 run_ctest() {
-  ctest --test-dir "build/$1" --output-on-failure --no-tests=error -j "$core_count" "${@:2}"
+  ctest --test-dir "build/$1" --output-on-failure --no-tests=error -j "$(((core_count + 1) / 2))" "${@:2}"
 }
 
 # Uses one worker per $1 cores.
@@ -178,6 +178,8 @@ wait_for_jobs
 if has_stage large; then start_job run_large_simulation; fi
 if has_stage unit; then start_job run_unit_tests; fi
 if has_stage asan || has_stage tsan; then start_job build_sanitizers; fi
+# A saturated machine is a fault that the cluster tests did not inject.
+wait_for_jobs run_unit_tests
 if has_stage cluster; then
   start_job run_slow_cluster_tests
   start_job run_short_cluster_tests
@@ -187,15 +189,15 @@ fi
 wait_for_jobs build_sanitizers
 # No test waits for lint, so it overlaps the sanitizers' tests.
 if has_stage lint; then start_job run_lint; fi
-wait_for_jobs run_unit_tests run_short_cluster_tests run_conda_python_tests
+wait_for_jobs run_{short_cluster,slow_cluster,upgrade,conda_python}_tests
 
-if has_stage asan; then
-  start_job run_asan_tests
-  start_job run_asan_cluster_tests
-fi
+if has_stage asan; then start_job run_asan_tests; fi
 if has_stage tsan; then start_job run_tsan_tests; fi
+wait_for_jobs run_{asan,tsan}_tests
+
+if has_stage asan; then start_job run_asan_cluster_tests; fi
 if has_stage cluster; then start_job run_many_node_tests; fi
-wait_for_jobs run_lint run_{asan,asan_cluster,tsan,many_node,slow_cluster,upgrade}_tests
+wait_for_jobs run_lint run_{asan_cluster,many_node}_tests
 
 # With the other cluster tests, these can exceed the kernel's default limit of 32,768 threads.
 if has_stage cluster; then start_job run_load_tests; fi

@@ -1,0 +1,12 @@
+# The test of resources over 400 cutovers failed without a leak
+
+**Found by** a run on a fresh machine: a controller grew by 5.2 MB, against a limit of 4.2.
+
+**Cause.** It compared two readings of the resident set, which the allocator's caches move by up to 5 MB. Without them,
+no process grew by more than 170 kB in 200 cutovers.
+
+**Fix.** The test turns the caches off, and allows every process 2 MB in the second half. A planted leak of 20 kB per
+cutover fails it, with a growth of 5.3 MB. A [reviewer](fault-audit.md) who did not write it restored its bound on
+threads.
+
+**Test.** `test_resources_are_flat_over_cutovers` in `tests/test_node_resources.py`.
