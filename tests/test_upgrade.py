@@ -338,3 +338,55 @@ def test_filter_matches_tags_that_were_stored_without_their_selectors(store, sta
             check_answer(answer, store.versions[name], QUERIES[0], K, filter=tag_filter)
         answer = cluster.search(QUERIES[0], K, filter={"any_of_groups": [{"tags": [heart]}]})
         check_answer(answer, store.versions[name], QUERIES[0], K, filter={"any_of": [heart]})
+
+
+def restart_controller(cluster, binary):
+    (controller,) = cluster.controllers
+    controller.terminate()
+    controller.argv[0] = str(binary)
+    controller.restart()
+
+
+def test_rollback_is_refused_after_a_previous_leader_rejected_a_version(store, start_cluster):
+    catalog = make_catalog()
+    with use_previous_binary():
+        build_upsert(store, "u1", store.build_version("v1", catalog), catalog.select_rows([5]), [7])
+        store.build_version("truncated", catalog.select_rows(np.arange(0, 3000, 10)))
+        cluster = start_cluster()
+        cluster.run_command("rollout", "v1")
+    restart_controller(cluster, BINARY)
+    cluster.run_command("rollout", "u1")
+    restart_controller(cluster, PREVIOUS_BINARY)
+    cluster.run_command("rollout", "truncated", expected_status=1)
+    restart_controller(cluster, BINARY)
+    assert "truncated failed" in cluster.run_command("rollback", expected_status=1).stderr
+
+
+def test_upsert_before_a_full_version_of_the_previous_release_stays_protected(store, start_cluster):
+    catalog = make_catalog()
+    with use_previous_binary():
+        base = store.build_version("v1", catalog)
+        upsert = build_upsert(store, "u1", base, catalog.select_rows([5]), [7])
+        store.build_version("v2", upsert.catalog)
+        store.build_version("stale", catalog)
+        cluster = start_cluster()
+        for version in ("v1", "u1", "v2"):
+            cluster.run_command("rollout", version)
+        cluster.run_command("retire")
+    restart_controller(cluster, BINARY)
+    result = cluster.run_command("rollout", "stale", expected_status=1)
+    assert "1 of 1 deleted ones would return" in result.stderr
+
+
+def test_refresh_of_the_previous_release_guards_rollbacks(store, start_cluster):
+    catalog = make_catalog()
+    with use_previous_binary():
+        store.build_version("v1", catalog)
+        rows = catalog.perturb_shards([0]).select_rows(np.flatnonzero(catalog.shards == 0))
+        store.run_build("refresh", rows, base="v1", refresh_shards=0)
+        cluster = start_cluster()
+        for version in ("v1", "refresh"):
+            cluster.run_command("rollout", version)
+    restart_controller(cluster, BINARY)
+    result = cluster.run_command("rollback", "--past-upserts", expected_status=1)
+    assert "derives from the same full build" in result.stderr

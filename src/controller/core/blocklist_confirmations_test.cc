@@ -177,6 +177,18 @@ TEST_F(BlocklistConfirmationsTest, RouterThatIsReplacedWithinItsLeaseIsListedWit
   EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("routers s@old:1 have not"));
 }
 
+TEST_F(BlocklistConfirmationsTest, AbsentRouterWithTheNameOfALiveNodeCanBeRemoved) {
+  AddRouter("host", "host:1");
+  AddNode("host", "host:2");
+  UpdateTable();
+  snapshot_.reports.routers.clear();
+  TableUpdate update = core_.BeginUpdate(snapshot_);
+  ASSERT_OK(RemoveNode(update, "host").status());
+  EXPECT_EQ(update.GetState().routers_size(), 0);
+  EXPECT_EQ(update.table.nodes_size(), 1);
+  EXPECT_FALSE(RemoveNode(update, "host").ok());
+}
+
 TEST_F(BlocklistConfirmationsTest, FirstReleaseConfirmsNoTakedownAndGetsNoVersion) {
   internal::RouterReport& router = AddRouter("r", "r:1");
   router.clear_blocklist_sequence();

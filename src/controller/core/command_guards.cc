@@ -17,25 +17,8 @@ void AddDroppedHold(const std::string& version, GuardedVersions& versions) {
   }
 }
 
-// A table without command_guards has their facts in its list of rollouts.
-void InitializeGuards(internal::ControllerState& state) {
-  GuardedVersions& full = *state.mutable_command_guards()->mutable_full();
-  for (const v1::Rollout& rollout : state.rollouts()) {
-    const bool is_aborted = rollout.phase() == v1::ROLLOUT_PHASE_ABORTED;
-    const bool has_failed =
-        rollout.phase() == v1::ROLLOUT_PHASE_REJECTED || (is_aborted && !rollout.options().hold());
-    full.set_failed_version(has_failed && !rollout.rollback() ? rollout.version() : "");
-    if (is_aborted && rollout.options().hold()) AddDroppedHold(rollout.version(), full);
-    if (!rollout.upsert() && rollout.epoch() != 0) full.clear_dropped_holds();
-  }
-  if (!state.refused_version().empty()) full.set_failed_version(state.refused_version());
-  state.clear_refused_version();
-}
-
 GuardedVersions& GetGuardedVersions(TableUpdate& update, bool upsert) {
-  internal::ControllerState& state = update.GetMutableState();
-  if (!state.has_command_guards()) InitializeGuards(state);
-  internal::CommandGuards& guards = *state.mutable_command_guards();
+  internal::CommandGuards& guards = *update.GetMutableState().mutable_command_guards();
   return upsert ? *guards.mutable_upsert() : *guards.mutable_full();
 }
 

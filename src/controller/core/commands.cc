@@ -256,7 +256,9 @@ absl::StatusOr<uint64_t> SetNodeDraining(TableUpdate& update, const std::string&
 }
 
 absl::StatusOr<uint64_t> RemoveNode(TableUpdate& update, const std::string& name) {
-  if (RemoveKnownRouter(update, name) && cluster::FindNode(update.table, name) == nullptr) return 0;
+  // A router and a node on one host have the same default name.
+  const internal::NodeEntry* entry = cluster::FindNode(update.table, name);
+  if (RemoveKnownRouter(update, name) && (entry == nullptr || !entry->suspect())) return 0;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(update, name));
   if (!node->suspect()) {
     return absl::FailedPreconditionError(

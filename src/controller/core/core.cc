@@ -5,6 +5,7 @@
 #include "cluster/cluster_identity.h"
 #include "controller/core/capacity_gate.h"
 #include "controller/core/known_routers.h"
+#include "controller/core/leader_checkpoint.h"
 #include "controller/core/membership.h"
 #include "controller/core/query_load.h"
 #include "controller/core/shard_loads.h"
@@ -61,6 +62,7 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
   TableUpdate update{*snapshot.table, snapshot.reports, observations_,
                      options_,        snapshot.now,     snapshot.wall_time_ms};
   update.table.set_number(update.table.number() + 1);
+  ReplayChangesSinceCheckpoint(update);
   UpdateKnownRouters(update);
   UpdateNodes(update);
   UpdateRoutability(update);
@@ -73,6 +75,7 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
 
 Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
   Decision decision{.progress = AdvanceRollout(update, planner_)};
+  WriteLeaderCheckpoint(update);
   const internal::RoutingTable& current = *snapshot.table;
   const internal::ControllerState& state = current.controller();
   uint64_t overdue_table_number = 0;

@@ -55,16 +55,6 @@ internal::Retention ComputeRetention(const TableUpdate& update, const v1::Rollou
   return retention;
 }
 
-// Returns whether `version` is a refresh or an upsert that derives from the full build of `active`.
-bool SharesFullBuild(const internal::VersionEntry& version, const internal::VersionEntry& active) {
-  if (version.base_manifest_digest().empty()) return false;
-  const ShardsByDigest shards = IndexShards(active);
-  return version.base_manifest_digest() == active.manifest().digest() ||
-         std::ranges::any_of(version.segments(), [&](const auto& segment) {
-           return shards.contains(segment.digest());
-         });
-}
-
 // Returns the version that was active before the full build of the active one.
 internal::VersionReference GetVersionBeforeBuild(const internal::ControllerState& state) {
   if (state.has_version_before_build()) return state.version_before_build();
@@ -170,6 +160,15 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   }
   if (manifest.has_upsert_history()) *version.mutable_upsert_history() = manifest.upsert_history();
   return version;
+}
+
+bool SharesFullBuild(const internal::VersionEntry& version, const internal::VersionEntry& active) {
+  if (version.base_manifest_digest().empty()) return false;
+  const ShardsByDigest shards = IndexShards(active);
+  return version.base_manifest_digest() == active.manifest().digest() ||
+         std::ranges::any_of(version.segments(), [&](const auto& segment) {
+           return shards.contains(segment.digest());
+         });
 }
 
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right) {

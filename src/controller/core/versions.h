@@ -53,4 +53,7 @@ std::string DescribeRetentionTime(const TableUpdate& update, const internal::Ret
 // Retires the previous version if its retention has ended, or returns what that waits for.
 std::string ApplyRetention(TableUpdate& update);
 
+// Returns whether `version` is a refresh or an upsert that derives from the full build of `active`.
+bool SharesFullBuild(const internal::VersionEntry& version, const internal::VersionEntry& active);
+
 }  // namespace lockstep::controller
