@@ -10,8 +10,5 @@ rollback waited for a serving replica of that segment.
 **Fix.** A rollback does not wait for a shared segment that the active version cannot serve either, and a node forgets a
 failure when the segment's manifest changes.
 
-**Cost.** A new version that shares segments with the unloadable one is still refused, so the rollback has to come
-first.
-
 **Tests.** `test_rollback_from_an_upsert_that_no_node_can_load` in `tests/test_store_restore.py`, and
 `ReconcilerTest.FailureUnderOneManifestDoesNotCountForAnother`.

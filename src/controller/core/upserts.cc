@@ -125,6 +125,19 @@ absl::StatusOr<v1::RolloutPlan> PredictStaging(TableUpdate update, bool upsert) 
   const bool has_previous_upsert = update.table.has_previous_upsert();
   update.table.clear_previous_upsert();
   Placement placement = ReadPlacement(update);
+  // A segment that no node can load through the active manifest is tried through the staged one.
+  const ShardsByDigest staged = IndexShards(GetNextVersion(update.table, upsert));
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    if (placement.CountServing(segment) > 0 ||
+        !staged.contains(placement.GetSegments()[segment].digest)) {
+      continue;
+    }
+    for (Replica replica : std::vector(placement.GetReplicas(segment))) {
+      if (replica.status != ReplicaStatus::kFailed) continue;
+      replica.status = ReplicaStatus::kLoading;
+      placement.UpdateReplica(segment, replica);
+    }
+  }
   if (has_previous_upsert) ReleaseReplicas(placement);
   LOCKSTEP_RETURN_IF_ERROR(EvictForDeltas(update.table, placement));
   absl::StatusOr<v1::RolloutPlan> plan = PredictRollout(placement);

@@ -35,6 +35,11 @@ AssignedDeltas ListAssignedDeltas(const internal::RoutingTable& table,
           entry->second.push_back({delta.digest(), is_first});
         }
       }
+      if (version != &table.next() && version != &table.next_upsert()) continue;
+      for (AssignedDelta& delta : entry->second) {
+        delta.is_being_withdrawn |= std::ranges::count(segment.deltas(), delta.digest,
+                                                       &internal::BlobReference::digest) == 0;
+      }
     }
   }
   const std::set<std::string_view> retired_digests = ListRetiredSegments(table, node);

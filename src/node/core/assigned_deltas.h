@@ -15,6 +15,8 @@ struct AssignedDelta {
   std::string digest;
   // It belongs to the first version that lists its base segment, in the order of ListVersions.
   bool required = false;
+  // A staged version lists the base segment without it, as a rollback does.
+  bool is_being_withdrawn = false;
 };
 
 struct AssignedDeltas {

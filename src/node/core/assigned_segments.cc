@@ -49,8 +49,10 @@ size_t CountServingPeers(const internal::RoutingTable& table, const std::string&
 }
 
 std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
-                                       const internal::NodeEntry& entry) {
+                                       const internal::NodeEntry& entry,
+                                       const FailurePredicate& has_failed) {
   const AssignmentMap assignments = IndexAssignments(entry);
+  bool has_skipped = false;
   std::set<std::string_view> listed_digests;
   std::vector<LoadAction> candidates;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
@@ -59,6 +61,10 @@ std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
       const auto found = assignments.find(segment.digest());
       if (found == assignments.end() || found->second->draining()) continue;
       const auto add_candidate = [&](const auto& blob, std::optional<int> delta_index) {
+        if (has_failed && has_failed(blob.digest(), version->manifest().digest())) {
+          has_skipped = true;
+          return;
+        }
         if (!listed_digests.insert(blob.digest()).second) return;
         // A routable replica that is not resident was lost in a restart.
         const bool lost = found->second->repair() || found->second->routable();
@@ -78,6 +84,10 @@ std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
         add_candidate(segment.deltas(index), index);
       }
     }
+  }
+  if (!has_skipped) return candidates;
+  for (LoadAction& load : ListCandidates(table, entry)) {
+    if (!listed_digests.contains(load.segment.digest())) candidates.push_back(std::move(load));
   }
   return candidates;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -35,9 +36,14 @@ std::string DescribeLoad(const LoadAction& action);
 using AssignmentMap = std::map<std::string_view, const internal::Assignment*>;
 AssignmentMap IndexAssignments(const internal::NodeEntry& entry);
 
+using FailurePredicate =
+    std::function<bool(const std::string& segment_digest, const std::string& manifest_digest)>;
+
 // Returns the assigned segments and deltas in order of urgency, which is that of ListVersions.
+// Each loads through the first version under whose manifest it has not failed, or else the first.
 std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
-                                       const internal::NodeEntry& entry);
+                                       const internal::NodeEntry& entry,
+                                       const FailurePredicate& has_failed = nullptr);
 
 // Counts the live nodes other than `node_name` to which the segment's sub-queries are routed.
 size_t CountServingPeers(const internal::RoutingTable& table, const std::string& node_name,

@@ -38,7 +38,12 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   assigned_deltas_ = ListAssignedDeltas(table, *entry, assigned_deltas_);
   ReconcileActions actions;
   actions.unloaded_digests = UnloadUnassigned(*entry);
-  std::vector<LoadAction> candidates = ListCandidates(table, *entry);
+  const auto has_failed = [this](const std::string& digest, const std::string& manifest_digest) {
+    const auto replica = replicas_.find(digest);
+    return replica != replicas_.end() &&
+           replica->second.failed_manifest_digests.contains(manifest_digest);
+  };
+  std::vector<LoadAction> candidates = ListCandidates(table, *entry, has_failed);
   // Within a version, the segments that this node reads from the store for its peers come first.
   for (auto first = candidates.begin(); first != candidates.end();) {
     const auto last = std::find_if(first, candidates.end(), [&](const LoadAction& load) {
@@ -103,9 +108,9 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
   for (LoadAction& candidate : candidates) {
     Entry& replica = replicas_[candidate.segment.digest()];
     // The cause may have been a blob of that other version, and not the segment that both share.
-    if (replica.state == internal::REPLICA_STATE_FAILED &&
-        replica.manifest_digest != candidate.manifest.digest()) {
-      replica = Entry();
+    const bool is_retry = replica.failed_manifest_digests.contains(candidate.manifest.digest());
+    if (replica.state == internal::REPLICA_STATE_FAILED && !is_retry) {
+      replica = {.failed_manifest_digests = std::move(replica.failed_manifest_digests)};
     }
     replica.is_delta = candidate.delta_index.has_value();
     size_t& fetch_count = fetch_counts[replica.is_delta];
@@ -122,6 +127,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     }
     if (!replica.backoff) replica.error.clear();
     if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes_) continue;
+    if (is_retry) replica.failed_manifest_digests.clear();
     replica.manifest_digest = candidate.manifest.digest();
     replica.reserved_bytes = size_bytes;
     replica.merged_share_bytes = merged_bytes;
@@ -154,6 +160,7 @@ void Reconciler::ReleaseReplica(const std::string& digest, const absl::Status& c
   replica.error = std::string(cause.message());
   if (absl::IsDataLoss(cause)) {
     replica.state = internal::REPLICA_STATE_FAILED;
+    replica.failed_manifest_digests.insert(replica.manifest_digest);
     replica.retry_time = now + kFailedRetryDelay;
   } else {
     replica.state = internal::REPLICA_STATE_FETCHING;
@@ -299,6 +306,8 @@ void Reconciler::AddDeltaStates(internal::ReplicaReport& report) const {
     if (report.error().empty()) report.set_error(replica.error);
     if (!delta.required) continue;
     if (replica.state == internal::REPLICA_STATE_FAILED) {
+      // A lost delta must not block the rollback from its version.
+      if (delta.is_being_withdrawn) continue;
       report.set_state(replica.state);
       report.set_error(replica.error);
       return;

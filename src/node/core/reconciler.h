@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -97,6 +98,8 @@ class Reconciler {
     bool is_delta = false;
     // The manifest of the last load.
     std::string manifest_digest;
+    // Those under which it has failed since its last retry.
+    std::set<std::string> failed_manifest_digests;
   };
 
   // Returns the bytes that count against the limit, after these additions to the three sums.

@@ -1,0 +1,46 @@
+"""The store and the nodes have lost the active version, and its intact base is not resident."""
+
+import numpy as np
+import pytest
+from harness import make_catalog, make_queries, wait_until
+from harness.upserts import run_upsert
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("case", ["refresh", "upsert", "two_upserts"])
+def test_cluster_returns_to_the_base(store, start_cluster, case):
+    catalog = make_catalog()
+    store.build_version("v1", catalog)
+    backup_paths = set(store.path.glob("blobs/*"))
+    versions = ["v1", "v2"]
+    if case == "refresh":
+        rows = catalog.perturb_shards([0]).select_rows(np.flatnonzero(catalog.shards == 0))
+        store.run_build("v2", rows, base="v1", refresh_shards=0)
+    else:
+        run_upsert(store, "v2", "v1", delete_ids=catalog.ids[:1])
+    if case == "two_upserts":
+        run_upsert(store, "v3", "v2", delete_ids=catalog.ids[1:2])
+        versions.append("v3")
+    cluster = start_cluster(servers=3)
+    for version in versions:
+        cluster.run_command("rollout", version, "--retain=0s", "--wait-for=complete")
+    for server in cluster.servers:
+        server.erase_data()
+    for path in set(store.path.glob("blobs/*")) - backup_paths:
+        path.unlink(missing_ok=True)
+    cluster.wait_for_status(lambda status: not any(node["live"] for node in status["nodes"]))
+    for server in cluster.servers:
+        server.restart(wait_until_ready=False)
+    cluster.wait_for_status(
+        lambda status: all(
+            node["live"] and {replica["state"] for replica in node["replicas"]} == {"failed"}
+            for node in status["nodes"]
+        )
+    )
+    if case == "two_upserts":
+        cluster.run_command(
+            "rollout", "v1", "--accept-content-change", "--discard-upserts", "--force"
+        )
+    else:
+        cluster.run_command("rollback")
+    assert wait_until(lambda: cluster.try_search(make_queries(1)[0]), "an answer").version == "v1"
