@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, wait_until
+from harness.admin import call_admin_service
 from harness.upserts import run_upsert
+from lockstep.v1 import admin_pb2
 
 
 @pytest.mark.slow
@@ -23,7 +25,8 @@ def test_cluster_returns_to_the_base(store, start_cluster, case):
         versions.append("v3")
     cluster = start_cluster(servers=3)
     for version in versions:
-        cluster.run_command("rollout", version, "--retain=0s", "--wait-for=complete")
+        flags = ["--retain=1h"] if version == "v3" else ["--retain=0s", "--wait-for=complete"]
+        cluster.run_command("rollout", version, *flags)
     for server in cluster.servers:
         server.erase_data()
     for path in set(store.path.glob("blobs/*")) - backup_paths:
@@ -38,6 +41,10 @@ def test_cluster_returns_to_the_base(store, start_cluster, case):
         )
     )
     if case == "two_upserts":
+        # The target of this rollback is lost too.
+        call_admin_service(cluster, "Rollback", admin_pb2.CommandHeader(request_id="rollback"))
+        assert cluster.get_status()["active"]["version"] == "v3"
+        cluster.run_command("abort")
         cluster.run_command(
             "rollout", "v1", "--accept-content-change", "--discard-upserts", "--force"
         )

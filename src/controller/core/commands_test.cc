@@ -115,7 +115,6 @@ TEST_F(CommandsTest, ReadsTheGuardsOfATableThatLacksThem) {
   RunRollout(MakeUpsert("u1", second_));
   RunCommand([](TableUpdate& update) {
     update.GetMutableState().clear_command_guards();
-    update.GetMutableState().clear_leader_checkpoint();
     update.GetMutableState().set_refused_version("v5");
     return 0;
   });

@@ -13,8 +13,9 @@ namespace {
 void ReplayRollouts(TableUpdate& update) {
   const internal::ControllerState& state = update.GetState();
   const internal::LeaderCheckpoint& checkpoint = state.leader_checkpoint();
+  const uint64_t last_id = state.has_command_guards() ? checkpoint.last_rollout_id() : 0;
   for (const v1::Rollout& rollout : state.rollouts()) {
-    if (rollout.id() > checkpoint.last_rollout_id()) {
+    if (rollout.id() > last_id) {
       RecordAcceptedCommand(update, rollout.version(), rollout.upsert() && !rollout.rollback());
     } else if (std::ranges::count(checkpoint.pending_rollout_ids(), rollout.id()) == 0) {
       continue;

@@ -134,7 +134,12 @@ std::vector<uint32_t> CountReplicasForReturn(const TableUpdate& update,
   for (const auto& [digest, shard] : shards) {
     const auto shared = active_shards.find(digest);
     const bool is_unavailable = shared != active_shards.end() && active_counts[shared->second] == 0;
-    counts[shard] = is_unavailable ? 0 : std::max(1U, std::min(counts[shard], max_count));
+    const auto has_loaded_version = [&](const auto& entry) {
+      return HasManifestAndDeltas(*entry.second, version, shard);
+    };
+    counts[shard] = is_unavailable && std::ranges::any_of(update.reports.nodes, has_loaded_version)
+                        ? 0
+                        : std::max(1U, std::min(counts[shard], max_count));
   }
   return counts;
 }
