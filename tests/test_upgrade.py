@@ -22,6 +22,7 @@ from harness import (
     search_by_brute_force,
 )
 from harness.binary import BINARY, skip_outside_ci
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
 
 PREVIOUS_BINARY = Path(
@@ -252,6 +253,20 @@ def test_upsert_of_the_previous_release_stays_protected(store, start_cluster):
         assert "--discard-upserts" in cluster.run_command("rollout", name, expected_status=1).stderr
     store.build_version("current", current)
     cluster.run_command("rollout", "current")
+
+
+@mark_known_issue("P10: an upsert of release 0.2.0 records only a sample of its changes")
+def test_every_deletion_of_a_previous_upsert_stays_protected(store, start_cluster):
+    catalog, unsampled_id = make_catalog(30_000, shard_count=SHARD_COUNT), 4998
+    with use_previous_binary():
+        base = store.build_version("v1", catalog)
+        upsert = build_upsert(store, "u1", base, catalog.select_rows([]), catalog.ids[:5000])
+    cluster = start_cluster()
+    cluster.run_command("rollout", "u1", "--force", "--wait-for=complete")
+    store.build_version("stale", apply_upsert(upsert.catalog, catalog.select_rows([unsampled_id])))
+    result = cluster.run_command("rollout", "stale", expected_status=None)
+    assert result.returncode == 0 or "--discard-upserts" in result.stderr, result.stderr
+    check_guarantee(result.returncode != 0, f"the rollout restored deleted item {unsampled_id}")
 
 
 @pytest.mark.parametrize("upgrades_controller_first", [True, False])
