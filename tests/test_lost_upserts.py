@@ -255,6 +255,43 @@ def test_return_to_discarded_upserts_protects_them_again(store, cluster, command
         assert "2 upserts" in run_refused_command(cluster, "rollback", "--from=u2", *flags)
 
 
+@pytest.mark.parametrize("is_held", [False, True])
+def test_catch_up_with_discarded_changes_protects_them_again(store, cluster, is_held):
+    store.build_version("v2", replace(CATALOG, vectors=-CATALOG.vectors, space="model-b"))
+    cluster.run_command("rollout", "v2", "--hold")
+    roll_out_upsert(cluster, "u1", "v2", (NO_ROWS, [7]), "--hold")
+    cluster.run_command("activate", "u1")
+    roll_out_upsert(cluster, "u2", "u1", (NO_ROWS, [8]))
+    cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
+    cluster.run_command("retire")
+    if is_held:
+        cluster.run_command("rollout", "v2", "--hold")
+    roll_out_upsert(cluster, "retry", "v2", (NO_ROWS, [7, 8]), "--hold" if is_held else "--force")
+    cluster.run_command("activate", "retry")
+    assert "deleted 2 items" in run_refused_command(cluster, "rollback")
+
+
+def test_return_to_upserts_that_the_active_version_includes_can_be_rolled_back(store, cluster):
+    roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [7]))
+    catalog = store.versions["u1"].catalog
+    for name in ["v2", "v3"]:
+        store.build_version(name, replace(catalog, vectors=-catalog.vectors, space="model-b"))
+        cluster.run_command("rollout", name)
+    cluster.run_command("rollout", "u1", "--force", "--discard-upserts")
+    cluster.run_command("rollback")
+
+
+def test_gc_works_after_a_rollback_whose_predecessor_it_has_deleted(store, cluster):
+    for seed, name in enumerate(["v2", "v3"], 1):
+        vectors = make_catalog(ITEM_COUNT, seed=seed).vectors
+        store.build_version(name, replace(CATALOG, vectors=vectors, space=name))
+        cluster.run_command("rollout", name, "--accept-content-change")
+    collect_garbage(cluster)
+    assert not (store.path / "versions/v1.json").exists()
+    cluster.run_command("rollback")
+    collect_garbage(cluster)
+
+
 def test_rollbacks_between_versions_with_the_same_changes_need_no_flag(store, cluster):
     roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [7]))
     store.build_version("v2", replace(store.versions["u1"].catalog, space="model-b"))

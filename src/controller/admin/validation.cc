@@ -119,6 +119,22 @@ absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& tab
   return manifest::CheckIncludesUpserts(store, logs, reference, candidate);
 }
 
+// See UpsertComparison::restores_upserts. True if the two cannot be compared.
+bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
+                     const internal::VersionEntry& version,
+                     std::span<const internal::UpsertLogEntry> logs) {
+  const internal::VersionEntry& active = table.active();
+  if (!version.has_upsert_history() || table.controller().earlier_upsert_logs().empty() ||
+      IsSameVersion(active, version) ||
+      version.base_manifest_digest() == active.manifest().digest()) {
+    return false;
+  }
+  const auto next = manifest::ReadManifestBlob(store, version.manifest());
+  const auto replaced = manifest::ReadManifestBlob(store, active.manifest());
+  return !next.ok() || !replaced.ok() ||
+         !manifest::CheckIncludesUpserts(store, logs, *next, *replaced).ok();
+}
+
 }  // namespace
 
 UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
@@ -145,7 +161,7 @@ UpsertComparison CompareWithUpserts(store::Store& store, const internal::Routing
     status = MapStoreError(status);
   }
   return {version.manifest().digest(), table.active().upsert_history(), std::move(status),
-          std::move(lost_log_digests)};
+          std::move(lost_log_digests), RestoresUpserts(store, table, version, logs)};
 }
 
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,

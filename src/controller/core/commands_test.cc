@@ -148,7 +148,7 @@ TEST_F(CommandsTest, RollbackPastUpsertsAfterRefreshesNamesTheVersionBeforeTheBu
     EXPECT_THAT(cluster_.ApplyCommand(RollBackPastUpserts),
                 HasError(StatusCode::kFailedPrecondition, "rollout v1 "));
   }
-  EXPECT_THAT(ListStoreReferences(GetTable()).versions(), Contains("v1"));
+  EXPECT_THAT(ListStoreReferences(GetTable()).validating_versions(), Contains("v1"));
   RunRollout(third_);
   RunCommand(RollBackPastUpserts);
   EXPECT_EQ(GetActiveName(), "u1");
@@ -164,6 +164,13 @@ TEST_F(CommandsTest, WithdrawnVersionIsNotTheVersionBeforeTheBuild) {
     EXPECT_THAT(cluster_.ApplyCommand(RollBackPastUpserts),
                 HasError(StatusCode::kFailedPrecondition, "rollout v1 "));
   }
+}
+
+TEST_F(CommandsTest, VersionThatARolloutWithdrewIsNotAdvised) {
+  RunRollout(first_);
+  RunRollout(MakeRefresh("r1", first_, {0}));
+  const absl::Status status = cluster_.ApplyCommand(RollBackPastUpserts).status();
+  EXPECT_THAT(status.ToString(), testing::AllOf(HasSubstr("--from r1"), Not(HasSubstr("v2"))));
 }
 
 TEST_F(CommandsTest, RefreshesDoNotDisplaceTheLogOfAnEarlierBuild) {

@@ -79,6 +79,7 @@ void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
                        : state.mutable_included_upserts()) = history;
   };
   ClearUpsertComparison(update, rollout.upsert());
+  if (!rollout.upsert()) update.GetMutableState().set_restores_upserts(comparison.restores_upserts);
   if (const auto& digests = comparison.lost_log_digests;
       rollout.options().discard_upserts() && !digests.empty()) {
     update.GetMutableState().mutable_discarded_log_digests()->Assign(digests.begin(),
@@ -96,7 +97,9 @@ void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
 void ClearUpsertComparison(TableUpdate& update, bool upsert) {
   internal::ControllerState& state = update.GetMutableState();
   upsert ? state.clear_upsert_included_upserts() : state.clear_included_upserts();
-  if (!upsert) state.clear_has_discarded_upserts();
+  if (upsert) return;
+  state.clear_has_discarded_upserts();
+  state.clear_restores_upserts();
 }
 
 absl::Status CheckUpsertComparison(const UpsertComparison& comparison, const std::string& version) {

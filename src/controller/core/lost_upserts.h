@@ -21,6 +21,8 @@ struct UpsertComparison {
   absl::Status status;
   // The logs that the store has lost.
   std::vector<std::string> lost_log_digests;
+  // A return from the version to the active one would undo logged changes.
+  bool restores_upserts = false;
 };
 
 // Returns the log of the active version and those of its predecessors, newest first.

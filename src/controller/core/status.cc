@@ -237,8 +237,8 @@ v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& tab
   const internal::VersionReference& before_build = table.controller().version_before_build();
   if (!before_build.name().empty() &&
       std::ranges::count(response.versions(), before_build.name()) == 0) {
-    response.add_versions(before_build.name());
-    response.add_blob_digests(before_build.manifest_digest());
+    // It is kept if it exists. It was unprotected while a withdrawn build was active.
+    response.add_validating_versions(before_build.name());
   }
   for (const auto& blob : cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(table))) {
     response.add_blob_digests(blob.digest());

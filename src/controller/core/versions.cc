@@ -1,6 +1,7 @@
 #include "controller/core/versions.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/units.h"
 #include "controller/core/command_guards.h"
@@ -59,27 +60,26 @@ internal::Retention ComputeRetention(const TableUpdate& update, const v1::Rollou
 internal::VersionReference GetVersionBeforeBuild(const internal::ControllerState& state) {
   if (state.has_version_before_build()) return state.version_before_build();
   internal::VersionReference reference;
+  // After a rollout of a version that was active before, the rollback target is the withdrawn one.
+  const auto history = state.history() | std::views::reverse;
+  const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
+  if (last_full != history.end() &&
+      std::ranges::count(history, last_full->version(), &v1::Activation::version) > 1) {
+    return reference;
+  }
   reference.set_name(state.rollback_target().version().name());
   reference.set_manifest_digest(state.rollback_target().version().manifest().digest());
   return reference;
 }
 
 // Returns ControllerState.activated_upserts for a full activation of `version`.
-internal::UpsertHistory FindActivatedUpserts(const TableUpdate& update,
+internal::UpsertHistory FindActivatedUpserts(const internal::ControllerState& state,
+                                             const v1::Rollout& rollout,
                                              const internal::VersionEntry& version) {
-  const internal::UpsertHistory& history = version.upsert_history();
-  if (version.base_manifest_digest() == update.table.active().manifest().digest()) return history;
-  const internal::CachedVersion& target = update.GetState().rollback_target();
-  const bool is_target = IsSameVersion(version, target.version());
-  if (target.has_included_upserts() && (is_target || SharesFullBuild(version, target.version()))) {
-    return target.included_upserts();
+  if (rollout.rollback() && state.rollback_target().has_included_upserts()) {
+    return state.rollback_target().included_upserts();
   }
-  if (is_target) return history;
-  const bool was_active = std::ranges::any_of(
-      update.GetState().earlier_upsert_logs(), [&](const internal::UpsertLogEntry& log) {
-        return log.blob().digest() == history.sample().digest();
-      });
-  return was_active ? internal::UpsertHistory() : history;
+  return state.restores_upserts() ? internal::UpsertHistory() : version.upsert_history();
 }
 
 // For the full activation of `version` by `rollout`, before the active version changes.
@@ -105,7 +105,7 @@ void UpdateRollbackTarget(TableUpdate& update, const v1::Rollout& rollout,
   }
   state.clear_activated_upserts();
   if (version.has_upsert_history())
-    *state.mutable_activated_upserts() = FindActivatedUpserts(update, version);
+    *state.mutable_activated_upserts() = FindActivatedUpserts(state, rollout, version);
   if (update.table.has_active()) *state.mutable_rollback_target() = std::move(target);
 }
 
