@@ -135,6 +135,14 @@ def test_added_rows_are_found_after_their_tags_change(store, start_cluster, arra
     check_recall(cluster, version, arrays["queries"])
 
 
+@pytest.mark.parametrize("sharding", ["hash", "cells"])
+def test_small_clusters_in_a_large_upsert_are_found(cluster, activate_base, arrays, sharding):
+    base, vectors = activate_base("dot", sharding), arrays["vectors"]
+    added_vectors = np.vstack([np.float32(0.99) * vectors[:8000], draw_clusters(vectors, 200, 10)])
+    version = add_rows(cluster, f"{base.name}-small-clusters", base, added_vectors)
+    check_recall(cluster, version, arrays["queries"])
+
+
 @pytest.mark.parametrize("source", ["upsert", "refresh"])
 def test_added_rows_are_found_after_a_refresh(cluster, activate_base, arrays, source):
     base, name = activate_base("l2", "hash"), f"added-by-{source}"

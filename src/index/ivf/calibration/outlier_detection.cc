@@ -7,6 +7,7 @@
 #include <cmath>
 #include <numeric>
 #include <optional>
+#include <set>
 
 #include "absl/synchronization/mutex.h"
 #include "common/parallel.h"
@@ -20,8 +21,14 @@ namespace {
 
 // Of each kind: sample queries, and the rows' own vectors.
 constexpr size_t kMaxQueryCount = 600;
+// A small cluster needs a denser sample of the rows, whose searches are checked at one k.
+constexpr size_t kMaxNeighbourQueryCount = 4096;
+constexpr uint32_t kNeighbourCount = 10;
+constexpr size_t kNeighbourLevel =
+    std::ranges::find(kCalibratedKs, kNeighbourCount) - kCalibratedKs.begin();
+constexpr double kMinExcessHitFraction = 0.4;
+static_assert(kNeighbourLevel < kCalibratedKs.size());
 constexpr size_t kChunkValueCount = 1 << 19;
-constexpr uint32_t kMaxHitCount = kCalibratedKs.back();
 // In standard errors: how far the misses must exceed their allowance.
 constexpr double kMinSignificance = 3;
 // If the queries miss a larger fraction of the rows, the model does not describe the others either.
@@ -38,6 +45,8 @@ struct TestQuery {
   const ParametersByK* parameters = nullptr;
   // The row itself, for a search by item id.
   std::vector<uint64_t> excluded_rows;
+  // The index in kCalibratedKs of the largest k that is checked.
+  size_t max_level = kCalibratedKs.size() - 1;
   // Best first. Their ids are row indexes.
   std::vector<Hit> hits;
   std::array<HitRows, kCalibratedKs.size()> levels;
@@ -58,10 +67,11 @@ absl::StatusOr<std::vector<uint32_t>> FindTrueHits(const OutlierDetectionInput& 
   std::vector<SearchQuery> searches(queries.size());
   tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) {
     ListPlanner planner;
-    StartLevel(quantizer, queries[i], kCalibratedKs.size() - 1, planner);
+    StartLevel(quantizer, queries[i], queries[i].max_level, planner);
+    const uint32_t k = kCalibratedKs[queries[i].max_level];
     searches[i] = {.vector = queries[i].vector,
-                   .limit = kMaxHitCount,
-                   .minimum_score = planner.PredictScore(kMaxHitCount),
+                   .limit = k,
+                   .minimum_score = planner.PredictScore(static_cast<float>(k)),
                    .exclude_ids = queries[i].excluded_rows};
   });
   // Builds the assigner now: its parallel construction must not run inside tasks that wait for it.
@@ -84,7 +94,7 @@ absl::StatusOr<std::vector<uint32_t>> FindTrueHits(const OutlierDetectionInput& 
       LOCKSTEP_RETURN_IF_ERROR(results[i].status());
       std::vector<Hit> hits;
       std::ranges::merge(queries[i].hits, results[i]->hits, std::back_inserter(hits), RanksBefore);
-      hits.resize(std::min<size_t>(hits.size(), kMaxHitCount));
+      hits.resize(std::min<size_t>(hits.size(), kCalibratedKs[queries[i].max_level]));
       queries[i].hits = std::move(hits);
     }
     return absl::OkStatus();
@@ -126,6 +136,15 @@ HitRows ClassifyHits(const Quantizer& quantizer, std::span<const uint32_t> list_
   return rows;
 }
 
+double GetRowFraction(const OutlierDetectionInput& input) {
+  return static_cast<double>(input.row_count) / input.quantizer->GetModel().row_count;
+}
+
+double GetMaxQueryMissCount(const OutlierDetectionInput& input, double k) {
+  return (1 - RecallGates::ForTarget(input.target_recall).low_recall) * k *
+         (1 + 2 * GetRowFraction(input));
+}
+
 // Judges the rows that are not in `is_outlier`. `queries` are of one kind.
 bool MeetsRecall(const OutlierDetectionInput& input, std::span<const TestQuery> queries,
                  QuerySubset subset, const std::vector<bool>& is_outlier) {
@@ -133,8 +152,7 @@ bool MeetsRecall(const OutlierDetectionInput& input, std::span<const TestQuery> 
     return static_cast<double>(
         std::ranges::count_if(rows, [&](uint32_t row) { return !is_outlier[row]; }));
   };
-  const double row_fraction =
-      static_cast<double>(input.row_count) / input.quantizer->GetModel().row_count;
+  const double row_fraction = GetRowFraction(input);
   const RecallGates gates = RecallGates::ForTarget(input.target_recall);
   for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
     double found_count = 0;
@@ -144,7 +162,7 @@ bool MeetsRecall(const OutlierDetectionInput& input, std::span<const TestQuery> 
     // A node corrects the prediction by the hits that it finds, so it misses fewer ordinary rows
     // than the model's lists do. Their share of the hits has the plan's tolerance in addition.
     const double k = kCalibratedKs[level];
-    const double max_query_miss_count = (1 - gates.low_recall) * k * (1 + 2 * row_fraction);
+    const double max_query_miss_count = GetMaxQueryMissCount(input, k);
     for (size_t i = 0; i < queries.size(); ++i) {
       if (subset == QuerySubset::kHeldOut && !IsHeldOutQuery(i)) continue;
       found_count += count_rows(queries[i].levels[level].found_rows);
@@ -167,26 +185,60 @@ bool MeetsRecall(const OutlierDetectionInput& input, std::span<const TestQuery> 
   return true;
 }
 
-}  // namespace
+// Appends searches by the ids of up to `max_count` rows. Returns the values that they refer to.
+absl::StatusOr<std::vector<float>> AppendItemQueries(const OutlierDetectionInput& input,
+                                                     const ParametersByK& parameters,
+                                                     size_t max_count, size_t max_level,
+                                                     std::vector<TestQuery>& queries) {
+  std::vector<uint32_t> rows(std::min(input.row_count, max_count));
+  for (size_t i = 0; i < rows.size(); ++i) rows[i] = i * input.row_count / rows.size();
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<float> values, input.read_vectors(rows));
+  const MatrixView items = {values, input.quantizer->GetSchema().dimension};
+  for (size_t i = 0; i < rows.size(); ++i)
+    queries.push_back({items.GetRow(i), &parameters, {rows[i]}, max_level});
+  return values;
+}
 
-absl::StatusOr<std::vector<uint32_t>> DetectOutliers(const OutlierDetectionInput& input) {
+// Returns the ascending rows and hits of the item `queries` that have far more hits among the rows
+// than the rows' share of the catalog explains.
+std::vector<uint32_t> SelectClusteredRows(const OutlierDetectionInput& input,
+                                          std::span<const TestQuery> queries) {
+  const double min_hit_count = kNeighbourCount * (GetRowFraction(input) + kMinExcessHitFraction);
+  std::set<uint32_t> rows;
+  for (const TestQuery& query : queries) {
+    if (static_cast<double>(query.hits.size()) < min_hit_count) continue;
+    rows.insert(query.excluded_rows.front());
+    for (const Hit& hit : query.hits) rows.insert(hit.id);
+  }
+  return {rows.begin(), rows.end()};
+}
+
+// Both are ascending.
+struct MeasuredRows {
+  std::vector<uint32_t> outlier_rows;
+  std::vector<uint32_t> clustered_rows;
+};
+
+absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
+                                         size_t max_neighbour_query_count) {
   LOCKSTEP_ASSIGN_OR_RETURN(const CalibratedParameters parameters,
                             ParseCalibration(input.calibration));
   const size_t sample_count = std::min(input.sample_queries.GetRowCount(), kMaxQueryCount);
-  std::vector<uint32_t> item_rows(std::min(input.row_count, kMaxQueryCount));
-  for (size_t i = 0; i < item_rows.size(); ++i)
-    item_rows[i] = i * input.row_count / item_rows.size();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> item_values, input.read_vectors(item_rows));
-  const MatrixView items = {item_values, input.quantizer->GetSchema().dimension};
   std::vector<TestQuery> queries;
-  queries.reserve(sample_count + item_rows.size());
+  queries.reserve(sample_count);
   for (size_t i = 0; i < sample_count; ++i)
     queries.push_back({input.sample_queries.GetRow(i), &parameters.vector_queries.levels});
-  for (size_t i = 0; i < item_rows.size(); ++i)
-    queries.push_back({items.GetRow(i), &parameters.item_queries.levels, {item_rows[i]}});
+  const ParametersByK& item_parameters = parameters.item_queries.levels;
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::vector<float> item_values,
+      AppendItemQueries(input, item_parameters, kMaxQueryCount, kCalibratedKs.size() - 1, queries));
+  const size_t item_count = queries.size() - sample_count;
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> neighbour_values,
+                            AppendItemQueries(input, item_parameters, max_neighbour_query_count,
+                                              kNeighbourLevel, queries));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> list_keys, FindTrueHits(input, queries));
   tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) {
-    for (size_t level = 0; level < kCalibratedKs.size(); ++level)
+    for (size_t level = 0; level <= queries[i].max_level; ++level)
       queries[i].levels[level] = ClassifyHits(*input.quantizer, list_keys, queries[i], level);
   });
 
@@ -195,7 +247,8 @@ absl::StatusOr<std::vector<uint32_t>> DetectOutliers(const OutlierDetectionInput
     is_outlier[row] = list_keys[row] / kBandCount == input.quantizer->GetModel().GetOutlierCell();
   const auto meets_recall = [&](QuerySubset subset) {
     return MeetsRecall(input, std::span(queries).first(sample_count), subset, is_outlier) &&
-           MeetsRecall(input, std::span(queries).subspan(sample_count), subset, is_outlier);
+           MeetsRecall(input, std::span(queries).subspan(sample_count, item_count), subset,
+                       is_outlier);
   };
   if (!meets_recall(QuerySubset::kAll)) {
     // A few rows that many queries miss need not make outliers of all others.
@@ -218,7 +271,35 @@ absl::StatusOr<std::vector<uint32_t>> DetectOutliers(const OutlierDetectionInput
   for (uint32_t row = 0; row < input.row_count; ++row) {
     if (is_outlier[row]) outlier_rows.push_back(row);
   }
-  return outlier_rows;
+  return MeasuredRows{
+      std::move(outlier_rows),
+      SelectClusteredRows(input, std::span(queries).subspan(sample_count + item_count))};
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<uint32_t>> DetectOutliers(const OutlierDetectionInput& input) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const MeasuredRows all, MeasureRows(input, kMaxNeighbourQueryCount));
+  if (all.clustered_rows.empty() || all.outlier_rows.size() == input.row_count)
+    return all.outlier_rows;
+  // Ordinary rows dilute the misses of new clusters, so those are also measured on their own.
+  const auto get_input_row = [&](uint32_t row) { return all.clustered_rows[row]; };
+  const auto read_vectors = [&](std::span<const uint32_t> rows) {
+    std::vector<uint32_t> input_rows(rows.size());
+    std::ranges::transform(rows, input_rows.begin(), get_input_row);
+    return input.read_vectors(input_rows);
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const MeasuredRows clustered,
+                            MeasureRows({.quantizer = input.quantizer,
+                                         .calibration = input.calibration,
+                                         .target_recall = input.target_recall,
+                                         .sample_queries = input.sample_queries,
+                                         .row_count = all.clustered_rows.size(),
+                                         .read_vectors = read_vectors},
+                                        /*max_neighbour_query_count=*/0));
+  std::set<uint32_t> rows(all.outlier_rows.begin(), all.outlier_rows.end());
+  for (const uint32_t row : clustered.outlier_rows) rows.insert(get_input_row(row));
+  return std::vector(rows.begin(), rows.end());
 }
 
 }  // namespace lockstep::index
