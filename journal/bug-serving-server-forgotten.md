@@ -12,4 +12,8 @@ without a lease, and `status` lists it once it may use a replaced node.
 **Cost.** A disk that moves to another host and address cannot be told from a copy, so the old entry needs `remove-node`. So does a
 stopped router once a node has changed its address. Until then takedowns exit with 75.
 
+**Regression.** A tester of the control plane found that an upgrade with the default `--grpc-port` then left every old router in the
+table, unlisted, and failed takedowns of string ids. A router is now also forgotten when its name returns on its host with another boot id,
+or, if it had no id, after it announced its shutdown (`UpgradeOrRebootWithANewPortLeavesOneRouter`).
+
 **Tests.** `test_replaced_server_fails_takedowns_until_it_is_removed`, `StoppedServerMayHaveRestartedBesideItsReplacement`.

@@ -145,9 +145,11 @@ std::string Runtime::LoadInstanceId() const {
       fstat(directory_lock_.GetDescriptor(), &directory) != 0) {
     return "";
   }
-  return ComputeDigest(fmt::format("{} {} {} {}", *boot_id, directory.st_dev, directory.st_ino,
-                                   options_.server.name))
-      .substr(0, kInstanceIdLength);
+  const std::string lock_id =
+      fmt::format("{} {} {}", directory.st_dev, directory.st_ino, options_.server.name);
+  // IsSameRouter recognizes a reboot by the first part.
+  return fmt::format("{}/{}", ComputeDigest(*boot_id).substr(0, kInstanceIdLength / 2),
+                     ComputeDigest(lock_id).substr(0, kInstanceIdLength / 2));
 }
 
 uint16_t Runtime::ChooseQueryPort(uint16_t configured_port) const {

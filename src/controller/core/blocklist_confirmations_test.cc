@@ -189,6 +189,24 @@ TEST_F(BlocklistConfirmationsTest, AbsentRouterWithTheNameOfALiveNodeCanBeRemove
   EXPECT_FALSE(RemoveNode(update, "host").ok());
 }
 
+TEST_F(BlocklistConfirmationsTest, UpgradeOrRebootWithANewPortLeavesOneRouter) {
+  internal::RouterReport& previous = AddRouter("s", "host:1");
+  previous.clear_blocklist_sequence();
+  previous.set_stopping(true);
+  UpdateTable();
+  AddRouter("s", "host:2").set_instance_id("boot-1/lock-1");
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+  AddRouter("s", "host:3").set_instance_id("boot-2/lock-1");
+  UpdateTable();
+  EXPECT_EQ(snapshot_.table->controller().routers_size(), 1);
+  // Copies of the data directory, on the same host and on another.
+  AddRouter("s", "host:4").set_instance_id("boot-2/lock-2");
+  UpdateTable();
+  AddRouter("s", "other:4").set_instance_id("boot-3/lock-2");
+  UpdateTable();
+  EXPECT_EQ(snapshot_.table->controller().routers_size(), 3);
+}
+
 TEST_F(BlocklistConfirmationsTest, FirstReleaseConfirmsNoTakedownAndGetsNoVersion) {
   internal::RouterReport& router = AddRouter("r", "r:1");
   router.clear_blocklist_sequence();

@@ -21,6 +21,10 @@ bool HasReplacedNode(const TableUpdate& update) {
   });
 }
 
+std::string_view RemoveLastPart(std::string_view text, char separator) {
+  return text.substr(0, text.rfind(separator));
+}
+
 void MergeOlderRouters(std::vector<internal::KnownRouter>& routers) {
   std::ranges::stable_sort(routers, std::greater(), &internal::KnownRouter::lease_end_time_ms);
   for (; routers.size() > kMaxAbsentRouterCount; routers.pop_back()) {
@@ -53,8 +57,19 @@ internal::KnownRouter MakeKnownRouter(const std::string& name, const internal::R
 }
 
 bool IsSameRouter(const internal::KnownRouter& router, const internal::RouterReport& report) {
-  return router.grpc_address() == report.grpc_address() ||
-         (!router.instance_id().empty() && router.instance_id() == report.instance_id());
+  const std::string& id = router.instance_id();
+  if (router.grpc_address() == report.grpc_address()) return true;
+
+  if (!id.empty() && id == report.instance_id()) return true;
+  // With the default --grpc-port, every restart changes the port.
+  if (RemoveLastPart(router.name(), '@') != report.name() ||
+      RemoveLastPart(router.grpc_address(), ':') != RemoveLastPart(report.grpc_address(), ':')) {
+    return false;
+  }
+  // The previous release reports no id, so its shutdown is the only evidence of an upgrade.
+  if (id.empty()) return router.has_stopped();
+  return !report.instance_id().empty() &&
+         RemoveLastPart(id, '/') != RemoveLastPart(report.instance_id(), '/');
 }
 
 void UpdateKnownRouters(TableUpdate& update) {

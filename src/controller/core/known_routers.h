@@ -14,7 +14,8 @@ internal::KnownRouter MakeKnownRouter(const std::string& name, const internal::R
                                       const internal::ControllerState& state);
 
 // Returns whether `report` comes from `router`, or from a process that cannot run beside it: one
-// with its address or its lock on a data directory.
+// with its address or its lock on a data directory, or its successor after a reboot or an upgrade
+// of its host.
 bool IsSameRouter(const internal::KnownRouter& router, const internal::RouterReport& report);
 
 // Updates ControllerState.routers from the reports. Must precede UpdateNodes. A router whose name
