@@ -405,3 +405,19 @@ def test_refresh_of_the_previous_release_guards_rollbacks(store, start_cluster):
     restart_controller(cluster, BINARY)
     result = cluster.run_command("rollback", "--past-upserts", expected_status=1)
     assert "derives from the same full build" in result.stderr
+
+
+def test_status_lists_a_stopped_router_that_nodes_cannot_confirm_for(
+    store, start_cluster, tmp_path
+):
+    catalog = make_catalog()
+    (ids_path := tmp_path / "ids.txt").write_text("".join(f"sku-{row}\n" for row in catalog.ids))
+    with use_previous_binary():
+        store.build_version("v1", replace(catalog, ids=None, shards=None), string_ids=ids_path)
+        cluster = start_cluster(router_flag=["--drain-delay=3s"])
+        cluster.run_command("rollout", "v1")
+    restart_controller(cluster, BINARY)
+    cluster.run_command("blocklist", "list")
+    cluster.routers[1].terminate()
+    cluster.wait_for_status(lambda status: len(status["routers"]) == 1)
+    assert [router["name"] for router in cluster.get_status()["missing_routers"]] == ["router-1"]

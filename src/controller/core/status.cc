@@ -157,10 +157,14 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     status.set_fallback_qps(status.fallback_qps() + report->fallback_qps());
   }
   for (const internal::KnownRouter& known : table.controller().routers()) {
-    // A router that may use a replaced node fails every takedown, so the operator has to see it.
-    if ((known.has_stopped() && !known.may_use_replaced_node()) ||
-        snapshot.reports.routers.contains(known.name()))
+    // The operator has to see a stopped router for which the nodes cannot confirm a takedown.
+    const bool fails_takedowns =
+        known.may_use_replaced_node() ||
+        (!known.reads_blocked_ids() && table.active().columns().id_type() == v1::ID_TYPE_STRING);
+    if ((known.has_stopped() && !fails_takedowns) ||
+        snapshot.reports.routers.contains(known.name())) {
       continue;
+    }
     v1::RouterStatus& router = *status.add_missing_routers();
     router.set_name(known.name());
     router.set_grpc_address(known.grpc_address());
