@@ -83,6 +83,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 
 - [`abort` returned before the routers applied it](bug-abort-returns-early.md)
 - [An acknowledged activation was lost with all disks (L5)](bug-activation-lost-with-all-disks.md)
+- [Assigned shards with frequent tags counted twice their memory](bug-assigned-shards-overcount-tags.md)
 - [Averaged queries missed the recall](bug-averaged-query-recall.md)
 - [A running batch returned items whose takedown only the nodes had confirmed](bug-batch-on-router-without-lease.md)
 - [One batch was recorded as the day's peak](bug-batch-recorded-as-peak.md)
@@ -91,6 +92,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Calibration ignored the memory limit](bug-calibration-memory.md)
 - [Clients took the epoch of a router that was cut off](bug-client-stale-epoch.md)
 - [A step of the wall clock freed the previous version](bug-clock-step-ends-retention.md)
+- [New clusters in a few percent of an upsert escaped its measurement](bug-clusters-in-large-upsert-missed.md)
 - [Commands acted on a version or a cluster that their caller did not choose](bug-command-acts-on-unchosen-target.md)
 - [Commands before the refill of etcd exited with 0 and did not apply](bug-commands-before-refill.md)
 - [The content gate counted dead rows](bug-content-gate-dead-rows.md)
@@ -131,6 +133,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A stale export undid upserts that were not in the sample (L1)](bug-lost-upserts-sampled.md)
 - [An older export undid upserts of vectors that moved by far over 1%](bug-lost-vector-upserts.md)
 - [Merged lists were larger than a node counted](bug-merged-lists-exceed-estimate.md)
+- [An upsert without vectors took rows out of the outlier cell](bug-metadata-upsert-drops-outliers.md)
 - [Processes of the previous release missed tags and takedowns (W13)](bug-mixed-releases.md)
 - [Nothing was repaired while a version was held](bug-no-repair-while-held.md)
 - [A node with failed replicas was ready](bug-node-ready-with-failed-replicas.md)
@@ -139,6 +142,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An older export undid upserts after an attribute changed its type](bug-old-value-in-another-type.md)
 - [Ties of negative ids, and ids of a pinned version](bug-order-and-id-types.md)
 - [Another model's vectors entered a version of cells](bug-other-model-on-cells.md)
+- [A refresh from another model passed in a shard with small norms](bug-other-model-with-small-norms.md)
 - [Upserts published a manifest that nothing could read](bug-oversized-manifest.md)
 - [`lockstep-parquet` dropped input and exited 0](bug-parquet-dropped-input.md)
 - [A Parquet upsert of one tag column erased the others (L2)](bug-parquet-upsert-erases-tags.md)
@@ -157,6 +161,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
 - [A deletion lost its protection after 256 refreshes](bug-refreshes-displace-upsert-logs.md)
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
+- [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
 - [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
 - [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
 - [A batch named a later request, and `l2` refused tiny queries](bug-request-errors.md)
@@ -174,6 +179,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [The rollback of a bad nightly version kept it after a refresh](bug-rollback-after-refresh.md)
 - [`activate X || rollback` withdrew good data](bug-rollback-after-refused-activation.md)
 - [A return to a version forgot its upserts and its predecessor](bug-rollback-after-return.md)
+- [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
 - [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
 - [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
 - [A router kept every node name that it had seen](bug-router-node-list-grows.md)
@@ -206,10 +212,12 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A resumed `up` blocked takedowns, or did not start](bug-up-cannot-resume.md)
 - [`up` forgot `--etcd-binary`](bug-up-forgets-etcd-binary.md)
 - [A resumed `up` overwrote its saved settings](bug-up-resume-overwrites-settings.md)
+- [Upserts lost their protection across the upgrade from 0.2.0](bug-upgrade-drops-guards.md)
 - [An upsert stored other attribute values than it was given](bug-upsert-changes-attribute-values.md)
 - [An upsert wrote the previous model's vectors into a new space (W1)](bug-upsert-from-previous-model.md)
 - [Release 0.2.0 read a new upsert log as empty](bug-upsert-log-across-releases.md)
 - [An upsert accepted another model beside edited items](bug-upsert-mixes-other-model-with-edits.md)
+- [Edited products with variants were refused as another model](bug-upsert-of-variants-refused.md)
 - [An upsert without vectors crashed on `ivf` (O1)](bug-upsert-without-vectors-crash.md)
 - [`ivf` missed upserted rows](bug-upserted-rows-missed.md)
 - [A held version or one full node blocked upserts](bug-upserts-blocked-by-held-version.md)
