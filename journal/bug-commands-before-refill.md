@@ -6,7 +6,9 @@ etcd. `blocklist add` exited with 0 while the other servers returned the item, a
 **Cause.** The leader created a cluster and accepted commands for it, without reading the other clusters in the store.
 
 **Fix.** A cluster without an epoch accepts no command for 10 s if another one in the store lists live nodes that have
-not registered. If the two share a process's name and address, commands stay busy until those nodes register.
+not registered. If the two share a process's name and address, takedowns stay busy until those nodes register,
+and other commands while half of them are missing. Waiting for all of them kept an operator from creating a cluster anew
+with one host down.
 
 **Cost.** One listing of `control/` per command before the first activation. A smaller new cluster on the same hosts
 needs `--recover-cluster-id`, or the deletion of the old tables. Without a shared node, a refill cannot be told from a

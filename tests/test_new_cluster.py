@@ -63,6 +63,17 @@ def test_takedown_before_the_refill_of_etcd(cluster, is_renamed):
     assert list_blocked_ids(cluster) == ([1, 2] if is_renamed else [1])
 
 
+@pytest.mark.slow
+def test_cluster_is_created_anew_while_one_host_is_down(cluster):
+    for process in cluster.processes.values():
+        process.erase_data()
+    for process in cluster.etcd_members + cluster.controllers + cluster.servers[:2]:
+        process.restart(wait_until_ready=False)
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == len(status["routers"]) == 2)
+    cluster.run_command("blocklist", "add", 2, expected_status=75)
+    cluster.run_command("rollout", "v2")
+
+
 def test_inherits_once_also_after_a_takedown(cluster):
     restart_as_new_cluster(cluster)
     cluster.run_command("blocklist", "add", 2)

@@ -92,7 +92,7 @@ absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request)
     LOCKSTEP_RETURN_IF_ERROR(status);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(store_, *state));
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(store_, *state, MissingNodeLimit::kAny));
   LOCKSTEP_RETURN_IF_ERROR(tables_.CheckStoreOwnership());
   return blocklist_.UpdateList(request);
 }

@@ -6,7 +6,8 @@
 
 namespace lockstep::controller {
 
-absl::Status CheckNoLostCluster(store::Store& store, const LeaderState& state) {
+absl::Status CheckNoLostCluster(store::Store& store, const LeaderState& state,
+                                MissingNodeLimit limit) {
   const internal::RoutingTable& table = *state.snapshot.table;
   if (table.epoch() > 0) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const auto cluster_ids,
@@ -37,7 +38,11 @@ absl::Status CheckNoLostCluster(store::Store& store, const LeaderState& state) {
     if (state.snapshot.now < state.term_start_time + TableRecovery::kPeerTimeout) {
       return absl::UnavailableError(message);
     }
-    if (shares_process) return absl::AbortedError(message);
+    const auto live_count = std::ranges::count(other.nodes(), false, &internal::NodeEntry::suspect);
+    if (shares_process &&
+        (limit == MissingNodeLimit::kAny || 2 * std::ssize(missing_names) >= live_count)) {
+      return absl::AbortedError(message);
+    }
   }
   return absl::OkStatus();
 }
