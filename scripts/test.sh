@@ -17,6 +17,8 @@ core_count=$(nproc)
 tsan_modules=(client cluster net node router server)
 # Their slow tests send queries at a fixed rate, and need a machine that compiles nothing.
 load_test_files=(tests/faults/test_scenarios.py tests/test_bench.py)
+# Their slow tests need the previous release.
+upgrade_test_files=(tests/test_upgrade.py tests/test_merged_size.py)
 declare -A job_names
 failed_jobs=()
 
@@ -101,7 +103,7 @@ build_release() {
 
 run_upgrade_tests() {
   (set_idle_priority && scripts/build-previous-release.sh)
-  run_pytest 8 tests/test_upgrade.py
+  run_pytest 8 -m slow "${upgrade_test_files[@]}"
 }
 
 run_large_simulation() {
@@ -128,7 +130,7 @@ run_short_cluster_tests() {
 }
 
 run_slow_cluster_tests() {
-  run_pytest 4 -m 'slow and not many_nodes' --ignore=tests/test_upgrade.py \
+  run_pytest 4 -m 'slow and not many_nodes' "${upgrade_test_files[@]/#/--ignore=}" \
     "${load_test_files[@]/#/--ignore=}"
 }
 

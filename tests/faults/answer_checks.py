@@ -184,7 +184,10 @@ class RecallTally:
             recalls[version] = sample.compute_recall()
             yield from sample.check_answer_gates(version)
         for (version, shard), sample in self._shard_samples.items():
-            yield from sample.check_recall(f"shard {shard} of {version}", MIN_SHARD_RECALL)
+            max_allowance = 0 if self._samples[version].has_full_answer_count() else 1
+            yield from sample.check_recall(
+                f"shard {shard} of {version}", MIN_SHARD_RECALL, max_allowance
+            )
         if not changed_versions:
             return
         yield from self._changed_samples[ALL_VERSIONS].check_size("changed rows")

@@ -38,6 +38,9 @@ class RecallSample:
     def compute_recall(self):
         return sum(self._found_counts) / max(1, sum(self._true_counts))
 
+    def has_full_answer_count(self):
+        return len(self._true_counts) >= FULL_ANSWER_COUNT
+
     def check_size(self, name):
         if (answer_count := len(self._true_counts)) < MIN_ANSWER_COUNT:
             message = f"the recall of {name} needs {MIN_ANSWER_COUNT} answers, not {answer_count}"
