@@ -107,6 +107,25 @@ def test_many_excluded_string_ids_take_one_further_pass(store, start_cluster, in
     assert router.get_metric("lockstep_router_replans_total") <= 20
 
 
+@pytest.mark.parametrize("value_bytes", [4, 256])
+def test_passes_grow_if_nodes_get_only_part_of_the_exclusions(store, start_cluster, value_bytes):
+    vectors = make_vectors(25_000)
+    ids = [f"sku-{row:0250d}" for row in range(len(vectors))]
+    attributes = {f"text{index}": ["x" * value_bytes] * len(ids) for index in range(16)}
+    build_version(store, vectors, "exact", ids=ids, attributes=attributes)
+    cluster = start_cluster(routers=1)
+    cluster.run_command("rollout", "v1")
+    ranked_ids = [ids[row] for row in np.argsort(-(vectors @ vectors[0]))]
+    # Sub-queries carry 4 MiB, or 16,385 of these ids.
+    options = {"exclude_ids": ranked_ids[:20_000], "return_attributes": list(attributes)}
+    with connect(cluster) as client:
+        answer = client.search(vectors[0], 10, space=SPACE, **options)
+    assert len(set(answer.string_ids) & set(ranked_ids[20_000:20_100])) == 10
+    [router] = cluster.routers
+    wait_until(lambda: router.get_metric("lockstep_router_queries_total", code="OK"), "metrics")
+    assert router.get_metric("lockstep_router_replans_total") <= 8
+
+
 def test_number_names_its_string_id_beside_a_lost_shard(store, start_cluster):
     ids = [2**63 + row for row in range(1000)]
     build_version(store, make_vectors(1000), "exact", string_ids=list(map(str, ids)))

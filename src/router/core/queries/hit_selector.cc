@@ -170,7 +170,16 @@ bool HitSelector::SelectHits(std::span<const Hit> hits, std::span<const uint32_t
 }
 
 void HitSelector::PrepareNextPass(const absl::flat_hash_set<std::string_view>& overfull_groups) {
-  pass_k_ = std::min(ChooseMaxPassK(options_), 2 * pass_k_);
+  // Every pass resends the exclusions, so replies may grow to the size of their sub-queries.
+  size_t max_reply_bytes = 0;
+  for (const std::string& records : buffers_) {
+    max_reply_bytes = std::max(max_reply_bytes, records.size());
+  }
+  const uint32_t max_pass_k =
+      max_reply_bytes < options_.attribute_query.excluded_string_ids().size()
+          ? index::kMaxK
+          : std::max(pass_k_, ChooseMaxPassK(options_));
+  pass_k_ = std::min(max_pass_k, 2 * pass_k_);
   if (HasStringIds() && options_.attribute_query.excluded_string_ids().empty()) {
     options_.attribute_query.set_excluded_string_ids(EncodeExcludedStringIds(options_.request));
   }
