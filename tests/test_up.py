@@ -200,6 +200,21 @@ def test_smaller_resume_removes_the_other_processes(store, start_cluster):
     cluster.run_command("blocklist", "add", "7")
 
 
+def test_smaller_resume_after_sigkill_removes_the_other_server(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(servers=4)
+    cluster.run_command("rollout", "v1")
+    # etcd is killed first, so that no process revokes its lease.
+    cluster.etcd_members[0].kill()
+    for server in cluster.servers:
+        server.kill()
+    cluster.stop()
+    cluster.flags = {"servers": 3}
+    cluster.start()
+    assert len(cluster.get_status()["nodes"]) == 3
+    cluster.run_command("blocklist", "add", "7")
+
+
 def test_resumes_without_the_blobs_of_the_previous_version(store, start_cluster):
     store.build_version("v1", make_catalog())
     paths = list((store.path / "blobs").iterdir())

@@ -21,6 +21,9 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kStartTimeout = std::chrono::minutes(3);
 // A resumed cluster is announced after this long even if its replicas are still loading.
 constexpr Duration kReloadTimeout = std::chrono::seconds(30);
+// A restarted etcd renews the leases of killed processes, which cannot be removed until they
+// expire.
+constexpr Duration kLeaseExpiryTimeout = std::chrono::seconds(30);
 // For each role, between SIGINT and SIGKILL. Every role tolerates SIGKILL.
 constexpr Duration kStopTimeout = std::chrono::milliseconds(750);
 constexpr size_t kLogTailBytes = 2000;
@@ -28,6 +31,20 @@ constexpr size_t kLogTailBytes = 2000;
 std::string ReadLogTail(const std::filesystem::path& path) {
   const std::string log = ReadFile(path).value_or("");
   return log.substr(log.size() - std::min(log.size(), kLogTailBytes));
+}
+
+// Fails with FAILED_PRECONDITION while the node or the router `name` holds a lease.
+absl::Status RemoveProcess(client::AdminClient& admin, const std::string& name) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto status, admin.GetStatus(/*omit_replicas=*/true));
+  // RemoveNode succeeds after it has removed only one of the two roles of a server.
+  const auto is_live_node = [&](const v1::NodeStatus& node) {
+    return node.name() == name && node.live();
+  };
+  if (std::ranges::any_of(status.nodes(), is_live_node) ||
+      std::ranges::count(status.routers(), name, &v1::RouterStatus::name) > 0) {
+    return absl::FailedPreconditionError("its lease has not expired");
+  }
+  return admin.RemoveNode(name);
 }
 
 class RunningCluster : public LocalCluster {
@@ -101,6 +118,7 @@ class RunningCluster : public LocalCluster {
   // Takedowns would wait for the processes of earlier runs that this one does not start.
   void RemoveDroppedProcesses(const std::stop_token& stop_token) const {
     client::AdminClient admin(MakeAdminOptions(stop_token));
+    const TimePoint expiry_deadline = Clock::now() + kLeaseExpiryTimeout;
     std::error_code error;
     for (const auto& entry :
          std::filesystem::directory_iterator(directory_->options.directory / "data", error)) {
@@ -108,8 +126,12 @@ class RunningCluster : public LocalCluster {
       if (std::ranges::count(directory_->specs, name, &ProcessSpec::name) > 0) continue;
       // A process that was started by hand holds this lock.
       if (!LockDirectory(entry.path()).ok()) continue;
-      if (const absl::Status status = admin.RemoveNode(name);
-          !status.ok() && !absl::IsNotFound(status)) {
+      absl::Status status = RemoveProcess(admin, name);
+      while (absl::IsFailedPrecondition(status) && Clock::now() < expiry_deadline &&
+             SleepFor(kPollInterval, stop_token)) {
+        status = RemoveProcess(admin, name);
+      }
+      if (!status.ok() && !absl::IsNotFound(status)) {
         spdlog::warn("cannot remove {}, which an earlier run started: {}", name, status);
       }
     }
