@@ -1,12 +1,14 @@
 """Commands that read the store, or wait for routers, before they change the active version."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import lockstep
 import numpy as np
 import pytest
-from harness import make_catalog
+from harness import make_catalog, make_queries, wait_until
 from harness.binary import BINARY
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import build_upsert, read_manifest
 
 CATALOG = make_catalog()
@@ -168,3 +170,29 @@ def test_version_with_an_upsert_log_has_a_format_that_reads_it(store):
     store.build_refresh("hourly", upsert, CATALOG, [1])
     formats = [read_manifest(store, name)["format_version"] for name in ("u1", "hourly")]
     assert formats == [3, 3]
+
+
+@mark_known_issue("nodes unload a retired version's delta of a shared segment under its queries")
+def test_batch_keeps_a_retired_version_with_a_delta_on_a_shared_segment(store, start_cluster):
+    base = store.build_version("v0", CATALOG)
+    refreshed_rows = np.flatnonzero(CATALOG.shards == 0)
+    for name, row in zip(["r1", "r2"], refreshed_rows, strict=False):
+        catalog = CATALOG.select_rows(np.delete(np.arange(len(CATALOG.ids)), row))
+        store.build_refresh(name, base, catalog, [0])
+    cluster = start_cluster(routers=1, enable_fault_injection=True)
+    cluster.run_command("rollout", "v0")
+    cluster.run_command("rollout", "r1")
+    roll_out_deletion(cluster, "u1", store.versions["r1"], CATALOG.ids[CATALOG.shards == 1][:1])
+    [router] = cluster.routers
+    for node in cluster.nodes:
+        node.inject_faults(delay_probability=1, delay_ms=450)
+    with ThreadPoolExecutor(1) as executor:
+        batch = executor.submit(cluster.search_batch, make_queries(10_000), timeout_ms=300_000)
+        wait_until(lambda: router.get_metric("lockstep_router_sub_queries_total"), "the batch")
+        cluster.run_command("rollback", "--past-upserts", "--discard-upserts", "--from", "u1")
+        cluster.run_command("rollout", "r2", "--force", "--hold")
+        assert not batch.done()
+        for node in cluster.nodes:
+            node.inject_faults()
+        versions = {answer.version for answer in batch.result()}
+    check_guarantee(versions == {"u1"}, f"the batch restarted on {versions}")
