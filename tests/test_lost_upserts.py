@@ -313,6 +313,52 @@ def build_version(store, name, *arguments, **options):
     lockstep.build_version(store.uri, name, *arguments, binary=BINARY, **options)
 
 
+def build_priced_export(store, name, space, price):
+    columns = {"attributes": {"price": [price] * ITEM_COUNT}, "tag_fields": ["stock"]}
+    tags = [[f"stock={name}"]] * 2 + [["stock=yes"]] * (ITEM_COUNT - 2)
+    build_version(store, name, space, CATALOG.vectors, tags=tags, **columns)
+
+
+@pytest.mark.parametrize("field", ["price", "tag", "vector"])
+def test_return_protects_upserts_of_values_that_differ_between_builds(store, start_cluster, field):
+    build_priced_export(store, "v1", "a", 100)
+    build_priced_export(store, "v2", "b", 101)
+    changes = {
+        "price": {"attributes": {"price": [140]}},
+        "tag": {"tags": [["stock=no"]]},
+        "vector": {"space": "b", "vectors": -FIRST_ROW.vectors},
+    }[field]
+    for item_id, (name, base) in enumerate([("u1", "v2"), ("u2", "u1")]):
+        build_version(store, name, base=base, upsert=True, ids=[item_id], **changes)
+    cluster = start_cluster()
+    for name in ["v1", "v2", "u1", "u2"]:
+        cluster.run_command("rollout", name, "--accept-content-change")
+    cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
+    cluster.run_command("rollout", "u2", "--force", "--accept-content-change")
+    assert "2 upserts" in run_refused_command(cluster, "rollback", "--from=u2")
+
+
+def test_value_that_upserts_restored_does_not_block_rollback_of_a_catch_up(store, start_cluster):
+    for name, price in [("v0", 100), ("v1", 100), ("v2", 105)]:
+        build_priced_export(store, name, "a", price)
+    for name, base, item_id, price in [
+        ("u1", "v0", 0, 80),
+        ("u2", "u1", 0, 100),
+        ("u3", "v1", 1, 90),
+        ("catch-up", "v2", 1, 90),
+    ]:
+        changes = {"ids": [item_id], "attributes": {"price": [price]}}
+        build_version(store, name, base=base, upsert=True, **changes)
+    cluster = start_cluster()
+    for name in ["v0", "u1", "u2", "v1", "u3"]:
+        cluster.run_command("rollout", name)
+    for name in ["v2", "catch-up"]:
+        cluster.run_command("rollout", name, "--hold", "--accept-content-change")
+    cluster.run_command("activate", "catch-up")
+    cluster.run_command("rollback")
+    assert get_active_version(cluster) == "u3"
+
+
 @pytest.mark.parametrize("tag_fields", [[], ["stock", "*"]])
 def test_old_value_of_one_tag_field_is_refused(store, start_cluster, tag_fields):
     def build_export(name, *first_tags):

@@ -421,3 +421,24 @@ def test_status_lists_a_stopped_router_that_nodes_cannot_confirm_for(
     cluster.routers[1].terminate()
     cluster.wait_for_status(lambda status: len(status["routers"]) == 1)
     assert [router["name"] for router in cluster.get_status()["missing_routers"]] == ["router-1"]
+
+
+@pytest.mark.parametrize("returns_before_upgrade", [False, True])
+def test_upserts_that_a_previous_leader_discarded_are_protected_after_a_return(
+    store, start_cluster, returns_before_upgrade
+):
+    catalog = make_catalog()
+    with use_previous_binary():
+        store.build_version("v1", catalog)
+        build_upsert(store, "u1", store.build_version("v2", catalog), catalog.select_rows([5]), [7])
+        cluster = start_cluster()
+        for version in ("v1", "v2", "u1"):
+            cluster.run_command("rollout", version)
+        cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
+        if returns_before_upgrade:
+            cluster.run_command("rollback", "--from=v1")
+    restart_controller(cluster, BINARY)
+    if not returns_before_upgrade:
+        cluster.run_command("rollback", "--from=v1")
+    result = cluster.run_command("rollback", "--past-upserts", "--from=u1", expected_status=1)
+    assert "would undo 1 upsert" in result.stderr

@@ -297,6 +297,19 @@ bool HasValue(const LoggedRows& rows, size_t row, std::string_view field, std::s
   return HasTagField(rows.tags[row], tag_field);
 }
 
+// For a field other than the vector. `old_digest` selects the field of the tags.
+bool HaveEqualValues(const LoggedRows& left, const LoggedRows& right, size_t row,
+                     std::string_view field, std::string_view old_digest) {
+  if (field != kTagFieldsField) {
+    return left.digests.GetDigest(row, field) == right.digests.GetDigest(row, field);
+  }
+  TagFieldDigest tag_field;
+  old_digest.copy(reinterpret_cast<char*>(&tag_field), sizeof(tag_field));
+  const auto found = std::ranges::find(left.tags[row], tag_field.name, &TagFieldDigest::name);
+  tag_field.value = found != left.tags[row].end() ? found->value : 0;
+  return HasTagField(right.tags[row], tag_field);
+}
+
 // `current_digest` is empty if the item has no current vector in the space of the other two.
 bool IsOldVector(std::string_view digest, std::string_view old_digest, float radius,
                  std::string_view current_digest) {
@@ -321,12 +334,13 @@ void CollectLastVectors(const UpsertLog& log, LastVectors& last_vectors) {
 
 absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
                               const internal::Manifest& active, const internal::Manifest& candidate,
-                              const LastVectors& last_vectors, LostChanges& lost) {
+                              const LastVectors& last_vectors, bool requires_equal_values,
+                              LostChanges& lost) {
   LoggedItems items;
   for (const UpsertLog::OldValues& values : log.old_values()) {
     if (values.field() != kLastVectorField) items.AddItems(values.ids(), values.id_checks());
   }
-  const bool has_values = !items.rows.empty();
+  const bool has_values = requires_equal_values || !items.rows.empty();
   items.AddItems(log.deleted_ids(), log.deleted_id_checks());
   items.AddItems(log.added_ids(), log.added_id_checks());
   LOCKSTEP_ASSIGN_OR_RETURN(LoggedRows after,
@@ -352,7 +366,12 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
   }
   for (int index = 0; index < log.added_ids_size(); ++index) {
     const uint32_t row = items.GetRow(log.added_ids(), log.added_id_checks(), index);
-    count_change(kAdded, row, !after.locations[row] && before.locations[row]);
+    const auto is_different = [&](const std::string& field) {
+      return !IsVectorField(field) && !HaveEqualValues(before, after, row, field, {});
+    };
+    const bool has_other_values =
+        requires_equal_values && std::ranges::any_of(before.digests.GetFields(), is_different);
+    count_change(kAdded, row, before.locations[row] && (!after.locations[row] || has_other_values));
   }
   const auto get_current_vector = [&](const ItemKey& item, uint32_t row, std::string_view field) {
     if (active.space() == candidate.space()) {
@@ -368,6 +387,17 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
       const uint32_t row = items.rows.at(item);
       if (!after.locations[row] || (is_lost[row] && !before.locations[row])) continue;
       const std::string_view old_digest = GetValue(values, index);
+      // The fields of the tags are compared separately, because an export may update the others.
+      if (requires_equal_values && before.locations[row] && field != kTagsField) {
+        count_change(
+            kReplaced, row,
+            IsVectorField(field)
+                ? active.space() != candidate.space() ||
+                      MeasureDistance(before.digests.GetDigest(row, field),
+                                      after.digests.GetDigest(row, field)) > values.radii(index)
+                : !HaveEqualValues(before, after, row, field, old_digest));
+        continue;
+      }
       count_change(kReplaced, row,
                    IsVectorField(field)
                        ? IsOldVector(after.digests.GetDigest(row, field), old_digest,
@@ -398,6 +428,47 @@ absl::StatusOr<UpsertLog> ReadBatch(
   UpsertLog batch;
   for (UpsertLog& log : logs) batch.MergeFrom(std::exchange(log, {}));
   return batch;
+}
+
+absl::Status CompareLoggedChanges(store::Store& store,
+                                  std::span<const internal::UpsertLogEntry> logs,
+                                  const internal::Manifest& active,
+                                  const internal::Manifest& candidate, bool requires_equal_values) {
+  std::vector<std::vector<std::pair<internal::BlobReference, bool>>> batches;
+  std::set<std::string> listed_digests;
+  uint64_t batch_bytes = kMaxBatchBytes;
+  for (const internal::UpsertLogEntry& log : logs) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListLogBlobs(store, log.blob()));
+    for (const internal::BlobReference& blob : blobs | std::views::reverse) {
+      if (!listed_digests.insert(blob.digest()).second) continue;
+      if (batch_bytes >= kMaxBatchBytes) {
+        batches.emplace_back();
+        batch_bytes = 0;
+      }
+      batches.back().emplace_back(blob, log.space() == candidate.space());
+      batch_bytes += blob.size_bytes();
+    }
+  }
+  LastVectors last_vectors;
+  for (const auto& blobs : batches) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog batch, ReadBatch(store, blobs));
+    if (active.space() != candidate.space()) CollectLastVectors(batch, last_vectors);
+    LostChanges lost;
+    LOCKSTEP_RETURN_IF_ERROR(CountLostChanges(store, batch, active, candidate, last_vectors,
+                                              requires_equal_values, lost));
+    if (std::ranges::max(lost.lost_counts) == 0) continue;
+    const auto format_count = [&](ChangeKind kind) {
+      return fmt::format("{} of {}", lost.lost_counts[kind], lost.compared_counts[kind]);
+    };
+    return absl::FailedPreconditionError(fmt::format(
+        "version {} lacks changes that upserts made to the active version {} or its predecessors: "
+        "of the changed items, "
+        "{} deleted ones would return, {} added ones would be lost, and {} replaced ones would get "
+        "an old value{}",
+        candidate.name(), active.name(), format_count(kDeleted), format_count(kAdded),
+        format_count(kReplaced), batches.size() > 1 ? ", in one part of the changes" : ""));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -449,40 +520,15 @@ absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
                                   const internal::Manifest& candidate) {
-  std::vector<std::vector<std::pair<internal::BlobReference, bool>>> batches;
-  std::set<std::string> listed_digests;
-  uint64_t batch_bytes = kMaxBatchBytes;
-  for (const internal::UpsertLogEntry& log : logs) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListLogBlobs(store, log.blob()));
-    for (const internal::BlobReference& blob : blobs | std::views::reverse) {
-      if (!listed_digests.insert(blob.digest()).second) continue;
-      if (batch_bytes >= kMaxBatchBytes) {
-        batches.emplace_back();
-        batch_bytes = 0;
-      }
-      batches.back().emplace_back(blob, log.space() == candidate.space());
-      batch_bytes += blob.size_bytes();
-    }
-  }
-  LastVectors last_vectors;
-  for (const auto& blobs : batches) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog batch, ReadBatch(store, blobs));
-    if (active.space() != candidate.space()) CollectLastVectors(batch, last_vectors);
-    LostChanges lost;
-    LOCKSTEP_RETURN_IF_ERROR(CountLostChanges(store, batch, active, candidate, last_vectors, lost));
-    if (std::ranges::max(lost.lost_counts) == 0) continue;
-    const auto format_count = [&](ChangeKind kind) {
-      return fmt::format("{} of {}", lost.lost_counts[kind], lost.compared_counts[kind]);
-    };
-    return absl::FailedPreconditionError(fmt::format(
-        "version {} lacks changes that upserts made to the active version {} or its predecessors: "
-        "of the changed items, "
-        "{} deleted ones would return, {} added ones would be lost, and {} replaced ones would get "
-        "an old value{}",
-        candidate.name(), active.name(), format_count(kDeleted), format_count(kAdded),
-        format_count(kReplaced), batches.size() > 1 ? ", in one part of the changes" : ""));
-  }
-  return absl::OkStatus();
+  return CompareLoggedChanges(store, logs, active, candidate, /*requires_equal_values=*/false);
+}
+
+absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
+                                   const internal::Manifest& other, bool compares_vectors) {
+  internal::UpsertLogEntry log;
+  *log.mutable_blob() = version.upsert_history().sample();
+  if (compares_vectors) log.set_space(other.space());
+  return CompareLoggedChanges(store, {&log, 1}, version, other, /*requires_equal_values=*/true);
 }
 
 std::string DescribeUpsertsSince(const internal::UpsertHistory& earlier,

@@ -48,6 +48,12 @@ absl::Status CheckIncludesUpserts(store::Store& store,
                                   const internal::Manifest& active,
                                   const internal::Manifest& candidate);
 
+// Like CheckIncludesUpserts for the log of `version`, but `other` must have the value of `version`
+// in each changed field: a third value does not count as newer. With `compares_vectors`, a changed
+// vector differs from every vector of another space. Without it, vectors are ignored.
+absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
+                                   const internal::Manifest& other, bool compares_vectors);
+
 // Describes the upserts of `later` that follow `earlier`. Empty if they changed no row.
 std::string DescribeUpsertsSince(const internal::UpsertHistory& earlier,
                                  const internal::UpsertHistory& later);

@@ -131,8 +131,11 @@ bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
   }
   const auto next = manifest::ReadManifestBlob(store, version.manifest());
   const auto replaced = manifest::ReadManifestBlob(store, active.manifest());
+  // Only a space with a log can have had vector upserts that were discarded.
+  const bool compares_vectors =
+      std::ranges::count(logs, version.space(), &internal::UpsertLogEntry::space) > 0;
   return !next.ok() || !replaced.ok() ||
-         !manifest::CheckIncludesUpserts(store, logs, *next, *replaced).ok();
+         !manifest::CheckHasUpsertResults(store, *next, *replaced, compares_vectors).ok();
 }
 
 }  // namespace

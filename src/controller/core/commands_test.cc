@@ -166,6 +166,13 @@ TEST_F(CommandsTest, WithdrawnVersionIsNotTheVersionBeforeTheBuild) {
   }
 }
 
+TEST_F(CommandsTest, RollbackOfAnUpsertKeepsTheVersionBeforeTheBuild) {
+  RollOutUpserts(1);
+  RunCommand(StartRollback);
+  RunRollout(MakeRefresh("r1", second_, {0}));
+  EXPECT_THAT(ListStoreReferences(GetTable()).validating_versions(), Contains("v1"));
+}
+
 TEST_F(CommandsTest, VersionThatARolloutWithdrewIsNotAdvised) {
   RunRollout(first_);
   RunRollout(MakeRefresh("r1", first_, {0}));

@@ -49,6 +49,13 @@ void ReplayFullActivation(TableUpdate& update) {
     *log.mutable_blob() = replaced.upsert_history().sample();
     log.set_space(replaced.space());
     log.set_end_time_ms(activation->time_ms());
+    // That leader did not record whether the activation discarded these upserts.
+    state.mutable_rollback_target()->mutable_included_upserts()->Clear();
+  }
+  // It also counted the upserts of a version that returned as part of its build.
+  if (std::ranges::count(activation, history.end(), activation->version(),
+                         &v1::Activation::version) > 1) {
+    state.clear_activated_upserts();
   }
   if (activation->rollback()) return;
   state.clear_version_before_build();

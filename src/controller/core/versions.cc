@@ -64,7 +64,8 @@ internal::VersionReference GetVersionBeforeBuild(const internal::ControllerState
   const auto history = state.history() | std::views::reverse;
   const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
   if (last_full != history.end() &&
-      std::ranges::count(history, last_full->version(), &v1::Activation::version) > 1) {
+      std::ranges::count(last_full, history.end(), last_full->version(), &v1::Activation::version) >
+          1) {
     return reference;
   }
   reference.set_name(state.rollback_target().version().name());
