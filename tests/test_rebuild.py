@@ -187,3 +187,20 @@ def test_staged_rebuild_does_not_undo_the_rollback_of_its_source(store, start_cl
     cluster.run_command("rollout", "u2")
     cluster.run_command("rollback", "--from", "u2")
     cluster.run_command("activate", "earlier")
+
+
+def test_upsert_does_not_reject_a_held_resident_rebuild(store, start_cluster):
+    catalog = store.build_version("u0", make_catalog(300, DIMENSION)).catalog
+    for number in (1, 2):
+        run_upsert(store, f"u{number}", f"u{number - 1}", delete_ids=catalog.ids[[number]])
+    store.run_rebuild("first", "u2")
+    store.run_rebuild("second", "first")
+    run_upsert(store, "later", "second", delete_ids=catalog.ids[[3]])
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    for name in ("u0", "u1", "u2", "first"):
+        cluster.run_command("rollout", name)
+    cluster.run_command("rollout", "second", "--retain=1h")
+    cluster.run_command("rollout", "first", "--hold")
+    assert cluster.get_status()["previous"]["version"] == "first"
+    cluster.run_command("rollout", "later")
+    assert cluster.get_status()["rollout"]["phase"] == "staged"

@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import run_upsert
 
 DIMENSION = 128
@@ -72,3 +73,26 @@ def test_edited_products_with_variants_are_no_other_model(store, variant_count, 
             vectors = catalog.vectors[:row_count] @ ROTATION
             result = run_upsert(store, "other", "base", 1, vectors=vectors, **flags)
             assert "is in another space" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("row_count", "noise"),
+    [
+        (32, 0.3),
+        (64, 0.6),
+        pytest.param(32, 0.6, marks=mark_known_issue("P10: clusters pass for edited variants")),
+    ],
+)
+def test_noisy_rotation_of_a_clustered_catalog_is_refused(store, row_count, noise):
+    random = np.random.default_rng(0)
+    centers = random.standard_normal((8, DIMENSION), np.float32)
+    offsets = random.standard_normal((2000, DIMENSION), np.float32)
+    vectors = random.choice(centers, len(offsets)) + np.float32(0.6) * offsets
+    catalog = replace(make_catalog(len(vectors), 1, shard_count=4), vectors=vectors)
+    store.build_version("base", catalog)
+    rotated = (vectors + noise * vectors.std() * random.standard_normal(vectors.shape)) @ ROTATION
+    for rows in np.arange(10 * row_count).reshape(10, row_count):
+        flags = {"space": catalog.space, "ids": catalog.ids[rows], "vectors": rotated[rows]}
+        result = run_upsert(store, "other", "base", expected_status=None, **flags)
+        check_guarantee(result.returncode != 0, "an upsert from another model was published")
+        assert "is in another space" in result.stderr

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from harness import run_lockstep
 from harness.catalog import Catalog
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import build_upsert, read_manifest, run_upsert
 from lockstep import get_default_shards
 
@@ -182,3 +183,40 @@ def test_ordinary_rows_stay_in_their_cells(cluster, activate_base, metric, shard
 def test_means_of_many_queries_keep_their_recall(cluster, activate_base, arrays):
     queries = average_rows(arrays["queries"], 100, 20)
     assert measure_mean_recall(cluster, activate_base("dot", "hash"), queries, k=300) >= 0.95
+
+
+def test_rows_that_a_refresh_replaces_are_found(cluster, activate_base, arrays):
+    base, vectors = activate_base("l2", "hash"), arrays["vectors"].copy()
+    vectors[-200:] = average_rows(vectors, 200, 5)
+    shards = get_default_shards(base.catalog.ids, SHARD_COUNT)
+    catalog = replace(base.catalog, vectors=vectors, shards=shards)
+    version = cluster.store.build_refresh("replaced", base, catalog, list(range(SHARD_COUNT)))
+    cluster.run_command("rollout", "replaced")
+    check_recall(cluster, version, arrays["queries"])
+
+
+@mark_known_issue("P4: a full build does not measure small clusters on their own")
+def test_added_clusters_are_found_after_a_rebuild(cluster, activate_base, arrays):
+    base = activate_base("dot", "cells")
+    added_vectors = draw_clusters(arrays["vectors"], ADDED_COUNT, 20)
+    version = add_rows(cluster, "before-rebuild", base, added_vectors)
+    cluster.store.run_rebuild("rebuilt", version.name)
+    cluster.run_command("rollout", "rebuilt")
+    recall = measure_mean_recall(cluster, version, item_ids=range(ITEM_COUNT, ITEM_COUNT + 300))
+    check_guarantee(recall >= 0.95, f"the recall by added id is {recall:.3f}, expected 0.95")
+
+
+@mark_known_issue("an upsert overestimates the misses of ordinary rows under l2")
+def test_large_l2_upsert_of_unchanged_rows_has_few_outliers(store, tmp_path):
+    directory, ids = tmp_path / "generated", np.arange(300_000, dtype=np.uint64)
+    flags = [f"--items={len(ids)}", f"--dimension={DIMENSION}", "--query-count=200", "--seed=5"]
+    run_lockstep("generate", f"--output={directory}", "--distribution=trained", *flags)
+    catalog = Catalog(np.load(directory / "vectors.npy"), ids, metric="l2", shard_count=SHARD_COUNT)
+    queries = np.load(directory / "calibration_queries.npy")[:1500]
+    store.build_version("base", catalog, queries, index="ivf", require_index=True)
+    outlier_count = 0
+    for step, rows in enumerate(np.split(np.random.default_rng(0).permutation(ids)[:60_000], 5)):
+        inputs = {"ids": rows, "vectors": catalog.vectors[rows], "space": catalog.space}
+        log = run_upsert(store, f"unchanged-{step}", "base", **inputs).stderr
+        outlier_count += sum(map(int, re.findall(r"does not describe (\d+) changed rows", log)))
+    check_guarantee(outlier_count <= 3000, f"{outlier_count} of 60000 unchanged rows are outliers")

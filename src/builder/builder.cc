@@ -169,10 +169,9 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
   // A row outside its cell's shard would add its shard to every query for that cell.
   LOCKSTEP_ASSIGN_OR_RETURN(auto moved_rows,
                             MoveRefreshedRows(builder, base_locations, shards, input));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const std::vector<uint64_t> outlier_ids,
-      FindRefreshOutlierIds(store, base.manifest, builder, input, base_locations, shards,
-                            options.memory_limit_bytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> outlier_ids,
+                            FindRefreshOutlierIds(store, builder, input, base_locations, shards,
+                                                  options.memory_limit_bytes));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, shards, options.memory_limit_bytes, builder, outlier_ids));
   if (!options.version.queries_file.empty() && builder.quantizer != nullptr) {

@@ -148,6 +148,36 @@ std::vector<VectorPair> SubtractNeighbours(std::span<const VectorPair> pairs) {
   return differences;
 }
 
+// Returns the nonzero difference between each item and the mean of the earlier items of its group,
+// which are alike on both sides. A small sample has more of these than of disjoint neighbours.
+std::vector<VectorPair> SubtractGroupMeans(std::span<const VectorPair> pairs) {
+  // The column of a group's first item becomes the group's running mean.
+  Eigen::MatrixXf reference = CenterDirections(pairs, &VectorPair::reference);
+  Eigen::MatrixXf candidate = CenterDirections(pairs, &VectorPair::candidate);
+  std::vector<float> group_sizes(pairs.size());
+  std::vector<VectorPair> differences;
+  const Eigen::MatrixXf cosines = ComputeCosines(reference).cwiseMin(ComputeCosines(candidate));
+  for (Eigen::Index item = 0; item < cosines.cols(); ++item) {
+    Eigen::Index group = item;
+    for (Eigen::Index other = 0; other < item; ++other) {
+      if (group_sizes[other] > 0 &&
+          cosines(other, item) > std::max(kMaxIndependentCosine, cosines(group, item))) {
+        group = other;
+      }
+    }
+    ++group_sizes[group];
+    if (reference.col(item) == reference.col(group)) continue;
+    const auto subtract_mean = [&](Eigen::MatrixXf& directions) {
+      const Eigen::VectorXf difference = directions.col(item) - directions.col(group);
+      directions.col(group) += difference / group_sizes[group];
+      return std::vector<float>(difference.begin(), difference.end());
+    };
+    differences.push_back({subtract_mean(reference), subtract_mean(candidate)});
+  }
+  // A group that joins two products by chance has parallel differences.
+  return differences.empty() ? differences : SelectIndependentPairs(differences);
+}
+
 // Requires independent `pairs`.
 bool HasSignificantGap(std::span<const VectorPair> pairs) {
   if (pairs.size() < 2) return false;
@@ -161,7 +191,8 @@ bool HasSignificantGap(std::span<const VectorPair> pairs) {
 // similarities between such groups, or those within them.
 bool KeepsIndependentSimilarities(std::span<const VectorPair> pairs) {
   return HasSignificantGap(SelectIndependentPairs(pairs)) ||
-         HasSignificantGap(SubtractNeighbours(pairs));
+         HasSignificantGap(SubtractNeighbours(pairs)) ||
+         HasSignificantGap(SubtractGroupMeans(pairs));
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
+#include <map>
 
 #include "common/parallel.h"
 #include "index/ivf/calibration/outlier_detection.h"
@@ -15,6 +17,13 @@ namespace {
 // A shard's newest deltas are read up to this many rows, plus this fraction of its base segment.
 constexpr double kMinRecentRowCount = 64;
 constexpr double kRecentRowFraction = 0.001;
+// A refresh replaces a vector if it changes a larger fraction of VectorSketch::order_bits (0.5 for
+// unrelated vectors), or the squared norm by a larger factor.
+constexpr double kMaxChangedBitFraction = 0.2;
+constexpr float kMaxSquaredNormRatio = 2;
+// The calibration of a refresh samples enough replaced rows if they exceed this fraction of its
+// rows.
+constexpr double kMaxReplacedRowFraction = 0.05;
 
 // A row of a delta that is not in the outlier cell.
 struct InlierLocation {
@@ -100,10 +109,61 @@ absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(const ManifestBuilder& bu
   return ids;
 }
 
-absl::StatusOr<std::vector<uint64_t>> ReadOutlierIds(store::Store& store,
-                                                     const ManifestBuilder& builder,
-                                                     uint32_t shard) {
-  std::vector<uint64_t> ids;
+// Lets one pass over the input serve the comparisons with all stored shards.
+struct VectorSketch {
+  // Bit i is set if coordinate i is greater than the next one.
+  uint32_t order_bits = 0;
+  float squared_norm = 0;
+};
+
+size_t CountOrderBits(size_t dimension) { return std::min<size_t>(dimension - 1, 32); }
+
+VectorSketch SketchVector(std::span<const float> vector) {
+  VectorSketch sketch;
+  for (size_t i = 0; i < CountOrderBits(vector.size()); ++i) {
+    if (vector[i] > vector[i + 1]) sketch.order_bits |= 1U << i;
+  }
+  for (const float value : vector) sketch.squared_norm += value * value;
+  return sketch;
+}
+
+absl::StatusOr<std::vector<VectorSketch>> SketchInput(const BuildInput& input) {
+  constexpr size_t kChunkRowCount = 1024;
+  const uint32_t dimension = input.vectors->GetDimension();
+  std::vector<VectorSketch> sketches(input.ids.size());
+  const auto sketch_chunk = [&](size_t chunk) -> absl::Status {
+    const size_t first_row = chunk * kChunkRowCount;
+    std::vector<float> values(std::min(kChunkRowCount, sketches.size() - first_row) * dimension);
+    LOCKSTEP_RETURN_IF_ERROR(input.vectors->ReadRows(first_row, values));
+    const index::MatrixView vectors = {values, dimension};
+    for (size_t i = 0; i < vectors.GetRowCount(); ++i)
+      sketches[first_row + i] = SketchVector(vectors.GetRow(i));
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      RunInParallel((sketches.size() + kChunkRowCount - 1) / kChunkRowCount, sketch_chunk));
+  return sketches;
+}
+
+bool IsVectorReplaced(std::span<const float> old_vector, const VectorSketch& new_sketch) {
+  const VectorSketch old_sketch = SketchVector(old_vector);
+  const auto [low_norm, high_norm] = std::minmax(old_sketch.squared_norm, new_sketch.squared_norm);
+  return high_norm > kMaxSquaredNormRatio * low_norm ||
+         std::popcount(old_sketch.order_bits ^ new_sketch.order_bits) >
+             kMaxChangedBitFraction * static_cast<double>(CountOrderBits(old_vector.size()));
+}
+
+struct ShardComparison {
+  // The ascending input rows whose ids the stored shard has.
+  std::map<size_t, std::vector<uint32_t>> rows_by_layer;
+  std::vector<uint32_t> replaced_rows;
+  std::vector<uint64_t> stored_outlier_ids;
+};
+
+// Requires `comparison.rows_by_layer`, and sets its other members.
+absl::Status CompareStoredShard(store::Store& store, const ManifestBuilder& builder,
+                                std::span<const VectorSketch> sketches, const BuildInput& input,
+                                uint32_t shard, ShardComparison& comparison) {
   manifest::StoredShard stored(store, builder.manifest.segments(shard));
   for (size_t layer = 0; layer < stored.GetLayerCount(); ++layer) {
     const absl::StatusOr<manifest::ShardLayer> loaded = stored.LoadLayer(layer);
@@ -114,10 +174,15 @@ absl::StatusOr<std::vector<uint64_t>> ReadOutlierIds(store::Store& store,
     const auto cells = index::ListKnownCells(*loaded->segment, builder.quantizer.get());
     for (size_t row = 0; row < cells.size(); ++row) {
       if (cells[row] == builder.quantizer->GetModel().GetOutlierCell())
-        ids.push_back(loaded->segment->GetIds()[row]);
+        comparison.stored_outlier_ids.push_back(loaded->segment->GetIds()[row]);
+    }
+    for (const uint32_t row : comparison.rows_by_layer[layer]) {
+      const std::optional<size_t> stored_row = loaded->segment->FindRow(input.ids[row]);
+      if (stored_row && IsVectorReplaced(loaded->segment->GetVector(*stored_row), sketches[row]))
+        comparison.replaced_rows.push_back(row);
     }
   }
-  return ids;
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -152,31 +217,46 @@ absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builde
 }
 
 absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
-    store::Store& store, const internal::Manifest& base, const ManifestBuilder& builder,
-    const BuildInput& input, const manifest::RowLocations& base_locations,
-    std::span<const uint32_t> shards, uint64_t memory_limit_bytes) {
+    store::Store& store, const ManifestBuilder& builder, const BuildInput& input,
+    const manifest::RowLocations& base_locations, std::span<const uint32_t> shards,
+    uint64_t memory_limit_bytes) {
   std::vector<uint64_t> ids;
   if (builder.quantizer == nullptr || !builder.quantizer->HasCells()) return ids;
   std::vector<uint32_t> new_rows;
+  std::vector<ShardComparison> comparisons(builder.manifest.segments_size());
   for (uint32_t row = 0; row < base_locations.size(); ++row) {
-    if (!base_locations[row]) new_rows.push_back(row);
+    if (const auto& location = base_locations[row]) {
+      comparisons[location->shard].rows_by_layer[location->layer].push_back(row);
+    } else {
+      new_rows.push_back(row);
+    }
   }
   if (!new_rows.empty()) {
     LOCKSTEP_ASSIGN_OR_RETURN(ids, DetectOutlierIds(builder, input, new_rows, {}));
   }
-  // The outliers of a full build follow from their vectors alone.
-  if (base.base_name().empty()) return ids;
+  if (new_rows.size() == input.ids.size()) return ids;
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<VectorSketch> sketches, SketchInput(input));
   uint64_t largest_bytes = 1;
   for (const uint32_t shard : shards)
     largest_bytes = std::max(largest_bytes, builder.manifest.segments(shard).blob().size_bytes());
-  std::vector<std::vector<uint64_t>> shard_ids(shards.size());
-  const auto read_shard = [&](size_t index) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[index], ReadOutlierIds(store, builder, shards[index]));
-    return absl::OkStatus();
+  const auto read_shard = [&](size_t index) {
+    return CompareStoredShard(store, builder, sketches, input, shards[index],
+                              comparisons[shards[index]]);
   };
   LOCKSTEP_RETURN_IF_ERROR(
       RunInParallel(shards.size(), read_shard, memory_limit_bytes / 2 / largest_bytes));
-  for (const auto& stored_ids : shard_ids) std::ranges::copy(stored_ids, std::back_inserter(ids));
+  std::vector<uint32_t> replaced_rows;
+  for (const ShardComparison& comparison : comparisons) {
+    std::ranges::copy(comparison.stored_outlier_ids, std::back_inserter(ids));
+    std::ranges::copy(comparison.replaced_rows, std::back_inserter(replaced_rows));
+  }
+  const double max_replaced_count = kMaxReplacedRowFraction * static_cast<double>(input.ids.size());
+  if (!replaced_rows.empty() && static_cast<double>(replaced_rows.size()) <= max_replaced_count) {
+    std::ranges::sort(replaced_rows);
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto replaced_ids,
+                              DetectOutlierIds(builder, input, replaced_rows, {}));
+    std::ranges::copy(replaced_ids, std::back_inserter(ids));
+  }
   std::ranges::sort(ids);
   return ids;
 }

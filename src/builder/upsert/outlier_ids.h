@@ -17,12 +17,12 @@ namespace lockstep::builder {
 absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builder,
                               ChangeSet& changes);
 
-// For a refresh of `shards`: returns the ascending ids that `base` has in the outlier cell of
-// those shards, and the new ids of `input` that need it.
+// For a refresh of `shards`: returns the ascending ids that the base has in the outlier cell of
+// those shards, and the new or replaced rows of `input` that need it.
 absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
-    store::Store& store, const internal::Manifest& base, const ManifestBuilder& builder,
-    const BuildInput& input, const manifest::RowLocations& base_locations,
-    std::span<const uint32_t> shards, uint64_t memory_limit_bytes);
+    store::Store& store, const ManifestBuilder& builder, const BuildInput& input,
+    const manifest::RowLocations& base_locations, std::span<const uint32_t> shards,
+    uint64_t memory_limit_bytes);
 
 // Sets the outlier cell in `known_cells`, which is as in SegmentInput, for those of `ids` that are
 // in the ascending `outlier_ids`.

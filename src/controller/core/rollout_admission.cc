@@ -170,6 +170,9 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
     LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(update, upsert));
     if (!options.force())
       LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, CountSearchThreads(update.reports)));
+  } else if (!upsert && IsSameVersion(version, update.table.previous())) {
+    // The stored count refers to the version that was active at the earlier admission.
+    update.table.mutable_previous()->set_source_upsert_count(version.source_upsert_count());
   }
   plan.set_version(version.name());
   plan.set_shard_count(version.segments_size());

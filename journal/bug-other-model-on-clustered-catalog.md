@@ -1,0 +1,13 @@
+# A small upsert from another model passed on a clustered catalog
+
+Found by a tester of recent fixes: upserts of a few dozen noisy, rotated vectors were published on a catalog of 8 clusters.
+
+**Cause.** The check takes each cluster for the variants of one product. The differences between disjoint neighbours were
+then too few for a significant correlation.
+
+**Fix.** It also correlates the difference between each item and the mean of the earlier items of its group.
+
+**Open.** With 32 rows and 60% noise, 3 of 5 upserts still pass. None of 35 does with 48 to 128 rows or 30% noise.
+
+**Test.** `test_noisy_rotation_of_a_clustered_catalog_is_refused` in tests/test_space_evidence.py. The open case is an
+expected failure.
