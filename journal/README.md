@@ -85,6 +85,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An acknowledged activation was lost with all disks (L5)](bug-activation-lost-with-all-disks.md)
 - [Assigned shards with frequent tags counted twice their memory](bug-assigned-shards-overcount-tags.md)
 - [Averaged queries missed the recall](bug-averaged-query-recall.md)
+- [A long batch restarts if its retired version has a delta on a shared segment (open)](bug-batch-loses-delta-of-shared-segment.md)
 - [A running batch returned items whose takedown only the nodes had confirmed](bug-batch-on-router-without-lease.md)
 - [One batch was recorded as the day's peak](bug-batch-recorded-as-peak.md)
 - [A blocked item hid its whole group](bug-blocked-hit-hides-group.md)
@@ -128,6 +129,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [One large reply stalls a router's other queries (open)](bug-large-reply-stalls-loops.md)
 - [A healthy node of another cluster at a dead node's address stopped routers](bug-live-foreign-node-stops-routers.md)
 - [Live recall stopped on a busy host](bug-live-recall-on-busy-host.md)
+- [A query with over 4 MiB of excluded string ids timed out](bug-long-exclusion-list-timed-out.md)
 - [An export undid an upsert of one tag field](bug-lost-tag-field.md)
 - [After a restore of the store, every later full rollout was rejected](bug-lost-upsert-log-blocks-rollouts.md)
 - [A stale export undid upserts that were not in the sample (L1)](bug-lost-upserts-sampled.md)
@@ -141,7 +143,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Nodes could not restart without the store or a controller (O18)](bug-node-restart-without-control-plane.md)
 - [An older export undid upserts after an attribute changed its type](bug-old-value-in-another-type.md)
 - [Ties of negative ids, and ids of a pinned version](bug-order-and-id-types.md)
+- [Open: large upserts of ordinary rows become outliers under `l2`](bug-ordinary-l2-upserts-become-outliers.md)
 - [Another model's vectors entered a version of cells](bug-other-model-on-cells.md)
+- [A small upsert from another model passed on a clustered catalog](bug-other-model-on-clustered-catalog.md)
 - [A refresh from another model passed in a shard with small norms](bug-other-model-with-small-norms.md)
 - [Upserts published a manifest that nothing could read](bug-oversized-manifest.md)
 - [`lockstep-parquet` dropped input and exited 0](bug-parquet-dropped-input.md)
@@ -154,11 +158,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Python raised undocumented errors for malformed arguments](bug-python-undocumented-errors.md)
 - [Python took keys, masks and sets for values](bug-python-wrong-containers.md)
 - [A rebuild changed the index or the vector type](bug-rebuild-changes-index.md)
+- [Open: a rebuild lowers the recall within small added clusters](bug-rebuild-recall-of-small-clusters.md)
 - [A rebuild undid a later refresh](bug-rebuild-undoes-refresh.md)
 - [Shards of cells missed the recall at a small k on many nodes](bug-recall-on-many-nodes.md)
 - [A recovered cluster stopped after a later loss of etcd](bug-recovered-cluster-loses-etcd.md)
 - [A recovery drill took over the running cluster (L16)](bug-recovery-drill-takes-over-cluster.md)
 - [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
+- [A refresh did not measure the vectors that it replaced](bug-refresh-unmeasured-replaced-vectors.md)
 - [A deletion lost its protection after 256 refreshes](bug-refreshes-displace-upsert-logs.md)
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
 - [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
@@ -166,6 +172,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
 - [A batch named a later request, and `l2` refused tiny queries](bug-request-errors.md)
 - [One request's strings stalled the event loops](bug-request-strings-stall.md)
+- [An upsert rejected a held rebuild that was still resident](bug-resident-rebuild-rejected.md)
 - [The test of resources over 400 cutovers failed without a leak](bug-resource-test-measured-caches.md)
 - [A restarted server answered from its old epoch (W4)](bug-restarted-server-old-epoch.md)
 - [A restore of etcd undid `remove-node` of a router](bug-restore-returns-removed-router.md)
@@ -180,6 +187,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`activate X || rollback` withdrew good data](bug-rollback-after-refused-activation.md)
 - [A return to a version forgot its upserts and its predecessor](bug-rollback-after-return.md)
 - [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
+- [The rollback guards misjudged returns](bug-rollback-guards-after-return.md)
 - [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
 - [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
 - [A router kept every node name that it had seen](bug-router-node-list-grows.md)
@@ -189,6 +197,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
 - [A rollout could never start on a slow store](bug-slow-validation-never-starts.md)
 - [A small upsert from another model passed under the base's space name](bug-small-upsert-from-other-model.md)
+- [A smaller `up` after a crash blocked takedowns](bug-smaller-resume-after-crash.md)
 - [A split build of an earlier release failed after all of its shards](bug-split-build-across-upgrade.md)
 - [A split build mixed inputs](bug-split-build-mixed-inputs.md)
 - [A split build accepted another model from the worker of a small shard](bug-split-worker-with-small-shard.md)
