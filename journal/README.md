@@ -188,6 +188,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A return to a version forgot its upserts and its predecessor](bug-rollback-after-return.md)
 - [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
 - [The rollback guards misjudged returns](bug-rollback-guards-after-return.md)
+- [The rollback of a version with an exact catch-up is refused (open)](bug-rollback-refused-after-exact-catch-up.md)
 - [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
 - [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
 - [A router kept every node name that it had seen](bug-router-node-list-grows.md)

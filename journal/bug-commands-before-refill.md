@@ -19,3 +19,6 @@ second cluster after the 10 s.
 **Open.** If only servers with new names and addresses register, `blocklist add` still exits with 0 while the old servers
 return the item. With two such servers a rollout succeeds too, and the old ones are then refused as `other_cluster`. The
 `emptied_etcd` tests of `tests/test_known_issues.py` show both.
+
+A rollout by most hosts with new disks therefore still starts a new cluster, without the upserts and from epoch 1.
+`test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch` is its expected failure.

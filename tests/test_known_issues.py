@@ -185,6 +185,19 @@ def test_rollout_in_an_emptied_etcd_does_not_exclude_unregistered_servers(cluste
     check_guarantee(not has_other_cluster(status), f"the problems are {status['problems']}")
 
 
+@pytest.mark.slow
+@mark_known_issue("P5: most hosts with new disks may create the cluster anew")
+def test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch(cluster):
+    cluster.servers[2].kill()
+    processes = cluster.etcd_members + cluster.controllers + cluster.servers[:2]
+    for process in processes:
+        process.erase_data()
+    restart_processes(processes)
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2)
+    run_until_not_busy(cluster, "rollout", "v2")
+    check_guarantee(cluster.get_status()["epoch"] > 1, "v2 has the epoch of v1")
+
+
 @mark_known_issue("P8: pick_first keeps its connection to a paused router")
 def test_stock_grpc_client_leaves_a_paused_router(cluster):
     options = {

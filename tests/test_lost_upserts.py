@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.shop import COLLIDING_IDS
 from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
 
@@ -357,6 +358,25 @@ def test_value_that_upserts_restored_does_not_block_rollback_of_a_catch_up(store
     cluster.run_command("activate", "catch-up")
     cluster.run_command("rollback")
     assert get_active_version(cluster) == "u3"
+
+
+@mark_known_issue("the rollback compares the fields of an added item that each build recomputes")
+def test_rollback_of_a_catch_up_with_a_recomputed_attribute_is_accepted(store, start_cluster):
+    for base, name, rank in [("v1", "u1", 1), ("v2", "catch-up", 2)]:
+        build_version(store, base, "a", CATALOG.vectors, attributes={"rank": [rank] * ITEM_COUNT})
+        item = {"ids": [ITEM_COUNT], "attributes": {"rank": [rank]}}
+        build_version(store, name, "a", -FIRST_ROW.vectors, base=base, upsert=True, **item)
+    # The comparison runs only if an earlier version had upserts.
+    build_version(store, "v0", "a", CATALOG.vectors, attributes={"rank": [0] * ITEM_COUNT})
+    build_version(store, "u0", base="v0", upsert=True, ids=[0], attributes={"rank": [1]})
+    cluster = start_cluster()
+    for name in ["v0", "u0", "v1", "u1"]:
+        cluster.run_command("rollout", name)
+    for name in ["v2", "catch-up"]:
+        cluster.run_command("rollout", name, "--hold")
+    cluster.run_command("activate", "catch-up")
+    result = cluster.run_command("rollback", expected_status=None)
+    check_guarantee(result.returncode == 0, result.stderr)
 
 
 @pytest.mark.parametrize("tag_fields", [[], ["stock", "*"]])
