@@ -12,3 +12,6 @@ judges all rows together.
 **Cost.** An `ivf` refresh reads its input once more, reads the old segments, and needs about 12 bytes more per row.
 
 **Test.** `test_rows_that_a_refresh_replaces_are_found` in tests/test_upsert_recall.py.
+
+A tester of this fix showed that the limit of 5% leaves the bug open: with 7.2% replaced, the recall by the unusual ids is
+0.53. `test_unusual_rows_of_a_large_refresh_are_found` is its expected failure.

@@ -195,6 +195,19 @@ def test_rows_that_a_refresh_replaces_are_found(cluster, activate_base, arrays):
     check_recall(cluster, version, arrays["queries"])
 
 
+@mark_known_issue("P4: a refresh does not measure replaced vectors above 5% of its rows")
+def test_unusual_rows_of_a_large_refresh_are_found(cluster, activate_base, arrays):
+    base, vectors = activate_base("l2", "hash"), arrays["vectors"].copy()
+    vectors[:200] = average_rows(vectors, 200, 5)
+    vectors[-7000:] = np.roll(vectors[-7000:], 1, axis=0)
+    shards = get_default_shards(base.catalog.ids, SHARD_COUNT)
+    catalog = replace(base.catalog, vectors=vectors, shards=shards)
+    version = cluster.store.build_refresh("large", base, catalog, list(range(SHARD_COUNT)))
+    cluster.run_command("rollout", "large")
+    recall = measure_mean_recall(cluster, version, item_ids=range(200))
+    check_guarantee(recall >= 0.95, f"the recall by replaced id is {recall:.3f}, expected 0.95")
+
+
 @mark_known_issue("P4: a full build does not measure small clusters on their own")
 def test_added_clusters_are_found_after_a_rebuild(cluster, activate_base, arrays):
     base = activate_base("dot", "cells")
