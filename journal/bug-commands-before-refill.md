@@ -22,3 +22,6 @@ return the item. With two such servers a rollout succeeds too, and the old ones 
 
 A rollout by most hosts with new disks therefore still starts a new cluster, without the upserts and from epoch 1.
 `test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch` is its expected failure.
+
+Each election restarts the 10 s. One test run on a loaded machine had a second election, so the command reached its
+default timeout of 20 s and exited with 1, not 75. These tests now pass a longer `--controller-timeout`.

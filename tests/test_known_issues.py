@@ -55,7 +55,7 @@ def run_until_not_busy(cluster, *arguments):
     """Repeats the command while its exit status is 75, and returns the finished command."""
 
     def try_command():
-        result = cluster.run_command(*arguments, expected_status=None)
+        result = cluster.run_command(*arguments, "--controller-timeout=90s", expected_status=None)
         return result.returncode != 75 and result
 
     return wait_until(try_command, "an exit status other than 75")

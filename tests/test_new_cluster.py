@@ -5,6 +5,9 @@ import shutil
 import pytest
 from harness import Store, make_catalog, make_queries, wait_until
 
+# Each election restarts the 10 s for which a new cluster accepts no command.
+LONG_TIMEOUT = "--controller-timeout=90s"
+
 
 @pytest.fixture
 def cluster(store, start_cluster):
@@ -54,9 +57,14 @@ def test_takedown_before_the_refill_of_etcd(cluster, is_renamed):
     for process in [*cluster.etcd_members, empty]:
         process.restart(wait_until_ready=False)
     cluster.wait_for_status(lambda status: status["cluster_id"] not in ("", cluster_id))
-    cluster.run_command("blocklist", "add", 2, expected_status=0 if is_renamed else 75)
+    cluster.run_command(
+        "blocklist", "add", 2, LONG_TIMEOUT, expected_status=0 if is_renamed else 75
+    )
     if not is_renamed:
-        assert "may have lost" in cluster.run_command("rollout", "v2", expected_status=75).stderr
+        assert (
+            "may have lost"
+            in cluster.run_command("rollout", "v2", LONG_TIMEOUT, expected_status=75).stderr
+        )
     for server in survivors:
         server.resume()
     cluster.wait_for_status(lambda status: status["cluster_id"] == cluster_id)
@@ -70,8 +78,8 @@ def test_cluster_is_created_anew_while_one_host_is_down(cluster):
     for process in cluster.etcd_members + cluster.controllers + cluster.servers[:2]:
         process.restart(wait_until_ready=False)
     cluster.wait_for_status(lambda status: len(status["nodes"]) == len(status["routers"]) == 2)
-    cluster.run_command("blocklist", "add", 2, expected_status=75)
-    cluster.run_command("rollout", "v2")
+    cluster.run_command("blocklist", "add", 2, LONG_TIMEOUT, expected_status=75)
+    cluster.run_command("rollout", "v2", LONG_TIMEOUT)
 
 
 def test_inherits_once_also_after_a_takedown(cluster):

@@ -65,7 +65,7 @@ def test_refill_of_etcd_does_not_repeat_the_recovery(cluster):
     for process in [*cluster.etcd_members, empty]:
         process.restart(wait_until_ready=False)
     cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
-    cluster.run_command("blocklist", "add", 1, expected_status=75)
+    cluster.run_command("blocklist", "add", 1, "--controller-timeout=90s", expected_status=75)
     for server in survivors:
         server.resume()
     check_all_servers_follow(cluster)
