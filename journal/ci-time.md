@@ -62,3 +62,7 @@ unless a process is late. One such test failed in five runs of the suite on an o
 
 Builds beside the tests ran at nice 19, which has five times the weight of the idle priority that nodes use for staging
 and exact searches. They now run at idle priority too.
+
+One run of `SearchClientTest.EveryCallOfABacklogGetsOneReply` under ThreadSanitizer reported a race in its mock server.
+That had refused a call for lack of a thread, and later freed the handler of such refusals. Both accesses and the wait
+between them are inside the uninstrumented gRPC library, so that class is suppressed; it calls no code of Lockstep.

@@ -91,6 +91,8 @@ extern "C" const char* __tsan_default_suppressions() {
          "race_top:include/grpcpp/\n"
          // gRPC frees what this allocates on a thread of its own, after synchronizing internally.
          "race:grpc::Server::RegisterService\n"
+         // The server frees this handler after it has waited for its threads inside the library.
+         "race:grpc::internal::ErrorMethodHandler\n"
          "race:libupb.so\n"
          "race:libabsl_strerror.so\n"
          "race:libabsl_time_zone.so\n"
