@@ -168,6 +168,13 @@ bool IsLoading(const internal::ReplicaReport* replica) {
   return replica->state() < internal::REPLICA_STATE_WARM && replica->error().empty();
 }
 
+internal::ManifestReport* FindManifestReport(const internal::VersionEntry& version,
+                                             internal::NodeReport& report) {
+  const auto found = std::ranges::find(*report.mutable_manifests(), version.manifest().digest(),
+                                       &internal::ManifestReport::manifest_digest);
+  return found == report.mutable_manifests()->end() ? nullptr : &*found;
+}
+
 }  // namespace
 
 void CostMonitor::AmendReport(const internal::RoutingTable& table,
@@ -183,7 +190,9 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
   for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
     const ServedVersion* version = catalog->FindVersion(entry->manifest().digest());
     const auto replicas = ListReplicaReports(*entry, report);
-    if (version == nullptr || !catalog->blocklist || std::ranges::any_of(replicas, IsLoading)) {
+    internal::ManifestReport* manifest = FindManifestReport(*entry, report);
+    if (version == nullptr || manifest == nullptr || !catalog->blocklist ||
+        std::ranges::any_of(replicas, IsLoading) || !manifest->incomplete_shards().empty()) {
       continue;
     }
     Layout layout{.shard_count = ListResidentShards(*version).size()};
@@ -193,6 +202,11 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
     const bool is_staged = entry == &table.next() || entry == &table.next_upsert();
     if (!thread_.joinable()) {
       StartMeasurement(catalog, *version, is_staged ? active : nullptr, std::move(layout));
+    }
+    if (is_staged && entry->upsert() && measured.shard_count == 0 && thread_.joinable()) {
+      for (const uint32_t shard : ListResidentShards(*version)) {
+        manifest->add_incomplete_shards(shard);
+      }
     }
     for (internal::ReplicaReport* replica : replicas) {
       if (entry == &table.next() && thread_.joinable() &&
