@@ -109,8 +109,12 @@ TEST(AttemptPolicyTest, LeavesASilentRouterWithoutBudgetAndProbesIt) {
   policy.RecordAttemptStart(0, probe_time);
   EXPECT_FALSE(policy.ChooseProbeRouter(1, probe_time + milliseconds(500)));
   policy.RecordAttemptResult(0, StatusCode::kOk, {}, probe_time);
+  EXPECT_FALSE(policy.ChooseProbeRouter(1, probe_time + milliseconds(500)));
   policy.RecordAttemptStart(1, probe_time);
   EXPECT_EQ(policy.ChooseFirstRouter(probe_time), 0);
+  policy.RecordAttemptResult(1, StatusCode::kOk, milliseconds(2), probe_time);
+  TimePoint now = probe_time;
+  EXPECT_NEAR(RunCalls(policy, {2, 2}, now)[0], 0.5, 0.02);
 }
 
 }  // namespace

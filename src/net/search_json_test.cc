@@ -4,6 +4,8 @@
 #include <cmath>
 #include <random>
 
+#include "absl/strings/str_replace.h"
+#include "absl/strings/str_split.h"
 #include "common/testing/assertions.h"
 #include "net/json.h"
 
@@ -45,6 +47,46 @@ TEST(SearchJsonTest, AcceptsEverySpellingOfProtobufsMapping) {
     v1::SearchRequest request;
     EXPECT_OK(ParseJson(text, request));
     EXPECT_TRUE(ExpectSameParse(text)) << text;
+  }
+}
+
+std::vector<std::string> ListRequestsWithValue(std::string_view value) {
+  std::vector<std::string> texts = {
+      fmt::format(R"({{"vectors":[{{"values":[{}]}}]}})", value),
+      fmt::format(R"({{"filter":{{"ranges":[{{"min":{0},"integer_max":{0}}}]}}}})", value),
+      fmt::format(R"({{"filter":{{"all_of":[{}]}}}})", value)};
+  for (const char* const field : {"vectors", "k", "min_epoch", "timeout_ms", "allow_partial",
+                                  "exclude_ids", "item_id", "filter"}) {
+    texts.push_back(fmt::format(R"({{"{}":{}}})", field, value));
+    texts.push_back(fmt::format(R"({{"{}":[{}]}})", field, value));
+  }
+  return texts;
+}
+
+// Follows protobuf, apart from the intended differences. `value` is the only value in `text`.
+bool IsValidRequest(const std::string& text, const std::string& value) {
+  // Protobuf skips a null in an array.
+  if (text.find("[null]") != std::string::npos) return false;
+  const auto is_valid_with = [&](const char* replacement) {
+    v1::SearchRequest request;
+    return ParseJson(absl::StrReplaceAll(text, {{value, replacement}}), request).ok();
+  };
+  const bool is_id = text.starts_with(R"({"item_id")") || text.starts_with(R"({"exclude_ids")");
+  const bool is_string_id = is_id && (value.starts_with('"') || value.starts_with('-'));
+  // A quoted number may have whitespace or an exponent.
+  const bool is_number = value == R"("7 ")" || value == R"("1e2")";
+  return is_valid_with(is_string_id || is_number ? R"("7")" : value.c_str());
+}
+
+TEST(SearchJsonTest, ParsesEveryKindOfValueInEveryFieldLikeProtobuf) {
+  constexpr absl::string_view kValues =
+      R"(0|-0|-1|1.0|1.5|1e2|1e-50|3.4028235e38|1e39|16777217|-16777217|4294967296|)"
+      R"(18446744073709551616|""|"7"|"007"|"-1"|"7 "|"1e2"|"NaN"|"18446744073709551616"|true|null|)"
+      R"({}|[]|[1]|[[1]]|[{}]|[null]|["1"])";
+  for (const absl::string_view value : absl::StrSplit(kValues, '|')) {
+    for (const std::string& text : ListRequestsWithValue(std::string(value))) {
+      EXPECT_EQ(ExpectSameParse(text), IsValidRequest(text, std::string(value))) << text;
+    }
   }
 }
 

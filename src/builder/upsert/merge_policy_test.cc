@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/median.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::builder {
@@ -50,8 +51,14 @@ std::vector<ShardSizes> MakeShards() { return {kShardCount, {.base_size = kBaseS
 
 TEST(MergePolicyTest, HourlyUpsertsMergeFewShardsAndLeaveMemoryForAFullRollout) {
   std::vector<ShardSizes> shards = MakeShards();
+  std::vector<double> written_fractions;
   for (int step = 1; step <= 240; ++step) {
     const StepResult result = ApplyUpsert(shards, kBaseSize / 50);
+    written_fractions.push_back(result.written_fraction);
+    if (step == 24 || step == 240) {
+      // Six merged shards of 48, and the deltas of the others.
+      EXPECT_LE(ComputeMedian(written_fractions), 0.16);
+    }
     EXPECT_LE(result.merged_shard_count, 6);
     EXPECT_LE(result.delta_fraction, 0.085);
     EXPECT_LE(result.delta_fraction + result.written_fraction, 0.3);

@@ -194,5 +194,24 @@ TEST_F(MergePlannerTest, DropsListsInUseOnlyIfASegmentCannotBeMergedOtherwise) {
   EXPECT_THAT(RunStep().merge.value().segments, SizeIs(3));
 }
 
+TEST_F(MergePlannerTest, AFullNodeDropsTheListsOfOneGroupAtATime) {
+  *table_.mutable_active() = MakeMergeableVersion("a", 2, /*merged_bytes=*/80);
+  *table_.mutable_previous() = MakeMergeableVersion("c", 2, /*merged_bytes=*/80);
+  *table_.mutable_next() = MakeMergeableVersion("b", 2, /*merged_bytes=*/80);
+  LoadAndMerge({"a0", "a1"});
+  LoadAndMerge({"a0", "a1", "c0", "c1"});
+  AssignSegments(table_, {"a0", "c0", "b0", "b1"});
+  EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
+  EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
+  SetWarm({"b0", "b1"});
+  EXPECT_THAT(RunStep().dropped_ids, ElementsAre(1));
+  EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
+  reconciler_.ReleaseMergedBytes(160);
+  const MergePlanner::Actions actions = RunStep();
+  EXPECT_THAT(actions.merge.value().segments, ElementsAre(Key("a0")));
+  EXPECT_THAT(actions.dropped_ids, IsEmpty());
+  EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
+}
+
 }  // namespace
 }  // namespace lockstep::node

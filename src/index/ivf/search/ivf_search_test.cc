@@ -56,14 +56,19 @@ SearchResult SearchCatalog(const TestCatalog& catalog, SearchQuery query,
   query.segments = catalog.version.segments;
   query.plan = plan;
   const Quantizer* const quantizer = catalog.version.quantizer.get();
-  const SearchResult unmerged = Searcher().Search({&query, 1}, quantizer).front().value();
+  const auto search_on_every_instruction_set = [&] {
+    SearchResult result = Searcher().Search({&query, 1}, quantizer).front().value();
+    for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+      if (instruction_set == GetInstructionSet()) continue;
+      EXPECT_EQ(Searcher(instruction_set).Search({&query, 1}, quantizer).front()->hits, result.hits)
+          << GetInstructionSetName(instruction_set);
+    }
+    return result;
+  };
+  const SearchResult unmerged = search_on_every_instruction_set();
   query.merged_lists = catalog.version.merged_lists;
-  const SearchResult merged = Searcher().Search({&query, 1}, quantizer).front().value();
+  const SearchResult merged = search_on_every_instruction_set();
   EXPECT_EQ(merged.hits.size(), unmerged.hits.size());
-  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
-    EXPECT_EQ(Searcher(instruction_set).Search({&query, 1}, quantizer).front()->hits, merged.hits)
-        << GetInstructionSetName(instruction_set);
-  }
   const std::vector<Hit>& hits = merged.hits;
   EXPECT_EQ(std::ranges::adjacent_find(hits, std::not_fn(RanksBefore)), hits.end());
   for (const Hit& hit : hits) {
@@ -489,14 +494,13 @@ TEST_P(IvfSearchTest, RefusesOrFollowsEveryDamagedPlan) {
   }
 }
 
-TEST_P(IvfSearchTest, GivesNearlyTheSameHitsWhetherThePlannerOrTheSearcherRanksTheCells) {
+TEST_P(IvfSearchTest, GivesTheSameHitsWhetherThePlannerOrTheSearcherRanksTheCells) {
   constexpr uint32_t kCellCount = 1200;
   const std::vector<TestItem> queries = MakeClusteredItems(100, kDimension, 2);
   const TestIvfVersion version = BuildTestIvfVersion(
       GetParam(), MakeClusteredItems(2 * kItemCount, kDimension, 1), queries, 2, 0.95, kCellCount);
   Searcher searcher;
   size_t compared_count = 0;
-  size_t common_count = 0;
   for (const TestItem& item : queries) {
     const auto search_plan = [&](const SearchPlan& plan) {
       const std::string bytes = SerializeSearchPlan(plan);
@@ -512,18 +516,13 @@ TEST_P(IvfSearchTest, GivesNearlyTheSameHitsWhetherThePlannerOrTheSearcherRanksT
     if (plan.is_out_of_distribution) continue;
     ++compared_count;
     ASSERT_FALSE(plan.best_cells.empty());
-    const std::vector<Hit> expected = search_plan({plan.parameters})->hits;
-    std::vector<Hit> common;
-    std::ranges::set_intersection(search_plan(plan)->hits, expected, std::back_inserter(common),
-                                  RanksBefore);
-    common_count += common.size();
+    EXPECT_EQ(search_plan(plan)->hits, search_plan({plan.parameters})->hits);
     for (const std::vector<uint16_t>& cells : {std::vector<uint16_t>{5, 5}, {5, kCellCount}}) {
       EXPECT_THAT(search_plan({plan.parameters, cells}).status(),
                   HasError(absl::StatusCode::kInvalidArgument, "is not valid for a quantizer"));
     }
   }
   EXPECT_GE(compared_count, queries.size() * 9 / 10);
-  EXPECT_GE(common_count, compared_count * 294);
 }
 
 TEST_P(IvfSearchTest, BuildsCatalogsOfAnySize) {
