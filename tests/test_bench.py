@@ -152,7 +152,7 @@ def test_peak_hour_scenario_on_one_machine(tmp_path):
     command += [f"--probe={BINARY.parent}/round_trip_probe"]
     command += [f"--chart={tmp_path}/chart.png"]
     with reserve_port_range() as first_port:
-        subprocess.run(
+        result = subprocess.run(
             [*command, f"--first-port={first_port}"], env=make_environment(), timeout=900
         )
 
@@ -160,6 +160,7 @@ def test_peak_hour_scenario_on_one_machine(tmp_path):
     # Latency depends on the machine, and the initial version gets too few samples for a mean.
     failures = {name for name, passed in report["criteria"].items() if not passed}
     assert failures <= {"window_p99", "p999", "recall"}
+    assert result.returncode == (1 if failures else 0)
     assert report["load"]["recall"]["at_recall"]
     assert (tmp_path / "chart.png").exists()
 

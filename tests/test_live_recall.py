@@ -29,6 +29,7 @@ from lockstep.v1 import search_pb2
 K = 300
 ITEM_COUNT = 100_000
 DIMENSION = 128
+MIN_WARNING_SAMPLE_COUNT = 20
 
 
 def build_ivf_version(store, name, directory):
@@ -108,6 +109,32 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
         wait_for_text(browser, "#recall .warning", "0.")
         assert "live recall  0." in view.read_status()
         assert view.prometheus.evaluate_query('lockstep_controller_live_recall{kind="plain"} < 0.9')
+
+
+def test_warning_follows_the_true_recall_of_a_drifted_query(store, start_cluster):
+    """The test above follows this warning to the page and to the alert."""
+    generator = np.random.default_rng(0)
+    topics = generator.standard_normal((100, 64), dtype=np.float32)
+    noise = generator.standard_normal((51_000, 64), dtype=np.float32)
+    vectors, queries = np.split(generator.choice(topics, len(noise)) + 0.35 * noise, [50_000])
+    # Each matches 10 items of different topics, and is unlike any sample query.
+    drifted_queries = generator.standard_normal((40, 64), dtype=np.float32)
+    vectors[:400] += np.repeat(drifted_queries, 10, axis=0)
+    query = drifted_queries[0]
+    catalog = replace(make_catalog(len(vectors), 1), vectors=vectors)
+    version = store.build_version("v1", catalog, queries, index="ivf", require_index=True)
+    cluster = start_cluster(servers=1, replicas=1, controller_flag=["--live-recall-cpu-share=1"])
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    recall = measure_recall(cluster.search(query, 10), version, query, 10)
+
+    def has_enough_samples(status):
+        entry = get_live_recall(status, "plain")
+        return entry and entry["query_count"] >= MIN_WARNING_SAMPLE_COUNT
+
+    with BackgroundLoad(cluster, {"model-a": query[np.newaxis]}, 10):
+        status = cluster.wait_for_status(has_enough_samples)
+    assert get_live_recall(status, "plain")["mean"] == pytest.approx(recall)
+    assert any(problem["name"] == "recall_low" for problem in status["problems"]) == (recall < 0.95)
 
 
 def test_exact_search_proceeds_without_an_idle_core(store, start_cluster):

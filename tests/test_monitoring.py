@@ -9,6 +9,7 @@ import subprocess
 import tomllib
 from functools import partial
 
+import pytest
 import yaml
 from harness import REPOSITORY, BackgroundLoad, find_tool, make_catalog, make_queries, wait_until
 from harness.prometheus import ALERTS, ALERTS_PATH, run_prometheus
@@ -26,6 +27,32 @@ def run_promtool(*arguments, **options):
 def test_files_pass_promtool():
     run_promtool("check", "rules", ALERTS_PATH)
     run_promtool("check", "config", "--syntax-only", ALERTS_PATH.with_name("prometheus.yml"))
+
+
+@pytest.mark.parametrize(("slow_percentage", "firing_minutes"), [(0.5, []), (2, [7, 20])])
+def test_latency_alert_fires_after_its_delay(tmp_path, slow_percentage, firing_minutes):
+    """Uses given samples, because the other tests ignore this alert and every `for` delay."""
+    counts = {"0.025": 1000 - 10 * slow_percentage, "0.05": 1000 - 10 * slow_percentage}
+    series = [
+        {
+            "series": f'lockstep_router_query_seconds_bucket{{le="{bound}"}}',
+            "values": f"0+{count}x120",
+        }
+        for bound, count in (counts | {"0.1": 1000, "+Inf": 1000}).items()
+    ]
+    expression = 'count(ALERTS{alertname="LockstepLatencyHigh", alertstate="firing"})'
+    checks = [
+        {
+            "expr": expression,
+            "eval_time": f"{minute}m",
+            "exp_samples": [{"labels": "{}", "value": 1}] if minute in firing_minutes else [],
+        }
+        for minute in (4, 7, 20)
+    ]
+    test = {"interval": "10s", "input_series": series, "promql_expr_test": checks}
+    path = tmp_path / "rule_test.yml"
+    path.write_text(yaml.dump({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
+    run_promtool("test", "rules", path)
 
 
 def test_prometheus_scrapes_every_process_of_the_example_configuration():

@@ -1,6 +1,8 @@
 """What refreshes fetch, and what many cutovers leave behind."""
 
+import contextlib
 import os
+import random
 import re
 import time
 from pathlib import Path
@@ -20,6 +22,8 @@ ALLOCATOR_SETTINGS = {"MALLOC_CONF": "tcache:false,dirty_decay_ms:0"}
 ALLOWED_STEADY_GROWTH_BYTES = 2_000_000
 # The name of an admin call's thread, which the workers that it starts inherit.
 CALL_THREAD_NAME = "grpc-call"
+# Allows 3 workers, which is within the allowed growth of the thread count.
+CONTROLLER_CORE_COUNT = 4
 # etcd keeps up to 10 s of history.
 MAX_HISTORY_AGE_S = 20
 
@@ -60,17 +64,30 @@ def test_controller_keeps_its_workers_between_validations(store, start_cluster):
     assert threads & list_threads(cluster.controllers[0].pid, CALL_THREAD_NAME)
 
 
+def restart_with_few_workers(controller):
+    """Its workers start on demand, up to one per core of its initial affinity mask.
+
+    The mask is restored afterwards, so that the controller is not confined to busy cores.
+    """
+    cores = sorted(os.sched_getaffinity(0))
+    initial_cores = random.sample(cores, min(len(cores), CONTROLLER_CORE_COUNT))
+    controller.terminate()
+    prefix = ["env", *(f"{name}={value}" for name, value in ALLOCATOR_SETTINGS.items())]
+    prefix += ["taskset", "--cpu-list", ",".join(map(str, initial_cores))]
+    controller.argv = [*prefix, *controller.argv]
+    controller.restart()
+    for thread_id in list_threads(controller.pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread_id, cores)
+
+
 def measure_resources(cluster):
     """Returns figures by (resource, process name)."""
     figures = {}
     for process in cluster.nodes + cluster.routers + cluster.controllers:
         status = Path(f"/proc/{process.pid}/status").read_text()
         figures["resident_bytes", process.name] = int(re.search(r"VmRSS:\s+(\d+)", status)[1]) << 10
-        call_thread_count = len(list_threads(process.pid, CALL_THREAD_NAME))
-        # The controller's workers start on demand, up to one per core.
-        max_worker_count = len(os.sched_getaffinity(0)) - 1 if process.role == "controller" else 0
-        worker_count = min(call_thread_count, max_worker_count)
-        figures["threads", process.name] = len(list_threads(process.pid)) - worker_count
+        figures["threads", process.name] = len(list_threads(process.pid))
         figures["descriptors", process.name] = len(os.listdir(f"/proc/{process.pid}/fd"))
         figures["disk_bytes", process.name] = sum(
             get_file_sizes(process.data_directory / "blobs").values()
@@ -88,6 +105,7 @@ def test_resources_are_flat_over_cutovers(store, start_cluster, cutover_count):
         store.build_version(space, make_catalog(item_count=40_000, seed=seed, space=space))
     store.environment |= ALLOCATOR_SETTINGS
     cluster = start_cluster(controller_flag=["--idle-period=0s"])
+    restart_with_few_workers(cluster.controllers[0])
     cluster.run_command("rollout", SPACES[0])
     # A leak of one version per cutover would be 100 MB in the short form.
     allowed_growth = {"threads": 8, "descriptors": 8, "disk_bytes": 0, "etcd_bytes": 1 << 20}
