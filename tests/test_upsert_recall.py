@@ -219,17 +219,21 @@ def test_added_clusters_are_found_after_a_rebuild(cluster, activate_base, arrays
     check_guarantee(recall >= 0.95, f"the recall by added id is {recall:.3f}, expected 0.95")
 
 
-@mark_known_issue("an upsert overestimates the misses of ordinary rows under l2")
-def test_large_l2_upsert_of_unchanged_rows_has_few_outliers(store, tmp_path):
+@pytest.mark.slow
+@pytest.mark.parametrize(("sharding", "first_id"), [("hash", 0), ("cells", 300_000)])
+def test_large_l2_upsert_of_unchanged_rows_has_few_outliers(store, tmp_path, sharding, first_id):
+    """The upserts replace rows if first_id is 0, and otherwise add copies of them."""
     directory, ids = tmp_path / "generated", np.arange(300_000, dtype=np.uint64)
     flags = [f"--items={len(ids)}", f"--dimension={DIMENSION}", "--query-count=200", "--seed=5"]
     run_lockstep("generate", f"--output={directory}", "--distribution=trained", *flags)
     catalog = Catalog(np.load(directory / "vectors.npy"), ids, metric="l2", shard_count=SHARD_COUNT)
     queries = np.load(directory / "calibration_queries.npy")[:1500]
-    store.build_version("base", catalog, queries, index="ivf", require_index=True)
+    store.build_version(
+        "base", catalog, queries, index="ivf", require_index=True, sharding=sharding
+    )
     outlier_count = 0
     for step, rows in enumerate(np.split(np.random.default_rng(0).permutation(ids)[:60_000], 5)):
-        inputs = {"ids": rows, "vectors": catalog.vectors[rows], "space": catalog.space}
+        inputs = {"ids": first_id + rows, "vectors": catalog.vectors[rows], "space": catalog.space}
         log = run_upsert(store, f"unchanged-{step}", "base", **inputs).stderr
         outlier_count += sum(map(int, re.findall(r"does not describe (\d+) changed rows", log)))
-    check_guarantee(outlier_count <= 3000, f"{outlier_count} of 60000 unchanged rows are outliers")
+    assert outlier_count <= 3000, f"{outlier_count} of 60000 unchanged rows are outliers"

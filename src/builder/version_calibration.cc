@@ -40,15 +40,6 @@ std::vector<uint32_t> SelectShards(const internal::Manifest& manifest,
   return selected;
 }
 
-struct CalibrationSegments {
-  // The first `item_segment_count` have the rows of the new shards.
-  std::vector<const index::Segment*> segments;
-  size_t item_segment_count = 0;
-  // The owners of `segments`.
-  std::vector<std::optional<manifest::StoredShard>> stored_shards;
-  std::vector<EncodedSegment> samples;
-};
-
 absl::Status LoadShards(store::Store& store, const ManifestBuilder& builder,
                         std::span<const uint32_t> new_shards, std::span<const uint32_t> kept_shards,
                         uint64_t remaining_bytes, CalibrationSegments& loaded) {
@@ -136,11 +127,11 @@ absl::Status ReplaceSampleQueries(const std::string& path, ManifestBuilder& buil
   return absl::OkStatus();
 }
 
-absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
-                                                    std::span<const uint32_t> new_shards,
-                                                    uint64_t memory_limit_bytes,
-                                                    ManifestBuilder& builder) {
-  internal::Manifest& manifest = builder.manifest;
+absl::StatusOr<CalibrationSegments> LoadCalibrationSegments(store::Store& store,
+                                                            const ManifestBuilder& builder,
+                                                            std::span<const uint32_t> new_shards,
+                                                            uint64_t memory_limit_bytes) {
+  const internal::Manifest& manifest = builder.manifest;
   std::vector<uint32_t> filled_shards;
   std::vector<uint32_t> kept_shards;
   uint64_t largest_shard_bytes = 0;
@@ -162,17 +153,28 @@ absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
     row_count += segment.row_count();
   for (const index::Segment* segment : loaded.segments)
     searched_row_count += segment->GetRowCount();
-  internal::MeasuredRecall& recall = *manifest.mutable_recall();
+  loaded.row_fraction =
+      static_cast<double>(searched_row_count + 1) / static_cast<double>(row_count + 1);
+  return loaded;
+}
+
+absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
+                                                    std::span<const uint32_t> new_shards,
+                                                    uint64_t memory_limit_bytes,
+                                                    ManifestBuilder& builder) {
+  internal::Manifest& manifest = builder.manifest;
   LOCKSTEP_ASSIGN_OR_RETURN(
-      index::Calibration calibration,
-      index::CalibrateIndex({.quantizer = builder.quantizer.get(),
-                             .segments = loaded.segments,
-                             .item_segment_count = loaded.item_segment_count,
-                             .row_fraction = static_cast<double>(searched_row_count + 1) /
-                                             static_cast<double>(row_count + 1),
-                             .queries = builder.GetQueries(),
-                             .target_recall = recall.target(),
-                             .base_calibration = manifest.calibration()}));
+      const CalibrationSegments loaded,
+      LoadCalibrationSegments(store, builder, new_shards, memory_limit_bytes));
+  internal::MeasuredRecall& recall = *manifest.mutable_recall();
+  LOCKSTEP_ASSIGN_OR_RETURN(index::Calibration calibration,
+                            index::CalibrateIndex({.quantizer = builder.quantizer.get(),
+                                                   .segments = loaded.segments,
+                                                   .item_segment_count = loaded.item_segment_count,
+                                                   .row_fraction = loaded.row_fraction,
+                                                   .queries = builder.GetQueries(),
+                                                   .target_recall = recall.target(),
+                                                   .base_calibration = manifest.calibration()}));
   manifest.set_calibration(calibration.bytes);
   recall.set_k(calibration.recall.k);
   recall.set_query_count(calibration.recall.query_count);

@@ -4,13 +4,16 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "builder/manifest_builder.h"
+#include "builder/segment_writer.h"
 #include "common/status.h"
 #include "index/ivf/calibration/calibration.h"
+#include "manifest/stored_shard.h"
 #include "store/store.h"
 
 namespace lockstep::builder {
@@ -24,9 +27,26 @@ absl::StatusOr<std::vector<float>> ReadSampleQueries(const std::string& path, si
 // ones, whose expected answers the unchanged shards keep.
 absl::Status ReplaceSampleQueries(const std::string& path, ManifestBuilder& builder);
 
-// Sets the calibration and the measured recall of an ivf version that has all of its segments. It
-// searches the `new_shards`, or evenly spaced ones of them, and then others, as far as half of
-// `memory_limit_bytes` allows. A calibration that the version has from its base is only tightened.
+// A sample of the rows of a version's base segments.
+struct CalibrationSegments {
+  // The first `item_segment_count` have the rows of the new shards.
+  std::vector<const index::Segment*> segments;
+  size_t item_segment_count = 0;
+  double row_fraction = 1;
+  // The owners of `segments`.
+  std::vector<std::optional<manifest::StoredShard>> stored_shards;
+  std::vector<EncodedSegment> samples;
+};
+
+// Loads the ascending `new_shards`, or evenly spaced ones of them, and then others, as far as half
+// of `memory_limit_bytes` allows. With cell sharding, it samples the rows of all shards.
+absl::StatusOr<CalibrationSegments> LoadCalibrationSegments(store::Store& store,
+                                                            const ManifestBuilder& builder,
+                                                            std::span<const uint32_t> new_shards,
+                                                            uint64_t memory_limit_bytes);
+
+// Sets the calibration and the measured recall of an ivf version that has all of its segments, by
+// searching its CalibrationSegments. A calibration that it has from its base is only tightened.
 absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
                                                     std::span<const uint32_t> new_shards,
                                                     uint64_t memory_limit_bytes,

@@ -6,6 +6,8 @@
 #include <bit>
 #include <map>
 
+#include "builder/shard_list.h"
+#include "builder/version_calibration.h"
 #include "common/parallel.h"
 #include "index/ivf/calibration/outlier_detection.h"
 #include "index/ivf/format/ivf_index.h"
@@ -24,6 +26,8 @@ constexpr float kMaxSquaredNormRatio = 2;
 // The calibration of a refresh samples enough replaced rows if they exceed this fraction of its
 // rows.
 constexpr double kMaxReplacedRowFraction = 0.05;
+// More measured outliers than this fraction of the catalog are worth reading a sample of it.
+constexpr double kMaxUnconfirmedRowFraction = 0.001;
 
 // A row of a delta that is not in the outlier cell.
 struct InlierLocation {
@@ -73,11 +77,34 @@ absl::StatusOr<DeltaRows> ReadRecentRows(store::Store& store, const ManifestBuil
   return all_rows;
 }
 
+// The model's k-th scores can be too low, and ordinary rows below the true ones then count as
+// missed hits. A result that would slow every search is therefore replaced by one with measured
+// scores.
+absl::StatusOr<std::vector<uint32_t>> DetectOutlierRows(store::Store& store,
+                                                        const ManifestBuilder& builder,
+                                                        uint64_t memory_limit_bytes,
+                                                        index::OutlierDetectionInput input) {
+  LOCKSTEP_ASSIGN_OR_RETURN(index::DetectedOutliers outliers, index::DetectOutliers(input));
+  if (static_cast<double>(outliers.rows.size() - outliers.assigned_count) <=
+      kMaxUnconfirmedRowFraction * builder.quantizer->GetModel().row_count) {
+    return std::move(outliers.rows);
+  }
+  const absl::StatusOr<CalibrationSegments> catalog = LoadCalibrationSegments(
+      store, builder, ListAllShards(builder.manifest.segments_size()), memory_limit_bytes);
+  // A refresh can replace a shard whose blob is lost or damaged.
+  if (absl::IsNotFound(catalog.status()) || absl::IsDataLoss(catalog.status()))
+    return std::move(outliers.rows);
+  LOCKSTEP_RETURN_IF_ERROR(catalog.status());
+  input.catalog_segments = catalog->segments;
+  input.catalog_fraction = catalog->row_fraction;
+  LOCKSTEP_ASSIGN_OR_RETURN(outliers, index::DetectOutliers(input));
+  return std::move(outliers.rows);
+}
+
 // Checks the ascending `input_rows` of `input` and `delta_rows` as one set of rows.
-absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(const ManifestBuilder& builder,
-                                                       const BuildInput& input,
-                                                       std::span<const uint32_t> input_rows,
-                                                       const DeltaRows& delta_rows) {
+absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(
+    store::Store& store, const ManifestBuilder& builder, uint64_t memory_limit_bytes,
+    const BuildInput& input, std::span<const uint32_t> input_rows, const DeltaRows& delta_rows) {
   const index::Schema& schema = builder.quantizer->GetSchema();
   const auto read_vectors =
       [&](std::span<const uint32_t> rows) -> absl::StatusOr<std::vector<float>> {
@@ -93,12 +120,13 @@ absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(const ManifestBuilder& bu
   };
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<uint32_t> outlier_rows,
-      index::DetectOutliers({.quantizer = builder.quantizer.get(),
-                             .calibration = builder.manifest.calibration(),
-                             .target_recall = builder.manifest.recall().target(),
-                             .sample_queries = builder.GetQueries(),
-                             .row_count = input_rows.size() + delta_rows.ids.size(),
-                             .read_vectors = read_vectors}));
+      DetectOutlierRows(store, builder, memory_limit_bytes,
+                        {.quantizer = builder.quantizer.get(),
+                         .calibration = builder.manifest.calibration(),
+                         .target_recall = builder.manifest.recall().target(),
+                         .sample_queries = builder.GetQueries(),
+                         .row_count = input_rows.size() + delta_rows.ids.size(),
+                         .read_vectors = read_vectors}));
   std::vector<uint64_t> ids(outlier_rows.size());
   std::ranges::transform(outlier_rows, ids.begin(), [&](uint32_t row) {
     return row < input_rows.size() ? input.ids[input_rows[row]]
@@ -188,7 +216,7 @@ absl::Status CompareStoredShard(store::Store& store, const ManifestBuilder& buil
 }  // namespace
 
 absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builder,
-                              ChangeSet& changes) {
+                              uint64_t memory_limit_bytes, ChangeSet& changes) {
   const BuildInput& input = changes.input;
   if (builder.quantizer == nullptr || !builder.quantizer->HasCells() || input.vectors == nullptr)
     return absl::OkStatus();
@@ -197,11 +225,13 @@ absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builde
   if (input_rows.empty()) return absl::OkStatus();
   std::ranges::sort(input_rows);
   std::vector<uint64_t>& ids = changes.outlier_ids;
-  LOCKSTEP_ASSIGN_OR_RETURN(ids, DetectOutlierIds(builder, input, input_rows, {}));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      ids, DetectOutlierIds(store, builder, memory_limit_bytes, input, input_rows, {}));
   LOCKSTEP_ASSIGN_OR_RETURN(const DeltaRows recent_rows, ReadRecentRows(store, builder));
   if (recent_rows.ids.size() >= input_rows.size()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> joint_ids,
-                              DetectOutlierIds(builder, input, input_rows, recent_rows));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::vector<uint64_t> joint_ids,
+        DetectOutlierIds(store, builder, memory_limit_bytes, input, input_rows, recent_rows));
     ids = manifest::UniteIds(ids, joint_ids);
     for (const InlierLocation& inlier : recent_rows.inliers) {
       ShardMerge& merge = changes.updates[inlier.shard].merge;
@@ -232,7 +262,8 @@ absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
     }
   }
   if (!new_rows.empty()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(ids, DetectOutlierIds(builder, input, new_rows, {}));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        ids, DetectOutlierIds(store, builder, memory_limit_bytes, input, new_rows, {}));
   }
   if (new_rows.size() == input.ids.size()) return ids;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<VectorSketch> sketches, SketchInput(input));
@@ -253,8 +284,9 @@ absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
   const double max_replaced_count = kMaxReplacedRowFraction * static_cast<double>(input.ids.size());
   if (!replaced_rows.empty() && static_cast<double>(replaced_rows.size()) <= max_replaced_count) {
     std::ranges::sort(replaced_rows);
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto replaced_ids,
-                              DetectOutlierIds(builder, input, replaced_rows, {}));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const auto replaced_ids,
+        DetectOutlierIds(store, builder, memory_limit_bytes, input, replaced_rows, {}));
     std::ranges::copy(replaced_ids, std::back_inserter(ids));
   }
   std::ranges::sort(ids);

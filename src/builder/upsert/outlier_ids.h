@@ -15,7 +15,7 @@ namespace lockstep::builder {
 // outlier cell. Small upserts add up, so the rows of the newest small deltas are checked along with
 // the input. Extends the merges of `changes` to the deltas whose rows must move to that cell.
 absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builder,
-                              ChangeSet& changes);
+                              uint64_t memory_limit_bytes, ChangeSet& changes);
 
 // For a refresh of `shards`: returns the ascending ids that the base has in the outlier cell of
 // those shards, and the new or replaced rows of `input` that need it.

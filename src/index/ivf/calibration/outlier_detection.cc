@@ -15,6 +15,7 @@
 #include "index/ivf/calibration/recall_meter.h"
 #include "index/ivf/format/ivf_index.h"
 #include "index/ivf/planning/list_planner.h"
+#include "index/merged_lists.h"
 
 namespace lockstep::index {
 namespace {
@@ -47,6 +48,8 @@ struct TestQuery {
   std::vector<uint64_t> excluded_rows;
   // The index in kCalibratedKs of the largest k that is checked.
   size_t max_level = kCalibratedKs.size() - 1;
+  // By level: the catalog's k-th score, if a search has measured it.
+  std::array<std::optional<float>, kCalibratedKs.size()> catalog_scores;
   // Best first. Their ids are row indexes.
   std::vector<Hit> hits;
   std::array<HitRows, kCalibratedKs.size()> levels;
@@ -58,8 +61,38 @@ SearchPlan StartLevel(const Quantizer& quantizer, const TestQuery& query, size_t
                             kRankingDepthFactor * static_cast<float>(kCalibratedKs[level]));
 }
 
-// Sets the hits of `queries`, down to the lowest score that the model predicts for a hit of the
-// whole catalog. Returns the list key of each row.
+// Sets the `catalog_scores` of `queries`, which have one `max_level`.
+void MeasureCatalogScores(const SearchedSegments& catalog, double catalog_fraction,
+                          std::span<TestQuery> queries) {
+  if (catalog.segments.empty() || queries.empty()) return;
+  // The first hit of a search by id may be the stored copy of its item.
+  const auto get_rank = [&](size_t level) {
+    return static_cast<uint32_t>(std::ceil(catalog_fraction * kCalibratedKs[level])) + 1;
+  };
+  std::vector<float> values;
+  for (const TestQuery& query : queries)
+    std::ranges::copy(query.vector, std::back_inserter(values));
+  std::vector<size_t> query_indexes(queries.size());
+  std::iota(query_indexes.begin(), query_indexes.end(), 0);
+  const size_t max_level = queries.front().max_level;
+  const std::vector<SearchResult> results =
+      RecallMeter({values, catalog.quantizer->GetSchema().dimension}, {})
+          .SearchQueries(catalog, get_rank(max_level), query_indexes,
+                         (*queries.front().parameters)[max_level]);
+  for (size_t i = 0; i < queries.size(); ++i) {
+    for (size_t level = 0; level <= max_level && get_rank(level) <= results[i].hits.size(); ++level)
+      queries[i].catalog_scores[level] = results[i].hits[get_rank(level) - 1].score;
+  }
+}
+
+// Returns the lowest score of a hit of the whole catalog. Follows StartLevel.
+float GetMinimumScore(const TestQuery& query, size_t level, ListPlanner& planner) {
+  const std::optional<float> score = query.catalog_scores[level];
+  return score.has_value() ? *score
+                           : planner.PredictScore(static_cast<float>(kCalibratedKs[level]));
+}
+
+// Sets the hits of `queries` that reach their minimum score. Returns the list key of each row.
 absl::StatusOr<std::vector<uint32_t>> FindTrueHits(const OutlierDetectionInput& input,
                                                    std::span<TestQuery> queries) {
   const Quantizer& quantizer = *input.quantizer;
@@ -71,7 +104,7 @@ absl::StatusOr<std::vector<uint32_t>> FindTrueHits(const OutlierDetectionInput& 
     const uint32_t k = kCalibratedKs[queries[i].max_level];
     searches[i] = {.vector = queries[i].vector,
                    .limit = k,
-                   .minimum_score = planner.PredictScore(static_cast<float>(k)),
+                   .minimum_score = GetMinimumScore(queries[i], queries[i].max_level, planner),
                    .exclude_ids = queries[i].excluded_rows};
   });
   // Builds the assigner now: its parallel construction must not run inside tasks that wait for it.
@@ -111,8 +144,9 @@ HitRows ClassifyHits(const Quantizer& quantizer, std::span<const uint32_t> list_
   const uint32_t k = kCalibratedKs[level];
   ListPlanner planner;
   SearchPlan plan = StartLevel(quantizer, query, level, planner);
-  auto depth = static_cast<float>(k);
-  const float minimum_score = planner.PredictScore(depth);
+  const float minimum_score = GetMinimumScore(query, level, planner);
+  float depth = query.catalog_scores[level].has_value() ? planner.PredictHitCount(minimum_score)
+                                                        : static_cast<float>(k);
   // Rows that raise the k-th score make a search select fewer lists.
   if (query.hits.size() >= k)
     depth = std::min(depth, planner.PredictHitCount(query.hits[k - 1].score));
@@ -213,13 +247,14 @@ std::vector<uint32_t> SelectClusteredRows(const OutlierDetectionInput& input,
   return {rows.begin(), rows.end()};
 }
 
-// Both are ascending.
 struct MeasuredRows {
-  std::vector<uint32_t> outlier_rows;
+  DetectedOutliers outliers;
+  // Ascending.
   std::vector<uint32_t> clustered_rows;
 };
 
 absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
+                                         const SearchedSegments& catalog,
                                          size_t max_neighbour_query_count) {
   LOCKSTEP_ASSIGN_OR_RETURN(const CalibratedParameters parameters,
                             ParseCalibration(input.calibration));
@@ -236,6 +271,11 @@ absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> neighbour_values,
                             AppendItemQueries(input, item_parameters, max_neighbour_query_count,
                                               kNeighbourLevel, queries));
+  const auto vector_queries = std::span(queries).first(sample_count);
+  const auto item_queries = std::span(queries).subspan(sample_count, item_count);
+  const auto neighbour_queries = std::span(queries).subspan(sample_count + item_count);
+  for (const std::span<TestQuery> group : {vector_queries, item_queries, neighbour_queries})
+    MeasureCatalogScores(catalog, input.catalog_fraction, group);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> list_keys, FindTrueHits(input, queries));
   tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) {
     for (size_t level = 0; level <= queries[i].max_level; ++level)
@@ -245,10 +285,11 @@ absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
   std::vector<bool> is_outlier(input.row_count);
   for (size_t row = 0; row < input.row_count; ++row)
     is_outlier[row] = list_keys[row] / kBandCount == input.quantizer->GetModel().GetOutlierCell();
+  DetectedOutliers outliers = {.assigned_count =
+                                   static_cast<size_t>(std::ranges::count(is_outlier, true))};
   const auto meets_recall = [&](QuerySubset subset) {
-    return MeetsRecall(input, std::span(queries).first(sample_count), subset, is_outlier) &&
-           MeetsRecall(input, std::span(queries).subspan(sample_count, item_count), subset,
-                       is_outlier);
+    return MeetsRecall(input, vector_queries, subset, is_outlier) &&
+           MeetsRecall(input, item_queries, subset, is_outlier);
   };
   if (!meets_recall(QuerySubset::kAll)) {
     // A few rows that many queries miss need not make outliers of all others.
@@ -267,39 +308,36 @@ absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
       is_outlier.assign(input.row_count, true);
     }
   }
-  std::vector<uint32_t> outlier_rows;
   for (uint32_t row = 0; row < input.row_count; ++row) {
-    if (is_outlier[row]) outlier_rows.push_back(row);
+    if (is_outlier[row]) outliers.rows.push_back(row);
   }
-  return MeasuredRows{
-      std::move(outlier_rows),
-      SelectClusteredRows(input, std::span(queries).subspan(sample_count + item_count))};
+  return MeasuredRows{std::move(outliers), SelectClusteredRows(input, neighbour_queries)};
 }
 
 }  // namespace
 
-absl::StatusOr<std::vector<uint32_t>> DetectOutliers(const OutlierDetectionInput& input) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const MeasuredRows all, MeasureRows(input, kMaxNeighbourQueryCount));
-  if (all.clustered_rows.empty() || all.outlier_rows.size() == input.row_count)
-    return all.outlier_rows;
+absl::StatusOr<DetectedOutliers> DetectOutliers(const OutlierDetectionInput& input) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,
+                            MergedLists::MergeAll(input.catalog_segments, input.quantizer));
+  const SearchedSegments catalog = {input.quantizer, input.catalog_segments, merged_lists};
+  LOCKSTEP_ASSIGN_OR_RETURN(const MeasuredRows all,
+                            MeasureRows(input, catalog, kMaxNeighbourQueryCount));
+  if (all.clustered_rows.empty() || all.outliers.rows.size() == input.row_count)
+    return all.outliers;
   // Ordinary rows dilute the misses of new clusters, so those are also measured on their own.
   const auto get_input_row = [&](uint32_t row) { return all.clustered_rows[row]; };
-  const auto read_vectors = [&](std::span<const uint32_t> rows) {
+  OutlierDetectionInput clustered_input = input;
+  clustered_input.row_count = all.clustered_rows.size();
+  clustered_input.read_vectors = [&](std::span<const uint32_t> rows) {
     std::vector<uint32_t> input_rows(rows.size());
     std::ranges::transform(rows, input_rows.begin(), get_input_row);
     return input.read_vectors(input_rows);
   };
   LOCKSTEP_ASSIGN_OR_RETURN(const MeasuredRows clustered,
-                            MeasureRows({.quantizer = input.quantizer,
-                                         .calibration = input.calibration,
-                                         .target_recall = input.target_recall,
-                                         .sample_queries = input.sample_queries,
-                                         .row_count = all.clustered_rows.size(),
-                                         .read_vectors = read_vectors},
-                                        /*max_neighbour_query_count=*/0));
-  std::set<uint32_t> rows(all.outlier_rows.begin(), all.outlier_rows.end());
-  for (const uint32_t row : clustered.outlier_rows) rows.insert(get_input_row(row));
-  return std::vector(rows.begin(), rows.end());
+                            MeasureRows(clustered_input, catalog, /*max_neighbour_query_count=*/0));
+  std::set<uint32_t> rows(all.outliers.rows.begin(), all.outliers.rows.end());
+  for (const uint32_t row : clustered.outliers.rows) rows.insert(get_input_row(row));
+  return DetectedOutliers{{rows.begin(), rows.end()}, all.outliers.assigned_count};
 }
 
 }  // namespace lockstep::index

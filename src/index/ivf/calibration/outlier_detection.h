@@ -28,11 +28,21 @@ struct OutlierDetectionInput {
   size_t row_count = 0;
   // Returns the valid vectors of the ascending `rows`. Thread-safe.
   std::function<absl::StatusOr<std::vector<float>>(std::span<const uint32_t> rows)> read_vectors;
+  // Optional: segments with `catalog_fraction` of the catalog's rows. Their search gives the k-th
+  // score of each query, which is otherwise the model's prediction.
+  std::span<const Segment* const> catalog_segments;
+  double catalog_fraction = 1;
+};
+
+struct DetectedOutliers {
+  // The ascending rows that must be in the outlier cell for the recall on the input to hold.
+  std::vector<uint32_t> rows;
+  // How many of them their residual or priority puts there, whatever the queries miss.
+  size_t assigned_count = 0;
 };
 
 // Finds the true hits among the rows, for sample queries and for the rows' own vectors, and counts
-// those outside the lists that the calibrated parameters select. Returns the ascending rows that
-// must be in the outlier cell for the recall on these rows to hold. Uses oneTBB.
-absl::StatusOr<std::vector<uint32_t>> DetectOutliers(const OutlierDetectionInput& input);
+// those outside the lists that the calibrated parameters select. Uses oneTBB.
+absl::StatusOr<DetectedOutliers> DetectOutliers(const OutlierDetectionInput& input);
 
 }  // namespace lockstep::index

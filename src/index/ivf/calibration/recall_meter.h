@@ -74,6 +74,10 @@ class RecallMeter {
   // multiple of k.
   std::vector<float> MeasureDepthFactors(const SearchedSegments& searched, uint32_t k,
                                          const SearchParameters& parameters) const;
+  // Returns the result of each of `query_indexes`. Needs no true hits.
+  std::vector<SearchResult> SearchQueries(const SearchedSegments& searched, uint32_t k,
+                                          std::span<const size_t> query_indexes,
+                                          const SearchParameters& parameters) const;
 
  private:
   struct TrueHit {
@@ -84,9 +88,6 @@ class RecallMeter {
   };
 
   SearchQuery MakeQuery(size_t query_index, uint32_t limit) const;
-  std::vector<SearchResult> SearchQueries(const SearchedSegments& searched, uint32_t k,
-                                          std::span<const size_t> query_indexes,
-                                          const SearchParameters& parameters) const;
 
   MatrixView queries_;
   std::vector<uint64_t> excluded_ids_;
