@@ -5,7 +5,12 @@
   and the epoch was used again.
 - **Cause:** The table of an activation was saved in the background.
 - **Fix:** `WaitForRollout` reports `active` only once the store has the epoch, and the command itself waits for the
-  store too.
+  store too. An unacknowledged epoch may have been served, so a recovery skips 1,000,000 epochs if no process has the
+  store's. It skips none while a listed node is silent, whose later, acknowledged table would otherwise lose.
 - **Cost:** One store write before a rollout returns. During an outage a rollback takes effect but waits, and exits with
-  75 after 45 s; if all disks are then lost, that unacknowledged epoch is used again.
-- **Test:** `tests/test_etcd_loss.py::test_rollback_is_acknowledged_only_when_the_store_has_it`.
+  75 after 45 s. Epochs are not consecutive after such a recovery.
+- **Open:** A backup of etcd that has the store's epoch shows no loss, and nodes with empty disks take their table from it.
+  Skipping whenever all nodes start empty was rejected: that is an ordinary restart where disks are not kept, and routers
+  answer before any leader runs. `test_restore_of_etcd_does_not_reuse_an_unacknowledged_epoch` is the expected failure.
+- **Test:** `tests/test_etcd_loss.py::test_rollback_is_acknowledged_only_when_the_store_has_it`,
+  `test_epoch_of_an_unacknowledged_rollback_is_not_reused`.

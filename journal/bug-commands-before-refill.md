@@ -5,23 +5,23 @@ etcd. `blocklist add` exited with 0 while the other servers returned the item, a
 
 **Cause.** The leader created a cluster and accepted commands for it, without reading the other clusters in the store.
 
-**Fix.** A cluster without an epoch accepts no command for 10 s if another one in the store lists live nodes that have
-not registered. If the two share a process's name and address, takedowns stay busy until those nodes register,
-and other commands while half of them are missing. Waiting for all of them kept an operator from creating a cluster anew
-with one host down.
+**Fix.** Before a command, a cluster without an epoch looks in the store for one whose nodes have not all registered. The
+store records each cluster's etcd endpoints, so an endpoint or a process in common shows that etcd has lost that cluster.
 
-**Cost.** One listing of `control/` per command before the first activation. A smaller new cluster on the same hosts
-needs `--recover-cluster-id`, or the deletion of the old tables. Without a shared node, a refill cannot be told from a
-second cluster after the 10 s.
+- If most of its nodes have registered with empty disks, the leader resumes it from the store, under the same identity.
+  The missing nodes are then ordinary dead ones, and epochs, upserts and takedowns continue.
+- Otherwise the command fails until a node with its disk registers, or the operator passes `--recover-cluster-id` or
+  deletes the old tables.
+- With nothing in common it is a second cluster, whose commands wait for the first 10 s of a term.
 
-**Test.** `test_takedown_before_the_refill_of_etcd` in `tests/test_new_cluster.py`.
+**Failed attempts.** The first fix took those 10 s as proof unless a process was shared, so servers with new names and
+addresses formed a new cluster. It also let most hosts create a cluster anew, from epoch 1 and without the upserts,
+because waiting for all of them left an operator with one host down no way forward. During the wait it answered
+`UNAVAILABLE`, so after a second election the client gave up looking for a leader and exited with 1. The call now blocks.
 
-**Open.** If only servers with new names and addresses register, `blocklist add` still exits with 0 while the old servers
-return the item. With two such servers a rollout succeeds too, and the old ones are then refused as `other_cluster`. The
-`emptied_etcd` tests of `tests/test_known_issues.py` show both.
+**Cost.** One listing of `control/` per command before the first activation. One store write per term, and one table
+when a node joins. A smaller new cluster on the same hosts or etcd endpoints needs the deletion of the old tables. A
+cluster with other endpoints and other processes cannot be told from a second one. The command line's `rollout` sends no
+`expected_epoch` of 0, so that it survives the resumption.
 
-A rollout by most hosts with new disks therefore still starts a new cluster, without the upserts and from epoch 1.
-`test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch` is its expected failure.
-
-Each election restarts the 10 s. One test run on a loaded machine had a second election, so the command reached its
-default timeout of 20 s and exited with 1, not 75. These tests now pass a longer `--controller-timeout`.
+**Tests.** `tests/test_emptied_etcd.py`, and `test_takedown_before_the_refill_of_etcd` in `tests/test_new_cluster.py`.

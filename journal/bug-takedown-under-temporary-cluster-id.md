@@ -9,5 +9,4 @@
   rejected: it would block inherited ids that the recovered cluster had unblocked.
 - **Cost:** One more store write for a change before the first activation. The recovered routers apply the change a few
   store requests after the recovery.
-- **Test:** `tests/test_new_cluster.py::test_takedown_before_the_recovery_from_the_store`,
-  `test_takedown_before_the_refill_of_etcd`.
+- **Test:** `tests/test_new_cluster.py::test_takedown_before_the_recovery_from_the_store`.

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from harness import make_catalog, make_queries, wait_until
+from harness.backups import SKIPPED_EPOCH_COUNT
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.servers import reserve_address
 
@@ -103,7 +104,46 @@ def test_rollback_is_acknowledged_only_when_the_store_has_it(cluster, store):
     for process in cluster.processes.values():
         process.restart(wait_until_ready=False)
     status = wait_for_leader(cluster)
-    assert (status["active"]["version"], status["epoch"]) == ("v1", 3)
+    assert (status["active"]["version"], status["epoch"]) == ("v1", 3 + SKIPPED_EPOCH_COUNT)
+
+
+@pytest.mark.parametrize("source", ["flag", "old backup"])
+def test_epoch_of_an_unacknowledged_rollback_is_not_reused(cluster, store, tmp_path, source):
+    (etcd,) = cluster.etcd_members
+    store.build_version("v3", make_catalog().perturb_shards([1]))
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+    cluster.run_command("activate", "v2")
+    cluster_id = cluster.get_status()["cluster_id"]
+
+    def wait_for_epoch(version):
+        def try_search():
+            answer = cluster.try_search(make_queries(1)[0])
+            return answer and answer.version == version and answer
+
+        return wait_until(try_search, f"an answer from {version}").epoch
+
+    with unmount_store(store):
+        with cluster.start_command("rollback", "--from=v2") as rollback:
+            try:
+                rollback_epoch = wait_for_epoch("v1")
+            finally:
+                rollback.kill()
+        for process in cluster.processes.values():
+            process.erase_data()
+    if source == "flag":
+        cluster.controllers[0].argv.append(f"--recover-cluster-id={cluster_id}")
+    else:
+        restore_etcd_member(etcd, tmp_path / "backup.db")
+    for process in [etcd, *cluster.servers]:
+        process.restart(wait_until_ready=False)
+    for server in cluster.servers:
+        wait_until(lambda server=server: server.read_log().count("serves HTTP") == 2, "the start")
+    cluster.controllers[0].restart()
+    recovered_epoch = wait_for_epoch("v2")
+    assert recovered_epoch > rollback_epoch
+    cluster.run_command("retire")
+    cluster.run_command("rollout", "v3")
+    assert wait_for_epoch("v3") > recovered_epoch
 
 
 def encode_router_report(name, peer_address, cluster_id, table_number):

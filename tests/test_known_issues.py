@@ -1,19 +1,16 @@
 """The README's known issues. Each test asserts the correct behaviour, and is expected to fail."""
 
-import contextlib
-import shutil
 from dataclasses import replace
 
 import grpc
 import numpy as np
 import pytest
 from harness import REPOSITORY, make_catalog, measure_recall, run_lockstep, wait_until
-from harness.binary import format_flags
+from harness.backups import ControlStateBackup
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.replicas import has_replica_count
 from harness.search import make_request
-from harness.servers import reserve_address
 from harness.upserts import run_upsert
 
 CATALOG = make_catalog()
@@ -35,15 +32,6 @@ def cluster(store, start_cluster):
 def restart_processes(processes):
     for process in processes:
         process.restart(wait_until_ready=False)
-
-
-def replace_flags(argv, flags):
-    prefixes = tuple(f"--{name}=" for name in flags)
-    return [flag for flag in argv if not flag.startswith(prefixes)] + format_flags(flags)
-
-
-def list_blocked_ids(cluster):
-    return sorted(map(int, cluster.run_command("blocklist", "list").stdout.split()))
 
 
 def is_item_returned(cluster, router, item_id):
@@ -92,110 +80,20 @@ def test_split_build_with_disjoint_rows_of_two_models_is_not_activated(store, st
 
 
 @pytest.mark.slow
-@mark_known_issue("P12: the leader trusts the first node, and reuses a blocklist sequence number")
-@pytest.mark.parametrize("disk", ["empty", "stale"])
-def test_restore_of_etcd_and_the_store_keeps_a_takedown(cluster, store, tmp_path, disk):
-    (etcd,) = cluster.etcd_members
-    first, *others = cluster.servers
-    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
-    backup_paths = set(store.path.glob("control/*/*/*"))
-    first.pause()
-    shutil.copytree(first.data_directory, tmp_path / "stale-disk")
-    first.resume()
+@mark_known_issue("P12: a process cannot tell which ids a removal has unblocked")
+def test_removal_after_a_restore_keeps_a_lost_takedown(cluster, store, tmp_path):
+    backup = ControlStateBackup(cluster, tmp_path)
     cluster.run_command("blocklist", "add", 2)
-
-    for process in cluster.controllers + cluster.servers:
-        process.kill()
-    etcd.erase_data()
-    restore_etcd_member(etcd, tmp_path / "backup.db")
-    for path in set(store.path.glob("control/*/*/*")) - backup_paths:
-        path.unlink()
+    first, *others = cluster.servers
+    backup.restore_state()
     first.erase_data()
-    if disk == "stale":
-        shutil.copytree(tmp_path / "stale-disk", first.data_directory)
-    restart_processes([etcd, *cluster.controllers, first])
+    restart_processes([*cluster.etcd_members, *cluster.controllers, first])
     cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
-    # The change is saved, but the stopped servers cannot confirm it.
+    cluster.run_command("blocklist", "remove", 1)
     cluster.run_command("blocklist", "add", 3, expected_status=75)
-    assert 3 in list_blocked_ids(cluster)
-
     restart_processes(others)
     assert run_until_not_busy(cluster, "blocklist", "add", 3).returncode == 0
     check_guarantee(not is_item_returned(cluster, others[0], 2), "blocked item 2 is returned")
-
-
-def restart_etcd_with_new_servers(cluster, server_count):
-    """Empties etcd, and adds servers with new names, addresses and data directories."""
-    (etcd,) = cluster.etcd_members
-    etcd.erase_data()
-    etcd.restart()
-    directory = cluster.directory
-    names = [f"new-{index}" for index in range(server_count)]
-    with contextlib.ExitStack() as stack:
-        for name, server in zip(names, cluster.servers, strict=False):
-            flags = {"name": name, "data-directory": directory / name}
-            flags["etcd-endpoints"] = etcd.grpc_address
-            addresses = [stack.enter_context(reserve_address()) for _ in range(4)]
-            for kind, address in zip(["grpc", "http", "query", "peer"], addresses, strict=True):
-                flags[f"{kind}-port"] = address.split(":")[1]
-            argv = replace_flags(server.argv, flags)
-            cluster.add_process(name, "server", argv, directory, *addresses[:2])
-        cluster.wait_for_status(
-            lambda status: {node["name"] for node in status["nodes"] if node["live"]} >= set(names)
-        )
-
-
-@pytest.mark.slow
-@mark_known_issue("P12: after 10 s, an emptied etcd with only new servers is a new cluster")
-def test_takedown_in_an_emptied_etcd_covers_unregistered_servers(cluster):
-    old_servers = cluster.servers
-    with reserve_address() as unreachable_address:
-        for server in old_servers:
-            server.argv = replace_flags(server.argv, {"etcd-endpoints": unreachable_address})
-        restart_processes(old_servers)
-        assert is_item_returned(cluster, old_servers[0], 2)
-        restart_etcd_with_new_servers(cluster, 1)
-        result = run_until_not_busy(cluster, "blocklist", "add", 2)
-        check_guarantee(
-            result.returncode != 0 or not is_item_returned(cluster, old_servers[0], 2),
-            "`blocklist add 2` exited with 0, but item 2 is returned",
-        )
-
-
-@pytest.mark.slow
-@mark_known_issue("P9: a rollout in an emptied etcd makes the new cluster replace the original")
-def test_rollout_in_an_emptied_etcd_does_not_exclude_unregistered_servers(cluster):
-    old_servers = cluster.servers
-    for server in old_servers:
-        server.kill()
-    # A rollout needs --min-replicas nodes.
-    restart_etcd_with_new_servers(cluster, 2)
-    run_until_not_busy(cluster, "rollout", "v2")
-    restart_processes(old_servers)
-
-    def has_other_cluster(status):
-        return "other_cluster" in [problem["name"] for problem in status["problems"]]
-
-    status = cluster.wait_for_status(
-        lambda status: (
-            status["epoch"] > 0
-            and (has_other_cluster(status) or sum(node["live"] for node in status["nodes"]) == 5)
-        )
-    )
-    check_guarantee(not has_other_cluster(status), f"the problems are {status['problems']}")
-
-
-@pytest.mark.slow
-@mark_known_issue("P5: most hosts with new disks may create the cluster anew")
-def test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch(cluster):
-    cluster.servers[2].kill()
-    processes = cluster.etcd_members + cluster.controllers + cluster.servers[:2]
-    for process in processes:
-        process.erase_data()
-    restart_processes(processes)
-    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2)
-    run_until_not_busy(cluster, "rollout", "v2")
-    check_guarantee(cluster.get_status()["epoch"] > 1, "v2 has the epoch of v1")
 
 
 @mark_known_issue("P8: pick_first keeps its connection to a paused router")
@@ -226,11 +124,12 @@ def test_stock_grpc_client_leaves_a_paused_router(cluster):
     check_guarantee(has_answer, "3 consecutive calls failed, although the second router answers")
 
 
-@mark_known_issue("P5: an epoch is served before the store has it")
-def test_epoch_of_an_unacknowledged_rollback_is_not_reused(cluster, store):
+@mark_known_issue("P5: a backup of etcd that agrees with the store shows no loss")
+def test_restore_of_etcd_does_not_reuse_an_unacknowledged_epoch(cluster, store, tmp_path):
     store.build_version("v3", CATALOG.perturb_shards([1]))
     cluster.run_command("rollout", "v2", "--retain=1h")
-    cluster_id = cluster.get_status()["cluster_id"]
+    (etcd,) = cluster.etcd_members
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
 
     def wait_for_version(name):
         def try_search():
@@ -249,31 +148,13 @@ def test_epoch_of_an_unacknowledged_rollback_is_not_reused(cluster, store):
         process.erase_data()
     unmounted_path.rename(store.path)
 
-    cluster.controllers[0].argv.append(f"--recover-cluster-id={cluster_id}")
+    restore_etcd_member(etcd, tmp_path / "backup.db")
     restart_processes(cluster.processes.values())
     cluster.wait_for_status(lambda status: status["active"] and has_replica_count(status))
     assert run_until_not_busy(cluster, "retire").returncode == 0
     assert run_until_not_busy(cluster, "rollout", "v3").returncode == 0
     epoch = wait_for_version("v3").epoch
     check_guarantee(epoch > rollback_epoch, f"v3 has epoch {epoch}, and v1 had {rollback_epoch}")
-
-
-@pytest.mark.slow
-@mark_known_issue("P12: a starting process reads the newest blocklist of its cluster id")
-def test_recovery_on_the_same_store_keeps_the_takedowns_of_the_original(cluster, start_cluster):
-    recovery_flag = f"--recover-cluster-id={cluster.get_status()['cluster_id']}"
-    recovered = start_cluster(controller_flag=[recovery_flag])
-    recovered.wait_for_status(lambda status: status["epoch"] == 1)
-    for server in cluster.servers:
-        recovered.run_command("remove-node", server.name)
-    recovered.run_command("blocklist", "remove", 1)
-    assert not is_item_returned(cluster, cluster.servers[0], 1)
-    for server in cluster.servers:
-        server.restart()
-    check_guarantee(
-        not is_item_returned(cluster, cluster.servers[0], 1),
-        "the original cluster returns item 1, which only the recovered one unblocked",
-    )
 
 
 @pytest.mark.slow

@@ -4,9 +4,7 @@ import shutil
 
 import pytest
 from harness import Store, make_catalog, make_queries, wait_until
-
-# Each election restarts the 10 s for which a new cluster accepts no command.
-LONG_TIMEOUT = "--controller-timeout=90s"
+from harness.backups import SKIPPED_EPOCH_COUNT
 
 
 @pytest.fixture
@@ -57,29 +55,24 @@ def test_takedown_before_the_refill_of_etcd(cluster, is_renamed):
     for process in [*cluster.etcd_members, empty]:
         process.restart(wait_until_ready=False)
     cluster.wait_for_status(lambda status: status["cluster_id"] not in ("", cluster_id))
-    cluster.run_command(
-        "blocklist", "add", 2, LONG_TIMEOUT, expected_status=0 if is_renamed else 75
-    )
-    if not is_renamed:
-        assert (
-            "may have lost"
-            in cluster.run_command("rollout", "v2", LONG_TIMEOUT, expected_status=75).stderr
-        )
+    for arguments in [("blocklist", "add", 2), ("rollout", "v2")]:
+        result = cluster.run_command(*arguments, expected_status=1 if is_renamed else 75)
+        assert "may have lost" in result.stderr
     for server in survivors:
         server.resume()
     cluster.wait_for_status(lambda status: status["cluster_id"] == cluster_id)
-    assert list_blocked_ids(cluster) == ([1, 2] if is_renamed else [1])
+    assert list_blocked_ids(cluster) == [1]
 
 
 @pytest.mark.slow
-def test_cluster_is_created_anew_while_one_host_is_down(cluster):
+def test_rollout_succeeds_after_the_loss_of_every_disk_while_one_host_is_down(cluster):
     for process in cluster.processes.values():
         process.erase_data()
     for process in cluster.etcd_members + cluster.controllers + cluster.servers[:2]:
         process.restart(wait_until_ready=False)
     cluster.wait_for_status(lambda status: len(status["nodes"]) == len(status["routers"]) == 2)
-    cluster.run_command("blocklist", "add", 2, LONG_TIMEOUT, expected_status=75)
-    cluster.run_command("rollout", "v2", LONG_TIMEOUT)
+    cluster.run_command("blocklist", "add", 2, "--controller-timeout=90s", expected_status=75)
+    cluster.run_command("rollout", "v2")
 
 
 def test_inherits_once_also_after_a_takedown(cluster):
@@ -102,7 +95,7 @@ def drill(request, cluster, store, start_cluster, tmp_path):
         else Store(str(tmp_path / "copy")),
         controller_flag=[f"--recover-cluster-id={before['cluster_id']}"],
     )
-    drill.wait_for_status(lambda status: status["epoch"] == 1)
+    drill.wait_for_status(lambda status: status["epoch"] == 1 + SKIPPED_EPOCH_COUNT)
     for server in cluster.servers:
         drill.run_command("remove-node", server.name)
     return drill
@@ -119,6 +112,36 @@ def test_recovery_from_a_copy_leaves_the_original_alone(cluster, drill):
         assert cluster.search(query, router=server).version == "v1"
     after = cluster.get_status()
     assert (after["epoch"], len(after["nodes"])) == (1, 3)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("drill", ["same store"], indirect=True)
+def test_recovery_on_the_same_store_keeps_the_takedowns_of_the_original(cluster, drill, store):
+    query = make_catalog().vectors[1]
+
+    def check_servers():
+        for server in cluster.servers:
+            answer = wait_until(lambda server=server: cluster.try_search(query, 10, server))
+            assert 1 not in answer.ids
+
+    drill.run_command("blocklist", "remove", 1)
+    for server in cluster.servers:
+        server.restart()
+    check_servers()
+
+    # No running node can verify the list, until the operator follows the leader's message.
+    drill.stop()
+    for server in cluster.servers:
+        server.kill()
+    for server in cluster.servers:
+        server.restart(wait_until_ready=False)
+    control_prefix = f"control/{cluster.get_status()['cluster_id']}/"
+    refusal = cluster.run_command("blocklist", "list", expected_status=1).stderr
+    assert f"delete {control_prefix}, " in refusal
+    assert not any(cluster.try_search(query, 10, server) for server in cluster.servers)
+    (store.path / control_prefix).rename(store.path.with_name("discarded"))
+    check_servers()
+    assert list_blocked_ids(cluster) == [1]
 
 
 @pytest.mark.parametrize("drill", ["same store"], indirect=True)

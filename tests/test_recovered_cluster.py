@@ -2,6 +2,7 @@
 
 import pytest
 from harness import make_catalog, make_queries, wait_until
+from harness.backups import SKIPPED_EPOCH_COUNT
 from harness.etcd import restore_etcd_member, run_etcdctl
 
 pytestmark = pytest.mark.slow
@@ -20,14 +21,17 @@ def cluster(store, start_cluster, tmp_path):
         process.erase_data()
     for process in cluster.processes.values():
         process.restart(wait_until_ready=False)
-    cluster.wait_for_status(lambda status: status["epoch"] == 1)
+    cluster.wait_for_status(lambda status: status["epoch"] == 1 + SKIPPED_EPOCH_COUNT)
     cluster.run_command("rollout", "v2")
     return cluster
 
 
 def check_all_servers_follow(cluster):
     status = cluster.wait_for_status(
-        lambda status: status["epoch"] == 2 and all(node["live"] for node in status["nodes"])
+        lambda status: (
+            status["epoch"] == 2 + SKIPPED_EPOCH_COUNT
+            and all(node["live"] for node in status["nodes"])
+        )
     )
     assert "other_cluster" not in [problem["name"] for problem in status["problems"]]
     query = make_queries(1)[0]

@@ -11,6 +11,7 @@ from harness import (
     run_lockstep,
     wait_until,
 )
+from harness.backups import SKIPPED_EPOCH_COUNT
 from harness.etcd import get_flag, restore_etcd_member, run_etcdctl
 from harness.files import remove_live_directory
 from harness.replicas import has_replica_count
@@ -32,13 +33,13 @@ def advance_to_epoch_2(cluster):
     return cluster.get_status()["cluster_id"]
 
 
-def check_continuation(cluster, cluster_id):
+def check_continuation(cluster, cluster_id, epoch=2):
     status = cluster.wait_for_status(
         lambda status: status["blocked_id_count"] == 1 and has_replica_count(status)
     )
-    assert (status["cluster_id"], status["epoch"]) == (cluster_id, 2)
+    assert (status["cluster_id"], status["epoch"]) == (cluster_id, epoch)
     assert cluster.run_command("blocklist", "list").stdout.split() == [BLOCKED_ID]
-    assert "v1: active, epoch 3" in cluster.run_command("rollback").stdout
+    assert f"v1: active, epoch {epoch + 1}" in cluster.run_command("rollback").stdout
 
 
 @pytest.fixture
@@ -190,7 +191,7 @@ def test_store_restores_a_cluster_that_lost_every_disk(start_active_cluster):
     refusal = cluster.run_command("rollout", "v2", expected_status=1).stderr
     assert f"--recover-cluster-id {cluster_id}" in refusal
     cluster.controllers[0].restart(f"--recover-cluster-id={cluster_id}")
-    check_continuation(cluster, cluster_id)
+    check_continuation(cluster, cluster_id, 2 + SKIPPED_EPOCH_COUNT)
     assert cluster.search(QUERIES["model-a"][0], min_epoch=3).version == "v1"
 
 

@@ -173,6 +173,8 @@ absl::StatusOr<uint64_t> AdminClient::StartRollout(const std::string& version,
                                                    const v1::RolloutOptions& options) {
   v1::StartRolloutRequest request;
   LOCKSTEP_ASSIGN_OR_RETURN(*request.mutable_header(), MakeHeaderAtCurrentEpoch());
+  // The command may make the leader resume a cluster that etcd has lost, whose gates then apply.
+  if (request.header().expected_epoch() == 0) request.mutable_header()->clear_expected_epoch();
   request.set_version(version);
   *request.mutable_options() = options;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto response,

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "cluster/blobs/loaded_manifest.h"
+#include "cluster/etcd/keys.h"
 #include "cluster/membership/table_file.h"
 #include "common/digest.h"
 #include "common/process.h"
@@ -80,6 +81,10 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
   http_server_.reset();
   StopPeerService();
   for (Role* role : roles_) role->StopServing();
+  {
+    const absl::MutexLock lock(&mutex_);
+    has_joined_ = false;
+  }
   // The lease ends only now that no query can start.
   member_.reset();
   blocklist_follower_.reset();
@@ -100,7 +105,14 @@ BlocklistSources Runtime::MakeBlocklistSources() {
   BlocklistSources sources{GetThreadScheduler(), *store_, load_blob, [&](const auto& address) {
                              return FetchPeerBlocklist(address, server.security);
                            }};
-  if (!options_.has_router) return sources;
+  sources.report_lost_takedowns = [this](std::string report) {
+    const absl::MutexLock lock(&mutex_);
+    if (!has_joined_) return absl::UnavailableError("the process has not joined the cluster");
+    // A node and a router on one host have the same default name.
+    member_->PublishReport(fmt::format("{}{}/", kLostTakedownsKeyPrefix, GetPeerAddress()),
+                           std::move(report));
+    return absl::OkStatus();
+  };
   const std::filesystem::path directory = server.data_directory / "blocklist";
   sources.saved_list = {std::bind_front(LoadSavedTable, directory), [directory](const auto& list) {
                           LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(directory));

@@ -31,7 +31,9 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
       server.etcd_endpoints, server.security,
       server.reserves_etcd_member ? cluster::EtcdPriority::kHigh : cluster::EtcdPriority::kNone);
   Leader leader(etcd, server.name, options.core);
-  Archive archive(leader, *store, options.archive);
+  ArchiveOptions archive_options = options.archive;
+  archive_options.etcd_endpoints = server.etcd_endpoints;
+  Archive archive(leader, *store, std::move(archive_options));
   Monitor monitor(server, options.monitor, leader, *store);
   DependencyMonitor& dependencies = monitor.GetDependencies();
   AdminService admin(server, options.core, leader, archive, *store, monitor);

@@ -88,10 +88,15 @@ void SimulatedMember::RunMainTask(Incarnation& incarnation, const std::stop_toke
     if (content.ok() && incarnation.IsAlive()) disk_.blobs[blob.digest()] = *content;
     return content;
   };
+  const auto report_lost_takedowns = [&](std::string report) {
+    if (!incarnation.IsAlive() || member_ == nullptr) return absl::UnavailableError("no member");
+    member_->PublishReport(cluster::kLostTakedownsKeyPrefix, std::move(report));
+    return absl::OkStatus();
+  };
   cluster::BlocklistFollower follower(
       {incarnation, store, load_blob,
        std::bind_front(&SimulatedCoordinator::FetchPeerBlocklist, coordinator.get()),
-       is_router_ ? MakeStorage(disk_.blocklist, incarnation) : cluster::TableStorage()},
+       MakeStorage(disk_.blocklist, incarnation), report_lost_takedowns},
       [&](cluster::BlocklistPointer blocklist, bool is_verified) {
         if (!incarnation.IsAlive()) return;
         blocklist_ = is_verified || !is_router_ ? std::move(blocklist) : nullptr;

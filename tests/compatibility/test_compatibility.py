@@ -8,6 +8,7 @@ import lockstep
 import numpy as np
 import pytest
 from harness import check_answer, measure_recall, wait_until
+from harness.backups import SKIPPED_EPOCH_COUNT
 from harness.catalog import DEFAULT_SPACE
 from harness.etcd import restore_etcd_member
 from harness.upserts import list_deltas, read_manifest
@@ -163,11 +164,12 @@ def test_data_directories_serve_with_an_empty_etcd_and_store(fixture_directory, 
 def test_control_plane_state_resumes(fixture_directory, start_cluster, source):
     cluster = start_cluster(**CLUSTER_FLAGS)
     restore_cluster(cluster, fixture_directory, source)
-    cluster.wait_for_status(lambda status: status["epoch"] == 2)
+    epoch = 2 + (SKIPPED_EPOCH_COUNT if source == "store" else 0)
+    cluster.wait_for_status(lambda status: status["epoch"] == epoch)
     assert cluster.run_command("blocklist", "list").stdout.split() == list(map(str, BLOCKED_IDS))
     check_version(cluster, fixture_directory, "ivf", BLOCKED_IDS)
     cluster.run_command("rollback")
-    assert cluster.get_status()["epoch"] == 3
+    assert cluster.get_status()["epoch"] == epoch + 1
     check_version(cluster, fixture_directory, "exact", BLOCKED_IDS)
 
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/blocklist/lost_takedowns.h"
 #include "cluster/blocklist/record_log.h"
 #include "cluster/cluster_identity.h"
 #include "common/metrics.h"
@@ -23,11 +24,20 @@ RoutingTable MakeList(const RoutingTable& table, const internal::BlocklistRecord
   return list;
 }
 
+bool IsNewerList(const RoutingTable& candidate, const RoutingTable& list) {
+  return candidate.cluster_id() == list.cluster_id() &&
+         candidate.controller().blocklist_sequence() > list.controller().blocklist_sequence();
+}
+
 void KeepNewerList(const RoutingTable& candidate, RoutingTable& list) {
-  if (candidate.cluster_id() == list.cluster_id() &&
-      candidate.controller().blocklist_sequence() > list.controller().blocklist_sequence()) {
-    list = candidate;
-  }
+  if (IsNewerList(candidate, list)) list = candidate;
+}
+
+RoutingTable MakeLossReport(RoutingTable held_list, const internal::BlocklistDelta& lost) {
+  held_list.clear_blocklist();
+  held_list.clear_blocklist_content();
+  *held_list.mutable_blocklist_delta() = lost;
+  return held_list;
 }
 
 }  // namespace
@@ -74,16 +84,28 @@ BlocklistFollower::Worker::Handler BlocklistFollower::MakeHandler(Worker& worker
 absl::Status BlocklistFollower::ApplyNewestList(const RoutingTable& table) {
   RoutingTable list = MakeList(table, GetBlocklistRecord(table));
   absl::ReleasableMutexLock reference_lock(&mutex_);
-  const bool is_verified = reference_list_ && reference_list_->cluster_id() == list.cluster_id();
+  bool is_verified = reference_list_ && reference_list_->cluster_id() == list.cluster_id();
   if (is_verified) KeepNewerList(*reference_list_, list);
   reference_lock.Release();
   const TableStorage& storage = sources_.saved_list;
-  if (storage.load_table != nullptr) {
-    if (!saved_list_) saved_list_ = storage.load_table().value_or(RoutingTable());
-    KeepNewerList(*saved_list_, list);
+  if (storage.load_table != nullptr && !saved_list_) {
+    saved_list_ = storage.load_table().value_or(RoutingTable());
   }
+  const bool is_saved_newer = saved_list_ && IsNewerList(*saved_list_, list);
+  // Before the verification, it is normal for the table to be older than the saved list.
+  if (is_saved_newer && !is_verified) list = *saved_list_;
 
-  const absl::StatusOr<BlocklistPointer> blocklist = LoadList(list, table);
+  absl::StatusOr<BlocklistPointer> blocklist = LoadList(list, table);
+  const internal::BlocklistDelta lost =
+      blocklist.ok() ? FindLostTakedowns(**blocklist, table) : internal::BlocklistDelta();
+  RoutingTable report;
+  if (saved_list_ && (lost.ByteSizeLong() > 0 || (is_saved_newer && is_verified))) {
+    if (blocklist.ok()) report = MakeLossReport(*saved_list_, lost);
+    // Unless its own list is newer, a router relies on the nodes that apply the table's.
+    is_verified &= is_saved_newer;
+    list = *saved_list_;
+    blocklist = LoadList(list, table);
+  }
   if (!blocklist.ok()) {
     spdlog::warn("cannot load the blocklist: {}", blocklist.status());
     GetCounter("lockstep_failed_blocklist_loads_total", "Blocklist loads that will be retried.")
@@ -99,10 +121,37 @@ absl::Status BlocklistFollower::ApplyNewestList(const RoutingTable& table) {
     const absl::MutexLock lock(&mutex_);
     verified_list_ = is_verified ? std::optional(std::move(list)) : std::nullopt;
   }
-  if (*blocklist == blocklist_ && is_verified == is_verified_) return absl::OkStatus();
-  blocklist_ = *blocklist;
-  is_verified_ = is_verified;
-  on_blocklist_(blocklist_, is_verified_);
+  if (*blocklist != blocklist_ || is_verified != is_verified_) {
+    blocklist_ = *blocklist;
+    is_verified_ = is_verified;
+    on_blocklist_(blocklist_, is_verified_);
+  }
+  return ReportLostTakedowns(report);
+}
+
+internal::BlocklistDelta BlocklistFollower::FindLostTakedowns(const Blocklist& current,
+                                                              const RoutingTable& table) {
+  if (!saved_list_ || saved_list_->cluster_id() != current.GetClusterId() ||
+      GetBlocklistDigest(*saved_list_) == current.GetDigest() ||
+      !MustIncludeEntries(current.GetRecord(), GetBlocklistRecord(*saved_list_))) {
+    return {};
+  }
+  // After a long absence, `gc` and the cache may both have deleted the blobs.
+  const absl::StatusOr<BlocklistPointer> held = LoadList(*saved_list_, table);
+  if (held.ok()) return ListMissingEntries(current, **held);
+  spdlog::warn("cannot compare the saved blocklist with the cluster's: {}", held.status());
+  return {};
+}
+
+absl::Status BlocklistFollower::ReportLostTakedowns(const RoutingTable& report) {
+  const bool has_loss = !report.cluster_id().empty();
+  if (!has_loss && !has_reported_loss_) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(sources_.report_lost_takedowns(report.SerializeAsString()));
+  if (!std::exchange(has_reported_loss_, has_loss)) {
+    spdlog::warn(
+        "the cluster's blocklist lacks changes of the saved one; waiting for the leader to merge "
+        "them");
+  }
   return absl::OkStatus();
 }
 
@@ -130,7 +179,12 @@ absl::Status BlocklistFollower::ReadStoredList(const RoutingTable& table) {
   absl::Status status = sequence.ok() && *sequence > record.sequence()
                             ? log.ReadRecord(*sequence, record)
                             : sequence.status();
-  if (status.ok()) status = CheckStoredEpoch(table);
+  bool is_behind = false;
+  // After the list, because a recovered cluster writes its table first.
+  if (status.ok()) {
+    status = CheckStoredTable(table);
+    is_behind = absl::IsAborted(status);
+  }
   if (status.ok()) {
     AddReferenceList(MakeList(table, record));
   } else {
@@ -139,24 +193,31 @@ absl::Status BlocklistFollower::ReadStoredList(const RoutingTable& table) {
   const absl::MutexLock lock(&mutex_);
   if (GetClusterIdentity(*table_) == GetClusterIdentity(table)) {
     has_store_list_ = status.ok();
-    peer_time_ = TimePoint();
+    // A node's list says nothing about the epoch.
+    peer_time_ = is_behind ? TimePoint::max() : TimePoint();
   }
   return status;
 }
 
-absl::Status BlocklistFollower::CheckStoredEpoch(const RoutingTable& table) const {
+absl::Status BlocklistFollower::CheckStoredTable(const RoutingTable& table) const {
   RoutingTable stored;
   const absl::Status status =
       RecordLog::OpenTableLog(sources_.store, table.cluster_id()).ReadLatest(stored);
   // The leader supersedes a corrupt record.
   if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
   const absl::MutexLock lock(&mutex_);
-  if (stored.controller().recovery_count() < table_->controller().recovery_count() ||
-      stored.epoch() <= table_->epoch()) {
+  if (!status.ok() || stored.number() == 0 ||
+      stored.controller().recovery_count() < table_->controller().recovery_count()) {
     return absl::OkStatus();
   }
-  return absl::UnavailableError(fmt::format(
-      "the store has epoch {}, and this process only epoch {}", stored.epoch(), table_->epoch()));
+  if (GetClusterIdentity(stored) != GetClusterIdentity(*table_)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "a cluster that was started with --recover-cluster-id {} has written to this store",
+        table.cluster_id()));
+  }
+  if (stored.epoch() <= table_->epoch()) return absl::OkStatus();
+  return absl::AbortedError(fmt::format("the store has epoch {}, and this process only epoch {}",
+                                        stored.epoch(), table_->epoch()));
 }
 
 absl::Status BlocklistFollower::ReadPeerList(const RoutingTable& table) {

@@ -25,12 +25,15 @@ struct BlocklistSources {
   // Calls BlocklistFollower::GetVerifiedList in the process at `peer_address`.
   std::function<absl::StatusOr<internal::RoutingTable>(const std::string& peer_address)>
       fetch_peer_list;
-  // Where a router keeps its newest list. Unset for a node.
+  // Where the process keeps its newest list. May be unset, together with the next field.
   TableStorage saved_list;
+  // Publishes a value of kLostTakedownsKeyPrefix without blocking. It is repeated after an error.
+  std::function<absl::Status(std::string report)> report_lost_takedowns;
 };
 
 // Loads the newest of the table's blocklist, the store's and the saved one, which differ after a
-// restore. It uses its own tasks, and retries until it has the list.
+// restore. It keeps the saved list while the newest one has lost takedowns; see lost_takedowns.h.
+// It uses its own tasks, and retries until it has the list.
 //
 // etcd and every data directory may have been restored from a backup while the process was stopped.
 // So a list is verified only once the process has compared it with the store's or, if the store
@@ -58,9 +61,16 @@ class BlocklistFollower {
   absl::Status ApplyNewestList(const internal::RoutingTable& table);
   absl::StatusOr<BlocklistPointer> LoadList(const internal::RoutingTable& list,
                                             const internal::RoutingTable& table);
+  // Returns the entries of the saved list that `current` should have and lacks.
+  internal::BlocklistDelta FindLostTakedowns(const Blocklist& current,
+                                             const internal::RoutingTable& table);
+  // An empty `report` withdraws the last one.
+  absl::Status ReportLostTakedowns(const internal::RoutingTable& report);
   absl::Status ReadStoredList(const internal::RoutingTable& table);
-  // Fails while the store has a later activation than the process, which must not answer then.
-  absl::Status CheckStoredEpoch(const internal::RoutingTable& table) const
+  // Fails with ABORTED while the store has a later activation than the process, which must not
+  // answer then, and with FAILED_PRECONDITION if a cluster that continues this one writes the
+  // store's list.
+  absl::Status CheckStoredTable(const internal::RoutingTable& table) const
       ABSL_LOCKS_EXCLUDED(mutex_);
   // Has no effect before `peer_time_`, or once there is a reference list.
   absl::Status ReadPeerList(const internal::RoutingTable& table);
@@ -75,7 +85,8 @@ class BlocklistFollower {
   // The newest list that the store or a peer has returned for the cluster of `table_`.
   std::optional<internal::RoutingTable> reference_list_ ABSL_GUARDED_BY(mutex_);
   std::optional<internal::RoutingTable> verified_list_ ABSL_GUARDED_BY(mutex_);
-  // When the first read of the store has failed or timed out.
+  // When the first read of the store has failed or timed out. Never while the store has a later
+  // epoch.
   TimePoint peer_time_ ABSL_GUARDED_BY(mutex_);
   bool has_store_list_ ABSL_GUARDED_BY(mutex_) = false;
 
@@ -83,6 +94,7 @@ class BlocklistFollower {
   std::optional<internal::RoutingTable> saved_list_;
   BlocklistPointer blocklist_;
   bool is_verified_ = false;
+  bool has_reported_loss_ = false;
 
   TableSaver saver_{scheduler_, sources_.saved_list.save_table};
   Worker list_loader_;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/blocklist/blocklist_follower.h"
+#include "cluster/blocklist/lost_takedowns.h"
 #include "cluster/blocklist/record_log.h"
 #include "common/digest.h"
 #include "common/testing/assertions.h"
@@ -125,6 +126,41 @@ TEST(BlocklistFollowerTest, RetriesUntilTheBlobExists) {
   EXPECT_FALSE(follower.GetVerifiedList().ok());
   ASSERT_OK(store::PutBlob(*store, SerializeBlockedIds(ids)));
   EXPECT_TRUE(WaitUntil([&] { return has_ids && follower.GetVerifiedList().ok(); }));
+}
+
+TEST(BlocklistFollowerTest, ListOfANodeDoesNotVerifyAnEpochThatTheStoreHasSuperseded) {
+  const store::TestStore store;
+  internal::RoutingTable table;
+  table.set_cluster_id("cluster");
+  table.add_nodes();
+  table.set_number(2);
+  table.set_epoch(2);
+  ASSERT_OK(RecordLog::OpenTableLog(*store, "cluster").AppendRecord(2, table));
+  internal::RoutingTable old_table = table;
+  old_table.set_epoch(1);
+  BlocklistFollower follower(
+      {GetThreadScheduler(), *store, nullptr, [&](const auto&) { return old_table; }},
+      [](const auto&, bool) {});
+  follower.FollowTable(std::make_shared<internal::RoutingTable>(old_table));
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  EXPECT_FALSE(follower.GetVerifiedList().ok());
+  follower.FollowTable(std::make_shared<internal::RoutingTable>(table));
+  EXPECT_TRUE(WaitUntil([&] { return follower.GetVerifiedList().ok(); }));
+}
+
+TEST(LostTakedownsTest, MergedReportsRestoreExactlyTheHeldEntries) {
+  BlockedItems held = {{1, 2}, {"-7", "9", "shared"}};
+  for (int index = 0; index < 30'000; ++index)
+    held.string_ids.push_back(fmt::format("sku-{:06}", index));
+  BlockedItems current = {{1, 3}, {"shared"}};
+  for (int round = 0; round < 2; ++round) {
+    const internal::BlocklistDelta missing =
+        ListMissingEntries(Blocklist(current), Blocklist(held));
+    EXPECT_GT(missing.ByteSizeLong(), 0);
+    current = ApplyBlocklistChanges(current, missing);
+  }
+  EXPECT_EQ(current, (BlockedItems{{1, 2, 3}, held.string_ids}));
+  EXPECT_EQ(ListMissingEntries(Blocklist(current), Blocklist(held)).ByteSizeLong(), 0);
 }
 
 TEST(RecordLogTest, ReadsTheLatestRecordOfEitherFormatAndWritesANumberOnce) {

@@ -55,7 +55,7 @@ class Member {
   // Returns whether the member has a table or has read etcd at least once.
   virtual bool IsInitialized() const = 0;
 
-  // Replaces the serialized report under `key_prefix`, which is kNodeKeyPrefix or kRouterKeyPrefix,
+  // Replaces the serialized report under `key_prefix`, a prefix of cluster/etcd/keys.h,
   // without blocking. Only changes are written, and reports that arrive during a write are
   // coalesced. All reports share one lease, which is not taken before the first.
   virtual void PublishReport(const std::string& key_prefix, std::string report) = 0;

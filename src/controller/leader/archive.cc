@@ -5,7 +5,6 @@
 #include "common/backoff.h"
 #include "common/digest.h"
 #include "controller/core/status.h"
-#include "controller/leader/lost_cluster.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::controller {
@@ -85,14 +84,13 @@ absl::Status Archive::MergeReplacedCluster(const std::string& cluster_id) {
 }
 
 absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request) {
+  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckNoLostCluster());
   const TaskMutexLock lock(&update_mutex_);
   // A replacement is the remedy for a lost list.
   const absl::Status status = PrepareBlocklist();
   if (!absl::IsDataLoss(status) || !(request.replace() || request.replace_without_unblocking())) {
     LOCKSTEP_RETURN_IF_ERROR(status);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(store_, *state, MissingNodeLimit::kAny));
   LOCKSTEP_RETURN_IF_ERROR(tables_.CheckStoreOwnership());
   return blocklist_.UpdateList(request);
 }
@@ -147,6 +145,10 @@ void Archive::RunLoop(const std::stop_token& stop_token) {
     absl::Status status = RecoverState();
     if (status.ok() && scheduler_.GetTime() >= reconcile_time) {
       status = ReconcileBlocklist().status();
+      if (status.ok()) {
+        const TaskMutexLock lock(&update_mutex_);
+        status = blocklist_.MergeLostTakedowns();
+      }
       if (status.ok()) status = RestoreVersionNames(leader_, store_);
       if (status.ok()) reconcile_time = scheduler_.GetTime() + kReconcileInterval;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "absl/synchronization/mutex.h"
 #include "controller/leader/blocklist_archive.h"
@@ -13,6 +14,8 @@ namespace lockstep::controller {
 struct ArchiveOptions {
   // Unless this is empty, a cluster that has never activated a version continues this one.
   std::string recovered_cluster_id;
+  // Those of this controller.
+  std::vector<std::string> etcd_endpoints;
   // A new cluster starts with the union of the other clusters' blocklists.
   bool inherits_other_blocklists = false;
   // A new cluster starts with an empty blocklist. Overrides inherits_other_blocklists.
@@ -60,7 +63,7 @@ class Archive {
   TaskScheduler& scheduler_ = leader_.GetScheduler();
   store::Store& store_;
   const ArchiveOptions options_;
-  TableArchive tables_{leader_, store_, options_.recovered_cluster_id};
+  TableArchive tables_{leader_, store_, options_.recovered_cluster_id, options_.etcd_endpoints};
 
   // Held during store I/O.
   TaskMutex update_mutex_{scheduler_};

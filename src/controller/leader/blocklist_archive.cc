@@ -5,7 +5,9 @@
 #include <filesystem>
 #include <set>
 
+#include "cluster/blocklist/lost_takedowns.h"
 #include "cluster/blocklist/record_log.h"
+#include "cluster/cluster_identity.h"
 
 namespace lockstep::controller {
 namespace {
@@ -150,6 +152,29 @@ absl::Status BlocklistArchive::ReplayEarlyUpdates(const std::string& replaced_cl
         fmt::format(
             "cannot apply the blocklist update {} (to discard it, delete it from the store)",
             object.key)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status BlocklistArchive::MergeLostTakedowns() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto reports, leader_.ReadLostTakedowns());
+  for (const internal::RoutingTable& report : reports) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+    if (report.cluster_id() != cluster::GetClusterIdentity(*state->snapshot.table)) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const ListPointer list, ReconcileWith(*state));
+    const internal::BlocklistRecord held = cluster::GetBlocklistRecord(report);
+    if (!cluster::MustIncludeEntries(list->record, held)) continue;
+    BlockedItems items = cluster::ApplyBlocklistChanges(list->items, held.delta());
+    if (items == list->items && list->record.sequence() >= held.sequence()) continue;
+    spdlog::warn("restoring {} blocked ids that etcd and the store have lost",
+                 items.CountEntries() - list->items.CountEntries());
+    // The process accepts only a successor of its own list.
+    LoadedList previous = *list;
+    previous.record.set_sequence(std::max(list->record.sequence(), held.sequence()));
+    previous.record.set_removal_count(std::max(list->record.removal_count(), held.removal_count()));
+    const auto request =
+        MakeInternalRequest(fmt::format("lost-takedowns-{}", previous.record.sequence() + 1));
+    LOCKSTEP_RETURN_IF_ERROR(WriteList(*state, previous, std::move(items), request).status());
   }
   return absl::OkStatus();
 }

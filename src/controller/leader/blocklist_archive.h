@@ -37,6 +37,9 @@ class BlocklistArchive {
   // Their callers did not know this list, so a replacement only adds ids. Safe to repeat.
   absl::Status ReplayEarlyUpdates(const std::string& replaced_cluster_id);
 
+  // Adds the entries that processes report as lost; see cluster/blocklist/lost_takedowns.h.
+  absl::Status MergeLostTakedowns();
+
  private:
   struct LoadedList {
     internal::BlocklistRecord record;

@@ -143,6 +143,16 @@ std::optional<std::string> Leader::FetchPeerBlob(const Snapshot& snapshot,
   return std::nullopt;
 }
 
+absl::StatusOr<std::vector<internal::RoutingTable>> Leader::ReadLostTakedowns() const {
+  const auto listing = coordinator_.ListPrefix(cluster::kLostTakedownsKeyPrefix);
+  if (!listing.ok()) return absl::UnavailableError(listing.status().message());
+  std::vector<internal::RoutingTable> reports;
+  for (const cluster::EtcdEntry& entry : listing->entries) {
+    if (!reports.emplace_back().ParseFromString(entry.value)) reports.pop_back();
+  }
+  return reports;
+}
+
 void Leader::RunLoop(const std::stop_token& stop_token) {
   absl::Status last_status;
   while (!stop_token.stop_requested()) {
@@ -260,7 +270,8 @@ absl::Status Leader::AdvanceRecovery(const EtcdView& view) {
     PublishRecovery(view, wait);
     return absl::UnavailableError(wait);
   }
-  if (const std::optional<internal::RoutingTable> table = recovery.MakeRecoveredTable()) {
+  if (const std::optional<internal::RoutingTable> table =
+          recovery.MakeRecoveredTable(view.reports)) {
     LOCKSTEP_RETURN_IF_ERROR(CommitTable(view, *table));
     spdlog::warn("etcd was behind: adopted epoch {} of cluster {} in place of epoch {}",
                  table->epoch(), table->cluster_id(), view.table->epoch());

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "controller/core/core.h"
 #include "controller/leader/election.h"
@@ -75,6 +76,9 @@ class Leader {
   // Returns the verified content of `blob` if a node or a router has it.
   std::optional<std::string> FetchPeerBlob(const Snapshot& snapshot,
                                            const internal::BlobReference& blob) const;
+
+  // Returns the values below cluster::kLostTakedownsKeyPrefix.
+  absl::StatusOr<std::vector<internal::RoutingTable>> ReadLostTakedowns() const;
 
   // Returns whether etcd has been read.
   bool IsInitialized() const { return mirror_.GetRevision() > 0; }

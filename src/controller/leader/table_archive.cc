@@ -28,8 +28,10 @@ constexpr Duration kSaveTimeout = 45s;
 bool HasUnsavedChanges(const internal::RoutingTable& table, const internal::RoutingTable& saved) {
   const auto summarize = [](const internal::RoutingTable& candidate) {
     const internal::ControllerState& state = candidate.controller();
+    // FindLostCluster needs the nodes that have joined.
     return std::tuple(candidate.epoch(), state.command_count(), state.recovery_count(),
-                      candidate.has_next(), candidate.has_next_upsert());
+                      candidate.has_next(), candidate.has_next_upsert(),
+                      candidate.epoch() > 0 ? candidate.nodes_size() : 0);
   };
   return summarize(table) != summarize(saved);
 }
@@ -67,10 +69,12 @@ bool IsSuccessorInEtcd(const internal::RoutingTable& stored, const Snapshot& sna
 
 }  // namespace
 
-TableArchive::TableArchive(Leader& leader, store::Store& store, std::string recovered_cluster_id)
+TableArchive::TableArchive(Leader& leader, store::Store& store, std::string recovered_cluster_id,
+                           std::vector<std::string> etcd_endpoints)
     : leader_(leader),
       store_(store),
       recovered_cluster_id_(std::move(recovered_cluster_id)),
+      etcd_endpoints_(std::move(etcd_endpoints)),
       task_(scheduler_.StartTask("table-archive", std::bind_front(&TableArchive::RunLoop, this))) {}
 
 absl::StatusOr<LeaderStatePointer> TableArchive::GetRecoveredState() {
@@ -88,7 +92,39 @@ absl::Status TableArchive::CheckStoreOwnership() {
   const TaskMutexLock lock(&store_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   next_read_time_ = TimePoint();
-  return ReadStore(*state);
+  LOCKSTEP_RETURN_IF_ERROR(ReadStore(*state));
+  const cluster::TablePointer& table = state->snapshot.table;
+  if (GetProgress().saved_table->controller().recovery_count() ==
+      table->controller().recovery_count()) {
+    return absl::OkStatus();
+  }
+  return SaveTable(table);
+}
+
+absl::Status TableArchive::CheckNoLostCluster() {
+  LOCKSTEP_ASSIGN_OR_RETURN(LeaderStatePointer state, leader_.GetState());
+  if (MustContinueCluster(*state)) LOCKSTEP_RETURN_IF_ERROR(GetRecoveredState().status());
+  const TimePoint deadline = state->term_start_time + TableRecovery::kPeerTimeout;
+  while (true) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
+    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<LostCluster> lost,
+                              FindLostCluster(store_, state->snapshot, etcd_endpoints_));
+    if (!lost) return absl::OkStatus();
+    if (lost->is_resumable) {
+      LOCKSTEP_RETURN_IF_ERROR(OfferClusterTable(*state, std::move(lost->table)));
+      return absl::UnavailableError(lost->description);
+    }
+    if (scheduler_.GetTime() >= deadline) return lost->refusal;
+    // UNAVAILABLE would count against the time for which the client looks for a leader.
+    const int node_count = state->snapshot.table->nodes_size();
+    const auto has_changed = [&](const LeaderState& current) {
+      const internal::RoutingTable& table = *current.snapshot.table;
+      return is_shutting_down_ || table.epoch() > 0 || table.nodes_size() != node_count;
+    };
+    LOCKSTEP_ASSIGN_OR_RETURN(state,
+                              leader_.WaitForState(deadline - scheduler_.GetTime(), has_changed));
+    if (is_shutting_down_) return absl::UnavailableError("the leader is stopping");
+  }
 }
 
 absl::StatusOr<uint64_t> TableArchive::RunCommand(const v1::CommandHeader& header,
@@ -101,10 +137,8 @@ absl::StatusOr<uint64_t> TableArchive::RunCommand(const v1::CommandHeader& heade
 
 absl::StatusOr<uint64_t> TableArchive::ApplyCommand(const v1::CommandHeader& header,
                                                     const CommandFunction& command) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  if (MustContinueCluster(*state)) LOCKSTEP_RETURN_IF_ERROR(GetRecoveredState().status());
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster());
   if (const auto rollout_id = receipts_.FindRolloutId(header.request_id())) return *rollout_id;
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(store_, *state));
   return leader_.RunCommand(header, [&](TableUpdate& update) {
     update.GetMutableState().set_command_count(update.GetState().command_count() + 1);
     return command(update);
@@ -178,13 +212,12 @@ absl::Status TableArchive::Synchronize() {
   if (!state->recovery_wait.empty()) return absl::OkStatus();
   if (table->epoch() > 0) has_seen_epoch_ = true;
   if (MustContinueCluster(*state)) return ContinueCluster(*state);
-  if (!HasUnsavedChanges(*table, *GetProgress().saved_table)) return absl::OkStatus();
-  const absl::Status status = SaveTable(table);
-  if (status.ok()) return absl::OkStatus();
-  // The write may have succeeded all the same.
-  next_read_time_ = TimePoint();
-  if (absl::IsAlreadyExists(status)) return absl::UnavailableError(status.message());
-  return MapStoreError(status);
+  if (table->epoch() > 0 && !has_saved_endpoints_) {
+    LOCKSTEP_RETURN_IF_ERROR(SaveEtcdEndpoints(store_, table->cluster_id(), etcd_endpoints_));
+    has_saved_endpoints_ = true;
+  }
+  return HasUnsavedChanges(*table, *GetProgress().saved_table) ? SaveTable(table)
+                                                               : absl::OkStatus();
 }
 
 absl::Status TableArchive::ReadStore(const LeaderState& state) {
@@ -220,9 +253,9 @@ absl::Status TableArchive::ReadStore(const LeaderState& state) {
   if (is_foreign &&
       stored.table.controller().recovery_count() >= table.controller().recovery_count()) {
     stored.status = absl::FailedPreconditionError(fmt::format(
-        "a cluster that was started with --recover-cluster-id {} has written to this store; stop "
-        "one of the two, and if this one remains, delete {}",
-        table.cluster_id(), log.GetPrefix()));
+        "a cluster that was started with --recover-cluster-id {0} has written to this store; stop "
+        "one of the two, and if this one remains, delete {1}{0}/, which has the other's blocklist",
+        table.cluster_id(), store::kControlPrefix));
   }
   if (!stored.status.ok() || is_foreign) stored.table.Clear();
   // Nodes and routers hold the table too, so the next record may supersede a corrupt one.
@@ -239,6 +272,7 @@ absl::Status TableArchive::ReadStore(const LeaderState& state) {
   LOCKSTEP_RETURN_IF_ERROR(leader_.OfferStoredTable(state.term, std::move(stored)));
   LOCKSTEP_RETURN_IF_ERROR(status);
   latest_sequence_ = sequence;
+  has_saved_endpoints_ = false;
   next_read_time_ = scheduler_.GetTime() + kReadInterval;
   SetProgress({state.term, cluster::GetClusterIdentity(table), saved_table});
   return absl::OkStatus();
@@ -249,11 +283,20 @@ absl::Status TableArchive::SaveTable(const cluster::TablePointer& table) {
   const auto is_in_table = [&](uint64_t hash) {
     return std::ranges::count(receipts.request_hashes(), hash) > 0;
   };
+  absl::Status status;
   if (!std::ranges::all_of(receipts_.ListUnsavedReceipts().request_hashes(), is_in_table)) {
-    LOCKSTEP_RETURN_IF_ERROR(receipts_.SaveReceipts());
+    status = receipts_.SaveReceipts();
   }
-  LOCKSTEP_RETURN_IF_ERROR(
-      RecordLog::OpenTableLog(store_, table->cluster_id()).AppendRecord(table->number(), *table));
+  if (status.ok()) {
+    status =
+        RecordLog::OpenTableLog(store_, table->cluster_id()).AppendRecord(table->number(), *table);
+  }
+  if (!status.ok()) {
+    // The write may have succeeded all the same.
+    next_read_time_ = TimePoint();
+    return absl::IsAlreadyExists(status) ? absl::UnavailableError(status.message())
+                                         : MapStoreError(status);
+  }
   latest_sequence_ = table->number();
   receipts_.AddReceipts(receipts);
   Progress progress = GetProgress();
@@ -267,32 +310,40 @@ bool TableArchive::MustContinueCluster(const LeaderState& state) const {
 }
 
 absl::Status TableArchive::ContinueCluster(const LeaderState& state) {
-  StoredTable stored;
+  internal::RoutingTable table;
   const absl::Status status =
-      RecordLog::OpenTableLog(store_, recovered_cluster_id_).ReadLatest(stored.table);
+      RecordLog::OpenTableLog(store_, recovered_cluster_id_).ReadLatest(table);
   if (absl::IsDataLoss(status)) {
     return absl::DataLossError(fmt::format(
         "--recover-cluster-id: {}; delete it to continue from the table before it", status));
   }
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
-  if (stored.table.epoch() == 0) {
+  if (table.epoch() == 0) {
     return absl::NotFoundError(
         fmt::format("--recover-cluster-id: store {} has no valid table of {}", store_.GetUri(),
                     recovered_cluster_id_));
   }
   // The flag may be left from the last recovery, whose nodes then get time to refill etcd.
-  if (stored.table.controller().recovery_count() > 0) {
-    const absl::Status wait = CheckNoLostCluster(store_, state);
-    if (absl::IsUnavailable(wait)) return wait;
+  if (table.controller().recovery_count() > 0 &&
+      state.snapshot.now < state.term_start_time + TableRecovery::kPeerTimeout) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<LostCluster> lost,
+                              FindLostCluster(store_, state.snapshot, etcd_endpoints_));
+    if (lost) return absl::UnavailableError(lost->description);
   }
-  DetachProcesses(stored.table);
-  internal::ControllerState& controller = *stored.table.mutable_controller();
+  DetachProcesses(table);
+  internal::ControllerState& controller = *table.mutable_controller();
   controller.set_recovery_count(controller.recovery_count() + 1);
   controller.set_recovery_id(fmt::format("{:016x}", scheduler_.DrawRandomBits()));
-  stored.cluster_id = cluster::GetClusterIdentity(stored.table);
-  stored.min_table_number = stored.table.number();
-  LOCKSTEP_RETURN_IF_ERROR(leader_.OfferStoredTable(state.term, std::move(stored)));
+  LOCKSTEP_RETURN_IF_ERROR(OfferClusterTable(state, std::move(table)));
   return absl::UnavailableError("the leader is recovering the cluster from the store");
+}
+
+absl::Status TableArchive::OfferClusterTable(const LeaderState& state,
+                                             internal::RoutingTable table) {
+  StoredTable stored{.cluster_id = cluster::GetClusterIdentity(table),
+                     .min_table_number = table.number()};
+  stored.table = std::move(table);
+  return leader_.OfferStoredTable(state.term, std::move(stored));
 }
 
 bool TableArchive::WaitUntilSaved(const LeaderState& state, uint64_t epoch, uint64_t command_count,

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <string>
+#include <vector>
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/cluster_identity.h"
@@ -18,13 +19,19 @@ class TableArchive {
  public:
   // `leader` and `store` must outlive the archive. Unless `recovered_cluster_id` is empty, a
   // cluster that has never activated a version continues that one.
-  TableArchive(Leader& leader, store::Store& store, std::string recovered_cluster_id);
+  TableArchive(Leader& leader, store::Store& store, std::string recovered_cluster_id,
+               std::vector<std::string> etcd_endpoints);
 
   // Returns the leader's state, once that includes what the store has. May read the store.
   absl::StatusOr<LeaderStatePointer> GetRecoveredState();
   // Reads the store, and fails if a cluster that continues this one has written to it. The two
-  // would share one log of blocklists.
+  // would share one log of blocklists. On success, the store's table has this cluster's identity
+  // or none, so that another cluster can make the same check.
   absl::Status CheckStoreOwnership();
+  // Precedes each command. Fails if the cluster only stands in for one that etcd has lost, and
+  // resumes that one if it can; see LostCluster. Blocks for up to TableRecovery::kPeerTimeout, in
+  // which the missing nodes may register.
+  absl::Status CheckNoLostCluster();
 
   // ApplyCommand, and then WaitForCommands.
   absl::StatusOr<uint64_t> RunCommand(const v1::CommandHeader& header,
@@ -67,6 +74,8 @@ class TableArchive {
   bool MustContinueCluster(const LeaderState& state) const;
   // Never returns OK: on success the leader starts a new term.
   absl::Status ContinueCluster(const LeaderState& state);
+  // Starts a term whose recovery considers `table`, which is of another cluster than `state`.
+  absl::Status OfferClusterTable(const LeaderState& state, internal::RoutingTable table);
   bool WaitUntilSaved(const LeaderState& state, uint64_t epoch, uint64_t command_count,
                       Duration timeout) const;
   Progress GetProgress() const;
@@ -76,6 +85,7 @@ class TableArchive {
   TaskScheduler& scheduler_ = leader_.GetScheduler();
   store::Store& store_;
   const std::string recovered_cluster_id_;
+  const std::vector<std::string> etcd_endpoints_;
   std::atomic<bool> is_shutting_down_ = false;
   // Ends the effect of `recovered_cluster_id_`.
   std::atomic<bool> has_seen_epoch_ = false;
@@ -85,6 +95,7 @@ class TableArchive {
   ReceiptLog receipts_{store_, "table-receipts"};
   uint64_t latest_sequence_ ABSL_GUARDED_BY(store_mutex_) = 0;
   TimePoint next_read_time_ ABSL_GUARDED_BY(store_mutex_);
+  bool has_saved_endpoints_ ABSL_GUARDED_BY(store_mutex_) = false;
 
   mutable absl::Mutex mutex_;
   const std::unique_ptr<TaskCondition> progress_changed_ = scheduler_.CreateCondition();

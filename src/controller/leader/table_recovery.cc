@@ -47,8 +47,10 @@ void TableRecovery::RecordPeerTable(const std::string& address, internal::Routin
   answered_addresses_.insert(address);
   if (table.number() == 0) return;
   const std::string conflicting_id = std::exchange(*table.mutable_conflicting_cluster_id(), "");
+  const uint64_t epoch = table.epoch();
   Evidence& evidence =
       RecordTable(std::make_shared<const internal::RoutingTable>(std::move(table)));
+  evidence.peer_epoch = std::max(evidence.peer_epoch, epoch);
   evidence.holder_addresses.insert(address);
   if (!conflicting_id.empty()) evidence.conflicting_cluster_ids[address] = conflicting_id;
 }
@@ -148,7 +150,8 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
       FormatNames(names));
 }
 
-std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable() const {
+std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable(
+    const Reports& reports) const {
   if (!HasEtcdLostWrites()) return std::nullopt;
   const Evidence& best = GetBestCluster();
   internal::RoutingTable table = *best.table;
@@ -164,9 +167,16 @@ std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable() const 
   }
   table.set_number(std::max(best.highest_number, etcd_table_->number() + 1));
   // The epoch of a discarded or corrupt table must not be used for another version.
-  if (const uint64_t lost_epoch = table.number() / kTableNumbersPerEpoch;
-      lost_epoch > table.epoch()) {
-    table.set_epoch(lost_epoch + 1);
+  const uint64_t lost_epoch = table.number() / kTableNumbersPerEpoch;
+  uint64_t epoch = lost_epoch > table.epoch() ? lost_epoch + 1 : table.epoch();
+  // Nor must one that only lost disks had. A silent node may return with a later, acknowledged
+  // epoch, which must then win.
+  if (best.has_stored_table && best.peer_epoch < table.epoch() &&
+      FindSilentNodes(reports).empty()) {
+    epoch += kSkippedEpochCount;
+  }
+  if (epoch > table.epoch()) {
+    table.set_epoch(epoch);
     table.set_number(table.epoch() * kTableNumbersPerEpoch);
     state.set_activation_table_number(table.number());
   }

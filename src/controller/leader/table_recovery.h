@@ -39,6 +39,9 @@ class TableRecovery {
  public:
   static constexpr Duration kStoreTimeout = std::chrono::seconds(5);
   static constexpr Duration kPeerTimeout = std::chrono::seconds(10);
+  // An activation is served before the store has it. A recovery from the store alone skips this
+  // many epochs, far more than the commands that can time out during one outage of the store.
+  static constexpr uint64_t kSkippedEpochCount = 1'000'000;
 
   TableRecovery(cluster::TablePointer etcd_table, TimePoint start_time);
 
@@ -56,7 +59,7 @@ class TableRecovery {
 
   const cluster::TablePointer& GetBestTable() const { return GetBestCluster().table; }
   // Returns the table to commit, or nothing if etcd has lost no write.
-  std::optional<internal::RoutingTable> MakeRecoveredTable() const;
+  std::optional<internal::RoutingTable> MakeRecoveredTable(const Reports& reports) const;
 
  private:
   // What is known of one cluster identity.
@@ -64,6 +67,8 @@ class TableRecovery {
     cluster::TablePointer table = std::make_shared<const internal::RoutingTable>();
     // The table with the latest blocklist.
     cluster::TablePointer blocklist_table = table;
+    // The highest epoch in a table of a node or a router.
+    uint64_t peer_epoch = 0;
     uint64_t highest_number = 0;
     std::set<std::string> holder_addresses;
     // By address, for the holders that have found another cluster in their etcd.

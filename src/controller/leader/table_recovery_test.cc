@@ -37,7 +37,7 @@ StoredTable MakeStoredTable(const RoutingTable& table) {
 }
 
 RoutingTable GetRecoveredTable(const TableRecovery& recovery) {
-  return recovery.MakeRecoveredTable().value_or(RoutingTable());
+  return recovery.MakeRecoveredTable({}).value_or(RoutingTable());
 }
 
 TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStoreAndOneNode) {
@@ -48,7 +48,7 @@ TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStoreAndOneNode) {
   EXPECT_THAT(recovery.DescribeWait({}, kOverdueTime), HasSubstr("nodes a, b, c"));
   recovery.RecordPeerTable("b", MakeTable(2, 5, 20));
   EXPECT_EQ(recovery.DescribeWait({}, kStartTime), "");
-  EXPECT_FALSE(recovery.MakeRecoveredTable());
+  EXPECT_FALSE(recovery.MakeRecoveredTable({}));
 }
 
 TEST(TableRecoveryTest, TheFirstNodeAfterAnOutageOfAllDoesNotDecideAlone) {
@@ -108,6 +108,18 @@ TEST(TableRecoveryTest, SkipsTheEpochOfACorruptRecord) {
   EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 5);
 }
 
+TEST(TableRecoveryTest, SkipsEpochsOnlyIfEveryNodeLacksTheStoredOne) {
+  TableRecovery recovery = StartRecovery(MakeTable(1, 1, 10));
+  recovery.RecordStoredTable(MakeStoredTable(MakeTable(2, 5, 10)));
+  recovery.RecordPeerTable("a", {});
+  recovery.RecordPeerTable("b", MakeTable(1, 1, 10));
+  EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2);
+  recovery.RecordPeerTable("c", {});
+  EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2 + TableRecovery::kSkippedEpochCount);
+  recovery.RecordPeerTable("router", MakeTable(2, 4, 5));
+  EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2);
+}
+
 TEST(TableRecoveryTest, TheClusterOfMostProcessesReplacesOneWithoutAnEpoch) {
   RoutingTable temporary = MakeTable(0, 9, 9, "temporary");
   temporary.mutable_nodes(1)->set_draining(true);
@@ -124,7 +136,7 @@ TEST(TableRecoveryTest, TheClusterOfMostProcessesReplacesOneWithoutAnEpoch) {
 TEST(TableRecoveryTest, NoOtherClusterReplacesOneWithAnEpoch) {
   TableRecovery recovery = StartRecovery(MakeTable(1, 1, 1));
   recovery.RecordPeerTable("a", MakeTable(9, 9, 9, "other"));
-  EXPECT_FALSE(recovery.MakeRecoveredTable());
+  EXPECT_FALSE(recovery.MakeRecoveredTable({}));
 }
 
 }  // namespace

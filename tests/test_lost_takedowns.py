@@ -1,0 +1,104 @@
+"""Takedowns that a restore of both etcd and the store has lost return from the processes' disks."""
+
+import shutil
+
+import pytest
+from harness import make_catalog, wait_until
+from harness.backups import ControlStateBackup
+
+pytestmark = pytest.mark.slow
+
+CATALOG = make_catalog()
+BUSY_EXIT_STATUS = 75
+
+
+@pytest.fixture
+def start_serving_cluster(store, start_cluster):
+    def start(**flags):
+        """v1 is active, and item 1 is blocked."""
+        store.build_version("v1", CATALOG)
+        cluster = start_cluster(**flags)
+        cluster.run_command("rollout", "v1", "--wait-for=complete")
+        cluster.run_command("blocklist", "add", 1)
+        return cluster
+
+    return start
+
+
+def restart_processes(processes):
+    for process in processes:
+        process.restart(wait_until_ready=False)
+
+
+def list_blocked_ids(cluster):
+    return set(cluster.run_command("blocklist", "list").stdout.split())
+
+
+def wait_for_one_live_node(cluster):
+    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
+
+
+def is_item_returned(cluster, router, item_id):
+    query = CATALOG.vectors[item_id]
+    return item_id in wait_until(lambda: cluster.try_search(query, 10, router), "an answer").ids
+
+
+# With more changes than one, the lost list has the higher sequence number.
+@pytest.mark.parametrize(("disk", "lost_ids"), [("empty", [2]), ("stale", [2, 4, 5])])
+def test_restore_of_etcd_and_the_store_keeps_a_takedown(
+    start_serving_cluster, tmp_path, disk, lost_ids
+):
+    cluster = start_serving_cluster(servers=3)
+    first, *others = cluster.servers
+    backup = ControlStateBackup(cluster, tmp_path)
+    first.pause()
+    shutil.copytree(first.data_directory, tmp_path / "stale-disk")
+    first.resume()
+    for item_id in lost_ids:
+        cluster.run_command("blocklist", "add", item_id)
+
+    backup.restore_state()
+    first.erase_data()
+    if disk == "stale":
+        shutil.copytree(tmp_path / "stale-disk", first.data_directory)
+    restart_processes([*cluster.etcd_members, *cluster.controllers, first])
+    wait_for_one_live_node(cluster)
+    # The change is saved, but the stopped servers cannot confirm it.
+    cluster.run_command("blocklist", "add", 3, expected_status=BUSY_EXIT_STATUS)
+    assert list_blocked_ids(cluster) == {"1", "3"}
+
+    restart_processes(others)
+    assert not is_item_returned(cluster, others[0], 2)
+    expected_ids = set(map(str, [1, 3, *lost_ids]))
+    wait_until(lambda: list_blocked_ids(cluster) == expected_ids, "the merged list")
+    cluster.run_command("blocklist", "add", 3)
+    for server in cluster.servers:
+        assert not any(is_item_returned(cluster, server, item_id) for item_id in [3, *lost_ids])
+
+    cluster.run_command("blocklist", "remove", 2)
+    others[0].restart()
+    assert is_item_returned(cluster, others[0], 2)
+
+
+def test_node_restores_more_takedowns_than_one_report_holds(start_serving_cluster, tmp_path):
+    cluster = start_serving_cluster(routers=1)
+    first, *others = cluster.nodes
+    backup = ControlStateBackup(cluster, tmp_path)
+    lost_ids = {"2", *map(str, range(10**7, 10**7 + 50_000))}
+    saved_path = others[0].data_directory / "blocklist" / "routing-table"
+    saved_list = wait_until(lambda: saved_path.exists() and saved_path.read_bytes())
+    cluster.run_command("blocklist", "add", "--file=-", input="\n".join(lost_ids))
+    wait_until(lambda: saved_path.read_bytes() != saved_list, "the node to save the list")
+
+    backup.restore_state()
+    for process in [first, *cluster.routers]:
+        process.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, first, *cluster.routers])
+    wait_for_one_live_node(cluster)
+    # The only router confirms it.
+    cluster.run_command("blocklist", "add", 3)
+
+    restart_processes(others)
+    wait_until(lambda: list_blocked_ids(cluster) == {"1", "3", *lost_ids}, "the merged list")
+    cluster.run_command("blocklist", "add", 3)
+    assert not any(is_item_returned(cluster, cluster.routers[0], item_id) for item_id in [2, 3])
