@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.shop import COLLIDING_IDS
 from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
 
@@ -360,23 +359,112 @@ def test_value_that_upserts_restored_does_not_block_rollback_of_a_catch_up(store
     assert get_active_version(cluster) == "u3"
 
 
-@mark_known_issue("the rollback compares the fields of an added item that each build recomputes")
-def test_rollback_of_a_catch_up_with_a_recomputed_attribute_is_accepted(store, start_cluster):
-    for base, name, rank in [("v1", "u1", 1), ("v2", "catch-up", 2)]:
-        build_version(store, base, "a", CATALOG.vectors, attributes={"rank": [rank] * ITEM_COUNT})
-        item = {"ids": [ITEM_COUNT], "attributes": {"rank": [rank]}}
-        build_version(store, name, "a", -FIRST_ROW.vectors, base=base, upsert=True, **item)
-    # The comparison runs only if an earlier version had upserts.
-    build_version(store, "v0", "a", CATALOG.vectors, attributes={"rank": [0] * ITEM_COUNT})
-    build_version(store, "u0", base="v0", upsert=True, ids=[0], attributes={"rank": [1]})
+def start_cluster_with_an_earlier_log(store, start_cluster, ids=None):
+    """A rollout compares the upserts of its version only if an earlier version had upserts."""
+    options = {"ids": ids, "attributes": {"rank": [0] * ITEM_COUNT}}
+    build_version(store, "v0", "a", CATALOG.vectors, **options)
+    item = {"ids": [0] if ids is None else ids[:1], "attributes": {"rank": [1]}}
+    build_version(store, "u0", base="v0", upsert=True, **item)
     cluster = start_cluster()
-    for name in ["v0", "u0", "v1", "u1"]:
+    for name in ["v0", "u0"]:
         cluster.run_command("rollout", name)
-    for name in ["v2", "catch-up"]:
-        cluster.run_command("rollout", name, "--hold")
-    cluster.run_command("activate", "catch-up")
-    result = cluster.run_command("rollback", expected_status=None)
-    check_guarantee(result.returncode == 0, result.stderr)
+    return cluster
+
+
+def activate_catch_up(cluster, base_name, name):
+    for version in [base_name, name]:
+        cluster.run_command("rollout", version, "--hold", "--accept-content-change")
+    cluster.run_command("activate", name)
+
+
+def make_fields(row_count, **attributes):
+    tags = [[f"age={attributes.pop('age')}"]] * row_count if "age" in attributes else None
+    columns = {name: [value] * row_count for name, value in attributes.items()}
+    return {"attributes": columns, "tags": tags}
+
+
+@pytest.mark.parametrize(
+    ("new_fields", "has_string_ids"),
+    [({"rank": 2}, False), ({"rank": 2}, True), ({"size": 2}, False), ({"age": 2}, False)],
+    ids=["recomputed", "string_ids", "new", "tag"],
+)
+def test_rollback_of_a_catch_up_with_a_recomputed_attribute_is_accepted(
+    store, start_cluster, new_fields, has_string_ids
+):
+    ids = [f"item-{row}" if has_string_ids else row for row in range(ITEM_COUNT + 1)]
+    old_fields = {"rank": 1, "age": 1}
+    for base, name, fields in [("v1", "u1", old_fields), ("v2", "c1", old_fields | new_fields)]:
+        options = make_fields(ITEM_COUNT, **fields)
+        build_version(store, base, "a", CATALOG.vectors, ids=ids[:-1], **options)
+        # One item is replaced, and one is added.
+        options = make_fields(2, **{field: 10 * value for field, value in fields.items()})
+        options |= {"base": base, "upsert": True, "ids": ids[-2:]}
+        build_version(store, name, "a", -CATALOG.vectors[:2], **options)
+    cluster = start_cluster_with_an_earlier_log(store, start_cluster, ids[:-1])
+    for name in ["v1", "u1"]:
+        cluster.run_command("rollout", name)
+    activate_catch_up(cluster, "v2", "c1")
+    cluster.run_command("rollback")
+    assert get_active_version(cluster) == "u1"
+
+
+@pytest.mark.parametrize(("item_id", "price"), [(5, 70), (ITEM_COUNT, 70), (6, 90)])
+def test_catch_up_with_a_change_that_the_rollback_target_lacks_is_protected(
+    store, start_cluster, item_id, price
+):
+    for base, rank in [("v1", 1), ("v2", 2)]:
+        options = make_fields(ITEM_COUNT, rank=rank, price=100)
+        build_version(store, base, "a", CATALOG.vectors, **options)
+    for name, base, rank in [("u1", "v1", 1), ("c1", "v2", 2)]:
+        options = make_fields(2, rank=rank, price=90) | {"base": base, "upsert": True}
+        build_version(store, name, "a", -CATALOG.vectors[:2], ids=[5, ITEM_COUNT], **options)
+    build_version(store, "c2", base="c1", upsert=True, ids=[item_id], **make_fields(1, price=price))
+    cluster = start_cluster_with_an_earlier_log(store, start_cluster)
+    for name in ["v1", "u1"]:
+        cluster.run_command("rollout", name)
+    for name in ["v2", "c1"]:
+        cluster.run_command("rollout", name, "--hold", "--accept-content-change")
+    cluster.run_command("rollout", "c2", "--hold", "--accept-content-change")
+    cluster.run_command("activate", "c2")
+    assert "2 upserts" in run_refused_command(cluster, "rollback")
+
+
+@pytest.mark.parametrize("discards_upsert", [False, True])
+def test_rollback_of_the_second_attempt_at_a_space_protects_only_discarded_vectors(
+    store, cluster, discards_upsert
+):
+    roll_out_upsert(cluster, "u1", "v1", CHANGES["1 of 1 replaced"])
+    row = replace(FIRST_ROW, space="model-b")
+    for name in ["v2", "v3"]:
+        store.build_version(name, replace(CATALOG, vectors=-CATALOG.vectors, space="model-b"))
+    build_upsert(store, "c1", store.versions["v2"], row)
+    activate_catch_up(cluster, "v2", "c1")
+    if discards_upsert:
+        row = replace(row, vectors=np.roll(row.vectors, 1))
+        roll_out_upsert(cluster, "u2", "c1", (row, []))
+    cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
+    cluster.run_command("retire")
+    build_upsert(store, "c2", store.versions["v3"], row)
+    activate_catch_up(cluster, "v3", "c2")
+    if discards_upsert:
+        assert "1 upsert" in run_refused_command(cluster, "rollback")
+    else:
+        cluster.run_command("rollback")
+        assert get_active_version(cluster) == "u1"
+
+
+def test_return_protects_a_recomputed_attribute_that_a_refresh_discarded(store, start_cluster):
+    build_version(
+        store, "v1", "a", CATALOG.vectors, shard_count=2, **make_fields(ITEM_COUNT, rank=1)
+    )
+    rows = np.flatnonzero(lockstep.get_default_shards(CATALOG.ids, 2) == 0).tolist()
+    build_version(store, "u1", base="v1", upsert=True, ids=rows[1:2], **make_fields(1, rank=5))
+    options = make_fields(len(rows), rank=2) | {"base": "u1", "refresh_shards": [0]}
+    build_version(store, "refresh", "a", CATALOG.vectors[rows], ids=rows, **options)
+    cluster = start_cluster_with_an_earlier_log(store, start_cluster)
+    for arguments in [["v1"], ["u1"], ["refresh", "--discard-upserts"], ["u1", "--force"]]:
+        cluster.run_command("rollout", *arguments)
+    assert "1 upsert" in run_refused_command(cluster, "rollback", "--from=u1")
 
 
 @pytest.mark.parametrize("tag_fields", [[], ["stock", "*"]])

@@ -11,6 +11,7 @@
 #include "index/columns/string_ids.h"
 #include "manifest/byte_view.h"
 #include "manifest/delta.h"
+#include "manifest/fingerprint.h"
 #include "manifest/manifest.h"
 #include "manifest/tag_digests.h"
 
@@ -30,6 +31,8 @@ constexpr float kMinVectorMovement = 0.004F;
 // Of the distance that an upsert moved a vector: a closer one is the old vector. An unrelated
 // movement of the same size ends there with a probability below 1e-8.
 constexpr float kOldVectorRadius = 0.1F;
+// An attribute that a build recomputes for 1% of the items is missed with a probability of 3e-5.
+constexpr size_t kUnchangedSampleRowCount = 1024;
 
 // An id and its check, which is 0 if the id identifies the item by itself.
 using ItemKey = std::pair<uint64_t, uint64_t>;
@@ -332,10 +335,23 @@ void CollectLastVectors(const UpsertLog& log, LastVectors& last_vectors) {
   }
 }
 
+// The values that two versions cannot share, although both have received an upsert of the item.
+struct RecomputedValues {
+  // The ids of ItemKey.
+  absl::flat_hash_set<uint64_t> ids;
+  absl::flat_hash_set<std::string> fields;
+
+  bool HasValue(uint64_t id, std::string_view field) const {
+    return ids.contains(id) && fields.contains(field == kTagFieldsField ? kTagsField : field);
+  }
+};
+
+// With `recomputed`, all other values must be equal in the two versions.
 absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
                               const internal::Manifest& active, const internal::Manifest& candidate,
-                              const LastVectors& last_vectors, bool requires_equal_values,
+                              const LastVectors& last_vectors, const RecomputedValues* recomputed,
                               LostChanges& lost) {
+  const bool requires_equal_values = recomputed != nullptr;
   LoggedItems items;
   for (const UpsertLog::OldValues& values : log.old_values()) {
     if (values.field() != kLastVectorField) items.AddItems(values.ids(), values.id_checks());
@@ -365,9 +381,11 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
     count_change(kDeleted, row, after.locations[row] && !before.locations[row]);
   }
   for (int index = 0; index < log.added_ids_size(); ++index) {
-    const uint32_t row = items.GetRow(log.added_ids(), log.added_id_checks(), index);
+    const ItemKey item = GetItemKey(log.added_ids(), log.added_id_checks(), index);
+    const uint32_t row = items.rows.at(item);
     const auto is_different = [&](const std::string& field) {
-      return !IsVectorField(field) && !HaveEqualValues(before, after, row, field, {});
+      return !IsVectorField(field) && !recomputed->HasValue(item.first, field) &&
+             !HaveEqualValues(before, after, row, field, {});
     };
     const bool has_other_values =
         requires_equal_values && std::ranges::any_of(before.digests.GetFields(), is_different);
@@ -386,6 +404,7 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
       const ItemKey item = GetItemKey(values.ids(), values.id_checks(), index);
       const uint32_t row = items.rows.at(item);
       if (!after.locations[row] || (is_lost[row] && !before.locations[row])) continue;
+      if (requires_equal_values && recomputed->HasValue(item.first, field)) continue;
       const std::string_view old_digest = GetValue(values, index);
       // The fields of the tags are compared separately, because an export may update the others.
       if (requires_equal_values && before.locations[row] && field != kTagsField) {
@@ -433,7 +452,8 @@ absl::StatusOr<UpsertLog> ReadBatch(
 absl::Status CompareLoggedChanges(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
-                                  const internal::Manifest& candidate, bool requires_equal_values) {
+                                  const internal::Manifest& candidate,
+                                  const RecomputedValues* recomputed) {
   std::vector<std::vector<std::pair<internal::BlobReference, bool>>> batches;
   std::set<std::string> listed_digests;
   uint64_t batch_bytes = kMaxBatchBytes;
@@ -454,8 +474,8 @@ absl::Status CompareLoggedChanges(store::Store& store,
     LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog batch, ReadBatch(store, blobs));
     if (active.space() != candidate.space()) CollectLastVectors(batch, last_vectors);
     LostChanges lost;
-    LOCKSTEP_RETURN_IF_ERROR(CountLostChanges(store, batch, active, candidate, last_vectors,
-                                              requires_equal_values, lost));
+    LOCKSTEP_RETURN_IF_ERROR(
+        CountLostChanges(store, batch, active, candidate, last_vectors, recomputed, lost));
     if (std::ranges::max(lost.lost_counts) == 0) continue;
     const auto format_count = [&](ChangeKind kind) {
       return fmt::format("{} of {}", lost.lost_counts[kind], lost.compared_counts[kind]);
@@ -469,6 +489,78 @@ absl::Status CompareLoggedChanges(store::Store& store,
         format_count(kReplaced), batches.size() > 1 ? ", in one part of the changes" : ""));
   }
   return absl::OkStatus();
+}
+
+// Returns the ids, as in ItemKey, of the items to which the upserts of `log` gave new values.
+absl::StatusOr<absl::flat_hash_set<uint64_t>> ListChangedIds(store::Store& store,
+                                                             const internal::BlobReference& log) {
+  absl::flat_hash_set<uint64_t> changed_ids;
+  const auto add_ids = [&](const IdField& ids, const IdField& checks) {
+    for (int index = 0; index < ids.size(); ++index)
+      changed_ids.insert(GetItemKey(ids, checks, index).first);
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListLogBlobs(store, log));
+  for (const internal::BlobReference& blob : blobs) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog part, ReadLog(store, blob));
+    add_ids(part.added_ids(), part.added_id_checks());
+    for (const auto& values : part.old_values()) add_ids(values.ids(), values.id_checks());
+  }
+  return changed_ids;
+}
+
+// Returns the fields that differ between the builds of the two versions: the vectors of two spaces,
+// an attribute that `other` lacks, and the fields that differ for an item outside `changed_ids`.
+absl::StatusOr<absl::flat_hash_set<std::string>> ListRecomputedFields(
+    store::Store& store, const internal::Manifest& version, const internal::Manifest& other,
+    const absl::flat_hash_set<uint64_t>& changed_ids) {
+  IdField sampled_ids;
+  for (const uint32_t shard : ListUnsharedShards(version, other)) {
+    if (std::cmp_greater_equal(sampled_ids.size(), kUnchangedSampleRowCount)) break;
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, version, shard));
+    for (const uint64_t id : fingerprint.ids()) {
+      if (!changed_ids.contains(id)) sampled_ids.Add(id);
+    }
+  }
+  LoggedItems items;
+  items.AddItems(sampled_ids, {});
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedRows rows,
+                            ReadLoggedRows(store, version, other, items, /*reads_digests=*/true));
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedRows other_rows,
+                            ReadLoggedRows(store, other, version, items, /*reads_digests=*/true));
+  const auto is_recomputed = [&](const std::string& field) {
+    if (IsVectorField(field)) return version.space() != other.space();
+    if (std::ranges::count(other_rows.digests.GetFields(), field) == 0) return true;
+    return std::ranges::any_of(std::views::iota(size_t{0}, items.rows.size()), [&](size_t row) {
+      return rows.locations[row] && other_rows.locations[row] &&
+             !HaveEqualValues(rows, other_rows, row, field, {});
+    });
+  };
+  absl::flat_hash_set<std::string> fields;
+  for (const std::string& field : rows.digests.GetFields()) {
+    if (is_recomputed(field)) fields.insert(field);
+  }
+  return fields;
+}
+
+absl::StatusOr<RecomputedValues> FindRecomputedValues(
+    store::Store& store, const internal::Manifest& version, const internal::Manifest& other,
+    std::span<const internal::BlobReference> discarded_logs) {
+  RecomputedValues values;
+  if (!other.upsert_history().has_sample()) return values;
+  LOCKSTEP_ASSIGN_OR_RETURN(values.ids, ListChangedIds(store, other.upsert_history().sample()));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto changed_ids,
+                            ListChangedIds(store, version.upsert_history().sample()));
+  changed_ids.insert(values.ids.begin(), values.ids.end());
+  LOCKSTEP_ASSIGN_OR_RETURN(values.fields,
+                            ListRecomputedFields(store, version, other, changed_ids));
+  for (const internal::BlobReference& log : discarded_logs) {
+    const auto discarded_ids = ListChangedIds(store, log);
+    // The items of a lost log are unknown.
+    if (absl::IsDataLoss(discarded_ids.status())) return RecomputedValues();
+    LOCKSTEP_RETURN_IF_ERROR(discarded_ids.status());
+    for (const uint64_t id : *discarded_ids) values.ids.erase(id);
+  }
+  return values;
 }
 
 }  // namespace
@@ -520,15 +612,18 @@ absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
                                   const internal::Manifest& candidate) {
-  return CompareLoggedChanges(store, logs, active, candidate, /*requires_equal_values=*/false);
+  return CompareLoggedChanges(store, logs, active, candidate, /*recomputed=*/nullptr);
 }
 
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
-                                   const internal::Manifest& other, bool compares_vectors) {
+                                   const internal::Manifest& other, bool compares_vectors,
+                                   std::span<const internal::BlobReference> discarded_logs) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const RecomputedValues recomputed,
+                            FindRecomputedValues(store, version, other, discarded_logs));
   internal::UpsertLogEntry log;
   *log.mutable_blob() = version.upsert_history().sample();
   if (compares_vectors) log.set_space(other.space());
-  return CompareLoggedChanges(store, {&log, 1}, version, other, /*requires_equal_values=*/true);
+  return CompareLoggedChanges(store, {&log, 1}, version, other, &recomputed);
 }
 
 std::string DescribeUpsertsSince(const internal::UpsertHistory& earlier,

@@ -51,8 +51,12 @@ absl::Status CheckIncludesUpserts(store::Store& store,
 // Like CheckIncludesUpserts for the log of `version`, but `other` must have the value of `version`
 // in each changed field: a third value does not count as newer. With `compares_vectors`, a changed
 // vector differs from every vector of another space. Without it, vectors are ignored.
+//
+// A field that differs between the two builds is not compared for an item that the upserts of
+// `other` changed too, unless one of `discarded_logs` has that item.
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
-                                   const internal::Manifest& other, bool compares_vectors);
+                                   const internal::Manifest& other, bool compares_vectors,
+                                   std::span<const internal::BlobReference> discarded_logs);
 
 // Describes the upserts of `later` that follow `earlier`. Empty if they changed no row.
 std::string DescribeUpsertsSince(const internal::UpsertHistory& earlier,

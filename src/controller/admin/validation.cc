@@ -134,8 +134,13 @@ bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
   // Only a space with a log can have had vector upserts that were discarded.
   const bool compares_vectors =
       std::ranges::count(logs, version.space(), &internal::UpsertLogEntry::space) > 0;
+  std::vector<internal::BlobReference> discarded_logs;
+  for (const internal::UpsertLogEntry& log : logs) {
+    if (IsDiscardedLog(table, log)) discarded_logs.push_back(log.blob());
+  }
   return !next.ok() || !replaced.ok() ||
-         !manifest::CheckHasUpsertResults(store, *next, *replaced, compares_vectors).ok();
+         !manifest::CheckHasUpsertResults(store, *next, *replaced, compares_vectors, discarded_logs)
+              .ok();
 }
 
 }  // namespace
@@ -149,10 +154,7 @@ UpsertComparison CompareWithUpserts(store::Store& store, const internal::Routing
     const auto is_discarded = [&](const internal::UpsertLogEntry& log) {
       if (!absl::IsDataLoss(manifest::ListLogBlobs(store, log.blob()).status())) return false;
       lost_log_digests.push_back(log.blob().digest());
-      // The log of the active version has no end time; the discarding rollout may have failed.
-      return log.end_time_ms() != 0 &&
-             std::ranges::count(table.controller().discarded_log_digests(), log.blob().digest()) >
-                 0;
+      return IsDiscardedLog(table, log);
     };
     if (std::erase_if(logs, is_discarded) > 0) status = CheckUpserts(store, table, version, logs);
   }

@@ -27,6 +27,11 @@ bool IsComparisonOf(const UpsertComparison& comparison, const internal::RoutingT
          GetTargetVersion(table, rollout.upsert()).manifest().digest();
 }
 
+void AddDiscardedLog(const std::string& digest, internal::ControllerState& state) {
+  if (std::ranges::count(state.discarded_log_digests(), digest) == 0)
+    state.add_discarded_log_digests(digest);
+}
+
 }  // namespace
 
 std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTable& table) {
@@ -40,9 +45,16 @@ std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTabl
   return logs;
 }
 
-void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version) {
+bool IsDiscardedLog(const internal::RoutingTable& table, const internal::UpsertLogEntry& log) {
+  // The log of the active version has no end time; the discarding rollout may have failed.
+  return log.end_time_ms() != 0 &&
+         std::ranges::count(table.controller().discarded_log_digests(), log.blob().digest()) > 0;
+}
+
+void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version,
+                     bool discards_upserts) {
   // A refresh and its upserts continue the log of its base, so they need no entry.
-  if (version.upsert_history().has_sample() &&
+  if (!discards_upserts && version.upsert_history().has_sample() &&
       version.base_manifest_digest() == update.table.active().manifest().digest()) {
     return;
   }
@@ -55,7 +67,18 @@ void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version)
       logs.push_back(std::move(log));
     }
   }
-  update.GetMutableState().mutable_earlier_upsert_logs()->Assign(logs.rbegin(), logs.rend());
+  internal::ControllerState& state = update.GetMutableState();
+  state.mutable_earlier_upsert_logs()->Assign(logs.rbegin(), logs.rend());
+  if (const auto& history = update.table.active().upsert_history();
+      discards_upserts && history.has_sample()) {
+    AddDiscardedLog(history.sample().digest(), state);
+  }
+  auto& digests = *state.mutable_discarded_log_digests();
+  const auto is_expired = [&](const std::string& digest) {
+    return std::ranges::none_of(logs,
+                                [&](const auto& log) { return log.blob().digest() == digest; });
+  };
+  digests.erase(std::ranges::remove_if(digests, is_expired).begin(), digests.end());
 }
 
 bool MayReplaceUpserts(const internal::RoutingTable& table, const v1::Rollout& rollout) {
@@ -80,10 +103,9 @@ void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
   };
   ClearUpsertComparison(update, rollout.upsert());
   if (!rollout.upsert()) update.GetMutableState().set_restores_upserts(comparison.restores_upserts);
-  if (const auto& digests = comparison.lost_log_digests;
-      rollout.options().discard_upserts() && !digests.empty()) {
-    update.GetMutableState().mutable_discarded_log_digests()->Assign(digests.begin(),
-                                                                     digests.end());
+  if (rollout.options().discard_upserts()) {
+    for (const std::string& digest : comparison.lost_log_digests)
+      AddDiscardedLog(digest, update.GetMutableState());
   }
   if (rollout.options().hold() && rollout.options().discard_upserts() && !rollout.rollback()) {
     rollout.mutable_options()->set_discard_upserts(false);

@@ -28,8 +28,12 @@ struct UpsertComparison {
 // Returns the log of the active version and those of its predecessors, newest first.
 std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTable& table);
 
+// Returns whether --discard-upserts has been applied to `log`, which is from ListUpsertLogs.
+bool IsDiscardedLog(const internal::RoutingTable& table, const internal::UpsertLogEntry& log);
+
 // Keeps the log of the active version, which the full rollout of `version` is about to replace.
-void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version);
+void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version,
+                     bool discards_upserts);
 
 // Returns whether the pending `rollout` undoes no upsert, or only those that its caller discarded.
 // Every activation depends on it.

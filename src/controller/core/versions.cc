@@ -201,7 +201,8 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
   } else {
     table.clear_next();
     UpdateRollbackTarget(update, rollout, version);
-    RetainUpsertLog(update, version);
+    RetainUpsertLog(update, version,
+                    /*discards_upserts=*/state.rollback_target().has_included_upserts());
     if (table.has_active()) *table.mutable_previous() = table.active();
     state.clear_upsert_rollback_target();
     state.clear_upsert_retention();
