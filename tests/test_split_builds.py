@@ -98,6 +98,63 @@ def test_workers_must_agree_if_prepare_had_only_vectors(store, catalog, flags, m
     store.build_version("v1", CATALOG, make_queries(50))
 
 
+ROTATION = np.linalg.qr(np.random.default_rng(0).standard_normal((32, 32)))[0].astype(np.float32)
+
+
+def select_shards(catalog, shards):
+    return catalog.select_rows(np.flatnonzero(np.isin(catalog.shards, shards)))
+
+
+@pytest.mark.parametrize("metric", ["dot", "cosine", "l2"])
+@pytest.mark.parametrize("sample", [SAMPLE, CATALOG], ids=["sample", "whole"])
+@pytest.mark.parametrize("other_shards", [[3, 4, 5], [4]], ids=["all_shards", "one_shard"])
+def test_split_build_with_disjoint_rows_of_two_models_is_not_activated(
+    store, metric, sample, other_shards
+):
+    run_prepare(store, replace(sample, ids=None, shards=None), metric=metric)
+    run_worker(store, select_shards(CATALOG, [0, 1, 2]), "0-2")
+    is_other = np.isin(CATALOG.shards, other_shards)[:, None]
+    vectors = np.where(is_other, CATALOG.vectors @ ROTATION, CATALOG.vectors)
+    rows = select_shards(replace(CATALOG, vectors=vectors), [3, 4, 5])
+    assert "another space" in run_worker(store, rows, "3-5", expected_status=1).stderr
+    assert "shards 3,4,5 of" in run_publish(store, 1).stderr
+    run_worker(store, select_shards(CATALOG, [3, 4, 5]), "3-5")
+    run_publish(store)
+
+
+@pytest.mark.parametrize("placeholder", [0, 1])
+def test_placeholder_vectors_do_not_link_two_models(store, placeholder):
+    def add_placeholders(catalog):
+        is_missing = (catalog.ids % 5 == 0)[:, None]
+        return replace(catalog, vectors=np.where(is_missing, placeholder, catalog.vectors))
+
+    run_prepare(store, replace(add_placeholders(SAMPLE), ids=None, shards=None))
+    rows = select_shards(add_placeholders(OTHER_MODEL), [0])
+    assert "another space" in run_worker(store, rows, "0", expected_status=1).stderr
+    run_worker(store, select_shards(add_placeholders(CATALOG), [0]), "0")
+
+
+def test_sample_without_ids_may_be_from_an_older_run_of_the_model(store):
+    noise = make_catalog(len(SAMPLE.ids), seed=2).vectors
+    vectors = (SAMPLE.vectors + 0.02 * noise).astype(np.float16)
+    vectors[::3] = noise[::3]
+    run_prepare(store, replace(SAMPLE, vectors=vectors.astype(np.float32), ids=None, shards=None))
+    for shard in range(6):
+        run_worker(store, select_shards(CATALOG, [shard]), shard)
+    run_publish(store)
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_worker_without_items_of_the_sample_needs_trust_space(store, has_ids):
+    sample = select_shards(SAMPLE, [0, 1, 2])
+    run_prepare(store, replace(sample, ids=sample.ids if has_ids else None, shards=None))
+    run_worker(store, CATALOG, "0-4")
+    rows = select_shards(CATALOG, [5])
+    assert "--trust-space" in run_worker(store, rows, "5", expected_status=1).stderr
+    run_worker(store, rows, "5", trust_space=True)
+    run_publish(store)
+
+
 def test_flag_that_contradicts_prepare_is_refused(store):
     run_prepare(store, metric="l2")
     run_worker(store, CATALOG, "0-5", metric="l2", index="exact", vector_type="float32")

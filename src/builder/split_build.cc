@@ -10,6 +10,7 @@
 #include "absl/random/random.h"
 #include "builder/cell_sharding.h"
 #include "builder/row_metadata.h"
+#include "builder/sample_overlap.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
 #include "builder/version_calibration.h"
@@ -99,20 +100,20 @@ std::vector<uint32_t> SampleInputRows(const BuildInput& input) {
   return {rows.begin(), rows.end()};
 }
 
-// Stores a sample of the vectors, if `has_item_ids`.
+// Stores `sample`, to which it adds vectors by id if `has_item_ids`.
 absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const BuildOptions& options,
                                                   const BuildInput& input, index::Metric metric,
-                                                  bool has_item_ids) {
+                                                  bool has_item_ids,
+                                                  internal::Fingerprint sample = {}) {
   internal::StepInput description;
   description.set_has_ids(!input.files.ids.empty());
   description.set_has_tags(input.tags.has_value());
   description.set_has_shard_assignment(!input.files.shard_assignment.empty());
   const std::set tag_fields(options.version.tag_fields.begin(), options.version.tag_fields.end());
   description.mutable_tag_fields()->Assign(tag_fields.begin(), tag_fields.end());
-  if (!has_item_ids || input.ids.empty()) return description;
-  const std::vector<uint32_t> rows = SampleInputRows(input);
+  if (input.ids.empty()) return description;
+  const auto rows = has_item_ids ? SampleInputRows(input) : std::vector<uint32_t>();
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
-  internal::Fingerprint sample;
   for (const uint32_t row : rows) sample.add_ids(input.ids[row]);
   sample.mutable_values()->Assign(values.begin(), values.end());
   LOCKSTEP_ASSIGN_OR_RETURN(*description.mutable_sample(),
@@ -142,8 +143,30 @@ absl::StatusOr<bool> AreInDifferentSpaces(
   return false;
 }
 
-absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan,
-                              const BuildInput& input) {
+// For a worker without an id of the plan's sample. PublishSplitBuild compares a whole catalog with
+// the input of every other worker.
+absl::Status CheckUncomparedInput(store::Store& store, const LoadedPlan& plan,
+                                  const BuildInput& input) {
+  if (!plan.input.has_sample() || input.ids.empty() || input.ids.size() >= plan.total_row_count)
+    return absl::OkStatus();
+  const internal::Manifest& manifest = plan.builder.manifest;
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const internal::Fingerprint sample,
+      manifest::ReadFingerprintBlob(store, plan.input.sample(), manifest.dimension()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool overlaps,
+                            OverlapsSample(input, manifest::GetSchema(manifest).metric,
+                                           sample.hits(), plan.total_row_count));
+  if (overlaps) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} may be in another space than the input of --step prepare of version \"{}\": a shard "
+      "lacks "
+      "its share of that input's items; give prepare a uniform sample of the same export, or pass "
+      "--trust-space if the vectors come from the same model",
+      input.files.vectors, manifest.name()));
+}
+
+absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const BuildInput& input,
+                              bool trust_space) {
   const internal::Manifest& manifest = plan.builder.manifest;
   for (const auto& [flag, is_omitted] :
        {std::pair("--ids", plan.input.has_ids() && input.files.ids.empty()),
@@ -156,9 +179,10 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan,
                     manifest.name(), flag));
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, manifest));
-  if (plan.input.has_ids() == input.files.ids.empty()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(manifest::VectorsById prepared_vectors,
                             ReadInputSample(store, plan.input, manifest.dimension()));
+  // Row numbers are not comparable with ids.
+  if (plan.input.has_ids() == input.files.ids.empty()) prepared_vectors.clear();
   std::vector<uint32_t> rows;
   std::vector<uint32_t> row_shards;
   for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
@@ -167,6 +191,8 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan,
     }
     row_shards.resize(rows.size(), shard);
   }
+  if (rows.empty())
+    return trust_space ? absl::OkStatus() : CheckUncomparedInput(store, plan, input);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
                             ReadVectors(input, manifest::GetSchema(manifest).metric, rows));
   std::vector<std::vector<manifest::VectorPair>> shard_pairs(input.shard_rows.size());
@@ -345,9 +371,15 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
                             CreateManifestBuilder(options.version, input, plan.total_row_count()));
   LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
   *plan.mutable_manifest() = builder.manifest;
-  LOCKSTEP_ASSIGN_OR_RETURN(*plan.mutable_input(),
-                            DescribeInput(store, options, input, options.version.metric,
-                                          /*has_item_ids=*/!is_sample || !input.files.ids.empty()));
+  internal::Fingerprint sample;
+  if (input.files.ids.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*sample.mutable_hits(),
+                              SelectOverlapSample(input, options.version.metric));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      *plan.mutable_input(),
+      DescribeInput(store, options, input, options.version.metric,
+                    /*has_item_ids=*/!is_sample || !input.files.ids.empty(), std::move(sample)));
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, options.version.name));
   return store.PutObject(GetPlanKey(options.version.name), FormatJson(plan),
                          store::PutMode::kReplace);
@@ -365,7 +397,7 @@ absl::StatusOr<internal::Manifest> ReadSplitBuildManifest(store::Store& store,
 }
 
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
-                              const std::vector<std::string>& shard_list) {
+                              const std::vector<std::string>& shard_list, bool trust_space) {
   absl::StatusOr<LoadedPlan> loaded = LoadPlan(store, options.version.name);
   if (absl::IsNotFound(loaded.status())) {
     if (const auto published = manifest::ReadManifest(store, options.version.name); published.ok())
@@ -376,7 +408,7 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input));
+  LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input, trust_space));
   LOCKSTEP_ASSIGN_OR_RETURN(
       internal::StepInput description,
       DescribeInput(store, options, input, manifest::GetSchema(manifest).metric,

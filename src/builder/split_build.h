@@ -28,9 +28,10 @@ absl::StatusOr<internal::Manifest> ReadSplitBuildManifest(store::Store& store,
 
 // Builds the shards of `shard_list` (see ParseShardList) from an input that has all of their rows;
 // other rows are ignored. Of `options.version`, only the name and the tag fields are used. Fails if
-// the input lacks a file that PrepareSplitBuild had, or is in another space.
+// the input lacks a file that PrepareSplitBuild had, or is in another space. Without `trust_space`,
+// a part of the catalog must also share items with the input of that step.
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
-                              const std::vector<std::string>& shard_list);
+                              const std::vector<std::string>& shard_list, bool trust_space = false);
 
 // Checks that every shard was built from the current plan and from the same kind of input, that the
 // rows add up, and that no id is in two shards. Then calibrates and publishes.

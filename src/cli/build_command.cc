@@ -128,7 +128,7 @@ absl::Status ContinueSplitBuild(store::Store& store, const BuildFlags& flags) {
   LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlags(flags, prepared, "the build was prepared with"));
   WarnOfUnusedQueries(flags, "--step prepare");
   if (flags.step == "shards")
-    return builder::BuildSplitShards(store, flags.options, flags.only_shards);
+    return builder::BuildSplitShards(store, flags.options, flags.only_shards, flags.trust_space);
   return PrintPublished(builder::PublishSplitBuild(store, flags.options));
 }
 
@@ -317,10 +317,9 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
       ->needs("--tags");
   command.add_flag("--require-index", flags.options.requires_index,
                    "Fail instead of building an exact index in place of --index ivf");
-  command.add_flag(
-      "--trust-space", flags.trust_space,
-      "Accept a refresh that has under 9 ids in common with its base, or an upsert that "
-      "appears to be in another space");
+  command.add_flag("--trust-space", flags.trust_space,
+                   "Accept a refresh that has under 9 ids in common with its base, an upsert that "
+                   "appears to be in another space, or shards without the items of --step prepare");
 }
 
 void AddSplitBuildFlags(CLI::App& command, BuildFlags& flags) {
