@@ -68,3 +68,35 @@ def test_tags_of_most_assigned_shards_count_as_bitmaps(store, start_cluster, tag
         sizes[name] = sum(int(segment["merged_size_bytes"]) for segment in segments)
     assert sizes["assigned"] == pytest.approx(sizes["hashed"], rel=0.01)
     check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "assigned")
+
+
+def make_hashed_catalog(shard_count, tagged_shards):
+    """Returns a catalog in which the rows of tagged_shards have 100 tags, and its queries."""
+    vectors, queries = np.split(draw_low_rank_vectors(60_300, 8), [60_000])
+    catalog = make_catalog(len(vectors), 1, shard_count=shard_count)
+    shards = get_default_shards(catalog.ids, shard_count)
+    names = [f"ships={country}" for country in range(100)]
+    tags = [names if shard in tagged_shards else ["local"] for shard in shards]
+    return replace(catalog, vectors=vectors, shards=shards, tags=tags), queries
+
+
+@pytest.mark.parametrize("is_refresh", [False, True])
+def test_index_bytes_cover_the_tags_of_one_hashed_shard(store, start_cluster, is_refresh):
+    catalog, queries = make_hashed_catalog(16, [0])
+    if is_refresh:
+        untagged, _ = make_hashed_catalog(16, [])
+        base = store.build_version("base", untagged, queries, index="ivf", require_index=True)
+        store.build_refresh("v1", base, catalog, [0])
+    else:
+        store.build_version("v1", catalog, queries, index="ivf", require_index=True)
+    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "v1")
+
+
+def test_index_bytes_cover_tags_that_refreshes_removed_from_most_shards(store, start_cluster):
+    catalog, queries = make_hashed_catalog(64, [0, 1, 2, 3])
+    catalog = replace(catalog, shards=(catalog.shards + 4) % 64)
+    version = store.build_version("v0", catalog, queries, index="ivf", require_index=True)
+    for name, tagged_shards, shards in [("v1", [0], [5, 6, 7]), ("v2", [0], range(8, 64))]:
+        catalog = replace(catalog, tags=make_hashed_catalog(64, tagged_shards)[0].tags)
+        version = store.build_refresh(name, version, catalog, shards)
+    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "v2")

@@ -7,7 +7,6 @@
 #include "common/parallel.h"
 #include "manifest/cell_shards.h"
 #include "manifest/fingerprint.h"
-#include "manifest/id_hash.h"
 
 namespace lockstep::builder {
 namespace {
@@ -26,9 +25,7 @@ struct TagGrowth {
 template <typename Reference>
 struct Layer {
   Reference* reference = nullptr;
-  uint32_t shard = 0;
   bool is_new = false;
-  bool is_assigned = false;
   absl::flat_hash_map<std::string, uint64_t> tag_counts;
 
   TagGrowth ComputeGrowth(const std::string& tag) const {
@@ -40,21 +37,14 @@ struct Layer {
   }
 };
 
-// Sets `is_assigned` and `tag_counts` of the layers that have this `is_new`.
 template <typename Reference>
-absl::Status ReadTagCounts(store::Store& store, const internal::Manifest& manifest, bool is_new,
+absl::Status ReadTagCounts(store::Store& store, const internal::Manifest& manifest,
                            std::vector<Layer<Reference>>& layers) {
   return RunInParallel(layers.size(), [&](size_t index) -> absl::Status {
     Layer<Reference>& layer = layers[index];
-    if (layer.is_new != is_new) return absl::OkStatus();
     LOCKSTEP_ASSIGN_OR_RETURN(
         const internal::Fingerprint fingerprint,
         manifest::ReadFingerprintBlob(store, layer.reference->fingerprint(), manifest.dimension()));
-    const auto is_assigned = [&](uint64_t id) {
-      return manifest::GetDefaultShard(id, manifest.segments_size()) != layer.shard;
-    };
-    layer.is_assigned = std::ranges::any_of(fingerprint.ids(), is_assigned) ||
-                        std::ranges::any_of(fingerprint.hits().ids(), is_assigned);
     for (const auto& tag : fingerprint.summary().tag_counts()) {
       if (!tag.name().empty()) layer.tag_counts[tag.name()] = tag.row_count();
     }
@@ -63,7 +53,8 @@ absl::Status ReadTagCounts(store::Store& store, const internal::Manifest& manife
 }
 
 // Either form bounds the size of `tag` in a merge of any of `layers`, if all of them count the
-// same one. That is the smaller form for the layers of the base, whose sizes are final.
+// same one. The sizes of the base's layers are final, and which form they count is not recorded. So
+// new layers count a form in which those do not grow, or else the larger form.
 template <typename Reference>
 void AddTagGrowth(const std::string& tag, const std::vector<Layer<Reference>>& layers) {
   TagGrowth total;
@@ -75,23 +66,23 @@ void AddTagGrowth(const std::string& tag, const std::vector<Layer<Reference>>& l
   }
   const bool uses_bitmap = std::pair(base_total.bitmap_bytes, total.bitmap_bytes) <
                            std::pair(base_total.list_bytes, total.list_bytes);
+  const bool grows_in_base = std::min(base_total.bitmap_bytes, base_total.list_bytes) > 0;
   for (const auto& layer : layers) {
     if (!layer.is_new) continue;
     const TagGrowth growth = layer.ComputeGrowth(tag);
+    const uint64_t growth_bytes = std::max(uses_bitmap || grows_in_base ? growth.bitmap_bytes : 0,
+                                           !uses_bitmap || grows_in_base ? growth.list_bytes : 0);
     layer.reference->set_merged_size_bytes(
         layer.reference->merged_size_bytes() +
-        std::min({uses_bitmap ? growth.bitmap_bytes : growth.list_bytes, total.bitmap_bytes,
-                  total.list_bytes}));
+        std::min({growth_bytes, total.bitmap_bytes, total.list_bytes}));
   }
 }
 
 template <typename Reference>
 absl::Status AddGrowthOfAllTags(store::Store& store, const internal::Manifest& manifest,
                                 std::vector<Layer<Reference>>& layers) {
-  LOCKSTEP_RETURN_IF_ERROR(ReadTagCounts(store, manifest, /*is_new=*/true, layers));
-  // Hashed shards have similar tags.
-  if (std::ranges::none_of(layers, &Layer<Reference>::is_assigned)) return absl::OkStatus();
-  LOCKSTEP_RETURN_IF_ERROR(ReadTagCounts(store, manifest, /*is_new=*/false, layers));
+  if (std::ranges::none_of(layers, &Layer<Reference>::is_new)) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(ReadTagCounts(store, manifest, layers));
   std::set<std::string> bitmap_tags;
   for (const auto& layer : layers) {
     for (const auto& [tag, row_count] : layer.tag_counts) {
@@ -126,7 +117,7 @@ absl::Status AddMergedTagSizes(store::Store& store, const MergedSizes& base_size
       const auto entry = base_sizes.find(reference.blob().digest());
       const bool is_new = entry == base_sizes.end();
       if (!is_new) reference.set_merged_size_bytes(entry->second);
-      layers.push_back({&reference, static_cast<uint32_t>(shard), is_new});
+      layers.push_back({&reference, is_new});
     };
     internal::SegmentReference& segment = *manifest.mutable_segments(shard);
     add_layer(segment, segments);

@@ -17,7 +17,7 @@ using MergedSizes = absl::flat_hash_map<std::string, uint64_t>;
 
 MergedSizes ListMergedSizes(const internal::Manifest& manifest);
 
-// Adds the growth of the tags of assigned shards to the `merged_size_bytes` of the new layers of
+// Adds the growth of the tags to the `merged_size_bytes` of the new layers of
 // `manifest`. A layer in `base_sizes` gets its size from there.
 absl::Status AddMergedTagSizes(store::Store& store, const MergedSizes& base_sizes,
                                internal::Manifest& manifest);
