@@ -47,3 +47,18 @@ def test_field_name_is_normalized_like_its_tags(store, start_cluster):
     cluster.run_command("rollout", "v2", "--force")
     answer = cluster.search(CATALOG.vectors[0], filter={"none_of": [f"{field}=1"]})
     assert answer.ids == [CATALOG.ids[0]]
+
+
+@pytest.mark.parametrize("base_fields", [FIELDS, []])
+def test_upsert_of_one_field_refuses_a_new_value_of_another(store, start_cluster, base_fields):
+    store.build_version("v1", CATALOG, tag_field=base_fields)
+    flags = {"ids": CATALOG.ids[:2], "tags": [["stock=no", "category=bags"]] * 2}
+    run_upsert(store, "repeated", "v1", tag_field="stock", **flags)
+    flags["tags"] = [["stock=no"], ["stock=no", "category=hats"]]
+    error = run_upsert(store, "v2", "v1", 1, tag_field="stock", **flags).stderr
+    assert "row 1: id 1 would keep its tag category=bags beside category=hats" in error
+    run_upsert(store, "v2", "v1", tag_field=FIELDS, **flags)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v2", "--force")
+    tag_filter = {"all_of": ["category=hats"], "none_of": ["category=bags"]}
+    assert cluster.search(CATALOG.vectors[0], filter=tag_filter).ids == [CATALOG.ids[1]]

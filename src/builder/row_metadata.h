@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "builder/input/build_input.h"
+#include "common/status.h"
 #include "index/filter/tag_index.h"
 #include "index/segment/segment.h"
 
@@ -42,8 +43,9 @@ RowMetadata SelectRows(const index::Segment& segment, std::span<const uint32_t> 
 void AppendRows(const RowMetadata& source, RowMetadata& target);
 
 // `input_rows` are the rows of `input` with the ids of `target`. Replaces those of the tags and
-// attributes of `target` that `input` has.
-void ReplaceFields(const BuildInput& input, std::span<const uint32_t> input_rows,
-                   const TagFields& tag_fields, RowMetadata& target);
+// attributes of `target` that `input` has. Fails if a row would get a second value of a tag field
+// that the upsert keeps.
+absl::Status ReplaceFields(const BuildInput& input, std::span<const uint32_t> input_rows,
+                           const TagFields& tag_fields, RowMetadata& target);
 
 }  // namespace lockstep::builder

@@ -29,9 +29,9 @@ class RowCollector {
   // `input_rows` are the shard's rows of the input, and `values` has their vectors or is empty.
   // Adds those at `positions`, which keep the other fields of the rows of `stored`, if that is not
   // null.
-  void AddInputRows(const ChangeSet& changes, std::span<const uint32_t> input_rows,
-                    std::span<const float> values, std::span<const uint32_t> positions,
-                    const LayerRows* stored) {
+  absl::Status AddInputRows(const ChangeSet& changes, std::span<const uint32_t> input_rows,
+                            std::span<const float> values, std::span<const uint32_t> positions,
+                            const LayerRows* stored) {
     if (values.empty() && stored != nullptr) AddVectors(*stored);
     std::vector<uint32_t> matching_rows;
     auto output = GetFreeValues().begin();
@@ -40,10 +40,14 @@ class RowCollector {
       if (values.empty()) continue;
       output = std::ranges::copy(values.subspan(position * dimension_, dimension_), output).out;
     }
-    if (stored == nullptr) return AppendRows(SelectRows(changes.input, matching_rows), rows_);
-    RowMetadata rows = SelectRows(*stored->segment, stored->rows);
-    ReplaceFields(changes.input, matching_rows, changes.tag_fields, rows);
+    RowMetadata rows = stored == nullptr ? SelectRows(changes.input, matching_rows)
+                                         : SelectRows(*stored->segment, stored->rows);
+    if (stored != nullptr) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          ReplaceFields(changes.input, matching_rows, changes.tag_fields, rows));
+    }
     AppendRows(rows, rows_);
+    return absl::OkStatus();
   }
 
   void AddStoredRows(const LayerRows& stored) {
@@ -91,7 +95,7 @@ absl::Status AddShardInput(manifest::StoredShard& stored, const ChangeSet& chang
   std::vector<uint32_t> positions;
   std::ranges::set_difference(std::views::iota(0U, static_cast<uint32_t>(input_rows.size())),
                               patched_positions, std::back_inserter(positions));
-  collector.AddInputRows(changes, input_rows, values, positions, nullptr);
+  LOCKSTEP_RETURN_IF_ERROR(collector.AddInputRows(changes, input_rows, values, positions, nullptr));
   std::vector<uint64_t> ids;
   absl::flat_hash_map<uint64_t, uint32_t> positions_by_id;
   for (const uint32_t position : patched_positions) {
@@ -105,7 +109,8 @@ absl::Status AddShardInput(manifest::StoredShard& stored, const ChangeSet& chang
     for (const uint32_t row : layer.rows) {
       positions.push_back(positions_by_id.at(layer.segment->GetIds()[row]));
     }
-    collector.AddInputRows(changes, input_rows, values, positions, &layer);
+    LOCKSTEP_RETURN_IF_ERROR(
+        collector.AddInputRows(changes, input_rows, values, positions, &layer));
   }
   return absl::OkStatus();
 }
