@@ -137,7 +137,7 @@ def test_placeholder_vectors_do_not_link_two_models(store, placeholder):
 def test_sample_without_ids_may_be_from_an_older_run_of_the_model(store):
     noise = make_catalog(len(SAMPLE.ids), seed=2).vectors
     vectors = (SAMPLE.vectors + 0.02 * noise).astype(np.float16)
-    vectors[::3] = noise[::3]
+    vectors[::5] = noise[::5]
     run_prepare(store, replace(SAMPLE, vectors=vectors.astype(np.float32), ids=None, shards=None))
     for shard in range(6):
         run_worker(store, select_shards(CATALOG, [shard]), shard)

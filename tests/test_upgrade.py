@@ -255,18 +255,81 @@ def test_upsert_of_the_previous_release_stays_protected(store, start_cluster):
     cluster.run_command("rollout", "current")
 
 
-@mark_known_issue("P10: an upsert of release 0.2.0 records only a sample of its changes")
-def test_every_deletion_of_a_previous_upsert_stays_protected(store, start_cluster):
+def collect_garbage(cluster):
+    for path in cluster.store.path.glob("[bd]*/*"):
+        os.utime(path, (0, 0))
+    cluster.run_command("gc", f"--store={cluster.store.uri}", "--min-age=0s")
+
+
+@pytest.mark.parametrize(
+    ("merged_shard_count", "is_base_deleted"),
+    [
+        (0, False),
+        (SHARD_COUNT, False),
+        (0, True),
+        pytest.param(
+            SHARD_COUNT, True, marks=mark_known_issue("P10: no blob has the unsampled ids")
+        ),
+    ],
+)
+def test_every_deletion_of_a_previous_upsert_stays_protected(
+    store, start_cluster, merged_shard_count, is_base_deleted
+):
     catalog, unsampled_id = make_catalog(30_000, shard_count=SHARD_COUNT), 4998
     with use_previous_binary():
         base = store.build_version("v1", catalog)
-        upsert = build_upsert(store, "u1", base, catalog.select_rows([]), catalog.ids[:5000])
+        changes = (catalog.select_rows([]), catalog.ids[:5000])
+        upsert = build_upsert(store, "u1", base, *changes, max_merged_shards=merged_shard_count)
     cluster = start_cluster()
     cluster.run_command("rollout", "u1", "--force", "--wait-for=complete")
+    if is_base_deleted:
+        collect_garbage(cluster)
+        assert not (store.path / "versions/v1.json").exists()
     store.build_version("stale", apply_upsert(upsert.catalog, catalog.select_rows([unsampled_id])))
     result = cluster.run_command("rollout", "stale", expected_status=None)
     assert result.returncode == 0 or "--discard-upserts" in result.stderr, result.stderr
     check_guarantee(result.returncode != 0, f"the rollout restored deleted item {unsampled_id}")
+
+
+@pytest.mark.parametrize("successor", ["none", "upsert", "full"])
+def test_every_change_of_previous_upserts_stays_protected(store, start_cluster, successor):
+    catalog = make_catalog(9000, shard_count=SHARD_COUNT, shards=None, tags=[["listed"]] * 9000)
+    rows = catalog.select_rows(np.arange(1000))
+    added_rows = replace(rows, ids=rows.ids + 10**6)
+    no_rows = rows.select_rows([])
+    # The later upserts displace the first changes from the sample.
+    changes = [
+        (added_rows, catalog.ids[1000:2000]),
+        (replace(rows, vectors=-rows.vectors, tags=[["listed", "sold"]] * 1000), []),
+        *((no_rows, np.arange(1100) + 10**7 * step) for step in range(1, 20)),
+        (no_rows, added_rows.ids[:500]),
+    ]
+    with use_previous_binary():
+        version = store.build_version("v1", catalog)
+        for step, change in enumerate(changes):
+            version = build_upsert(store, f"u{step}", version, *change)
+    cluster = start_cluster()
+    cluster.run_command("rollout", version.name, "--force")
+    current = version.catalog
+    if successor == "upsert":
+        current = build_upsert(store, "next", version, no_rows, [8000]).catalog
+    elif successor == "full":
+        store.build_version("next", current)
+    if successor != "none":
+        cluster.run_command("rollout", "next")
+        collect_garbage(cluster)
+    row = rows.select_rows([7])
+    for name, stale_change, figure in [
+        ("deleted", (catalog.select_rows([1007]),), r"1 of \d+ deleted"),
+        ("added", (no_rows, added_rows.ids[-1:]), "1 of 1000 added"),
+        ("tags", (replace(row, vectors=-row.vectors),), r"1 of \d+ replaced"),
+        ("vector", (replace(row, tags=[["listed", "sold"]]),), r"1 of \d+ replaced"),
+    ]:
+        store.build_version(name, apply_upsert(current, *stale_change))
+        error = cluster.run_command("rollout", name, "--dry-run", expected_status=1).stderr
+        assert re.search(rf" {figure}", error)
+    store.build_version("current", current)
+    cluster.run_command("rollout", "current", "--dry-run")
 
 
 @pytest.mark.parametrize("upgrades_controller_first", [True, False])

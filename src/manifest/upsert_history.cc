@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/escaping.h"
+#include "common/digest.h"
 #include "common/parallel.h"
 #include "index/columns/string_ids.h"
 #include "manifest/byte_view.h"
@@ -14,6 +15,7 @@
 #include "manifest/fingerprint.h"
 #include "manifest/manifest.h"
 #include "manifest/tag_digests.h"
+#include "manifest/upsert_diff.h"
 
 namespace lockstep::manifest {
 namespace {
@@ -216,6 +218,71 @@ absl::Status AddAbsentIds(store::Store& store, const UpsertChanges& changes, Ups
   return absl::OkStatus();
 }
 
+absl::Status LogChanges(store::Store& store, const internal::Manifest& base,
+                        const internal::Manifest& upserted, const UpsertChanges& changes,
+                        UpsertLog& log) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const RowDigests old_digests,
+                            ReadRowDigests(store, base, changes.ids, changes.base_locations));
+  AddChanges(changes, old_digests, log);
+  AddLastVectors(changes, old_digests, log);
+  return AddOldTagFields(store, base, upserted, changes, old_digests, log);
+}
+
+// The log of release 0.2.0 has only a sample of the changes.
+bool IsSampledLog(const UpsertLog& head) {
+  return head.parts().empty() &&
+         std::ranges::count(head.old_values(), kLastVectorField, &UpsertLog::OldValues::field) == 0;
+}
+
+// The object has the UpsertHistory of a sampled log, but with the blob of a log that was derived
+// from the versions. Like row digests, it is a cache that lives as long as the blob of its name.
+std::string GetDerivedHistoryKey(const internal::BlobReference& sampled_log) {
+  return std::string(kRowDigestsPrefix) + sampled_log.digest();
+}
+
+// Returns an empty history if the object or its log is missing or corrupt.
+absl::StatusOr<internal::UpsertHistory> ReadDerivedHistory(
+    store::Store& store, const internal::BlobReference& sampled_log) {
+  const auto bytes =
+      store::ReadWholeObject(store, GetDerivedHistoryKey(sampled_log), kMaxHeadBytes);
+  absl::Status status = bytes.status();
+  if (internal::UpsertHistory history;
+      status.ok() && history.ParseFromString(*bytes) && IsDigest(history.sample().digest())) {
+    status = store::StreamBlob(store, history.sample(),
+                               [](std::string_view /*chunk*/) { return absl::OkStatus(); });
+    if (status.ok()) return history;
+  }
+  if (!absl::IsNotFound(status) && !absl::IsOutOfRange(status) && !absl::IsDataLoss(status))
+    LOCKSTEP_RETURN_IF_ERROR(status);
+  return internal::UpsertHistory();
+}
+
+// Returns a log of the upserts of `version`, whose own is sampled. Derives it on the first call.
+absl::StatusOr<internal::BlobReference> DeriveLog(store::Store& store,
+                                                  const internal::Manifest& version) {
+  internal::UpsertHistory history = version.upsert_history();
+  const std::string key = GetDerivedHistoryKey(history.sample());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto cached, ReadDerivedHistory(store, history.sample()));
+  *history.mutable_sample() = cached.sample();
+  // Different upserts can have one sample.
+  if (history.SerializeAsString() == cached.SerializeAsString()) return cached.sample();
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto ranges, ListUpsertRanges(store, version));
+  UpsertLog log;
+  for (const UpsertRange& range : ranges) {
+    const absl::StatusOr<UpsertChanges> changes = DeriveChanges(store, range);
+    const absl::Status status = changes.ok()
+                                    ? LogChanges(store, range.base, range.upserted, *changes, log)
+                                    : changes.status();
+    // The sample still stands for an upsert whose blobs have been deleted.
+    if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(*history.mutable_sample(),
+                            store::PutBlob(store, log.SerializeAsString()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      store.PutObject(key, history.SerializeAsString(), store::PutMode::kReplace));
+  return history.sample();
+}
+
 enum ChangeKind : uint8_t { kDeleted, kAdded, kReplaced };
 
 // By ChangeKind, in items.
@@ -339,7 +406,7 @@ void CollectLastVectors(const UpsertLog& log, LastVectors& last_vectors) {
 struct RecomputedValues {
   // The ids of ItemKey.
   absl::flat_hash_set<uint64_t> ids;
-  absl::flat_hash_set<std::string> fields;
+  std::set<std::string, std::less<>> fields;
 
   bool HasValue(uint64_t id, std::string_view field) const {
     return ids.contains(id) && fields.contains(field == kTagFieldsField ? kTagsField : field);
@@ -510,7 +577,7 @@ absl::StatusOr<absl::flat_hash_set<uint64_t>> ListChangedIds(store::Store& store
 
 // Returns the fields that differ between the builds of the two versions: the vectors of two spaces,
 // an attribute that `other` lacks, and the fields that differ for an item outside `changed_ids`.
-absl::StatusOr<absl::flat_hash_set<std::string>> ListRecomputedFields(
+absl::StatusOr<std::set<std::string, std::less<>>> ListRecomputedFields(
     store::Store& store, const internal::Manifest& version, const internal::Manifest& other,
     const absl::flat_hash_set<uint64_t>& changed_ids) {
   IdField sampled_ids;
@@ -535,7 +602,7 @@ absl::StatusOr<absl::flat_hash_set<std::string>> ListRecomputedFields(
              !HaveEqualValues(rows, other_rows, row, field, {});
     });
   };
-  absl::flat_hash_set<std::string> fields;
+  std::set<std::string, std::less<>> fields;
   for (const std::string& field : rows.digests.GetFields()) {
     if (is_recomputed(field)) fields.insert(field);
   }
@@ -574,16 +641,15 @@ absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
   UpsertLog head;
   if (history.has_sample()) {
     LOCKSTEP_ASSIGN_OR_RETURN(head, ReadLog(store, history.sample()));
+    if (IsSampledLog(head)) {
+      LOCKSTEP_ASSIGN_OR_RETURN(*head.add_parts(), DeriveLog(store, base));
+    }
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const RowDigests old_digests,
-                            ReadRowDigests(store, base, changes.ids, changes.base_locations));
   UpsertLog references;
   references.mutable_parts()->Swap(head.mutable_parts());
   references.set_allocated_absent_ids(head.release_absent_ids());
   LOCKSTEP_RETURN_IF_ERROR(AddAbsentIds(store, changes, references));
-  AddChanges(changes, old_digests, head);
-  AddLastVectors(changes, old_digests, head);
-  LOCKSTEP_RETURN_IF_ERROR(AddOldTagFields(store, base, upserted, changes, old_digests, head));
+  LOCKSTEP_RETURN_IF_ERROR(LogChanges(store, base, upserted, changes, head));
   if (head.ByteSizeLong() > kMaxHeadBytes) {
     LOCKSTEP_ASSIGN_OR_RETURN(*references.add_parts(),
                               store::PutBlob(store, std::exchange(head, {}).SerializeAsString()));
@@ -603,6 +669,10 @@ absl::StatusOr<std::vector<internal::BlobReference>> ListLogBlobs(
     store::Store& store, const internal::BlobReference& log) {
   LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head, ReadLog(store, log));
   std::vector<internal::BlobReference> blobs(head.parts().begin(), head.parts().end());
+  if (IsSampledLog(head)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto derived, ReadDerivedHistory(store, log));
+    if (derived.has_sample()) blobs.push_back(derived.sample());
+  }
   if (head.has_absent_ids()) blobs.push_back(head.absent_ids());
   blobs.push_back(log);
   return blobs;
@@ -612,6 +682,11 @@ absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
                                   const internal::Manifest& candidate) {
+  if (active.upsert_history().has_sample()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head,
+                              ReadLog(store, active.upsert_history().sample()));
+    if (IsSampledLog(head)) LOCKSTEP_RETURN_IF_ERROR(DeriveLog(store, active).status());
+  }
   return CompareLoggedChanges(store, logs, active, candidate, /*recomputed=*/nullptr);
 }
 
