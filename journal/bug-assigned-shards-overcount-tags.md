@@ -9,6 +9,6 @@ of 39.9 MB, so a version that fitted was refused.
 form. Layers of the base keep their sizes and decide the form for new layers.
 
 **Cost.** An `ivf` build with tags reads the fingerprints that it wrote, and with assigned shards those of the other
-layers. If refreshes change which form is smaller, a tag may be undercounted until the next full build.
+layers. Refreshes that changed which form is smaller led to [an undercount](bug-tag-memory-undercounted.md).
 
 **Test.** `test_tags_of_most_assigned_shards_count_as_bitmaps` in tests/test_merged_size.py.

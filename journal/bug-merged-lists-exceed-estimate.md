@@ -13,6 +13,6 @@ it when they read the table, so it covers a version that was active before the u
 the converted sizes. The builder counts [the growth of the tags](bug-assigned-shards-overcount-tags.md) of assigned shards.
 
 **Cost.** Merged lists of format 2 count up to 21% more at dimensions 129 to 1,024, and a row of an assigned shard up to
-4 bytes more per tag. Stored versions keep their estimate for tags, and hashed shards are assumed to have similar tags.
+4 bytes more per tag. Stored versions keep their estimate for tags.
 
 **Test.** tests/test_merged_size.py.

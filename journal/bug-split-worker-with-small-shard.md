@@ -6,7 +6,7 @@ Found by a tester of builds: the worker of 0.5% of the rows read the old model's
 whole input also hid one wrong shard.
 
 **Fix.** Each step also keeps 16 rows per shard. A worker is judged shard by shard, and by any number of common ids.
-Workers with disjoint rows after a `prepare` without ids still have no common id to compare.
+Workers with disjoint rows after a `prepare` without ids are [compared by their vectors](bug-split-workers-with-disjoint-rows.md).
 
 **Cost.** 8 kB more per shard and distinct input, at dimension 128.
 
