@@ -134,12 +134,9 @@ bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
   // Only a space with a log can have had vector upserts that were discarded.
   const bool compares_vectors =
       std::ranges::count(logs, version.space(), &internal::UpsertLogEntry::space) > 0;
-  std::vector<internal::BlobReference> discarded_logs;
-  for (const internal::UpsertLogEntry& log : logs) {
-    if (IsDiscardedLog(table, log)) discarded_logs.push_back(log.blob());
-  }
   return !next.ok() || !replaced.ok() ||
-         !manifest::CheckHasUpsertResults(store, *next, *replaced, compares_vectors, discarded_logs)
+         !manifest::CheckHasUpsertResults(store, *next, *replaced, compares_vectors,
+                                          ListDiscardedLogs(table))
               .ok();
 }
 

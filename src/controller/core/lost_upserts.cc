@@ -32,6 +32,25 @@ void AddDiscardedLog(const std::string& digest, internal::ControllerState& state
     state.add_discarded_log_digests(digest);
 }
 
+bool HasEarlierLog(const internal::ControllerState& state, const std::string& digest) {
+  return std::ranges::any_of(state.earlier_upsert_logs(),
+                             [&](const auto& log) { return log.blob().digest() == digest; });
+}
+
+// Adds the log of the active version, and drops the expired ones.
+void AddEarlierLog(TableUpdate& update) {
+  std::vector<internal::UpsertLogEntry> logs;
+  for (internal::UpsertLogEntry& log : ListUpsertLogs(update.table)) {
+    if (log.end_time_ms() == 0) log.set_end_time_ms(update.wall_time_ms);
+    const bool is_repeated = !logs.empty() && log.blob().digest() == logs[0].blob().digest();
+    if (!is_repeated && logs.size() < kMaxUpsertLogCount &&
+        std::chrono::milliseconds(update.wall_time_ms - log.end_time_ms()) < kUpsertLogRetention) {
+      logs.push_back(std::move(log));
+    }
+  }
+  update.GetMutableState().mutable_earlier_upsert_logs()->Assign(logs.rbegin(), logs.rend());
+}
+
 }  // namespace
 
 std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTable& table) {
@@ -51,34 +70,35 @@ bool IsDiscardedLog(const internal::RoutingTable& table, const internal::UpsertL
          std::ranges::count(table.controller().discarded_log_digests(), log.blob().digest()) > 0;
 }
 
+std::vector<internal::BlobReference> ListDiscardedLogs(const internal::RoutingTable& table) {
+  const internal::ControllerState& state = table.controller();
+  std::vector<internal::BlobReference> logs;
+  for (const internal::UpsertLogEntry& log : state.earlier_upsert_logs()) {
+    if (IsDiscardedLog(table, log)) logs.push_back(log.blob());
+  }
+  // A digest without an entry is of a log that the active version continues.
+  const auto has_entry = [&](const std::string& digest) { return HasEarlierLog(state, digest); };
+  if (const auto& history = table.active().upsert_history();
+      history.has_sample() && !std::ranges::all_of(state.discarded_log_digests(), has_entry)) {
+    logs.push_back(history.sample());
+  }
+  return logs;
+}
+
 void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version,
                      bool discards_upserts) {
-  // A refresh and its upserts continue the log of its base, so they need no entry.
-  if (!discards_upserts && version.upsert_history().has_sample() &&
-      version.base_manifest_digest() == update.table.active().manifest().digest()) {
-    return;
-  }
-  std::vector<internal::UpsertLogEntry> logs;
-  for (internal::UpsertLogEntry& log : ListUpsertLogs(update.table)) {
-    if (log.end_time_ms() == 0) log.set_end_time_ms(update.wall_time_ms);
-    const bool is_repeated = !logs.empty() && log.blob().digest() == logs[0].blob().digest();
-    if (!is_repeated && logs.size() < kMaxUpsertLogCount &&
-        std::chrono::milliseconds(update.wall_time_ms - log.end_time_ms()) < kUpsertLogRetention) {
-      logs.push_back(std::move(log));
-    }
-  }
   internal::ControllerState& state = update.GetMutableState();
-  state.mutable_earlier_upsert_logs()->Assign(logs.rbegin(), logs.rend());
-  if (const auto& history = update.table.active().upsert_history();
-      discards_upserts && history.has_sample()) {
-    AddDiscardedLog(history.sample().digest(), state);
-  }
+  const internal::VersionEntry& active = update.table.active();
+  // A refresh and its upserts continue the log of its base, so they need no entry.
+  const bool continues_log = version.upsert_history().has_sample() &&
+                             version.base_manifest_digest() == active.manifest().digest();
+  if (!continues_log) AddEarlierLog(update);
+  if (continues_log && !discards_upserts) return;
   auto& digests = *state.mutable_discarded_log_digests();
-  const auto is_expired = [&](const std::string& digest) {
-    return std::ranges::none_of(logs,
-                                [&](const auto& log) { return log.blob().digest() == digest; });
-  };
+  const auto is_expired = [&](const std::string& digest) { return !HasEarlierLog(state, digest); };
   digests.erase(std::ranges::remove_if(digests, is_expired).begin(), digests.end());
+  if (discards_upserts && active.upsert_history().has_sample())
+    AddDiscardedLog(active.upsert_history().sample().digest(), state);
 }
 
 bool MayReplaceUpserts(const internal::RoutingTable& table, const v1::Rollout& rollout) {

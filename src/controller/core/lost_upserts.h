@@ -31,6 +31,9 @@ std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTabl
 // Returns whether --discard-upserts has been applied to `log`, which is from ListUpsertLogs.
 bool IsDiscardedLog(const internal::RoutingTable& table, const internal::UpsertLogEntry& log);
 
+// Returns those logs, and that of the active version if a refresh has discarded a part of it.
+std::vector<internal::BlobReference> ListDiscardedLogs(const internal::RoutingTable& table);
+
 // Keeps the log of the active version, which the full rollout of `version` is about to replace.
 void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version,
                      bool discards_upserts);
