@@ -71,11 +71,11 @@ def test_tags_of_most_assigned_shards_count_as_bitmaps(store, start_cluster, tag
 
 
 def make_hashed_catalog(shard_count, tagged_shards):
-    """Returns a catalog in which the rows of tagged_shards have 100 tags, and its queries."""
+    """Returns a catalog in which the rows of tagged_shards have 400 tags, and its queries."""
     vectors, queries = np.split(draw_low_rank_vectors(60_300, 8), [60_000])
     catalog = make_catalog(len(vectors), 1, shard_count=shard_count)
     shards = get_default_shards(catalog.ids, shard_count)
-    names = [f"ships={country}" for country in range(100)]
+    names = [f"ships={country}" for country in range(400)]
     tags = [names if shard in tagged_shards else ["local"] for shard in shards]
     return replace(catalog, vectors=vectors, shards=shards, tags=tags), queries
 
