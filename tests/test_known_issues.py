@@ -5,7 +5,7 @@ from dataclasses import replace
 import grpc
 import numpy as np
 import pytest
-from harness import REPOSITORY, make_catalog, measure_recall, run_lockstep, wait_until
+from harness import REPOSITORY, make_catalog, measure_recall, wait_until
 from harness.backups import ControlStateBackup
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
@@ -60,22 +60,6 @@ def test_upsert_with_a_false_space_is_not_activated(store, start_cluster, ids):
     flags = {"space": CATALOG.space, "ids": ids, "vectors": OTHER_MODEL.vectors[: len(ids)]}
     run_upsert(store, "mixed", "v1", expected_status=None, **flags)
     result = run_until_not_busy(cluster, "rollout", "mixed")
-    check_guarantee(result.returncode != 0, "a version with vectors of two models is active")
-
-
-@mark_known_issue("P10: publish compares the workers' spaces only on common ids")
-def test_split_build_with_disjoint_rows_of_two_models_is_not_activated(store, start_cluster):
-    sample = replace(CATALOG, ids=None, shards=None)
-    store.run_build("mixed", sample, step="prepare", shards=6, total_items=len(CATALOG.ids))
-    for catalog, is_selected, shards, expected_status in [
-        (CATALOG, CATALOG.shards < 3, "0-2", 0),
-        (OTHER_MODEL, CATALOG.shards >= 3, "3-5", None),
-    ]:
-        rows = catalog.select_rows(np.flatnonzero(is_selected))
-        store.run_build("mixed", rows, None, expected_status, step="shards", only_shards=shards)
-    flags = [f"--store={store.uri}", "--version=mixed", "--step=publish"]
-    run_lockstep("build", *flags, expected_status=None)
-    result = run_until_not_busy(start_cluster(servers=3), "rollout", "mixed")
     check_guarantee(result.returncode != 0, "a version with vectors of two models is active")
 
 

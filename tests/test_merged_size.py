@@ -71,11 +71,11 @@ def test_tags_of_most_assigned_shards_count_as_bitmaps(store, start_cluster, tag
 
 
 def make_hashed_catalog(shard_count, tagged_shards):
-    """Returns a catalog in which the rows of tagged_shards have 400 tags, and its queries."""
+    """Returns a catalog in which the rows of tagged_shards have 200 tags, and its queries."""
     vectors, queries = np.split(draw_low_rank_vectors(60_300, 8), [60_000])
     catalog = make_catalog(len(vectors), 1, shard_count=shard_count)
     shards = get_default_shards(catalog.ids, shard_count)
-    names = [f"ships={country}" for country in range(400)]
+    names = [f"ships={country}" for country in range(200)]
     tags = [names if shard in tagged_shards else ["local"] for shard in shards]
     return replace(catalog, vectors=vectors, shards=shards, tags=tags), queries
 
@@ -96,7 +96,7 @@ def test_index_bytes_cover_tags_that_refreshes_removed_from_most_shards(store, s
     catalog, queries = make_hashed_catalog(64, [0, 1, 2, 3])
     catalog = replace(catalog, shards=(catalog.shards + 4) % 64)
     version = store.build_version("v0", catalog, queries, index="ivf", require_index=True)
-    for name, tagged_shards, shards in [("v1", [0], [5, 6, 7]), ("v2", [0], range(8, 64))]:
-        catalog = replace(catalog, tags=make_hashed_catalog(64, tagged_shards)[0].tags)
+    catalog = replace(catalog, tags=make_hashed_catalog(64, [0])[0].tags)
+    for name, shards in [("v1", [5, 6, 7]), ("v2", range(8, 36)), ("v3", range(36, 64))]:
         version = store.build_refresh(name, version, catalog, shards)
-    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "v2")
+    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "v3")
