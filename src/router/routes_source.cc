@@ -70,9 +70,11 @@ absl::Status RoutesSource::CheckReadiness() const {
   const RoutesPointer routes = GetSnapshot().routes;
   const auto& [active, previous] = std::tie(routes->active, routes->previous);
   if (active && active->prepared == nullptr) return MakeLoadingError(*active);
-  // No router can answer from a version that no node serves, as after the loss of its manifest.
+  // The previous version may be lost. It counts only if it alone answers the queries of its space,
+  // and other routers can answer from it.
   if (previous && previous->prepared == nullptr &&
-      !std::ranges::all_of(previous->replicas, std::ranges::empty)) {
+      previous->entry->space() != routes->table->active().space() &&
+      std::ranges::none_of(previous->replicas, std::ranges::empty)) {
     return MakeLoadingError(*previous);
   }
   return absl::OkStatus();

@@ -162,6 +162,29 @@ ReplicaStatus GetStatus(const internal::NodeReport* report,
                                                           : ReplicaStatus::kLoading;
 }
 
+// A failure is the content's fault, so a segment that has failed and is warm on no node is lost. If
+// its version is outgoing, its replicas are planned as warm: a repair would fill every node with
+// failed replicas, at the expense of the goal version, and those cannot be evicted.
+Placement MarkLostSegments(Placement placement) {
+  const auto is_warm = [&](const Replica& replica) {
+    return replica.status == ReplicaStatus::kWarm &&
+           placement.GetNodes()[replica.node].health != NodeHealth::kLost;
+  };
+  for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
+    if (placement.IsGoal(segment) || placement.GetSegments()[segment].is_urgent ||
+        std::ranges::any_of(placement.GetReplicas(segment), is_warm)) {
+      continue;
+    }
+    for (Replica replica : std::vector(placement.GetReplicas(segment))) {
+      if (replica.status != ReplicaStatus::kFailed) continue;
+      replica.status = ReplicaStatus::kWarm;
+      placement.UpdateReplica(segment, replica);
+      placement.MarkLost(segment);
+    }
+  }
+  return placement;
+}
+
 void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number,
                internal::NodeEntry& entry) {
   std::vector<SegmentIndex> unassigned = placement.GetNodeSegments(node);
@@ -225,7 +248,7 @@ Placement ReadPlacement(const TableUpdate& update) {
   }
   Placement placement(ChoosePolicy(update), ReadNodes(update), std::move(list.segments));
   for (const auto& [segment, replica] : replicas) placement.AddReplica(segment, replica);
-  return placement;
+  return MarkLostSegments(std::move(placement));
 }
 
 void WritePlacement(const Placement& placement, TableUpdate& update) {

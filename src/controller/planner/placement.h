@@ -79,6 +79,8 @@ struct PlacementSegment {
   bool in_next = false;
   // A merged shard of the next upsert. Its replicas load as repairs, and without a canary wave.
   bool is_urgent = false;
+  // No node can load it, and its version is outgoing. It keeps one replica, whose node retries it.
+  bool is_lost = false;
   // For a shard of cells of the active version: its searches per query. 0 if they are unknown.
   float query_load = 0;
   // Nodes that probably have the segment in their disk cache.
@@ -127,6 +129,7 @@ class Placement {
   Replica RemoveReplica(SegmentIndex segment, NodeIndex node);
   // Replaces the replica of `segment` on `replica.node`.
   void UpdateReplica(SegmentIndex segment, Replica replica);
+  void MarkLost(SegmentIndex segment) { segments_[segment].is_lost = true; }
 
   // Returns null if `node` has no replica of `segment`.
   const Replica* FindReplica(SegmentIndex segment, NodeIndex node) const;
