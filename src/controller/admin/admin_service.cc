@@ -327,13 +327,18 @@ absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
         ReleaseUpsertHold(update, rollout_id, comparison, request.discard_upserts()));
     return rollout_id;
   };
-  absl::Status status = RunCommand(request.header(), command, response);
+  const absl::StatusOr<uint64_t> rollout_id =
+      archive_.GetTables().ApplyCommand(request.header(), command);
+  if (rollout_id.ok()) {
+    response.set_rollout_id(*rollout_id);
+    return archive_.GetTables().WaitForCommands(state->term);
+  }
   const std::string& version = named != nullptr ? named->version() : request.version();
-  if (!status.ok() && !absl::IsUnavailable(status) && !version.empty() &&
+  if (!absl::IsUnavailable(rollout_id.status()) && !version.empty() &&
       version != table.active().name()) {
     RecordRefusal(leader_, version, named != nullptr && named->upsert());
   }
-  return status;
+  return rollout_id.status();
 }
 
 absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& call,
