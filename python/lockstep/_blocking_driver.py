@@ -3,7 +3,7 @@
 import functools
 import queue
 from collections.abc import Callable
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 import grpc
 
@@ -18,6 +18,21 @@ Entered = TypeVar("Entered", bound="BlockingConnection")
 class BlockingConnection(Connection):
     _grpc_api = grpc
 
+    @functools.cached_property
+    def _pending_probes(self) -> dict[str, Any]:
+        return {}
+
+    def _start_reconnection(self, address: str) -> None:
+        """Keeps a call pending until the channel is connected.
+
+        Other calls fail at once on a broken channel, and without a call grpcio 1.51 takes one step
+        of a handshake every 5 s.
+        """
+        probe = self._pending_probes.get(address)
+        if probe is None or probe.done():
+            method = self._get_channel(address).unary_unary("/grpc.health.v1.Health/Check")
+            self._pending_probes[address] = method.future(b"", wait_for_ready=True)
+
     def close(self) -> None:
         for channel in self._release_channels():
             channel.close()
@@ -29,13 +44,15 @@ class BlockingConnection(Connection):
         self.close()
 
 
-def _make_reply(call: Call, future: Any) -> Reply:
+def _make_reply(connection: BlockingConnection, call: Call, future: Any) -> Reply:
     if future.code() == grpc.StatusCode.OK:
         return Reply(call, future.result())
+    if future.code() == grpc.StatusCode.UNAVAILABLE:
+        connection._start_reconnection(call.address)
     return Reply(call, convert_rpc_error(call.address, future))
 
 
-def _run_operation(connection: Connection, operation: Operation[Result]) -> Result:
+def _run_operation(connection: BlockingConnection, operation: Operation[Result]) -> Result:
     running_calls: dict[Any, Call] = {}
     finished_futures: queue.SimpleQueue[Any] = queue.SimpleQueue()
     step_result: object = None
@@ -59,7 +76,7 @@ def _run_operation(connection: Connection, operation: Operation[Result]) -> Resu
                 future.add_done_callback(finished_futures.put)
             try:
                 future = finished_futures.get(timeout=step.timeout_s)
-                step_result = _make_reply(running_calls.pop(future), future)
+                step_result = _make_reply(connection, running_calls.pop(future), future)
             except queue.Empty:
                 step_result = None
     finally:
@@ -73,7 +90,9 @@ def make_blocking(
     """Returns a method that runs the operation, with the same parameters and docstring."""
 
     def run(owner: Owner, /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
-        return _run_operation(owner, start_operation(owner, *args, **kwargs))
+        return _run_operation(
+            cast(BlockingConnection, owner), start_operation(owner, *args, **kwargs)
+        )
 
     functools.update_wrapper(run, start_operation)
     return run
