@@ -1,5 +1,6 @@
 """Building versions from arrays and Parquet files."""
 
+import enum
 import json
 from dataclasses import replace
 
@@ -119,3 +120,23 @@ def test_parquet_gives_the_same_segments_as_the_command(store, build_from_parque
 def test_bad_parquet_names_the_cause(build_from_parquet, columns, expected_message):
     with pytest.raises((ValueError, TypeError, lockstep.BuildError), match=expected_message):
         build_from_parquet(columns)
+
+
+@pytest.mark.parametrize("values", [["new", "used"], [1, 5], [0.5, 2.5]])
+def test_enum_members_give_the_segments_of_their_values(store, values):
+    members = list(enum.Enum("Condition", zip("AB", values, strict=True), type=type(values[0])))
+    for name, column in {"values": values, "members": members}.items():
+        lockstep.build_version(
+            store.uri, name, "model-a", CATALOG.vectors[:2], attributes={"a": column}, **OPTIONS
+        )
+    assert read_segments(store, "members") == read_segments(store, "values")
+
+
+def test_arrow_tags_give_the_segments_of_lists(store):
+    pyarrow = pytest.importorskip("pyarrow")
+    columns = {"lists": [["a", "b"], []], "arrow": pyarrow.chunked_array([[["a", "b"], None]])}
+    for name, tags in columns.items():
+        lockstep.build_version(
+            store.uri, name, "model-a", CATALOG.vectors[:2], tags=tags, **OPTIONS
+        )
+    assert read_segments(store, "arrow") == read_segments(store, "lists")

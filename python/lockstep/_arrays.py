@@ -1,6 +1,7 @@
 """Lossless conversion of callers' ids, numbers and timestamps, for builds and for searches."""
 
 import datetime
+import enum
 import math
 import operator
 from collections.abc import Iterable, Mapping, MappingView, Set
@@ -66,6 +67,8 @@ def convert_scalar(value: Any) -> Any:
     """
     if value is None or type(value) in (int, str):
         return value
+    if isinstance(value, enum.Enum) and isinstance(value, str | int | float):
+        value = value.value
     if isinstance(value, np.ndarray) and value.ndim == 0:
         value = value[()]
     if isinstance(value, np.timedelta64):

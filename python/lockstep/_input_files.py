@@ -79,10 +79,10 @@ def save_tags(tags: Iterable[Sequence[str]] | FilePath, path: Path) -> FilePath:
     check_column(tags, "tags", is_ordered=True)
     fields: dict[str, str] = {}
     with path.open("w", encoding="utf-8") as file:
-        for row, row_tags in enumerate(tags):
+        for row, row_tags in enumerate(list_values(tags) if hasattr(tags, "to_pylist") else tags):
             if isinstance(row_tags, str | bytes | Mapping):
                 raise TypeError(f"tags row {row} is {row_tags!r}; expected a sequence of strings")
-            for tag in row_tags:
+            for tag in () if row_tags is None else row_tags:
                 if tag not in fields:
                     fields[tag] = _format_tag(tag, row)
                 file.write(fields[tag])
