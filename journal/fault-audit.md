@@ -528,3 +528,51 @@ One phase per fault, on 16 shared cores at load averages of 36 to 254.
 
 In the failed run, `catalog_ivf` shed queries for 2 s, which gave 118 violations of P8. In the same 2.5 s, the median latency of
 an unrelated cluster on those cores rose from about 15 ms to over 140 ms, so the machine lacked the capacity that P8 presumes.
+
+## Eighth audit
+
+A model that had written none of the tests read every removed or changed line of a test between 461bbe2 and b88edce,
+including 8e92a03. Nobody else has checked its own changes.
+
+### Restored checks
+
+| Check | What passed | Now |
+|---|---|---|
+| JSON requests | Any value outside the listed cases | The matrix of 30 values in 19 positions must be accepted or refused as by protobuf. String ids, quoted numbers and nulls in arrays are the stated differences. |
+| `ivf` | 98% common hits of the planner and the searcher; unmerged lists on one instruction set; no test of `Rotation` | As in 461bbe2 |
+| Hourly upserts | Any written share | A median of at most 0.16. It is 0.155, and was at most 0.1 before deltas were limited to 8%. |
+| Merged lists | A full node that drops several groups at once | One at a time |
+| A probed router | One call | Half of the calls, and no further probe |
+| The controller's threads | Cores - 1 leaked ones | None is exempt: it starts with at most three workers. |
+| Live recall | No drifted query | The mean must equal the true recall of one (0.4), and the warning must follow it. |
+| `LockstepLatencyHigh` | It was never evaluated. | `promtool` checks its threshold and delay. |
+| The peak-hour runner | Any exit status | That of its report |
+| Overlapping faults | Every failed query, and shards without replicas | Only if the nodes or routers of two zones are hit: 3 of the 7 faults |
+| Barriers of activations and removals | A late router in any fault that named it or etcd | Only in faults that can cost a lease |
+| `--discard-upserts` in the workload | A false refusal after any upsert | It is omitted while a first version without attributes is active. |
+| P11 | A p99 of 300 ms | The long form allows 30 ms, or 3 times the baseline. It measured 16 ms on nearly idle cores. |
+| Goodput | One answer | The long scenario `goodput` offers twice the capacity: 90% of the search threads' time must end in answers, with a p99 of 100 ms, no timeout and recovery in 2 s. |
+
+**`goodput` has not passed yet.** At load averages of 170 to 200 on 32 cores, two runs gave 86% and 91%, and a p99 of 391
+and 565 ms against scaled limits of 249 and 270 ms. No idle cores were available, so the cause may be the machine or the product.
+A capacity from wall time was tried first, and varied between 700 and 3,000 queries a second. In one run of the older
+overload, which offered many times the capacity of those busy cores, only a quarter of the shard searches ended in an answer.
+No promise covers that rate.
+
+### Changed tests that were left
+
+| Change | Verdict |
+|---|---|
+| Tests of the removed engines, relays, tied requests, widest spread, deeper replanning, the pacer's backoff, the warm gate's search cost and flag, writing format 1, and processes of 0.1.0 | Removed with their code. `code_scanner_test.cc` bounds the new codes' errors on every instruction set. |
+| Two followers share one blocklist | A process now has one follower. |
+| Six merged shards for three, and two for one in a chain; `max_merged_shards=0` for a shortfall | The design changed, and the bounds on the deltas' memory are stricter. |
+| A masked blocklist gives other hits | By design: equality was tried again, and fails only for the masked periods 3 and 5. |
+| 5,000 shards for 4,096 in a refused table; the inputs of `ClusterSizeTest` | Other inputs for the same assertions |
+| A repeated `activate` succeeds; credentials are renewed in the background; `gc` deletes six files; the page's p99; moved rows of cells | As strict for the new behaviour |
+| `--accept-content-change` for unusual added rows | Weaker: the content gate now refuses them. Their recall is checked as before. |
+| A disrupted server's 512 MiB; the refusal of a third version | As in the sixth audit |
+| b88edce suppresses `ErrorMethodHandler` in ThreadSanitizer | It hides no race in Lockstep. The class calls none of its code, and the executable has no instance of it, so only a direct access by the uninstrumented library has that frame. |
+
+Still lenient, to save CI time: 10 simulation seeds, one fuzzer seed, ThreadSanitizer without the builder, index and store, and
+a p99 of 300 ms for P11 in the short form. The other alerts' `for` delays are unchecked. The power loss is still only a kill, and three
+clang-tidy checks and Abseil's deadlock detection are off.

@@ -8,6 +8,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import replace
 from pathlib import Path
 
+from faults.performance_checks import PERFORMANCE_CHECKS
 from faults.report import check_directory, format_violations, summarize_record
 from faults.runner import run_scenario
 from faults.scenario import read_scenarios
@@ -16,6 +17,7 @@ from faults.scenario import read_scenarios
 def report_directory(directory):
     """Returns whether the record has no violation, and its description."""
     record, violations = check_directory(directory)
+    violations += [violation for check in PERFORMANCE_CHECKS for violation in check(record)]
     text = f"{'FAILED' if violations else 'passed'} {directory}: {summarize_record(record)}"
     return not violations, f"{text}\n{format_violations(record, violations)}".strip()
 

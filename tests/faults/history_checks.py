@@ -9,7 +9,15 @@ import numpy as np
 
 from faults.answer_checks import BlocklistHistory
 from faults.isolation_checks import OVERLOAD_CODES, check_isolation
-from faults.record import Violation, find_barrier_time, get_action, is_overload, list_targets
+from faults.record import (
+    LEASE_PRESERVING_ACTIONS,
+    REPLICA_PRESERVING_ACTIONS,
+    Violation,
+    find_barrier_time,
+    get_action,
+    is_overload,
+    list_targets,
+)
 from faults.residency import has_resident_space, map_resident_intervals
 from faults.workload import PADDING_IDS, SHORTFALL_MESSAGE
 
@@ -29,17 +37,6 @@ ROUTER_PRESERVING_ACTIONS = {
     "overload",
     "reclaim_memory",
 }
-REPLICA_PRESERVING_ACTIONS = {
-    "disrupt",
-    "step_clock",
-    "straggle",
-    "delay",
-    "slow",
-    "cut_from_routers",
-    "overload",
-    "reclaim_memory",
-}
-LEASE_PRESERVING_ACTIONS = REPLICA_PRESERVING_ACTIONS | {"cold"}
 
 
 def find_regressions(observations):
@@ -247,8 +244,13 @@ def has_memory_for_two_versions(status):
 
 
 def is_outage(fault):
-    """Returns whether the fault is beyond P8."""
-    return fault["fault"] == "kill everything" or get_action(fault) == "compound"
+    """Returns whether the fault can leave no router, or a shard without a replica.
+
+    The control plane and the store answer no query, so their overlapping faults excuse nothing.
+    """
+    if get_action(fault) != "compound":
+        return fault["fault"] == "kill everything"
+    return any(len(fault["zones"][role]) > 1 for role in ("node", "router"))
 
 
 def requires_reconnection(fault):

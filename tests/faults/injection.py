@@ -14,7 +14,7 @@ from functools import partial
 from harness import REPOSITORY, wait_until
 
 from faults.deployment import DISK_SIZE
-from faults.pressure import overload_cluster, reclaim_memory
+from faults.pressure import overload_cluster, overload_cluster_twice, reclaim_memory
 from faults.workload import CommandError
 
 CLOCK_STEP_S = 2 * 86400
@@ -207,6 +207,7 @@ ACTIONS = {
         "step_clock": step_clocks,
         "disrupt": run_disruptive_clients,
         "overload": overload_cluster,
+        "overload_twice": overload_cluster_twice,
         "reclaim_memory": reclaim_memory,
         "empty_disk": partial(kill_servers, change_disk=erase_disk),
         "corrupt_disk": partial(kill_servers, change_disk=corrupt_disk),

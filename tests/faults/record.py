@@ -7,6 +7,18 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+REPLICA_PRESERVING_ACTIONS = {
+    "disrupt",
+    "step_clock",
+    "straggle",
+    "delay",
+    "slow",
+    "cut_from_routers",
+    "overload",
+    "reclaim_memory",
+}
+LEASE_PRESERVING_ACTIONS = REPLICA_PRESERVING_ACTIONS | {"cold", "cut_from_nodes"}
+
 
 @dataclass(frozen=True)
 class Violation:
@@ -97,7 +109,7 @@ def get_action(fault):
 
 
 def is_overload(fault):
-    return fault["fault"].startswith("overload ")
+    return fault["fault"].startswith("overload")
 
 
 def list_targets(fault, role):
@@ -108,7 +120,12 @@ def list_targets(fault, role):
 def list_lease_faults(record, command, router):
     """Returns the faults that may have cost the router its lease during the command."""
     faults = record.list_faults(command["start_time"], command["end_time"])
-    return [fault for fault in faults if router in fault["targets"] or list_targets(fault, "etcd")]
+    return [
+        fault
+        for fault in faults
+        if (router in fault["targets"] or list_targets(fault, "etcd"))
+        and get_action(fault) not in LEASE_PRESERVING_ACTIONS
+    ]
 
 
 def find_barrier_time(record, command, router):

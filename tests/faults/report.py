@@ -40,6 +40,12 @@ def summarize_record(record):
         f"{len(record.list_activations())} epochs, {len(record.statuses)} statuses, "
         f"slowest answer to the client of both spaces {max(latencies, default=0):.3f} s"
         + "".join(f", recall of {name} {recall:.3f}" for name, recall in record.recalls.items())
+        + "".join(
+            f", {name} {value:.4g}"
+            for fault in record.faults
+            for figures in fault.get("measurements", {}).values()
+            for name, value in figures.items()
+        )
     )
 
 

@@ -98,7 +98,9 @@ class ScenarioRun:
             {router.name: router.grpc_address for router in deployment.routers},
         )
         self._has_attributes = dataset.options.has_attributes
-        self._operator = Operator(self._recorder, dataset.blocklist_candidates, Random(seed))
+        self._operator = Operator(
+            self._recorder, dataset.blocklist_candidates, Random(seed), self._has_attributes
+        )
 
     def run_episodes(self, episodes):
         scenario = self._scenario
@@ -155,8 +157,8 @@ class ScenarioRun:
 
     def _inject_fault(self, episode, parts, random):
         # An overload takes no server away, so it excuses no server's failure.
-        servers = [server for action, part in parts if action != "overload" for server in part]
-        times = {"start_time": time.time()}
+        servers = [server for action, part in parts if "overload" not in action for server in part]
+        times, measurements = {"start_time": time.time()}, {}
         try:
             with contextlib.ExitStack() as stack:
                 for index, (action, part_servers) in enumerate(parts):
@@ -167,7 +169,9 @@ class ScenarioRun:
                     elif index > 0:
                         time.sleep(random.uniform(0, MAX_PART_INTERVAL_S))
                         stack.callback(time.sleep, random.uniform(0, MAX_PART_INTERVAL_S))
-                    stack.enter_context(ACTIONS[action](self._deployment, part_servers, random))
+                    injection = ACTIONS[action](self._deployment, part_servers, random)
+                    if (result := stack.enter_context(injection)) is not None:
+                        measurements[action] = result
                 times["injection_time"] = time.time()
                 time.sleep(episode.duration_s)
                 times["healing_time"] = time.time()
@@ -179,6 +183,11 @@ class ScenarioRun:
                 "fault",
                 **asdict(episode),
                 targets=[server.name for server in servers],
+                zones={
+                    role: sorted({server.zone for server in servers if role in server.roles})
+                    for role in ("node", "router")
+                },
+                measurements=measurements,
                 **times,
                 end_time=time.time(),
             )

@@ -8,7 +8,8 @@ from harness import search_by_brute_force
 
 from faults.coverage_checks import check_coverage
 from faults.dataset import REFRESHED_SHARDS, Dataset, DatasetOptions
-from faults.record import Record, Request
+from faults.performance_checks import PERFORMANCE_CHECKS
+from faults.record import Record, Request, list_targets
 from faults.report import find_violations
 
 K = 20
@@ -28,7 +29,10 @@ def make_command(start_time, *arguments, **fields):
 
 def make_fault(fault, targets, start_time=3, end_time=9):
     times = {"injection_time": start_time, "healing_time": end_time}
-    return dict(fault=fault, targets=targets, start_time=start_time, end_time=end_time, **times)
+    times |= {"start_time": start_time, "end_time": end_time}
+    # Each target is in a zone of its own.
+    zones = {role: list_targets({"targets": targets}, role) for role in ("node", "router")}
+    return dict(fault=fault, targets=targets, zones=zones, **times)
 
 
 def make_status(time, version="a1", serving_count=2, routers=("router-0",), **node_fields):
@@ -119,6 +123,9 @@ OVERLOAD = make_fault("overload routers + kill node", ["node-1"])
 SHED = make_request(5, code="RESOURCE_EXHAUSTED")
 RETRIED = make_answer(5, round_count=2)
 KILLED_NODE = make_fault("kill node", ["node-1"])
+REDUNDANT_FAULTS = make_fault(
+    "kill etcd + kill node + kill router", ["etcd-0", "node-1", "router-1"]
+)
 STAGED_STATUS = make_status(6, index_memory_limit_bytes=2 * LIMIT_BYTES) | {
     "next": {"version": "b1"}
 }
@@ -164,6 +171,15 @@ CORRECT_RECORDS = {
         faults=[make_fault("kill router", ["router-0"])],
     ),
     "outage": dict(requests=[UNAVAILABLE], faults=[make_fault("kill everything", [])]),
+    "overlapping faults of two nodes": dict(
+        requests=[UNAVAILABLE],
+        statuses=[make_status(5, serving_count=0)],
+        faults=[make_fault("kill node + pause node", ["node-0", "node-1"])],
+    ),
+    "overlapping faults of both routers": dict(
+        requests=[UNAVAILABLE],
+        faults=[make_fault("kill store + kill routers", ["store-0", "router-0", "router-1"])],
+    ),
     "min_replicas with a killed node": dict(
         statuses=[make_status(5, serving_count=1)], faults=[KILLED_NODE]
     ),
@@ -204,6 +220,10 @@ DEFECTIVE_RECORDS = {
         requests=[replace(make_answer(10.5, "b1"), epoch=1, version_epoch=1)]
     ),
     "P5 old epoch after active": dict(requests=[make_answer(12)]),
+    "P5 old epoch in a fault that keeps the lease": dict(
+        requests=[make_answer(12)],
+        faults=[make_fault("cut_from_nodes router", ["router-0"], 9, 19)],
+    ),
     "P5 old epoch with a new lease": dict(
         requests=[make_answer(14)], statuses=[make_status(13, "b1")], faults=[PAUSED_ROUTER]
     ),
@@ -246,6 +266,10 @@ DEFECTIVE_RECORDS = {
     "P7 min_replicas with a killed node": dict(
         statuses=[make_status(5, serving_count=0)], faults=[KILLED_NODE]
     ),
+    "P7 min_replicas in redundant overlapping faults": dict(
+        statuses=[make_status(5, serving_count=0)], faults=[REDUNDANT_FAULTS]
+    ),
+    "P8 redundant overlapping faults": dict(requests=[UNAVAILABLE], faults=[REDUNDANT_FAULTS]),
     "P8 second round": dict(requests=[RETRIED], faults=[KILLED_NODE]),
     "P8 shed in a second round": dict(requests=[replace(SHED, round_count=2)], faults=[OVERLOAD]),
     "P8 no fault": dict(requests=[UNAVAILABLE]),
@@ -410,3 +434,35 @@ COVERED_RECORD = Record(
 def test_record_without_samples_fails(fields, expected_promises):
     violations = check_coverage(replace(COVERED_RECORD, **fields))
     assert {violation.promise for violation in violations} == expected_promises
+
+
+def list_performance_promises(requests, fault):
+    record = Record(requests, [], [], [fault])
+    return {violation.promise for check in PERFORMANCE_CHECKS for violation in check(record)}
+
+
+@pytest.mark.parametrize(("latency_s", "expected_promises"), [(0.025, set()), (0.035, {"P11"})])
+def test_latency_budget_of_the_long_form(latency_s, expected_promises):
+    answer = replace(make_answer(5), end_time=5 + latency_s)
+    assert list_performance_promises([answer], DISRUPTION) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("figures", "shed_time", "expected_promises"),
+    [
+        ({}, 7.9, set()),
+        ({}, 8.1, {"P8"}),
+        ({"busy_fraction": 0.94}, 5, {"P8"}),
+        ({"useful_fraction": 0.94}, 5, {"P8"}),
+        ({"p99_ms": 150, "contention_factor": 1.5}, 5, set()),
+        ({"p99_ms": 101}, 5, {"P8"}),
+        ({"timeout_count": 1}, 5, {"P8"}),
+    ],
+)
+def test_goodput_at_twice_the_capacity(figures, shed_time, expected_promises):
+    limits = {"busy_fraction": 0.95, "useful_fraction": 0.95, "contention_factor": 1}
+    limits |= {"p99_ms": 100, "timeout_count": 0}
+    fault = make_fault("overload_twice routers", [])
+    fault |= {"healing_time": 6, "measurements": {"overload_twice": limits | figures}}
+    requests = [make_request(shed_time, code="RESOURCE_EXHAUSTED")]
+    assert list_performance_promises(requests, fault) == expected_promises

@@ -47,10 +47,11 @@ class CommandError(Exception):
 class Operator:
     """Tags each command's event with what the checks expect of it."""
 
-    def __init__(self, recorder, blocklist_candidates, random):
+    def __init__(self, recorder, blocklist_candidates, random, has_attributes):
         self._recorder = recorder
         self._candidates = blocklist_candidates
         self._random = random
+        self._has_attributes = has_attributes
         self._blocked_ids = set()
         self._active_version = None
         self._has_activated_upsert = False
@@ -182,15 +183,21 @@ class Operator:
         retention = "1h" if version[0] == self._active_version[0] else "0s"
         yield "staging"
         flags = ["--hold", f"--retain={retention}"]
-        # The full versions lack the changes of the upserts, and a refresh's new tags can equal
-        # those that an upsert once replaced.
-        if version.endswith(("1", "2")) and self._has_activated_upsert:
+        if version.endswith(("1", "2")) and self._may_lose_upserts():
             flags.append("--discard-upserts")
         self._run_command("rollout", version, *flags)
         yield "staged"
         self._toggle_blocked_ids()
         yield "activating"
         self._activate(version, "activate", version)
+
+    def _may_lose_upserts(self):
+        """Returns whether a full version or a refresh can lack a change of the active version.
+
+        A first version has no change. Only its tags and attributes can equal an upsert's by chance.
+        """
+        is_first_version = self._active_version.endswith("1")
+        return self._has_activated_upsert and (self._has_attributes or not is_first_version)
 
     def _retire(self):
         yield "retained"
