@@ -553,8 +553,9 @@ including 8e92a03. Nobody else has checked its own changes.
 | P11 | A p99 of 300 ms | The long form allows 30 ms, or 3 times the baseline. It measured 16 ms on nearly idle cores. |
 | Goodput | One answer | The long scenario `goodput` offers twice the capacity: 90% of the search threads' time must end in answers, with a p99 of 100 ms, no timeout and recovery in 2 s. |
 
-**`goodput` has not passed yet.** At load averages of 170 to 200 on 32 cores, two runs gave 86% and 91%, and a p99 of 391
-and 565 ms against scaled limits of 249 and 270 ms. No idle cores were available, so the cause may be the machine or the product.
+**`goodput` has not passed yet.** At load averages of 120 to 200 on 32 cores, four runs gave 86% to 93%, and a p99 of 187 to
+565 ms, which is 1.4 to 2.1 times its limit after scaling by the search threads' wait for a core. No idle cores were available,
+so the cause may be the machine or the product. It is not yet an expected failure for that reason.
 A capacity from wall time was tried first, and varied between 700 and 3,000 queries a second. In one run of the older
 overload, which offered many times the capacity of those busy cores, only a quarter of the shard searches ended in an answer.
 No promise covers that rate.
