@@ -133,7 +133,8 @@ TEST(ColumnsTest, HitsGetTheirValuesWithAndWithoutLocations) {
     if (index % 2 == 0) hits[index].location = 0;
   }
   const std::string bytes =
-      EncodeHitValues(segments, hits, true, std::vector<std::string_view>{"seller", "price"});
+      EncodeHitValues(segments, hits, true, std::vector<std::string_view>{"seller", "price"})
+          .value_or("");
   std::string_view records = bytes;
   for (const Hit& hit : hits) {
     EXPECT_EQ(ConsumeField(records), std::to_string(hit.id));

@@ -56,8 +56,10 @@ std::vector<HitRow> LocateHits(std::span<const Segment* const> segments,
 
 // Nearly every read misses the cache, so each level of indirection is a pass that prefetches the
 // next.
-std::string EncodeHitValues(std::span<const Segment* const> segments, std::span<const Hit> hits,
-                            bool has_string_ids, std::span<const std::string_view> attributes) {
+std::optional<std::string> EncodeHitValues(std::span<const Segment* const> segments,
+                                           std::span<const Hit> hits, bool has_string_ids,
+                                           std::span<const std::string_view> attributes,
+                                           size_t max_bytes) {
   const std::vector<HitRow> rows = LocateHits(segments, hits);
   const size_t field_count = attributes.size() + (has_string_ids ? 1 : 0);
   std::vector<std::string_view> values(rows.size() * field_count);
@@ -87,11 +89,23 @@ std::string EncodeHitValues(std::span<const Segment* const> segments, std::span<
     fill_field([&](HitRow row) {
       return indexes[row.segment] == nullptr ? "" : indexes[row.segment]->GetValue(row.row);
     });
+    if (size_bytes > max_bytes) break;
   }
+  if (size_bytes > max_bytes) return std::nullopt;
   std::string records(size_bytes, '\0');
   char* output = records.data();
   for (const std::string_view value : values) output = WriteField(value, output);
   return records;
+}
+
+std::vector<uint32_t> ListHitShards(std::span<const Segment* const> segments,
+                                    std::span<const Hit> hits) {
+  std::vector<uint32_t> shards;
+  shards.reserve(hits.size());
+  for (const HitRow& row : LocateHits(segments, hits)) {
+    shards.push_back(segments[row.segment]->GetShard());
+  }
+  return shards;
 }
 
 }  // namespace lockstep::index

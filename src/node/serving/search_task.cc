@@ -49,6 +49,24 @@ bool IsSearchValid(const internal::SubQuery& query, const index::Schema& schema)
          !std::isnan(query.minimum_score()) && std::ranges::is_sorted(query.exclude_ids());
 }
 
+bool IsFetchValid(const SearchTask& task) {
+  const internal::SubQuery& query = task.query;
+  if (query.fetch_ids_size() != query.fetch_shards_size() ||
+      static_cast<uint32_t>(query.fetch_ids_size()) > index::kMaxK ||
+      static_cast<size_t>(query.attribute_query().returned_attributes_size()) >
+          index::kMaxAttributeCount) {
+    return false;
+  }
+  for (int position = 0; position < query.fetch_ids_size(); ++position) {
+    const uint32_t shard = query.fetch_shards(position);
+    if (!IsResident(task.version, shard) ||
+        !task.version->replicas[shard]->FindItem(query.fetch_ids(position))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 internal::SubReplyCode ClassifyTask(const SearchTask& task) {
   const internal::SubQuery& query = task.query;
   if (task.version == nullptr) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
@@ -59,6 +77,9 @@ internal::SubReplyCode ClassifyTask(const SearchTask& task) {
     if (!IsResident(task.version, shard)) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
   }
   if (query.has_lookup_id()) return internal::SUB_REPLY_CODE_OK;
+  if (!query.fetch_ids().empty()) {
+    return IsFetchValid(task) ? internal::SUB_REPLY_CODE_OK : internal::SUB_REPLY_CODE_INVALID;
+  }
   return IsSearchValid(query, task.version->loaded->schema) ? internal::SUB_REPLY_CODE_UNSPECIFIED
                                                             : internal::SUB_REPLY_CODE_INVALID;
 }
@@ -106,9 +127,35 @@ void FillHitValues(const SearchTask& task, std::span<const index::Hit> hits,
   const bool has_string_ids = HasIdType(task, v1::ID_TYPE_STRING);
   const auto& names = task.query.attribute_query().returned_attributes();
   if (!has_string_ids && names.empty()) return;
-  reply.set_hit_values(
-      index::EncodeHitValues(ListSegments(task), hits, has_string_ids,
-                             std::vector<std::string_view>(names.begin(), names.end())));
+  const std::vector<const index::Segment*> segments = ListSegments(task);
+  std::vector<std::string_view> attributes(names.begin(), names.end());
+  const bool has_limit = task.query.max_value_bytes() > 0 && attributes.size() > 1;
+  std::optional<std::string> records =
+      index::EncodeHitValues(segments, hits, has_string_ids, attributes,
+                             has_limit ? task.query.max_value_bytes() : SIZE_MAX);
+  if (!records) {
+    // No attribute has an empty name, so these fields are empty.
+    std::fill(attributes.begin() + 1, attributes.end(), "");
+    records = index::EncodeHitValues(segments, hits, has_string_ids, attributes);
+    const std::vector<uint32_t> shards = index::ListHitShards(segments, hits);
+    reply.mutable_hit_shards()->Add(shards.begin(), shards.end());
+  }
+  reply.set_hit_values(std::move(records).value_or(""));
+}
+
+// Requires IsFetchValid.
+void FillFetchedValues(const SearchTask& task, internal::SubReply& reply) {
+  const internal::SubQuery& query = task.query;
+  const auto& names = query.attribute_query().returned_attributes();
+  const std::vector<std::string_view> attributes(names.begin(), names.end());
+  std::string& records = *reply.mutable_hit_values();
+  for (int position = 0; position < query.fetch_ids_size(); ++position) {
+    const index::Hit hit = {.id = query.fetch_ids(position)};
+    records +=
+        index::EncodeHitValues(task.version->replicas[query.fetch_shards(position)]->GetSegments(),
+                               {&hit, 1}, HasIdType(task, v1::ID_TYPE_STRING), attributes)
+            .value_or("");
+  }
 }
 
 // In a first pass only routers omit blocked string ids, and one without a lease may lack the node's
@@ -259,6 +306,7 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   reply.set_manifest_digest(task.version->loaded->digest);
   *reply.mutable_shards() = task.query.shards();
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
+  if (!task.query.fetch_ids().empty()) return FillFetchedValues(task, reply);
   reply.set_blocklist_fingerprint(cluster::GetBlocklistFingerprint(
       task.catalog->blocklist->SelectForQuery(task.query).GetDigest()));
   reply.set_applied_tag_groups(!task.query.filter().any_of_groups().empty());

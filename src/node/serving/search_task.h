@@ -53,8 +53,8 @@ struct SearchTask {
 
 using TaskPointer = std::unique_ptr<SearchTask>;
 
-// Validates `task.query` and pins `catalog`. A task that needs no search (a refusal, a lookup)
-// is finished on return.
+// Validates `task.query` and pins `catalog`. A task that needs no search (a refusal, a lookup,
+// a fetch) is finished on return.
 void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimePoint now);
 
 // Finishes the task, and returns true, if it was cancelled or its deadline has passed.

@@ -82,18 +82,33 @@ HitSelector::HitSelector(Options options)
   }
 }
 
-bool HitSelector::HasValidRecords(const internal::SubReply& reply) const {
-  std::string_view records = reply.hit_values();
-  for (size_t field = 0; field < field_count_ * reply.ids_size(); ++field) {
+bool HitSelector::HasRecords(std::string_view records, size_t record_count) const {
+  for (size_t field = 0; field < field_count_ * record_count; ++field) {
     if (!index::ConsumeField(records)) return false;
   }
   return records.empty();
+}
+
+bool HitSelector::HasValidRecords(const internal::SubReply& reply) const {
+  const absl::flat_hash_set<uint32_t> hit_shards(reply.hit_shards().begin(),
+                                                 reply.hit_shards().end());
+  const auto is_searched = [&](uint32_t shard) {
+    return std::ranges::count(reply.shards(), shard) > 0;
+  };
+  return HasRecords(reply.hit_values(), reply.ids_size()) &&
+         (hit_shards.empty() || (reply.hit_shards_size() == reply.ids_size() &&
+                                 std::ranges::all_of(hit_shards, is_searched)));
 }
 
 void HitSelector::StoreRecords(const internal::SubReply& reply, std::span<Hit> hits) {
   std::string_view records = buffers_.emplace_back(reply.hit_values());
   size_t location = fields_.size();
   fields_.resize(location + hits.size() * field_count_);
+  if (reply.hit_shards().empty()) {
+    fetch_shards_.resize(fetch_shards_.size() + hits.size(), kCompleteRecord);
+  } else {
+    fetch_shards_.insert(fetch_shards_.end(), reply.hit_shards().begin(), reply.hit_shards().end());
+  }
   for (Hit& hit : hits) {
     hit.location = location;
     for (size_t field = 0; field < field_count_; ++field) {
@@ -190,34 +205,85 @@ void HitSelector::PrepareNextPass(const absl::flat_hash_set<std::string_view>& o
   // Only the records of the kept hits outlive the pass.
   std::deque<std::string> buffers;
   std::vector<std::string_view> fields;
+  std::vector<uint32_t> fetch_shards;
   full_group_hits_.clear();
   for (const Hit& hit : selected_hits_) {
     if (full_groups.empty() || !full_group_set.contains(GetGroup(hit))) continue;
     full_group_hits_.push_back({hit.id, hit.score, static_cast<uint32_t>(fields.size())});
+    fetch_shards.push_back(GetFetchShard(hit));
     for (size_t field = 0; field < field_count_; ++field) {
       fields.emplace_back(buffers.emplace_back(GetField(hit, field)));
     }
   }
   buffers_ = std::move(buffers);
   fields_ = std::move(fields);
+  fetch_shards_ = std::move(fetch_shards);
 }
 
-void HitSelector::WriteValues(v1::SearchResponse& response) const {
+void HitSelector::WriteValues(v1::SearchResponse& response) {
   if (HasStringIds()) {
     response.mutable_string_ids()->Reserve(selected_hits_.size());
     for (const Hit& hit : selected_hits_) {
       response.add_string_ids(GetField(hit, 0).data(), GetField(hit, 0).size());
     }
   }
-  size_t field = field_count_ - options_.request.return_attributes_size();
   for (const std::string& name : options_.request.return_attributes()) {
-    v1::AttributeValues& values = *response.add_attributes();
-    values.set_attribute(name);
-    const index::ValueType type = manifest::GetAttributeType(options_.schema, name).value();
-    for (uint32_t index = 0; index < selected_hits_.size(); ++index) {
+    response.add_attributes()->set_attribute(name);
+  }
+  if (!response.attributes().empty()) AppendValues(response);
+}
+
+bool HitSelector::AppendValues(v1::SearchResponse& response) {
+  const auto is_complete = [&](const Hit& hit) { return GetFetchShard(hit) == kCompleteRecord; };
+  if (!std::ranges::all_of(next_part_, is_complete, &FetchedHit::hit)) return false;
+  const size_t first_index = written_count_;
+  while (written_count_ < selected_hits_.size() && is_complete(selected_hits_[written_count_])) {
+    ++written_count_;
+  }
+  size_t field = field_count_ - response.attributes_size();
+  for (v1::AttributeValues& values : *response.mutable_attributes()) {
+    const index::ValueType type =
+        manifest::GetAttributeType(options_.schema, values.attribute()).value();
+    for (size_t index = first_index; index < written_count_; ++index) {
       AppendAttributeValue(GetField(selected_hits_[index], field), type, index, values);
     }
     ++field;
+  }
+  part_buffers_.clear();
+  ChooseNextPart();
+  return true;
+}
+
+void HitSelector::ChooseNextPart() {
+  const size_t max_hit_count = kMaxPartBytes / (field_count_ * index::kMaxValueBytes);
+  next_part_.clear();
+  for (const Hit& hit : std::span(selected_hits_).subspan(written_count_)) {
+    if (next_part_.size() == max_hit_count) break;
+    if (GetFetchShard(hit) != kCompleteRecord) next_part_.push_back({hit, GetFetchShard(hit)});
+  }
+}
+
+std::vector<HitSelector::FetchedHit> HitSelector::ListFetchedHits(
+    std::span<const uint32_t> shards) const {
+  const absl::flat_hash_set<uint32_t> shard_set(shards.begin(), shards.end());
+  std::vector<FetchedHit> hits;
+  std::ranges::copy_if(next_part_, std::back_inserter(hits),
+                       [&](const FetchedHit& hit) { return shard_set.contains(hit.shard); });
+  return hits;
+}
+
+bool HitSelector::IsValidFetch(std::span<const uint32_t> shards,
+                               const internal::SubReply& reply) const {
+  return HasRecords(reply.hit_values(), ListFetchedHits(shards).size());
+}
+
+void HitSelector::StoreFetch(std::span<const uint32_t> shards, const internal::SubReply& reply) {
+  std::string_view records = part_buffers_.emplace_back(reply.hit_values());
+  for (const auto& [hit, shard] : ListFetchedHits(shards)) {
+    fetch_shards_[hit.location / field_count_] = kCompleteRecord;
+    for (size_t field = 0; field < field_count_; ++field) {
+      fields_[hit.location + field] = index::ConsumeField(records).value_or("");
+    }
   }
 }
 

@@ -104,7 +104,7 @@ bool Merger::MayHideHits(const Query& query, const Attempt& attempt) const {
 
 void Merger::WriteResponse(const Query& query) const {
   const QueryTask& task = query.task;
-  const HitSelector* const selector = query.selector.get();
+  HitSelector* const selector = query.selector.get();
   const std::span<const Hit> hits = selector != nullptr ? selector->GetHits() : GetHits();
   const auto missing_shards =
       selector != nullptr ? selector->GetMissingShards() : GetMissingShards();

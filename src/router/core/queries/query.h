@@ -98,6 +98,8 @@ struct Query {
   TimePoint wake_time = TimePoint::max();
 
   uint32_t GetK() const { return selector != nullptr ? selector->GetPassK() : task.request->k(); }
+  // The hits are selected, and the sub-queries fetch their values.
+  bool IsFetch() const { return selector != nullptr && !selector->GetNextPart().empty(); }
   index::RankOrder GetRankOrder() const {
     return {.has_signed_ids = task.version->entry->columns().id_type() == v1::ID_TYPE_SIGNED};
   }

@@ -1,6 +1,7 @@
 #include "router/core/queries/query_runner.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/text.h"
 #include "router/core/calls/request_checks.h"
@@ -162,6 +163,7 @@ void QueryRunner::ReplanQuery(Query& query, TimePoint now) {
 void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now) {
   if (!status.ok()) return FinishQuery(query, std::move(status), now);
   if (query.is_lookup) return ConcludeLookup(query, now);
+  if (query.IsFetch()) return ConcludeFetch(query, now);
   merger_.MergeReplies(query);
   const std::span<const uint32_t> missing_shards = merger_.GetMissingShards();
   if (missing_shards.size() == query.task.version->replicas.size()) {
@@ -192,8 +194,46 @@ void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now
       query.task.response->set_was_forwarded(true);
       ++statistics_.forwarded_count;
     }
-    FinishQuery(query, absl::OkStatus(), now);
+    FetchNextPart(query, now);
   }
+}
+
+void QueryRunner::FetchNextPart(Query& query, TimePoint now) {
+  if (!query.IsFetch()) return FinishQuery(query, absl::OkStatus(), now);
+  rounds_.CancelAttempts(query, now);
+  const uint32_t shard_count = query.task.version->replicas.size();
+  std::vector<bool> is_needed(shard_count);
+  for (const auto& [hit, shard] : query.selector->GetNextPart()) is_needed[shard] = true;
+  query.attempts.ResetTree(shard_count);
+  query.first_attempt = AttemptTree::kRoot;
+  query.skipped_attempt.reset();
+  query.hit_shares.clear();
+  ReplicaChoice partition;
+  partition.shards.resize(shard_count);
+  std::iota(partition.shards.begin(), partition.shards.end(), 0);
+  const uint32_t skipped_count =
+      std::ranges::stable_partition(partition.shards, [&](uint32_t shard) {
+        return is_needed[shard];
+      }).size();
+  if (skipped_count > 0) {
+    partition.groups = {{kNoNode, shard_count - skipped_count}, {kNoNode, skipped_count}};
+    query.first_attempt = query.attempts.SplitLeaf(AttemptTree::kRoot, partition).offset;
+    query.attempts.SkipLeaf(query.first_attempt + 1);
+  }
+  dispatcher_.EndSharedChoice();
+  rounds_.DispatchLeaves(query, now);
+  dispatcher_.EndSharedChoice();
+}
+
+void QueryRunner::ConcludeFetch(Query& query, TimePoint now) {
+  if (query.selector->AppendValues(*query.task.response)) return FetchNextPart(query, now);
+  // A partial answer has lost the shard of a selected hit, so the hits are selected again.
+  query.item_vector.clear();
+  query.lookup_error = absl::OkStatus();
+  if (absl::Status status = ApplyRequest(query); !status.ok()) {
+    return FinishQuery(query, std::move(status), now);
+  }
+  ReplanQuery(query, now);
 }
 
 void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {

@@ -64,6 +64,9 @@ class QueryRunner {
   void ReplanQuery(Query& query, TimePoint now);
   void ConcludeRound(Query& query, absl::Status status, TimePoint now);
   void ConcludeLookup(Query& query, TimePoint now);
+  // Finishes the query if its response has all values.
+  void FetchNextPart(Query& query, TimePoint now);
+  void ConcludeFetch(Query& query, TimePoint now);
   void FinishQuery(Query& query, absl::Status status, TimePoint now);
   void ReleaseQuery(Query& query, TimePoint now);
 

@@ -47,7 +47,9 @@ void RoundRunner::AcceptReply(Query& query, AttemptIndex index, const internal::
                               TimePoint now) {
   if (query.attempts[index].is_hedge) ++statistics_.hedge_win_count;
   RecordReplyTimes(query, query.attempts[index], reply, now);
-  if (!query.is_lookup) {
+  if (query.IsFetch()) {
+    query.selector->StoreFetch(query.attempts.GetShards(index), reply);
+  } else if (!query.is_lookup) {
     if (!query.task.is_bulk) {
       monitor_.RecordProcessingTime(query.attempts[index].node,
                                     query.stages.node_queue + query.stages.search);

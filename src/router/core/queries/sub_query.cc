@@ -89,6 +89,19 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
       message.set_lookup_string_id(std::string(query.item_string_id));
     return;
   }
+  if (query.IsFetch()) {
+    *message.mutable_attribute_query()->mutable_returned_attributes() =
+        query.selector->GetAttributeQuery().returned_attributes();
+    for (const auto& [hit, shard] : query.selector->ListFetchedHits(shards)) {
+      message.add_fetch_ids(hit.id);
+      message.add_fetch_shards(shard);
+    }
+    return;
+  }
+  // The reply window bounds the values of ordinary queries.
+  if (task.is_bulk && !task.request->return_attributes().empty()) {
+    message.set_max_value_bytes(HitSelector::kMaxPartBytes * attempt.limit / query.GetK());
+  }
   const internal::BlocklistRecord& record = task.GetBlocklistRoutes().blocklist->GetRecord();
   message.set_blocklist_removal_count(record.removal_count());
   message.set_blocklist_sequence(record.sequence());
@@ -114,6 +127,7 @@ bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubRep
     return reply.item_vector().empty() ||
            static_cast<uint32_t>(reply.item_vector_size()) == version.dimension();
   }
+  if (query.IsFetch()) return query.selector->IsValidFetch(query.attempts.GetShards(index), reply);
   if (query.selector != nullptr && !query.selector->HasValidRecords(reply)) return false;
   return reply.ids_size() == reply.scores_size() &&
          static_cast<uint32_t>(reply.ids_size()) <= query.attempts[index].limit && IsOrdered(reply);
