@@ -77,6 +77,7 @@ Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
   Decision decision{.progress = AdvanceRollout(update, planner_)};
   WriteLeaderCheckpoint(update);
   const internal::RoutingTable& current = *snapshot.table;
+  RecordRetiredVersions(current, update);
   const internal::ControllerState& state = current.controller();
   uint64_t overdue_table_number = 0;
   for (const uint64_t number : {state.activation_table_number(), state.abort_table_number()}) {

@@ -94,16 +94,33 @@ void UpdateRoutability(TableUpdate& update) {
   });
 }
 
+void RecordRetiredVersions(const internal::RoutingTable& current, TableUpdate& update) {
+  for (const internal::VersionEntry* version : {&current.active(), &current.previous()}) {
+    const auto is_same = [&](const auto* listed) { return IsSameVersion(*listed, *version); };
+    if (!version->has_manifest() ||
+        std::ranges::any_of(cluster::ListVersions(update.table), is_same)) {
+      continue;
+    }
+    internal::RetiredVersion& retired = *update.table.add_retired_versions();
+    retired.set_manifest_digest(version->manifest().digest());
+    retired.set_table_number(update.table.number());
+  }
+}
+
 void RemoveDrainedAssignments(TableUpdate& update) {
   uint64_t drained_number = update.table.number() - 1;
   for (const auto& [name, router] : update.reports.routers) {
     drained_number = std::min(drained_number, router->drained_table_number());
   }
+  const auto has_no_queries = [&](const auto& entry) {
+    return entry.table_number() <= drained_number ||
+           update.observations.GetTableAge(entry.table_number(), update.now) >=
+               update.options.drain_timeout;
+  };
+  auto& versions = *update.table.mutable_retired_versions();
+  versions.erase(std::remove_if(versions.begin(), versions.end(), has_no_queries), versions.end());
   const auto is_drained = [&](const internal::Assignment& assignment) {
-    return assignment.draining() && !assignment.routable() &&
-           (assignment.table_number() <= drained_number ||
-            update.observations.GetTableAge(assignment.table_number(), update.now) >=
-                update.options.drain_timeout);
+    return assignment.draining() && !assignment.routable() && has_no_queries(assignment);
   };
   for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
     auto& assignments = *node.mutable_assignments();

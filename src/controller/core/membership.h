@@ -18,7 +18,11 @@ void UpdateNodes(TableUpdate& update);
 // Makes a replica on a live node routable exactly while the node reports it warm.
 void UpdateRoutability(TableUpdate& update);
 
-// Removes the draining assignments to which no router can still send a query.
+// Adds the version that `current` has in use, and the updated table lacks, to its retired versions.
+void RecordRetiredVersions(const internal::RoutingTable& current, TableUpdate& update);
+
+// Removes the draining assignments and the retired versions to which no router can still send a
+// query.
 void RemoveDrainedAssignments(TableUpdate& update);
 
 // Returns whether nodes with replicas are missing in more than one zone. That is more likely a

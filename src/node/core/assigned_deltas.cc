@@ -7,6 +7,21 @@
 
 namespace lockstep::node {
 
+namespace {
+
+AssignedDelta& FindOrAddDelta(std::vector<AssignedDelta>& deltas, const std::string& digest,
+                              bool required) {
+  const auto found = std::ranges::find(deltas, digest, &AssignedDelta::digest);
+  return found != deltas.end() ? *found : deltas.emplace_back(AssignedDelta{digest, required});
+}
+
+}  // namespace
+
+bool IsRetiredVersion(const internal::RoutingTable& table, const std::string& manifest_digest) {
+  return std::ranges::count(table.retired_versions(), manifest_digest,
+                            &internal::RetiredVersion::manifest_digest) > 0;
+}
+
 std::set<std::string_view> ListRetiredSegments(const internal::RoutingTable& table,
                                                const internal::NodeEntry& node) {
   std::set<std::string_view> digests;
@@ -31,9 +46,8 @@ AssignedDeltas ListAssignedDeltas(const internal::RoutingTable& table,
       const auto [entry, is_first] = deltas.by_segment.try_emplace(segment.digest());
       for (const internal::BlobReference& delta : segment.deltas()) {
         deltas.digests.insert(delta.digest());
-        if (std::ranges::count(entry->second, delta.digest(), &AssignedDelta::digest) == 0) {
-          entry->second.push_back({delta.digest(), is_first});
-        }
+        FindOrAddDelta(entry->second, delta.digest(), is_first)
+            .manifest_digests.insert(version->manifest().digest());
       }
       if (version != &table.next() && version != &table.next_upsert()) continue;
       for (AssignedDelta& delta : entry->second) {
@@ -44,11 +58,15 @@ AssignedDeltas ListAssignedDeltas(const internal::RoutingTable& table,
   }
   const std::set<std::string_view> retired_digests = ListRetiredSegments(table, node);
   for (const auto& [segment_digest, segment_deltas] : earlier.by_segment) {
-    if (!retired_digests.contains(segment_digest)) continue;
+    if (!assigned_digests.contains(segment_digest)) continue;
     for (const AssignedDelta& delta : segment_deltas) {
-      if (deltas.digests.insert(delta.digest).second) {
-        deltas.by_segment[segment_digest].push_back({delta.digest});
-      }
+      std::set<std::string> manifest_digests = delta.manifest_digests;
+      std::erase_if(manifest_digests,
+                    [&](const auto& digest) { return !IsRetiredVersion(table, digest); });
+      if (manifest_digests.empty() && !retired_digests.contains(segment_digest)) continue;
+      deltas.digests.insert(delta.digest);
+      FindOrAddDelta(deltas.by_segment[segment_digest], delta.digest, /*required=*/false)
+          .manifest_digests.merge(manifest_digests);
     }
   }
   return deltas;

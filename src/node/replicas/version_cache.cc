@@ -169,8 +169,10 @@ std::vector<std::shared_ptr<const LoadedVersion>> VersionCache::RetainVersions(
   };
   for (auto next = remaining_slots.begin(); next != remaining_slots.end();) {
     const auto& [digest, slot] = *next++;
-    if (slot.version && std::ranges::any_of(slot.version->manifest.segments(), is_retired))
+    if (slot.version && (IsRetiredVersion(table, digest) ||
+                         std::ranges::any_of(slot.version->manifest.segments(), is_retired))) {
       retain(digest);
+    }
   }
   return versions;
 }

@@ -19,7 +19,7 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
 class VersionCache {
  public:
   // A version that left the table stays for routers that are late, within both limits, and beyond
-  // them while its replicas drain.
+  // them while its queries or its replicas drain.
   static constexpr Duration kDepartedRetention = std::chrono::minutes(1);
   static constexpr size_t kMaxDepartedCount = 2;
 
