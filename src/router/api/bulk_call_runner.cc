@@ -39,6 +39,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
                                                    AddRequestMessage(call), memory_));
     }
     LOCKSTEP_RETURN_IF_ERROR(CountBadRequest(job_.protocol, ValidateCall(call)));
+    CountBadRequest(job_.protocol, call.validation_error).IgnoreError();
     call.is_validated = true;
     size_bytes_ = request_bytes;
     for (v1::SearchRequest& request : *call.batch.mutable_requests()) {

@@ -81,7 +81,7 @@ void Engine::StartCall(SearchCall call, TimePoint now) {
 }
 
 absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
-  const SearchCall& call = pinned.call;
+  SearchCall& call = pinned.call;
   if (!call.is_validated) LOCKSTEP_RETURN_IF_ERROR(ValidateCall(call));
   pinned.is_bulk = IsBulkCall(call.batch);
   if (!pinned.is_bulk) {
@@ -133,6 +133,8 @@ void Engine::StartDeferredCalls(TimePoint now) {
 void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
   Wait wait = Wait::kForNewerTable;
   absl::Status status;
+  pinned.choices.clear();
+  pinned.routing_error = absl::OkStatus();
   if (routes_ == nullptr) {
     status = absl::UnavailableError("the router has no routing table yet");
     wait = Wait::kForLoading;
@@ -162,6 +164,10 @@ void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
   if (wait == Wait::kForNewerTable) pinned.wait_end += std::min(kMaxCatchUpDuration, remaining / 4);
   if (now < pinned.wait_end) {
     wait_end_ = std::min(wait_end_, pinned.wait_end);
+  } else if (!pinned.choices.empty() && wait != Wait::kForLoading) {
+    // The call names its first failed request, which may be an earlier one.
+    pinned.routing_error = status;
+    PinCall(pinned, now);
   } else if (!status.ok()) {
     FinishCall(pinned, status, now);
   } else {
@@ -173,7 +179,6 @@ void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
 }
 
 absl::Status Engine::ChooseVersions(PinnedCall& pinned, Wait& wait) const {
-  pinned.choices.clear();
   for (const v1::SearchRequest& request : pinned.call.batch.requests()) {
     const absl::StatusOr<VersionChoice> choice = ChooseVersion(*routes_, request);
     absl::Status status = choice.status();
@@ -201,13 +206,13 @@ void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
   ++pinned_counts_[routes_->table->number()];
   running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
   if (pinned.is_bulk) return bulk_window_.AddCall(pinned, now);
-  while (pinned.started_count < pinned.call.batch.requests_size()) StartNextQuery(pinned, now);
+  while (pinned.started_count < pinned.GetRoutedCount()) StartNextQuery(pinned, now);
 }
 
 void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
   const SearchCall& call = pinned.call;
   const int index = pinned.GetNextRequestIndex();
-  const bool is_repeated = pinned.started_count++ >= call.batch.requests_size();
+  const bool is_repeated = pinned.started_count++ >= pinned.GetRoutedCount();
   runner_.StartQuery({.call = &pinned,
                       .request_index = index,
                       .request = &call.batch.requests(index),
@@ -278,7 +283,9 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   } else {
     RecordOutcome(outcome, now);
   }
-  if (!pinned.error.ok()) return HandleRequestError(pinned, outcome, now);
+  if (!pinned.error.ok() && (outcome.status.ok() || outcome.request_index > pinned.failed_index)) {
+    return FailCallIfDecided(pinned, now);
+  }
   if (outcome.status.ok()) {
     if (!AddResponseBytes(pinned, outcome.request_index)) {
       return FinishCall(pinned,
@@ -299,7 +306,9 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
       absl::IsUnavailable(outcome.status) || absl::IsNotFound(outcome.status);
   if (!depends_on_table || pinned.restart_count >= kMaxRestartCount ||
       tracker_.GetNewestNumber() <= table_number) {
-    return HandleRequestError(pinned, outcome, now);
+    pinned.error = outcome.status;
+    pinned.failed_index = outcome.request_index;
+    return FailCallIfDecided(pinned, now);
   }
   // The replicas may have moved, or the version may have been retired. No result of the old table
   // is kept, so a batch still has one epoch.
@@ -314,6 +323,9 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
 }
 
 void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
+  if (!pinned.routing_error.ok()) return FinishCall(pinned, pinned.routing_error, now);
+  if (!pinned.call.validation_error.ok())
+    return FinishCall(pinned, pinned.call.validation_error, now);
   if (routes_->blocklist == nullptr) {
     return FinishCall(pinned, absl::UnavailableError("the router has no verified blocklist"), now);
   }
@@ -348,15 +360,8 @@ void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
   }
 }
 
-void Engine::HandleRequestError(PinnedCall& pinned, const QueryOutcome& outcome, TimePoint now) {
-  if (!outcome.status.ok() && (pinned.error.ok() || outcome.request_index < pinned.failed_index)) {
-    pinned.error = outcome.status;
-    pinned.failed_index = outcome.request_index;
-  }
-  // Other errors are not caused by one request, and a retry should not wait.
-  const bool is_request_specific =
-      absl::IsNotFound(pinned.error) || absl::IsInvalidArgument(pinned.error);
-  if (is_request_specific && runner_.HasQueryBefore(&pinned, pinned.failed_index)) return;
+void Engine::FailCallIfDecided(PinnedCall& pinned, TimePoint now) {
+  if (runner_.HasQueryBefore(&pinned, pinned.failed_index)) return;
   FinishCall(pinned, NameRequest(pinned.call, pinned.failed_index, pinned.error), now);
 }
 
@@ -422,8 +427,10 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
     if (!pinned.responses.responses(index).missing_shards().empty()) ++statistics_.partial_count;
   }
   for (int index = 0; !status.ok() && index < request_count; ++index) {
-    statistics_.observations.RecordError(
-        pinned.routes != nullptr ? pinned.choices[index].version->entry : nullptr, status);
+    statistics_.observations.RecordError(pinned.routes != nullptr && index < pinned.GetRoutedCount()
+                                             ? pinned.choices[index].version->entry
+                                             : nullptr,
+                                         status);
   }
   if (!absl::IsInvalidArgument(status)) RecordPreviousVersionUse(pinned.call, now);
   UnpinCall(pinned, now);

@@ -82,7 +82,7 @@ class Engine {
   // that has been blocked since their start.
   void CompleteCall(PinnedCall& pinned, TimePoint now);
   // Fails the call with the error of its first failed request, once the earlier ones have ended.
-  void HandleRequestError(PinnedCall& pinned, const QueryOutcome& outcome, TimePoint now);
+  void FailCallIfDecided(PinnedCall& pinned, TimePoint now);
   void UnpinCall(PinnedCall& pinned, TimePoint now);
   void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
   // Keeps the previous version from being retired if `call` asks for it: through the router's

@@ -14,8 +14,10 @@ struct PinnedCall {
   v1::BatchSearchResponse responses;
   // Null while the call waits for a table.
   RoutesPointer routes;
-  // One per request.
+  // One per request that runs: those before the first one that no version can answer.
   std::vector<VersionChoice> choices;
+  // The error of that request. The call fails with it, unless an earlier request fails.
+  absl::Status routing_error;
   // The requests that run again after all others, because a takedown has hit their responses, and
   // the routes with its blocklist. Null for those of `routes`.
   std::vector<int> repeated_indexes;
@@ -45,12 +47,11 @@ struct PinnedCall {
   // For a bulk call: the cost of its queries in flight.
   int64_t running_cost = 0;
 
-  int GetQueryCount() const {
-    return call.batch.requests_size() + static_cast<int>(repeated_indexes.size());
-  }
+  int GetRoutedCount() const { return static_cast<int>(choices.size()); }
+  int GetQueryCount() const { return GetRoutedCount() + static_cast<int>(repeated_indexes.size()); }
   // Requires started_count < GetQueryCount().
   int GetNextRequestIndex() const {
-    const int request_count = call.batch.requests_size();
+    const int request_count = GetRoutedCount();
     return started_count < request_count ? started_count
                                          : repeated_indexes[started_count - request_count];
   }

@@ -40,7 +40,7 @@ size_t EstimateHitBytes(const v1::SearchRequest& request, const internal::Column
 
 size_t EstimateReplyBytes(const PinnedCall& pinned) {
   size_t size_bytes = 0;
-  for (int index = 0; index < pinned.call.batch.requests_size(); ++index) {
+  for (int index = 0; index < pinned.GetRoutedCount(); ++index) {
     const v1::SearchRequest& request = pinned.call.batch.requests(index);
     const VersionRoutes& version = *pinned.choices[index].version;
     const size_t node_count =

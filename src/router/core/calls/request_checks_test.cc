@@ -62,5 +62,38 @@ TEST(RequestChecksTest, BatchNamesItsFirstFailedRequestThoughALaterOneFailsSoone
   }
 }
 
+// Requests that fail in different stages: validation, the choice of a version, the start of the
+// query, its lookup and its timeout.
+std::vector<std::pair<v1::SearchRequest, StatusCode>> ListFailingRequests() {
+  std::vector requests(4, MakeRequest(1));
+  requests[0].mutable_vectors(0)->add_values(1);
+  requests[1].set_min_epoch(9);
+  requests[2].add_return_attributes("absent");
+  requests[3].set_timeout_ms(1);
+  return {{MakeRequest(0), StatusCode::kInvalidArgument},
+          {MakeRequest(1, "unknown"), StatusCode::kFailedPrecondition},
+          {requests[0], StatusCode::kInvalidArgument},
+          {requests[1], StatusCode::kUnavailable},
+          {requests[2], StatusCode::kInvalidArgument},
+          {MakeItemRequest(7), StatusCode::kNotFound},
+          {requests[3], StatusCode::kDeadlineExceeded}};
+}
+
+TEST(RequestChecksTest, BatchNamesItsFirstFailedRequestForEveryPairOfErrors) {
+  for (const size_t request_count : {4, 300}) {
+    for (const auto& [first_request, first_code] : ListFailingRequests()) {
+      for (const auto& [second_request, second_code] : ListFailingRequests()) {
+        FakeCluster cluster;
+        std::vector requests(request_count, MakeRequest(1));
+        requests[1] = first_request;
+        requests[request_count - 1] = second_request;
+        EXPECT_THAT(cluster.WaitForCall(cluster.StartCall(requests)).status,
+                    HasError(first_code, "requests[1]"))
+            << request_count << " requests, the last with code " << second_code;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::router

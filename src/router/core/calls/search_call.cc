@@ -27,11 +27,14 @@ absl::Status NameRequest(const SearchCall& call, int request_index, const absl::
   return call.is_batch ? AddContext(status, fmt::format("requests[{}]", request_index)) : status;
 }
 
-absl::Status ValidateCall(const SearchCall& call) {
-  for (int index = 0; index < call.batch.requests_size(); ++index) {
-    if (const absl::Status status = ValidateRequest(call.batch.requests(index)); !status.ok()) {
-      return NameRequest(call, index, status);
-    }
+absl::Status ValidateCall(SearchCall& call) {
+  auto& requests = *call.batch.mutable_requests();
+  for (int index = 0; index < requests.size(); ++index) {
+    const absl::Status status = ValidateRequest(requests[index]);
+    if (status.ok()) continue;
+    call.validation_error = NameRequest(call, index, status);
+    if (index == 0) return call.validation_error;
+    requests.DeleteSubrange(index, requests.size() - index);
   }
   return ValidateBatchSize(call.batch);
 }

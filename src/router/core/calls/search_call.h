@@ -21,6 +21,9 @@ struct SearchCall {
   TimePoint deadline = TimePoint::max();
   // Another thread has passed the call to ValidateCall.
   bool is_validated = false;
+  // The error of the invalid request that followed those in `batch`. The call fails with it, unless
+  // one of those fails.
+  absl::Status validation_error;
   // Set by any thread when the client has left. Only bulk calls check it; it may be null.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // If set, receives `batch` before on_finish, so that another thread can free a large one.
@@ -43,8 +46,9 @@ inline google::protobuf::Message& AddRequestMessage(SearchCall& call) {
   return *call.batch.add_requests();
 }
 
-// Checks each request and the size of the batch. Fails with INVALID_ARGUMENT.
-absl::Status ValidateCall(const SearchCall& call);
+// Checks each request and the size of the batch. Fails with INVALID_ARGUMENT. If valid requests
+// precede the first invalid one, it keeps only those, and sets `validation_error` instead.
+absl::Status ValidateCall(SearchCall& call);
 
 // Adds the index of the request to the error of a batch.
 absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status);
