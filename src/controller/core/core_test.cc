@@ -112,6 +112,19 @@ TEST_F(CoreTest, UnloadWaitsForPinnedQueriesUntilTheDrainTimeout) {
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_COMPLETE);
 }
 
+TEST_F(CoreTest, DrainTimeoutPassesWhileTheTableKeepsChanging) {
+  RunRollout(second_);
+  GetRouter().has_pinned_queries = true;
+  RunCommand(RetireNow);
+  for (int minute = 0; minute < 6; ++minute) {
+    EXPECT_THAT(GetTable().retired_versions(), SizeIs(1));
+    cluster_.AdvanceTime(1min);
+    RunCommand(RetireNow);
+  }
+  EXPECT_THAT(GetTable().retired_versions(), SizeIs(0));
+  EXPECT_THAT(cluster_.GetNode(0).warm_digests, SizeIs(6));
+}
+
 TEST_F(CoreTest, RetiresAfterTheRetentionAndOnlyWhenIdle) {
   RunRollout(second_);
   cluster_.AdvanceTime(119s);

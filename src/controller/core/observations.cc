@@ -11,7 +11,7 @@ namespace lockstep::controller {
 namespace {
 
 // Longer than any timeout that is compared with a table's age.
-constexpr Duration kTableTimeRetention = std::chrono::minutes(2);
+constexpr Duration kTableTimeRetention = 2 * CoreOptions().drain_timeout;
 // Nodes with equal loads finish closer together than this.
 constexpr Duration kLagTimeout = std::chrono::seconds(10);
 constexpr double kFallbackHalfLifeSeconds = 10;

@@ -62,6 +62,20 @@ TEST(RequestChecksTest, BatchNamesItsFirstFailedRequestThoughALaterOneFailsSoone
   }
 }
 
+TEST(RequestChecksTest, BatchWithoutATimeoutEndsAfterFiveMinutes) {
+  FakeCluster cluster;
+  cluster.transmit_frame = [](NodeIndex, bool, TimePoint now) {
+    return now + std::chrono::milliseconds(200);
+  };
+  // Their cost lets few requests run at a time.
+  v1::SearchRequest request = MakeRequest(1);
+  for (int tag = 0; tag < 32; ++tag)
+    request.mutable_filter()->add_none_of(std::string(kMaxTagBytes, 'a'));
+  const CallResult& result = cluster.WaitForCall(cluster.StartCall(std::vector(10'000, request)));
+  EXPECT_THAT(result.status, HasError(StatusCode::kDeadlineExceeded, ""));
+  EXPECT_EQ(result.latency, std::chrono::minutes(5));
+}
+
 // Requests that fail in different stages: validation, the choice of a version, the start of the
 // query, its lookup and its timeout.
 std::vector<std::pair<v1::SearchRequest, StatusCode>> ListFailingRequests() {

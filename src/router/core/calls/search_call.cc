@@ -18,9 +18,9 @@ constexpr Duration kMaxTimeout = std::chrono::minutes(5);
 TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start_time) {
   const Duration timeout =
       std::chrono::milliseconds(call.batch.requests(request_index).timeout_ms());
-  return std::min(call.deadline, timeout == Duration::zero()
-                                     ? start_time + kDefaultTimeout
-                                     : call.arrival_time + std::min(timeout, kMaxTimeout));
+  return std::min(
+      {call.deadline, call.arrival_time + kMaxTimeout,
+       timeout == Duration::zero() ? start_time + kDefaultTimeout : call.arrival_time + timeout});
 }
 
 absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status) {

@@ -54,7 +54,7 @@ absl::Status ValidateCall(SearchCall& call);
 absl::Status NameRequest(const SearchCall& call, int request_index, const absl::Status& status);
 
 // An explicit timeout counts from the call's arrival. The default counts from `start_time`, so that
-// it does not limit the size of a batch.
+// it does not limit the size of a batch. No call runs for more than 5 minutes.
 TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start_time);
 
 // The deadline of a request that starts at `now`.
