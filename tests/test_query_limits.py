@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 from harness import wait_until
 from harness.binary import BINARY
+from harness.search import make_request
+from lockstep.v1 import search_pb2
 
 SPACE = "model-a"
 
@@ -156,6 +158,37 @@ def test_large_attributes_are_fetched_in_parts(store, start_cluster):
     wait_until(lambda: router.get_metric("lockstep_router_queries_total", code="OK"), "metrics")
     # Replies of at most 4 MB.
     assert router.get_metric("lockstep_router_sub_queries_total") >= 10
+
+
+def call_batch_method(process, method, requests):
+    call = process.get_channel().unary_unary(f"/lockstep.v1.{method}")
+    batch = search_pb2.BatchSearchRequest(requests=requests).SerializeToString()
+    return search_pb2.BatchSearchResponse.FromString(call(batch, timeout=60)).responses
+
+
+@pytest.mark.parametrize("first_number", [2**63, -2000])
+def test_exact_search_omits_string_ids_that_spell_numbers(store, start_cluster, first_number):
+    vectors = make_vectors(1000)
+    ids = [str(first_number + row) for row in range(1000)]
+    build_version(store, vectors, "exact", ids=[*ids[:-1], "text"])
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    blocked_ids = [first_number + int(row) for row in np.argsort(-(vectors @ vectors[0]))[:3]]
+    with lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file)) as admin:
+        admin.update_blocklist(add=blocked_ids[:2])
+    requests = [
+        make_request(vectors[0], version="v1", exclude_ids=excluded_ids)
+        for excluded_ids in [[], [blocked_ids[2]] if first_number > 0 else []]
+    ]
+    expected = call_batch_method(cluster.routers[0], "SearchService/BatchSearch", requests)
+    assert not {str(number) for number in blocked_ids[:2]} & set(expected[0].string_ids)
+
+    def has_router_answers():
+        actual = call_batch_method(cluster.get_leader(), "AdminService/SearchExactly", requests)
+        return [row.ids for row in actual] == [row.ids for row in expected]
+
+    # The takedown waits for the routers, but an exact search uses the lists of the nodes.
+    wait_until(has_router_answers, "the exact search to omit the ids", timeout_s=30)
 
 
 def test_search_command_reads_ids_in_the_type_of_the_pinned_version(store, start_cluster):

@@ -55,6 +55,12 @@ absl::StatusOr<internal::SubQuery> MakeExactQuery(const internal::VersionEntry& 
                               cluster::MakeAttributeQuery(request, version.columns()));
   }
   auto& ids = *query.mutable_exclude_ids() = request.exclude_ids();
+  for (const uint64_t id : request.exclude_ids()) {
+    // The number also names the item whose string id spells it.
+    if (version.columns().id_type() == v1::ID_TYPE_STRING && index::IsHashedId(id)) {
+      ids.Add(index::HashStringId(std::to_string(id)));
+    }
+  }
   if (query.has_lookup_id()) ids.Add(query.lookup_id());
   for (const std::string& text : request.exclude_string_ids()) {
     LOCKSTEP_ASSIGN_OR_RETURN(*ids.Add(), ConvertId(text, version.columns().id_type()));

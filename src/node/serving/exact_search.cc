@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "common/process.h"
-#include "index/columns/string_ids.h"
 #include "node/serving/search_task.h"
 
 namespace lockstep::node {
@@ -38,16 +37,6 @@ absl::Status CheckOutcome(const SearchTask& task) {
     return absl::UnavailableError(fmt::format("shard {} is not resident", task.query.shards(0)));
   }
   return absl::InvalidArgumentError("the query is not valid for the version");
-}
-
-// Routers, not nodes, remove the blocked string ids from an answer. The result has their hashes
-// among its ids; it is null if there are none.
-std::shared_ptr<const cluster::Blocklist> AddStringIdHashes(const cluster::Blocklist* blocklist) {
-  if (blocklist == nullptr || blocklist->GetStringIds().empty()) return nullptr;
-  std::vector ids(blocklist->GetIds().begin(), blocklist->GetIds().end());
-  for (const std::string& id : blocklist->GetStringIds()) ids.push_back(index::HashStringId(id));
-  std::ranges::sort(ids);
-  return std::make_shared<cluster::Blocklist>(cluster::BlockedItems{std::move(ids)});
 }
 
 // Adds the hits or the item vector that `shard` has for each query to the query's reply.
@@ -109,13 +98,10 @@ absl::Status SearchExactly(const internal::ExactSearchRequest& request,
     const FaultInjector no_faults;
     TaskSearcher searcher(no_faults);
     ScanPacer pacer(request.is_paced());
-    const auto node_blocklist = catalog.GetCatalog()->blocklist;
-    const auto blocklist = AddStringIdHashes(node_blocklist.get());
     for (const uint32_t shard : request.queries(0).shards()) {
       if (is_cancelled()) return absl::CancelledError("the exact search was cancelled");
-      const auto pinned = std::make_shared<Catalog>(*catalog.GetCatalog());
-      if (blocklist != nullptr) pinned->blocklist = blocklist;
-      LOCKSTEP_RETURN_IF_ERROR(SearchShard(request, shard, pinned, searcher, pacer, response));
+      LOCKSTEP_RETURN_IF_ERROR(
+          SearchShard(request, shard, catalog.GetCatalog(), searcher, pacer, response));
     }
     response.set_cpu_seconds(ToSeconds(GetThreadCpuTime()));
     return absl::OkStatus();

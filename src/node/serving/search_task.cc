@@ -212,8 +212,9 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
                             .blocked_ids = blocklist.GetIds()};
   search.blocked_id_set = blocklist.GetIdSet();
   // Reading each candidate's string is slow, so a router first omits blocked hits itself. If too
-  // few remain, it asks again and excludes their ids. An item query always excludes one id.
-  if (blocklist.MayBlockStringIds() && query.exclude_ids_size() > 1 &&
+  // few remain, it asks again and excludes their ids. An item query always excludes one id. No
+  // router sees the hits of a brute-force search.
+  if (blocklist.MayBlockStringIds() && (query.exclude_ids_size() > 1 || task.is_brute_force) &&
       HasIdType(task, v1::ID_TYPE_STRING)) {
     search.is_blocked_string_id = std::bind_front(&cluster::Blocklist::BlocksStringId, &blocklist);
   }
