@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from harness import wait_until
 from harness.binary import BINARY
+from harness.process import list_threads
 from harness.search import make_request
 from lockstep.v1 import search_pb2
 
@@ -175,7 +176,7 @@ def test_exact_search_omits_string_ids_that_spell_numbers(store, start_cluster, 
     cluster.run_command("rollout", "v1")
     blocked_ids = [first_number + int(row) for row in np.argsort(-(vectors @ vectors[0]))[:3]]
     with lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file)) as admin:
-        admin.update_blocklist(add=blocked_ids[:2])
+        admin.block_ids(blocked_ids[:2])
     requests = [
         make_request(vectors[0], version="v1", exclude_ids=excluded_ids)
         for excluded_ids in [[], [blocked_ids[2]] if first_number > 0 else []]

@@ -27,14 +27,18 @@ bool AppendStrippedTags(std::vector<std::string>& tags) {
 
 }  // namespace
 
-index::TagFilter MakeIndexFilter(const v1::TagFilter& tags,
-                                 const internal::AttributeQuery& attributes) {
+index::TagFilter NormalizeFilterTags(const v1::TagFilter& tags) {
   index::TagFilter filter = {.all_of = NormalizeTags(tags.all_of()),
                              .any_of = NormalizeTags(tags.any_of()),
                              .none_of = NormalizeTags(tags.none_of())};
   for (const v1::TagGroup& group : tags.any_of_groups()) {
     filter.any_of_groups.push_back(NormalizeTags(group.tags()));
   }
+  return filter;
+}
+
+index::TagFilter MakeIndexFilter(index::TagFilter filter,
+                                 const internal::AttributeQuery& attributes) {
   for (const internal::AttributeQuery::Range& range : attributes.ranges()) {
     filter.ranges.push_back({range.attribute(), range.min(), range.max()});
   }

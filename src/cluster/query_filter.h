@@ -5,10 +5,13 @@
 
 namespace lockstep::cluster {
 
-// Returns the filter of a sub-query in the form of the index. The tags are normalized as the
-// builder normalizes those of the items, and sorted, because a segment finds them faster in that
-// order.
-index::TagFilter MakeIndexFilter(const v1::TagFilter& tags,
+// Returns the tags of a filter, normalized as the builder normalizes those of the items, and
+// sorted, because a segment finds them faster in that order. The largest filter takes tens of
+// milliseconds.
+index::TagFilter NormalizeFilterTags(const v1::TagFilter& tags);
+
+// Returns the filter of a sub-query in the form of the index. `filter` is from NormalizeFilterTags.
+index::TagFilter MakeIndexFilter(index::TagFilter filter,
                                  const internal::AttributeQuery& attributes);
 
 // Lets each tag of `filter` also match its form without joiners and selectors, for a version that

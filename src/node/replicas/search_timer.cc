@@ -58,7 +58,8 @@ void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVers
   task.query = std::move(query);
   task.catalog = catalog;
   task.version = &version;
-  task.filter = cluster::MakeIndexFilter(task.query.filter(), task.query.attribute_query());
+  task.filter = cluster::MakeIndexFilter(cluster::NormalizeFilterTags(task.query.filter()),
+                                         task.query.attribute_query());
   task.code = internal::SUB_REPLY_CODE_OK;
 }
 

@@ -199,6 +199,12 @@ void ExcludeStringIds(std::string_view fields, index::SearchQuery& search) {
       };
 }
 
+void BuildFilter(SearchTask& task) {
+  task.filter = cluster::MakeIndexFilter(cluster::NormalizeFilterTags(task.query.filter()),
+                                         task.query.attribute_query());
+  if (!task.version->loaded->samples.tags_keep_selectors()) cluster::MatchStrippedTags(task.filter);
+}
+
 index::SearchQuery MakeSearchQuery(const SearchTask& task,
                                    std::span<const index::Segment* const> segments) {
   const internal::SubQuery& query = task.query;
@@ -248,10 +254,10 @@ void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimeP
       task.catalog->blocklist ? task.catalog->FindVersion(query.manifest_digest()) : nullptr;
   if (task.version != nullptr) RecordUse(*task.version->loaded, query.is_bulk(), now);
   task.code = ClassifyTask(task);
-  if (!query.has_filter()) return;
-  task.filter = cluster::MakeIndexFilter(query.filter(), query.attribute_query());
-  if (task.version != nullptr && !task.version->loaded->samples.tags_keep_selectors()) {
-    cluster::MatchStrippedTags(task.filter);
+  if (query.has_filter()) {
+    task.filter_flag.emplace();
+  } else {
+    task.filter_flag.reset();
   }
 }
 
@@ -337,6 +343,7 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
   const TimePoint now = has_faults ? Clock::now() : TimePoint();
   double cold_slowdown_sum = 0;
   for (const TaskPointer& task : tasks) {
+    if (auto& flag = task->filter_flag) std::call_once(*flag, BuildFilter, *task);
     const size_t first_index = segments_.size();
     for (const uint32_t shard : task->query.shards()) {
       if (!shard_mask.empty() && !shard_mask[shard]) continue;

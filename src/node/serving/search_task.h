@@ -5,6 +5,8 @@
 #include <atomic>
 #include <limits>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -37,8 +39,11 @@ struct SearchTask {
   // Set by PrepareTask. `version` points into `catalog`.
   std::shared_ptr<const Catalog> catalog;
   const ServedVersion* version = nullptr;
-  index::TagFilter filter;
   TimePoint deadline;
+  // Set by the first thread that searches the task, because normalizing the tags of a bulk query
+  // would stall an event loop.
+  index::TagFilter filter;
+  std::optional<std::once_flag> filter_flag;
   // See index::SearchQuery. No router can set it.
   bool is_brute_force = false;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/query_filter.h"
 #include "common/text.h"
 #include "router/core/calls/request_checks.h"
 
@@ -50,10 +51,21 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
         if (const std::string_view id = TrimText(text); id.size() < text.size())
           text = std::string(id);
       }
-      if (request.has_filter()) request.mutable_filter()->DiscardUnknownFields();
+      if (request.has_filter()) {
+        request.mutable_filter()->DiscardUnknownFields();
+        // For `normalized_tags_`.
+        size_bytes_ += request.filter().SpaceUsedLong();
+      }
       size_bytes_ += kResponseBytes + request.k() * (kHitBytes + job_.encoded_hit_bytes);
     }
-    return CountRefusal(job_.protocol, RefusalReason::kMemoryLimit, memory_.Resize(size_bytes_));
+    LOCKSTEP_RETURN_IF_ERROR(
+        CountRefusal(job_.protocol, RefusalReason::kMemoryLimit, memory_.Resize(size_bytes_)));
+    for (const v1::SearchRequest& request : call.batch.requests()) {
+      if (*call.is_cancelled) return absl::CancelledError("the client cancelled the call");
+      normalized_tags_.push_back(cluster::NormalizeFilterTags(request.filter()));
+    }
+    call.normalized_tags = normalized_tags_;
+    return absl::OkStatus();
   }
 
   void SubmitCall() {
@@ -77,6 +89,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
   // The connection takes over the reservation of the encoded response.
   void FinishJob() {
     job_.call.batch = {};
+    normalized_tags_.clear();
     absl::StatusOr<std::string> response = std::string();
     if (status_.ok()) {
       response = job_.encode_response(responses_);
@@ -93,6 +106,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
   const TaskPoster post_large_task_;
   MemoryReservation memory_;
   size_t size_bytes_ = 0;
+  std::vector<index::TagFilter> normalized_tags_;
   absl::Status status_;
   v1::BatchSearchResponse responses_;
 };

@@ -127,8 +127,8 @@ class CostMeter {
 
   absl::StatusOr<BatchCost> TimeQueries(size_t first_row, int64_t query_count,
                                         uint32_t batch_size) const {
-    const index::TagFilter filter =
-        cluster::MakeIndexFilter(sub_query_.filter(), sub_query_.attribute_query());
+    const index::TagFilter filter = cluster::MakeIndexFilter(
+        cluster::NormalizeFilterTags(sub_query_.filter()), sub_query_.attribute_query());
     BatchCost cost;
     std::vector<node::SearchSample> samples(hosts_.size());
     std::vector<index::PlanRequest> requests(

@@ -3,10 +3,12 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "common/status.h"
 #include "common/time.h"
+#include "index/types.h"
 #include "lockstep/v1/search.pb.h"
 
 namespace lockstep::router {
@@ -24,6 +26,8 @@ struct SearchCall {
   // The error of the invalid request that followed those in `batch`. The call fails with it, unless
   // one of those fails.
   absl::Status validation_error;
+  // Empty, or the result of NormalizeFilterTags for each request. Valid until on_finish.
+  std::span<const index::TagFilter> normalized_tags;
   // Set by any thread when the client has left. Only bulk calls check it; it may be null.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // If set, receives `batch` before on_finish, so that another thread can free a large one.

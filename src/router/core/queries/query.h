@@ -44,6 +44,8 @@ struct QueryTask {
   bool is_bulk = false;
   // If not null, newer routes whose blocklist replaces that of `routes`.
   const Routes* blocklist_routes = nullptr;
+  // If not null, the result of NormalizeFilterTags for the request.
+  const index::TagFilter* normalized_tags = nullptr;
 
   const Routes& GetBlocklistRoutes() const {
     return blocklist_routes ? *blocklist_routes : *routes;

@@ -64,7 +64,10 @@ void UpdateFilter(Query& query) {
                                                    ? query.selector->GetAttributeQuery()
                                                    : internal::AttributeQuery::default_instance();
   query.has_filter = request.has_filter() || !attributes.full_groups().empty();
-  if (query.has_filter) query.filter = cluster::MakeIndexFilter(request.filter(), attributes);
+  if (!query.has_filter) return;
+  const index::TagFilter* tags = query.task.normalized_tags;
+  query.filter = cluster::MakeIndexFilter(
+      tags != nullptr ? *tags : cluster::NormalizeFilterTags(request.filter()), attributes);
 }
 
 }  // namespace
