@@ -1,5 +1,6 @@
 """A stock Go client, with the published service config and a router beside the caller."""
 
+import json
 import os
 import subprocess
 
@@ -12,6 +13,7 @@ from harness.servers import reserve_address
 ITEM_ID = 7
 CALL_COUNT = 500
 SERVICE_CONFIG_PATH = REPOSITORY / "deploy/grpc_service_config.json"
+CHANNEL_OPTIONS_PATH = REPOSITORY / "deploy/grpc_channel_options.json"
 DEBIAN_GO_PATH = "/usr/share/gocode"
 
 
@@ -45,15 +47,75 @@ def start_router(cluster, directory, etcd_address=None):
     return router
 
 
-def start_client(go_client, addresses):
+def start_client(go_client, addresses, config_path=SERVICE_CONFIG_PATH):
     return subprocess.Popen(
-        [go_client, SERVICE_CONFIG_PATH, str(ITEM_ID), *addresses],
+        [go_client, config_path, str(ITEM_ID), *addresses],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,
         # Retries are the default from grpc-go 1.42.
         env={"GRPC_GO_RETRY": "on"},
     )
+
+
+def open_stock_channel(addresses):
+    options = json.loads(CHANNEL_OPTIONS_PATH.read_text()) | {
+        "grpc.service_config": SERVICE_CONFIG_PATH.read_text(),
+        "grpc.enable_http_proxy": 0,
+    }
+    return grpc.insecure_channel("ipv4:" + ",".join(addresses), [*options.items()])
+
+
+@pytest.fixture
+def cluster(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(servers=3)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    return cluster
+
+
+def test_stock_grpc_client_leaves_a_paused_router(cluster):
+    first, second, _ = cluster.servers
+    request = make_request(item_id=ITEM_ID).SerializeToString()
+    # The channel can connect only to the first address, however long that takes.
+    second.kill()
+    with open_stock_channel([first.grpc_address, second.grpc_address]) as channel:
+        search = channel.unary_unary("/lockstep.v1.SearchService/Search")
+
+        def try_search():
+            return search.future(request, timeout=2).code() == grpc.StatusCode.OK
+
+        wait_until(try_search, "an answer of the first router")
+        second.restart()
+        first.pause()
+        try:
+            wait_until(lambda: cluster.try_search(item_id=ITEM_ID, router=second), "an answer")
+            assert any(try_search() for _ in range(3))
+            assert search(request, timeout=10)
+        finally:
+            first.resume()
+
+
+@pytest.mark.slow
+def test_go_client_leaves_a_paused_router(go_client, cluster, tmp_path):
+    config_path = tmp_path / "service_config.json"
+    config_path.write_text(SERVICE_CONFIG_PATH.read_text().replace("pick_first", "round_robin"))
+    first, second, _ = cluster.servers
+    with start_client(go_client, [first.grpc_address, second.grpc_address], config_path) as client:
+
+        def are_calls_answered(call_count):
+            """Stops at the first failed call."""
+            return all(client.stdout.readline().startswith("OK") for _ in range(call_count))
+
+        wait_until(lambda: first.get_metric("lockstep_router_queries_total", code="OK"), "a call")
+        first.pause()
+        try:
+            # The pipe holds fewer earlier results than this.
+            assert not are_calls_answered(10_000)
+            # Each failed call takes 3 s, and the first keepalive ping follows 10 s of silence.
+            assert any(are_calls_answered(CALL_COUNT) for _ in range(6))
+        finally:
+            first.resume()
 
 
 def test_no_call_fails_when_a_router_hangs_or_the_local_one_dies(
@@ -93,10 +155,6 @@ def test_stock_clients_leave_a_router_that_is_not_ready(go_client, store, start_
 
         # The router accepts connections again, so the next client starts on it too.
         check_health(b"", timeout=30, wait_for_ready=True)
-        options = {
-            "grpc.service_config": SERVICE_CONFIG_PATH.read_text(),
-            "grpc.enable_http_proxy": 0,
-        }
-        with grpc.insecure_channel("ipv4:" + ",".join(addresses), [*options.items()]) as channel:
+        with open_stock_channel(addresses) as channel:
             search = channel.unary_unary("/lockstep.v1.SearchService/Search")
             assert search(make_request(item_id=ITEM_ID).SerializeToString(), timeout=30)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
 	"google.golang.org/grpc/status"
@@ -32,7 +33,9 @@ func connect(serviceConfig string, addresses []string) (*grpc.ClientConn, error)
 	routers := manual.NewBuilderWithScheme("lockstep")
 	routers.InitialState(state)
 	return grpc.Dial("lockstep:///routers", grpc.WithResolvers(routers), grpc.WithInsecure(),
-		grpc.WithDefaultServiceConfig(serviceConfig))
+		grpc.WithDefaultServiceConfig(serviceConfig),
+		// grpc-go permits no shorter interval.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: time.Second, PermitWithoutStream: true}))
 }
 
 func main() {
