@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries, wait_until
 from harness.binary import BINARY
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import build_upsert, read_manifest
 
 CATALOG = make_catalog()
@@ -172,7 +171,6 @@ def test_version_with_an_upsert_log_has_a_format_that_reads_it(store):
     assert formats == [3, 3]
 
 
-@mark_known_issue("nodes unload a retired version's delta of a shared segment under its queries")
 def test_batch_keeps_a_retired_version_with_a_delta_on_a_shared_segment(store, start_cluster):
     base = store.build_version("v0", CATALOG)
     refreshed_rows = np.flatnonzero(CATALOG.shards == 0)
@@ -195,4 +193,4 @@ def test_batch_keeps_a_retired_version_with_a_delta_on_a_shared_segment(store, s
         for node in cluster.nodes:
             node.inject_faults()
         versions = {answer.version for answer in batch.result()}
-    check_guarantee(versions == {"u1"}, f"the batch restarted on {versions}")
+    assert versions == {"u1"}

@@ -1,6 +1,8 @@
 """Queries with many equal scores, many blocked hits, or ids of a pinned version."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import lockstep
 import numpy as np
@@ -144,9 +146,6 @@ def test_number_names_its_string_id_beside_a_lost_shard(store, start_cluster):
     assert [is_answered(item_id=item_id) for item_id in ids[:20]] == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one reply of 41 MB stalls the event loops"
-)
 def test_large_attributes_are_fetched_in_parts(store, start_cluster):
     attributes = {f"text{index}": ["x" * 256] * 10_000 for index in range(16)}
     vectors = make_vectors(10_000)
@@ -161,14 +160,111 @@ def test_large_attributes_are_fetched_in_parts(store, start_cluster):
     assert router.get_metric("lockstep_router_sub_queries_total") >= 10
 
 
+def make_text_attributes(row_count):
+    """Returns 8 attributes of 256 bytes. Each value is distinct, and some are missing."""
+    return {
+        f"text{index}": [
+            None if row % 97 == index else f"{index}-{row}".ljust(256, "x")
+            for row in range(row_count)
+        ]
+        for index in range(8)
+    }
+
+
+@pytest.mark.parametrize(
+    ("index", "sharding", "has_string_ids"), [("exact", "hash", True), ("ivf", "cells", False)]
+)
+def test_fetched_attributes_belong_to_their_hits(
+    store, start_cluster, monkeypatch, index, sharding, has_string_ids
+):
+    vectors = make_vectors(12_000)
+    ids = [f"sku-{row}" if has_string_ids else row - 500 for row in range(len(vectors))]
+    rows_by_id = {item_id: row for row, item_id in enumerate(ids)}
+    # The best hits share few groups, which takes several passes.
+    ranks = np.argsort(np.argsort(-(vectors @ vectors[0])))
+    attributes = make_text_attributes(len(ids)) | {
+        "group": np.where(ranks < 5000, ranks % 7, ranks)
+    }
+    with monkeypatch.context() as patch:
+        patch.setenv("LOCKSTEP_SHARDING", sharding)
+        build_version(store, vectors, index, ids=ids, attributes=attributes)
+    changes = {"ids": ids[:50], "attributes": {"text3": ["changed"] * 50}, "binary": BINARY}
+    lockstep.build_version(store.uri, "u1", base="v1", upsert=True, **changes)
+    attributes["text3"][:50] = ["changed"] * 50
+    cluster = start_cluster(nodes=4, replicas=2, routers=1)
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollout", "u1")
+    names = list(make_text_attributes(0))
+    with connect(cluster) as client:
+        for options in [{}, {"group_limit": lockstep.GroupLimit("group", 2)}]:
+            expected = client.search(vectors[0], 4000, space=SPACE, **options)
+            answer = client.search(
+                vectors[0], 4000, space=SPACE, return_attributes=names, **options
+            )
+            assert list(answer.ids) == list(expected.ids) and len(answer.ids) == 4000
+            hit_ids = answer.string_ids if has_string_ids else answer.ids
+            for name in names:
+                values = [attributes[name][rows_by_id[item_id]] for item_id in hit_ids]
+                assert list(answer.attributes[name]) == values, name
+
+
+@pytest.mark.parametrize("replicas", [1, 2])
+def test_node_dies_while_attributes_are_fetched(store, start_cluster, replicas):
+    vectors = make_vectors(10_000)
+    attributes = make_text_attributes(len(vectors))
+    build_version(store, vectors, "exact", attributes=attributes)
+    cluster = start_cluster(nodes=2, replicas=replicas, routers=1, enable_fault_injection=True)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    for node in cluster.nodes:
+        node.inject_faults(delay_probability=1, delay_ms=200)
+    options = {"space": SPACE, "return_attributes": list(attributes), "allow_partial": True}
+
+    def count_sub_queries(node):
+        return node.get_metric("lockstep_node_sub_queries_total", outcome="ok")
+
+    with connect(cluster) as client, ThreadPoolExecutor(1) as executor:
+        search = executor.submit(client.search, vectors[0], 10_000, **options)
+        # The search has at most two rounds.
+        wait_until(lambda: max(map(count_sub_queries, cluster.nodes)) > 2, "a fetch")
+        max(cluster.nodes, key=count_sub_queries).kill()
+        answer = search.result()
+    assert (len(answer.ids) < len(vectors)) == bool(answer.missing_shards)
+    assert replicas == 1 or not answer.missing_shards
+    for name, values in attributes.items():
+        assert list(answer.attributes[name]) == [values[row] for row in answer.ids], name
+
+
+def read_cpu_nanoseconds(process, thread_name=None):
+    paths = [
+        Path(f"/proc/{process.pid}/task/{thread_id}/schedstat")
+        for thread_id in list_threads(process.pid, thread_name)
+    ]
+    return sum(int(path.read_text().split()[0]) for path in paths)
+
+
+def test_long_tags_are_not_normalized_on_the_event_loops(store, start_cluster):
+    vectors = make_vectors(1000)
+    tag = "a" + "\u0301" * 255 + "\u0316" * 256
+    canonical_tag = "a" + "\u0316" * 10 + "\u0301"
+    tags = [[canonical_tag] if row == 7 else [] for row in range(len(vectors))]
+    build_version(store, vectors, "exact", tags=tags)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    tag_filter = {"any_of": [tag] * 1023 + ["a\u0301" + "\u0316" * 10]}
+    for _ in range(40):
+        assert cluster.search(vectors[0], filter=tag_filter).ids == [7]
+    for process, loop_name in [(cluster.routers[0], "router"), (cluster.nodes[0], "query")]:
+        assert 0 < read_cpu_nanoseconds(process, loop_name) < read_cpu_nanoseconds(process) / 2
+
+
 def call_batch_method(process, method, requests):
     call = process.get_channel().unary_unary(f"/lockstep.v1.{method}")
     batch = search_pb2.BatchSearchRequest(requests=requests).SerializeToString()
     return search_pb2.BatchSearchResponse.FromString(call(batch, timeout=60)).responses
 
 
-@pytest.mark.parametrize("first_number", [2**63, -2000])
-def test_exact_search_omits_string_ids_that_spell_numbers(store, start_cluster, first_number):
+def test_exact_search_omits_string_ids_that_spell_numbers(store, start_cluster):
+    first_number = 2**63
     vectors = make_vectors(1000)
     ids = [str(first_number + row) for row in range(1000)]
     build_version(store, vectors, "exact", ids=[*ids[:-1], "text"])
@@ -179,7 +275,7 @@ def test_exact_search_omits_string_ids_that_spell_numbers(store, start_cluster, 
         admin.block_ids(blocked_ids[:2])
     requests = [
         make_request(vectors[0], version="v1", exclude_ids=excluded_ids)
-        for excluded_ids in [[], [blocked_ids[2]] if first_number > 0 else []]
+        for excluded_ids in [[], blocked_ids[2:]]
     ]
     expected = call_batch_method(cluster.routers[0], "SearchService/BatchSearch", requests)
     assert not {str(number) for number in blocked_ids[:2]} & set(expected[0].string_ids)

@@ -103,6 +103,22 @@ TEST_F(ReconcilerTest, DeltaOfARetiredVersionStaysWhileItsSegmentDrains) {
   EXPECT_THAT(unloaded_digests_, ElementsAre("a0", "delta"));
 }
 
+TEST_F(ReconcilerTest, DeltaOnASharedSegmentStaysWhileItsVersionIsRetired) {
+  *table_.mutable_previous() = table_.active();
+  table_.mutable_previous()->mutable_manifest()->set_digest("upsert");
+  table_.mutable_previous()->mutable_segments(0)->add_deltas()->set_digest("delta");
+  LoadAll({"a0"});
+  table_.clear_previous();
+  table_.add_retired_versions()->set_manifest_digest("upsert");
+  for (int step = 0; step < 2; ++step) {
+    StartLoads();
+    EXPECT_THAT(unloaded_digests_, IsEmpty());
+  }
+  table_.mutable_retired_versions(0)->set_manifest_digest("other");
+  StartLoads();
+  EXPECT_THAT(unloaded_digests_, ElementsAre("delta"));
+}
+
 TEST_F(ReconcilerTest, ReplicasWithoutAKnownAssignmentAreKept) {
   LoadAll({"a0"});
   table_.clear_active();
