@@ -262,14 +262,15 @@ void Engine::RunDueWork(TimePoint now) {
     FinishCall(*pinned, status, now);
   }
   // An outcome can start further queries, and a query can fail as soon as it starts.
-  for (bool has_outcomes = true; has_outcomes;) {
+  for (bool has_work = true; has_work;) {
     StartDeferredCalls(now);
     while (PinnedCall* pinned = bulk_window_.ReserveQuery(now)) StartNextQuery(*pinned, now);
     runner_.RunDueWork(now);
-    has_outcomes = false;
+    // A timer can end a pass, and the next one is not sent yet.
+    has_work = runner_.GetUnsentCount() > 0;
     while (const std::optional<QueryOutcome> outcome = runner_.TakeOutcome()) {
       HandleOutcome(*outcome, now);
-      has_outcomes = true;
+      has_work = true;
     }
   }
   tracker_.CatchUpWithNodes(!waiting_calls_.empty(), now);

@@ -170,6 +170,29 @@ TEST_F(EngineTest, PartialQueryThatRestartsLateStillWaitsForRunningNodes) {
   }
 }
 
+TEST_F(EngineTest, LaterRoundsOfAPartialQueryStillWaitForRunningNodes) {
+  cluster_.RunLoad(MakeRequest(5), 1000, 1s);
+  // Each round returns blocked hits, which takes another.
+  for (const uint64_t id : cluster_.SearchByBruteForce("v1", 100)) cluster_.blocked_ids.insert(id);
+  cluster_.PublishTable();
+  const std::vector<NodeIndex> paused_nodes = cluster_.ListReplicas(0);
+  for (const NodeIndex node : paused_nodes) cluster_.nodes[node].state = FakeNode::State::kPaused;
+  cluster_.ScheduleEvent(400ms, [&] {
+    cluster_.transmit_frame = [](NodeIndex, bool, TimePoint now) { return now + 25ms; };
+  });
+  cluster_.engine.TakeStatistics();
+  v1::SearchRequest request = MakeRequest(5);
+  request.set_allow_partial(true);
+  request.set_timeout_ms(1000);
+  const CallResult& result = cluster_.WaitForCall(cluster_.StartCall({request}));
+  ASSERT_OK(result.status);
+  EXPECT_GT(cluster_.engine.TakeStatistics().second_round_count, 0);
+  EXPECT_EQ(result.batch.responses(0).ids_size(), 5);
+  for (const uint32_t shard : result.batch.responses(0).missing_shards()) {
+    EXPECT_THAT(cluster_.ListReplicas(shard), testing::IsSubsetOf(paused_nodes));
+  }
+}
+
 TEST_F(EngineTest, RestartsTheWholeBatchOnANewerTable) {
   v1::SearchRequest request = MakeRequest(5);
   request.set_allow_partial(true);

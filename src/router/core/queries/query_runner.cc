@@ -35,6 +35,11 @@ float GetPlannedNodeCount(const Query& query) {
   return static_cast<float>(version.replicas.size()) / static_cast<float>(version.max_shard_count);
 }
 
+// Each round waits for silent nodes for half of the time that remains at its start.
+TimePoint ComputePartialTime(const QueryTask& task, TimePoint now) {
+  return task.request->allow_partial() ? now + (task.deadline - now) / 2 : TimePoint::max();
+}
+
 // See SearchResponse.was_forwarded.
 bool WasForwarded(const Query& query, const NodeMonitor& monitor) {
   if (!monitor.IsServer()) return false;
@@ -59,7 +64,6 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   Query& query = *free_queries_.back();
   free_queries_.pop_back();
 
-  const v1::SearchRequest& request = *task.request;
   query.task = task;
   query.is_running = true;
   if (!task.is_bulk) ++ordinary_count_;
@@ -71,9 +75,7 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.lookup_error = absl::OkStatus();
   query.excluded_replicas.clear();
   query.was_shed_by_node = false;
-  query.partial_time = request.allow_partial()
-                           ? task.dispatch_time + (task.deadline - task.dispatch_time) / 2
-                           : TimePoint::max();
+  query.partial_time = ComputePartialTime(task, task.dispatch_time);
   query.queue_delay = {};
   query.plan_time = TimePoint::max();
   query.stages = {};
@@ -162,6 +164,7 @@ void QueryRunner::ReplanQuery(Query& query, TimePoint now) {
 
 void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now) {
   if (!status.ok()) return FinishQuery(query, std::move(status), now);
+  query.partial_time = ComputePartialTime(query.task, now);
   if (query.is_lookup) return ConcludeLookup(query, now);
   if (query.IsFetch()) return ConcludeFetch(query, now);
   merger_.MergeReplies(query);

@@ -127,6 +127,10 @@ void RoundRunner::HandleTimer(Query& query, TimePoint now) {
     if (attempt.state != State::kInFlight) continue;
     if (now >= query.partial_time && dispatcher_.IsSilent(attempt.node, now)) {
       dispatcher_.CancelAttempt(attempt, now);
+      // Later rounds do not wait for these replicas again.
+      for (const uint32_t shard : query.attempts.GetShards(index)) {
+        query.excluded_replicas.push_back({attempt.node, shard});
+      }
     } else if (attempt.IsOpenLeaf() && attempt.check_time <= now) {
       dispatcher_.HedgeLeaf(query, index, now);
     }
