@@ -65,13 +65,12 @@ TEST(RequestChecksTest, BatchNamesItsFirstFailedRequestThoughALaterOneFailsSoone
 TEST(RequestChecksTest, BatchWithoutATimeoutEndsAfterFiveMinutes) {
   FakeCluster cluster;
   cluster.transmit_frame = [](NodeIndex, bool, TimePoint now) {
-    return now + std::chrono::milliseconds(200);
+    return now + std::chrono::milliseconds(400);
   };
-  // Their cost lets few requests run at a time.
-  v1::SearchRequest request = MakeRequest(1);
-  for (int tag = 0; tag < 32; ++tag)
-    request.mutable_filter()->add_none_of(std::string(kMaxTagBytes, 'a'));
-  const CallResult& result = cluster.WaitForCall(cluster.StartCall(std::vector(10'000, request)));
+  // The batches share a window of 7 such requests.
+  const std::vector requests(400, MakeRequest(10'000));
+  for (int count = 0; count < 8; ++count) cluster.StartCall(requests);
+  const CallResult& result = cluster.WaitForCall(cluster.StartCall(requests));
   EXPECT_THAT(result.status, HasError(StatusCode::kDeadlineExceeded, ""));
   EXPECT_EQ(result.latency, std::chrono::minutes(5));
 }
