@@ -3,11 +3,12 @@
 import contextlib
 import os
 import shutil
+import socket
 import subprocess
 
 import pytest
 from harness import make_catalog, make_queries, wait_until
-from harness.backups import SKIPPED_EPOCH_COUNT
+from harness.backups import SKIPPED_EPOCH_COUNT, ControlStateBackup
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.servers import reserve_address
 
@@ -174,11 +175,21 @@ def test_operator_discards_the_table_of_an_unreachable_process(cluster):
 
 
 @pytest.mark.slow
-def test_restore_of_etcd_and_the_store_waits_for_a_server(cluster, store, tmp_path):
+@pytest.mark.parametrize("is_cold_backup", [False, True])
+def test_restore_of_etcd_and_the_store_waits_for_a_server(cluster, store, tmp_path, is_cold_backup):
     (etcd,) = cluster.etcd_members
     cluster.run_command("blocklist", "add", 1)
+    stopped_servers = cluster.servers if is_cold_backup else []
+    for server in stopped_servers:
+        server.kill()
+    live_count = len(cluster.servers) - len(stopped_servers)
+    cluster.wait_for_status(
+        lambda status: sum(node["live"] for node in status["nodes"]) == live_count
+    )
     run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
     backup_paths = set(store.path.glob("control/*/*/*"))
+    for server in stopped_servers:
+        server.restart()
     cluster.run_command("blocklist", "add", 2)
     for process in cluster.controllers + cluster.servers:
         process.kill()
@@ -194,6 +205,25 @@ def test_restore_of_etcd_and_the_store_waits_for_a_server(cluster, store, tmp_pa
         server.restart(wait_until_ready=False)
     cluster.run_command("blocklist", "add", 3)
     assert cluster.run_command("blocklist", "list").stdout.split() == ["1", "2", "3"]
+
+
+@pytest.mark.slow
+def test_starting_server_does_not_answer_the_leader_with_an_empty_table(cluster, tmp_path):
+    backup = ControlStateBackup(cluster, tmp_path)
+    cluster.run_command("abort", "v2")
+    cluster.run_command("blocklist", "add", 1)
+    backup.restore_state()
+    for process in cluster.etcd_members + cluster.controllers:
+        process.restart(wait_until_ready=False)
+    wait_for_blocked_recovery(cluster)
+    # A server loads its table after it has waited for this etcd member, which never responds.
+    with socket.create_server(("127.0.0.1", 0)) as silent_member:
+        endpoints_flag = f"--etcd-endpoints=127.0.0.1:{silent_member.getsockname()[1]}"
+        for server in cluster.servers:
+            server.argv = [flag for flag in server.argv if "--etcd-endpoints=" not in flag]
+            server.restart(endpoints_flag, wait_until_ready=False)
+        status = wait_for_leader(cluster)
+    assert (status["rollout"]["phase"], status["blocked_id_count"]) == ("aborted", 1)
 
 
 def test_restore_of_etcd_does_not_return_a_removed_router(store, start_cluster, tmp_path):

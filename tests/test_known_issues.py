@@ -6,7 +6,6 @@ import grpc
 import numpy as np
 import pytest
 from harness import REPOSITORY, make_catalog, measure_recall, wait_until
-from harness.backups import ControlStateBackup
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.replicas import has_replica_count
@@ -61,23 +60,6 @@ def test_upsert_with_a_false_space_is_not_activated(store, start_cluster, ids):
     run_upsert(store, "mixed", "v1", expected_status=None, **flags)
     result = run_until_not_busy(cluster, "rollout", "mixed")
     check_guarantee(result.returncode != 0, "a version with vectors of two models is active")
-
-
-@pytest.mark.slow
-@mark_known_issue("P12: a process cannot tell which ids a removal has unblocked")
-def test_removal_after_a_restore_keeps_a_lost_takedown(cluster, store, tmp_path):
-    backup = ControlStateBackup(cluster, tmp_path)
-    cluster.run_command("blocklist", "add", 2)
-    first, *others = cluster.servers
-    backup.restore_state()
-    first.erase_data()
-    restart_processes([*cluster.etcd_members, *cluster.controllers, first])
-    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
-    cluster.run_command("blocklist", "remove", 1)
-    cluster.run_command("blocklist", "add", 3, expected_status=75)
-    restart_processes(others)
-    assert run_until_not_busy(cluster, "blocklist", "add", 3).returncode == 0
-    check_guarantee(not is_item_returned(cluster, others[0], 2), "blocked item 2 is returned")
 
 
 @mark_known_issue("P8: pick_first keeps its connection to a paused router")

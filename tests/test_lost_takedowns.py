@@ -80,6 +80,28 @@ def test_restore_of_etcd_and_the_store_keeps_a_takedown(
     assert is_item_returned(cluster, others[0], 2)
 
 
+def test_removal_after_a_restore_keeps_a_lost_takedown(start_serving_cluster, tmp_path):
+    cluster = start_serving_cluster(servers=3)
+    first, second, third = cluster.servers
+    backup = ControlStateBackup(cluster, tmp_path)
+    cluster.run_command("blocklist", "add", 2, 4)
+    backup.restore_state()
+    first.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, first])
+    wait_for_one_live_node(cluster)
+    cluster.run_command("blocklist", "remove", 1)
+    cluster.run_command("blocklist", "replace", 3, expected_status=BUSY_EXIT_STATUS)
+
+    second.restart(wait_until_ready=False)
+    assert not is_item_returned(cluster, second, 2)
+    wait_until(lambda: list_blocked_ids(cluster) == {"1", "2", "3", "4"}, "the merged list")
+    # The third server holds the list that has been merged, and must not undo this removal.
+    cluster.run_command("blocklist", "remove", 4)
+    third.restart()
+    cluster.run_command("blocklist", "add", 3)
+    assert is_item_returned(cluster, third, 4) and not is_item_returned(cluster, third, 2)
+
+
 def test_node_restores_more_takedowns_than_one_report_holds(start_serving_cluster, tmp_path):
     cluster = start_serving_cluster(routers=1)
     first, *others = cluster.nodes

@@ -3,6 +3,7 @@
 import hashlib
 import os
 import shutil
+import signal
 
 import pytest
 from harness import Catalog, SearchError, make_catalog, make_queries, wait_until
@@ -151,6 +152,20 @@ def test_routers_wait_for_the_store_after_every_process_has_stopped(
             cluster.search(QUERY, 1, transport=transport)
     unmounted_path.rename(store.path)
     assert wait_until(lambda: cluster.try_search(QUERY, 1, transport="http")).ids == [second_id]
+
+
+@pytest.mark.slow
+def test_rolling_restart_completes_while_the_store_hangs(s3_store, start_cluster):
+    s3_store.build_version("v1", make_catalog())
+    cluster = start_cluster(store=s3_store, routers=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    s3_store.server.send_signal(signal.SIGSTOP)
+    try:
+        for process in cluster.nodes + cluster.routers:
+            process.restart()
+        assert wait_until(lambda: cluster.try_search(QUERY), "an answer").version == "v1"
+    finally:
+        s3_store.server.send_signal(signal.SIGCONT)
 
 
 @pytest.mark.parametrize("index", ["exact", "ivf"])

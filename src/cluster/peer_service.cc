@@ -45,7 +45,10 @@ PeerService::PeerService(std::function<TablePointer()> get_table, const BlobCach
 
 grpc::Status PeerService::GetTable(grpc::ServerContext*, const internal::GetTableRequest*,
                                    internal::RoutingTable* response) {
-  *response = *get_table_();
+  const TablePointer table = get_table_();
+  // An empty table would tell a recovering leader that the process has lost its disk.
+  if (table == nullptr) return {grpc::StatusCode::UNAVAILABLE, "the process is starting"};
+  *response = *table;
   return grpc::Status::OK;
 }
 

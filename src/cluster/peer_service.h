@@ -19,6 +19,7 @@ class PeerService final : public internal::PeerService::Service {
 
   using ListSource = std::function<absl::StatusOr<internal::RoutingTable>()>;
 
+  // `get_table` returns null until the process has loaded its saved table.
   PeerService(std::function<TablePointer()> get_table, const BlobCache& cache,
               ChunkCallback on_chunk = nullptr, ListSource get_blocklist = nullptr);
 

@@ -56,7 +56,7 @@ Runtime::Runtime(RuntimeOptions options, File directory_lock, std::unique_ptr<st
       directory_lock_(std::move(directory_lock)),
       store_(std::move(store)),
       blob_cache_(options_.server.data_directory / "blobs", *store_, options_.server.security),
-      peer_service_([this] { return GetTable(); }, blob_cache_,
+      peer_service_([this] { return has_joined_ ? GetTable() : nullptr; }, blob_cache_,
                     std::bind_front(&Runtime::PaceUpload, this),
                     [this] { return blocklist_follower_->GetVerifiedList(); }) {
   blocklist_follower_.emplace(MakeBlocklistSources(), [this](const auto& list, bool is_verified) {
@@ -194,6 +194,10 @@ void Runtime::PaceUpload(size_t chunk_bytes) {
 absl::Status Runtime::CheckReadiness() const {
   LOCKSTEP_RETURN_IF_ERROR(CheckClusterConflict(*GetTable()));
   for (const Role* role : roles_) LOCKSTEP_RETURN_IF_ERROR(role->CheckReadiness());
+  // While the store fails, a rolling restart must leave a node that can verify the routers' lists.
+  if (GetTable()->epoch() > 0 && blocklist_follower_->IsVerificationPending()) {
+    return absl::UnavailableError("the process is verifying its blocklist");
+  }
   return absl::OkStatus();
 }
 

@@ -98,6 +98,9 @@ internal::BlocklistRecord GetBlocklistRecord(const internal::RoutingTable& table
   record.set_removal_count(table.blocklist_removal_count());
   if (table.has_blocklist()) *record.mutable_blob() = table.blocklist();
   if (table.has_blocklist_delta()) *record.mutable_delta() = table.blocklist_delta();
+  if (table.controller().has_blocklist_history()) {
+    *record.mutable_history() = table.controller().blocklist_history();
+  }
   return record;
 }
 
@@ -109,6 +112,9 @@ void SetBlocklistRecord(const internal::BlocklistRecord& record, internal::Routi
   table.clear_blocklist_content();
   if (record.has_blob()) *table.mutable_blocklist() = record.blob();
   if (record.has_delta()) *table.mutable_blocklist_delta() = record.delta();
+  table.mutable_controller()->clear_blocklist_history();
+  if (record.has_history())
+    *table.mutable_controller()->mutable_blocklist_history() = record.history();
 }
 
 TablePointer WithNewerBlocklist(TablePointer table, const internal::BlocklistRecord& record) {

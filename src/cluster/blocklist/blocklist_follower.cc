@@ -15,6 +15,8 @@ using internal::RoutingTable;
 
 // A node that is cut off has an older list than the store, so a slow store gets this long.
 constexpr Duration kStoreTimeout = 5s;
+// Several attempts of ReadPeerList.
+constexpr Duration kPeerTimeout = 2s;
 
 RoutingTable MakeList(const RoutingTable& table, const internal::BlocklistRecord& record) {
   RoutingTable list;
@@ -58,6 +60,7 @@ void BlocklistFollower::FollowTable(TablePointer table) {
     reference_list_.reset();
     has_store_list_ = false;
     peer_time_ = scheduler_.GetTime() + kStoreTimeout;
+    verification_deadline_ = peer_time_ + kPeerTimeout;
   }
   if (!has_store_list_) store_reader_.SubmitValue(table);
   if (!reference_list_) peer_reader_.SubmitValue(table);
@@ -69,6 +72,11 @@ absl::StatusOr<RoutingTable> BlocklistFollower::GetVerifiedList() const {
   const absl::MutexLock lock(&mutex_);
   if (verified_list_) return *verified_list_;
   return absl::UnavailableError("the process has not verified its blocklist");
+}
+
+bool BlocklistFollower::IsVerificationPending() const {
+  const absl::MutexLock lock(&mutex_);
+  return !verified_list_ && scheduler_.GetTime() < verification_deadline_;
 }
 
 BlocklistFollower::Worker::Handler BlocklistFollower::MakeHandler(Worker& worker, Step step,
@@ -195,6 +203,7 @@ absl::Status BlocklistFollower::ReadStoredList(const RoutingTable& table) {
     has_store_list_ = status.ok();
     // A node's list says nothing about the epoch.
     peer_time_ = is_behind ? TimePoint::max() : TimePoint();
+    verification_deadline_ = std::min(verification_deadline_, scheduler_.GetTime() + kPeerTimeout);
   }
   return status;
 }

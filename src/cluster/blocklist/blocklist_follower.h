@@ -51,6 +51,9 @@ class BlocklistFollower {
   void FollowTable(TablePointer table) ABSL_LOCKS_EXCLUDED(mutex_);
   // Returns the list of the last call of `on_blocklist`, or UNAVAILABLE if that was not verified.
   absl::StatusOr<internal::RoutingTable> GetVerifiedList() const ABSL_LOCKS_EXCLUDED(mutex_);
+  // Returns whether the list is unverified, and the store or the nodes have had too little time to
+  // answer.
+  bool IsVerificationPending() const ABSL_LOCKS_EXCLUDED(mutex_);
 
  private:
   using Worker = LatestValueWorker<TablePointer>;
@@ -88,6 +91,7 @@ class BlocklistFollower {
   // When the first read of the store has failed or timed out. Never while the store has a later
   // epoch.
   TimePoint peer_time_ ABSL_GUARDED_BY(mutex_);
+  TimePoint verification_deadline_ ABSL_GUARDED_BY(mutex_);
   bool has_store_list_ ABSL_GUARDED_BY(mutex_) = false;
 
   // Used by `list_loader_` only.

@@ -163,6 +163,30 @@ TEST(LostTakedownsTest, MergedReportsRestoreExactlyTheHeldEntries) {
   EXPECT_EQ(ListMissingEntries(Blocklist(current), Blocklist(held)).ByteSizeLong(), 0);
 }
 
+internal::BlocklistRecord AppendRemoval(internal::BlocklistRecord record, uint64_t term_id) {
+  record.set_sequence(record.sequence() + 1);
+  record.set_removal_count(record.removal_count() + 1);
+  RecordBlocklistChange(term_id, record.sequence(), *record.mutable_history());
+  return record;
+}
+
+TEST(LostTakedownsTest, OnlyRemovalsThatFollowTheHeldListExplainMissingEntries) {
+  const internal::BlocklistRecord backup = AppendRemoval({}, 1);
+  const internal::BlocklistRecord lost = AppendRemoval(backup, 1);
+  internal::BlocklistRecord current = AppendRemoval(AppendRemoval(backup, 2), 2);
+  EXPECT_FALSE(MustIncludeEntries(current, backup));
+  EXPECT_TRUE(MustIncludeEntries(current, lost));
+  MergeBlocklistHistory(lost.history(), *current.mutable_history());
+  for (uint64_t term_id = 2; term_id < 200; ++term_id) {
+    const internal::BlocklistRecord previous =
+        std::exchange(current, AppendRemoval(current, term_id));
+    for (const auto& held : {backup, lost, previous}) {
+      EXPECT_FALSE(MustIncludeEntries(current, held)) << term_id;
+    }
+  }
+  EXPECT_EQ(current.history().terms_size(), 64);
+}
+
 TEST(RecordLogTest, ReadsTheLatestRecordOfEitherFormatAndWritesANumberOnce) {
   const store::TestStore store;
   const RecordLog log = RecordLog::OpenBlocklistLog(*store, "cluster");

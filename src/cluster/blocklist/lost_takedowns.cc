@@ -1,10 +1,56 @@
 #include "cluster/blocklist/lost_takedowns.h"
 
 namespace lockstep::cluster {
+namespace {
+
+using Term = internal::BlocklistHistory::Term;
+
+// Bounds the routing table.
+constexpr int kMaxTermCount = 64;
+
+// Returns false if either history is too short to tell.
+bool LacksLatestChange(const internal::BlocklistHistory& current,
+                       const internal::BlocklistHistory& held) {
+  if (current.terms().empty() || held.terms().empty()) return false;
+  const Term& latest = *held.terms().rbegin();
+  if (latest.last_sequence() < current.start_sequence()) return false;
+  const auto term = std::ranges::find(current.terms(), latest.id(), &Term::id);
+  return term == current.terms().end() || term->last_sequence() < latest.last_sequence();
+}
+
+// Moves the term `term_id` to the end, or adds it there.
+void AppendTerm(uint64_t term_id, uint64_t last_sequence, internal::BlocklistHistory& history) {
+  auto& terms = *history.mutable_terms();
+  if (terms.empty()) history.set_start_sequence(last_sequence);
+  if (const auto term = std::ranges::find(terms, term_id, &Term::id); term != terms.end()) {
+    last_sequence = std::max(last_sequence, term->last_sequence());
+    terms.erase(term);
+  }
+  Term& term = *terms.Add();
+  term.set_id(term_id);
+  term.set_last_sequence(last_sequence);
+}
+
+}  // namespace
+
+void RecordBlocklistChange(uint64_t term_id, uint64_t sequence,
+                           internal::BlocklistHistory& history) {
+  AppendTerm(term_id, sequence, history);
+  auto& terms = *history.mutable_terms();
+  for (; terms.size() > kMaxTermCount; terms.erase(terms.begin())) {
+    history.set_start_sequence(std::max(history.start_sequence(), terms[0].last_sequence() + 1));
+  }
+}
+
+void MergeBlocklistHistory(const internal::BlocklistHistory& other,
+                           internal::BlocklistHistory& history) {
+  for (const Term& term : other.terms()) AppendTerm(term.id(), term.last_sequence(), history);
+}
 
 bool MustIncludeEntries(const internal::BlocklistRecord& current,
                         const internal::BlocklistRecord& held) {
-  return current.sequence() < held.sequence() || current.removal_count() <= held.removal_count();
+  return current.sequence() < held.sequence() || current.removal_count() <= held.removal_count() ||
+         LacksLatestChange(current.history(), held.history());
 }
 
 internal::BlocklistDelta ListMissingEntries(const Blocklist& current, const Blocklist& held) {

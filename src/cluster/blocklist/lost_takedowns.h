@@ -11,8 +11,15 @@ namespace lockstep::cluster {
 // A report must fit in one value of etcd. The remaining entries follow once these are merged.
 inline constexpr size_t kMaxLostTakedownBytes = 256 << 10;
 
-// Returns whether the entries of the list `held` that the cluster's list `current` lacks cannot
-// have been removed since.
+// Adds the change `sequence`, which the term `term_id` has made, as the latest one.
+void RecordBlocklistChange(uint64_t term_id, uint64_t sequence,
+                           internal::BlocklistHistory& history);
+// Adds the changes of `other`. A call of RecordBlocklistChange must follow.
+void MergeBlocklistHistory(const internal::BlocklistHistory& other,
+                           internal::BlocklistHistory& history);
+
+// Returns whether the cluster's list `current` must get each entry of the list `held` that it
+// lacks, because it does not derive from `held` through a removal.
 bool MustIncludeEntries(const internal::BlocklistRecord& current,
                         const internal::BlocklistRecord& held);
 

@@ -95,6 +95,7 @@ absl::Status BlocklistArchive::UpdateList(v1::UpdateBlocklistRequest request) {
     internal::BlocklistRecord record;
     record.set_sequence(std::max(*sequence, table.controller().blocklist_sequence()));
     record.set_removal_count(table.blocklist_removal_count() + 1);
+    *record.mutable_history() = table.controller().blocklist_history();
     list = std::make_shared<const LoadedList>(record);
   }
   LOCKSTEP_RETURN_IF_ERROR(ExplainLoss(list.status()));
@@ -172,6 +173,9 @@ absl::Status BlocklistArchive::MergeLostTakedowns() {
     LoadedList previous = *list;
     previous.record.set_sequence(std::max(list->record.sequence(), held.sequence()));
     previous.record.set_removal_count(std::max(list->record.removal_count(), held.removal_count()));
+    if (held.delta().ByteSizeLong() < cluster::kMaxLostTakedownBytes) {
+      cluster::MergeBlocklistHistory(held.history(), *previous.record.mutable_history());
+    }
     const auto request =
         MakeInternalRequest(fmt::format("lost-takedowns-{}", previous.record.sequence() + 1));
     LOCKSTEP_RETURN_IF_ERROR(WriteList(*state, previous, std::move(items), request).status());
@@ -292,6 +296,12 @@ absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::WriteList(
                                !std::ranges::includes(items.string_ids, previous.items.string_ids);
   encoded.record.set_sequence(previous.record.sequence() + 1);
   encoded.record.set_removal_count(previous.record.removal_count() + (removes_entries ? 1 : 0));
+  if (std::exchange(written_term_, state.term) != state.term) {
+    term_id_ = leader_.GetScheduler().DrawRandomBits();
+  }
+  *encoded.record.mutable_history() = previous.record.history();
+  cluster::RecordBlocklistChange(term_id_, encoded.record.sequence(),
+                                 *encoded.record.mutable_history());
   for (std::string& content : encoded.new_blobs) {
     const absl::StatusOr<internal::BlobReference> blob = store::PutBlob(store_, content);
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(blob.status()));

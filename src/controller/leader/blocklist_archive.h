@@ -76,6 +76,9 @@ class BlocklistArchive {
   std::pair<int64_t, std::string> receipts_term_and_cluster_;
   // The last record whose receipts are in `receipts_`.
   uint64_t receipts_sequence_ = 0;
+  // The term of the last write, and its id in a BlocklistHistory.
+  int64_t written_term_ = 0;
+  uint64_t term_id_ = 0;
 };
 
 // Returns the ids, except `cluster_id`, of the clusters that have the log `log_name` in the store.

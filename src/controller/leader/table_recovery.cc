@@ -24,6 +24,18 @@ auto RankTable(const internal::RoutingTable& table) {
   return std::tuple(table.epoch(), table.controller().command_count(), table.number());
 }
 
+// Returns the live nodes. A backup that was taken while all were stopped lists none, although they
+// may have later tables; then all count, except those that a recovery has detached.
+std::vector<const internal::NodeEntry*> ListAwaitedNodes(const internal::RoutingTable& table) {
+  const bool awaits_all =
+      table.epoch() > 0 && std::ranges::all_of(table.nodes(), &internal::NodeEntry::suspect);
+  std::vector<const internal::NodeEntry*> nodes;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    if (!node.suspect() || (awaits_all && !node.grpc_address().empty())) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
 void SampleAddresses(const std::map<std::string, std::string>& addresses_by_name, uint64_t seed,
                      std::vector<std::string>& sample) {
   std::ranges::sample(addresses_by_name | std::views::values, std::back_inserter(sample),
@@ -133,14 +145,13 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
   std::ranges::copy(FindSilentNodes(reports) | std::views::keys, std::back_inserter(names));
   const Evidence& best = GetBestCluster();
   const bool has_read_store = best.store_status && best.store_status->ok();
-  const auto live_count =
-      std::ranges::count(best.table->nodes(), false, &internal::NodeEntry::suspect);
+  const size_t awaited_count = ListAwaitedNodes(*best.table).size();
   if (names.empty()) return "";
   // The leases of a restored etcd have expired by kPeerTimeout, so a report then counts as an
   // answer.
   const bool has_peer = HasNodeAnswered(reports) || !reports.nodes.empty();
   const bool has_enough_answers =
-      has_read_store ? has_peer || best.table->epoch() == 0 : 2 * std::ssize(names) <= live_count;
+      has_read_store ? has_peer || best.table->epoch() == 0 : 2 * names.size() <= awaited_count;
   if (IsOverdue(now) && has_enough_answers && now >= restart_deadline_) return "";
   return fmt::format(
       "etcd may lack writes{}; waiting for the tables of nodes {}",
@@ -272,12 +283,12 @@ std::map<std::string, std::string> TableRecovery::FindPeersAhead(const Reports& 
 
 std::map<std::string, std::string> TableRecovery::FindSilentNodes(const Reports& reports) const {
   std::map<std::string, std::string> addresses;
-  for (const internal::NodeEntry& node : GetBestTable()->nodes()) {
-    const auto report = reports.nodes.find(node.name());
+  for (const internal::NodeEntry* node : ListAwaitedNodes(*GetBestTable())) {
+    const auto report = reports.nodes.find(node->name());
     const std::string& address =
-        report == reports.nodes.end() ? node.grpc_address() : report->second->grpc_address();
-    if (node.suspect() || address.empty() || answered_addresses_.contains(address)) continue;
-    addresses[node.name()] = address;
+        report == reports.nodes.end() ? node->grpc_address() : report->second->grpc_address();
+    if (address.empty() || answered_addresses_.contains(address)) continue;
+    addresses[node->name()] = address;
   }
   return addresses;
 }

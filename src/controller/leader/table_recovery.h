@@ -96,7 +96,7 @@ class TableRecovery {
   bool HasNodeAnswered(const Reports& reports) const;
   bool NeedsAllNodes(const Reports& reports, TimePoint now) const;
   std::map<std::string, std::string> FindPeersAhead(const Reports& reports) const;
-  // Returns the addresses, by name, of the live nodes of the best table that have not answered.
+  // Returns the addresses, by name, of the awaited nodes of the best table that have not answered.
   std::map<std::string, std::string> FindSilentNodes(const Reports& reports) const;
 
   cluster::TablePointer etcd_table_;

@@ -61,6 +61,16 @@ TEST(TableRecoveryTest, TheFirstNodeAfterAnOutageOfAllDoesNotDecideAlone) {
   EXPECT_EQ(recovery.DescribeWait({}, kOverdueTime + TableRecovery::kPeerTimeout), "");
 }
 
+TEST(TableRecoveryTest, WaitsForANodeIfTheTableListsAllAsMissing) {
+  RoutingTable table = MakeTable(2, 5, 20);
+  for (internal::NodeEntry& node : *table.mutable_nodes()) node.set_suspect(true);
+  TableRecovery recovery = StartRecovery(table);
+  recovery.RecordStoredTable(MakeStoredTable(MakeTable(2, 5, 10)));
+  EXPECT_THAT(recovery.DescribeWait({}, kOverdueTime), HasSubstr("nodes a, b, c"));
+  recovery.RecordPeerTable("b", table);
+  EXPECT_EQ(recovery.DescribeWait({}, kOverdueTime), "");
+}
+
 TEST(TableRecoveryTest, CommandsOutrankAHigherNumber) {
   RoutingTable stale = MakeTable(2, 5, 50'000);
   stale.mutable_controller()->set_blocklist_sequence(3);
