@@ -169,13 +169,25 @@ void Checker::CheckEpoch(const internal::RoutingTable& table) {
 
 void Checker::CheckActivation(const internal::RoutingTable& before,
                               const internal::RoutingTable& after) {
-  const auto counts = CountLiveRoutable(after);
+  auto counts = CountLiveRoutable(after);
   // A return to the resident version may not be worse than the version that it replaces.
   const bool was_resident = after.active().name() == before.previous().name();
   const uint32_t required_count =
       was_resident ? std::clamp(FindFewest(counts, after.previous()), 1U, policy_.min_replicas)
                    : policy_.min_replicas;
-  if (FindFewest(counts, after.active()) < required_count) {
+  // Nor does it wait for a replica that has no assignment, whose memory only its activation frees.
+  const auto lacks_replicas = [&](const internal::SegmentEntry& segment) {
+    const auto is_assigned = [&](const internal::NodeEntry& node) {
+      const internal::Assignment* assignment =
+          FindAssignment(before, node.name(), segment.digest());
+      return !node.suspect() && assignment != nullptr && !assignment->draining();
+    };
+    const auto assigned_count =
+        static_cast<uint32_t>(std::ranges::count_if(after.nodes(), is_assigned));
+    return counts[segment.digest()] <
+           (was_resident ? std::clamp(assigned_count, 1U, required_count) : required_count);
+  };
+  if (std::ranges::any_of(after.active().segments(), lacks_replicas)) {
     RecordViolation(
         fmt::format("P7: version {} became active with too few replicas", after.active().name()));
   }
