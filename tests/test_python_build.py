@@ -140,3 +140,11 @@ def test_arrow_tags_give_the_segments_of_lists(store):
             store.uri, name, "model-a", CATALOG.vectors[:2], tags=tags, **OPTIONS
         )
     assert read_segments(store, "arrow") == read_segments(store, "lists")
+
+
+def test_binary_that_would_keep_the_quotes_of_ids_is_refused(store, tmp_path):
+    binary = tmp_path / "lockstep"
+    binary.write_text("#!/bin/sh\necho lockstep 0.2.0\n")
+    binary.chmod(0o755)
+    with pytest.raises(lockstep.BuildError, match=r"is release 0\.2\.0; .* needs 0\.3\.0"):
+        lockstep.build_version(store.uri, "v1", "a", [[1.0]], ids=["SKU-0"], binary=binary)

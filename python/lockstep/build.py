@@ -49,6 +49,17 @@ def get_default_shards(ids: Ids, shard_count: int) -> NDArray[np.uint64]:
     return (hashes ^ (hashes >> np.uint64(31))) % np.uint64(shard_count)
 
 
+def _check_release(binary: FilePath) -> None:
+    output = subprocess.run(
+        [binary, "--version"], capture_output=True, text=True, check=False
+    ).stdout
+    release = re.match(r"lockstep (\d+)\.(\d+)\.\d+", output)
+    # Earlier releases take the quotes of a CSV file for part of each id and value.
+    if release and (int(release[1]), int(release[2])) < (0, 3):
+        message = f"{binary} is release {output.split()[1]}; this package needs 0.3.0 or later"
+        raise BuildError("BUILD_FAILED", message)
+
+
 def run_build(
     binary: FilePath, arguments: Sequence[str], show_message: Callable[[str], object] | None
 ) -> str:
@@ -56,6 +67,7 @@ def run_build(
 
     show_message gets each line of its log. Without it, the warnings go to the logger "lockstep".
     """
+    _check_release(binary)
     with subprocess.Popen(
         [binary, "build", *arguments],
         stdin=subprocess.DEVNULL,
