@@ -21,6 +21,8 @@ def test_a_new_version_can_become_active(store, start_cluster, keeps_first_versi
     store.build_version("v3", catalog.perturb_shards([1]))
     refusal = cluster.run_command("rollout", "v3", expected_status=1).stderr
     assert "cannot be compared" in refusal and "--accept-content-change" in refusal
+    refusal = cluster.run_command("rollout", "v3", "--dry-run", expected_status=1).stderr
+    assert "cannot be compared" in refusal
     if keeps_first_version:
         store.build_version("mislabelled", make_catalog(seed=1))
         arguments = ["rollout", "mislabelled", "--accept-content-change"]

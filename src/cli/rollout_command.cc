@@ -7,7 +7,6 @@
 
 #include "cli/admin_runner.h"
 #include "cli/status_format.h"
-#include "manifest/content_gate.h"
 
 namespace lockstep::cli {
 namespace {
@@ -112,13 +111,17 @@ absl::Status RunRollout(AdminClient& admin, const RolloutFlags& flags) {
   if (!flags.dry_run) {
     return FollowRollout(admin, admin.StartRollout(flags.version, options), GetAwaitedPhase(flags));
   }
+  absl::StatusOr<v1::RolloutPlan> plan = admin.PlanRollout(flags.version, options);
+  absl::Status status = plan.status();
   // The whole comparison is printed also for a version that the content gate refuses.
-  options.set_accept_content_change(true);
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::RolloutPlan plan, admin.PlanRollout(flags.version, options));
-  fmt::print("{}", flags.json ? ConvertToJson(plan).dump() + "\n" : FormatRolloutPlan(plan));
-  if (flags.accept_content_change) return absl::OkStatus();
-  const std::vector checks(plan.content_checks().begin(), plan.content_checks().end());
-  return AddContext(manifest::CheckContentLimits(checks), "version " + flags.version);
+  if (absl::IsFailedPrecondition(status) && !flags.accept_content_change) {
+    options.set_accept_content_change(true);
+    plan = admin.PlanRollout(flags.version, options);
+  }
+  if (plan.ok()) {
+    fmt::print("{}", flags.json ? ConvertToJson(*plan).dump() + "\n" : FormatRolloutPlan(*plan));
+  }
+  return status;
 }
 
 CommandRunner ConfigureRollout(CLI::App& command) {
