@@ -1,6 +1,7 @@
 #include "controller/core/observations.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <utility>
 
@@ -70,10 +71,21 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
 }
 
 void Observations::RecordLoadingNodes(const Snapshot& snapshot) {
+  const std::array staged_versions = {&snapshot.table->next(), &snapshot.table->next_upsert()};
+  const std::array staged_shards = {IndexShards(*staged_versions[0]),
+                                    IndexShards(*staged_versions[1])};
   std::vector<std::string> loading_names;
   for (const internal::NodeEntry& node : snapshot.table->nodes()) {
     const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
     const auto is_loading = [&](const internal::Assignment& assignment) {
+      // A replica stays warm while it lacks only the deltas of a staged version.
+      for (size_t i = 0; i < staged_versions.size() && assignment.routable(); ++i) {
+        const auto shard = staged_shards[i].find(assignment.segment_digest());
+        if (shard != staged_shards[i].end() &&
+            !HasManifestAndDeltas(*report, *staged_versions[i], shard->second)) {
+          return true;
+        }
+      }
       return !assignment.draining() && !IsReportedWarm(*report, assignment);
     };
     if (report != nullptr && std::ranges::any_of(node.assignments(), is_loading))

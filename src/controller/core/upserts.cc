@@ -8,6 +8,7 @@
 #include "controller/core/assignments.h"
 #include "controller/core/membership.h"
 #include "controller/core/versions.h"
+#include "controller/planner/capacity.h"
 #include "controller/planner/dry_run.h"
 #include "controller/planner/release.h"
 #include "controller/planner/solver.h"
@@ -67,6 +68,24 @@ bool HaveQueriesDrained(const TableUpdate& update) {
   return std::ranges::all_of(update.reports.routers, has_drained) ||
          update.observations.GetTableAge(activation_number, update.now) >=
              update.options.drain_timeout;
+}
+
+// Returns the lagging node if `version` can carry the peak without it.
+const internal::NodeEntry* FindDispensableNode(const TableUpdate& update,
+                                               const internal::VersionEntry& version) {
+  const std::optional<NodeIndex> node =
+      update.observations.FindLaggingNode(update.table, update.now);
+  if (!node) return nullptr;
+  const Placement placement = ReadPlacement(update);
+  std::vector<PlacementNode> nodes = placement.GetNodes();
+  nodes[*node].health = NodeHealth::kSuspect;
+  const double capacity_qps =
+      PredictCapacity(FinishLoads(placement, std::move(nodes), placement.GetSegments()),
+                      IsSameVersion(version, update.table.next()) ? &PlacementSegment::in_next
+                                                                  : &PlacementSegment::in_active);
+  return capacity_qps >= placement.GetPolicy().load.peak_qps
+             ? &update.table.nodes(static_cast<int>(*node))
+             : nullptr;
 }
 
 }  // namespace
@@ -183,6 +202,7 @@ std::string FindDeltaError(const TableUpdate& update, const internal::VersionEnt
 DeltaProgress MeasureDeltaProgress(const TableUpdate& update,
                                    const internal::VersionEntry& version) {
   const ShardsByDigest shards = IndexShards(version);
+  const internal::NodeEntry* dispensable_node = FindDispensableNode(update, version);
   DeltaProgress progress;
   for (const internal::NodeEntry& node : update.table.nodes()) {
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
@@ -195,6 +215,7 @@ DeltaProgress MeasureDeltaProgress(const TableUpdate& update,
         ++progress.complete_count;
         continue;
       }
+      if (&node == dispensable_node) continue;
       const internal::ReplicaReport* replica = FindReplicaReport(*report, assignment);
       const bool has_error = replica != nullptr && !replica->error().empty();
       if (!has_error && !progress.waiting_for.empty()) continue;

@@ -32,6 +32,30 @@ TEST_F(UpsertsTest, MovesNoReplicaAndIsRolledBackInOneWrite) {
   EXPECT_EQ(GetActiveName(), "v1");
 }
 
+TEST_F(UpsertsTest, DoesNotWaitForOneLaggingNode) {
+  cluster_.GetNode(0).loads_deltas = cluster_.GetNode(1).loads_deltas = false;
+  RunRollout(MakeUpsert("u1", first_));
+  cluster_.AdvanceTime(1min);
+  cluster_.GetNode(1).loads_deltas = true;
+  cluster_.RunUntilStable();
+  EXPECT_EQ(GetActiveName(), "v1");
+  cluster_.AdvanceTime(11s);
+  EXPECT_EQ(GetActiveName(), "u1");
+}
+
+TEST_F(UpsertsTest, WaitsForALaggingNodeThatThePeakNeeds) {
+  for (auto& [name, node] : cluster_.nodes) node.busy_thread_count = 0.95;
+  cluster_.routers.at("router-0").query_qps = 1000;
+  cluster_.AdvanceTime(1min);
+  cluster_.GetNode(0).loads_deltas = false;
+  RunRollout(MakeUpsert("u1", first_));
+  cluster_.AdvanceTime(1min);
+  EXPECT_EQ(GetActiveName(), "v1");
+  cluster_.GetNode(0).loads_deltas = true;
+  cluster_.RunUntilStable();
+  EXPECT_EQ(GetActiveName(), "u1");
+}
+
 TEST_F(UpsertsTest, MergedShardStaysOnItsNodes) {
   cluster_.RationMemory(1.3);
   const auto holders = cluster_.ListHolders(first_.version);

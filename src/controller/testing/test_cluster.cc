@@ -180,6 +180,9 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());
     manifest.set_idle_seconds(node.idle_seconds);
+    for (int shard = 0; shard < version->segments_size() && !node.loads_deltas; ++shard) {
+      if (!version->segments(shard).deltas().empty()) manifest.add_incomplete_shards(shard);
+    }
     const auto is_warm = [&](const internal::SegmentEntry& segment) {
       return node.warm_digests.contains(segment.digest());
     };

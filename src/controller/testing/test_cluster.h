@@ -19,6 +19,7 @@ struct TestNode {
   bool live = true;
   // The node finishes no load.
   bool stalled = false;
+  bool loads_deltas = true;
   double idle_seconds = 1e9;
   double busy_thread_count = 0;
   // By version name: multiplies TestCluster::cpu_seconds_per_shard_query. The default is 1.
