@@ -85,5 +85,5 @@ A list below 16 KiB stays a plain blob, with a copy in the table.
 
 An interrupted update leaves a record whose blob `gc` may delete. The next leader committed it unchecked,
 and each process that restarted then waited for that blob forever. The leader now loads a record first, and
-`gc` makes it do so. An unreadable record one ahead of the table is taken for an interrupted update and
-superseded. One further ahead means lost acknowledged changes, and needs `blocklist replace`.
+`gc` makes it do so. An unreadable record ahead of the table
+[may have been acknowledged](bug-unreadable-takedown-discarded.md), and needs `blocklist replace`.

@@ -155,24 +155,37 @@ def test_lost_list_must_be_replaced(cluster, store):
     assert list_blocked_ids(cluster) == [1, 2]
 
 
-def test_interrupted_update_whose_blob_is_gone_is_discarded(cluster, store, tmp_path):
-    best_id, second_id = cluster.search(QUERY, 2).ids
+@pytest.mark.parametrize(
+    ("source", "damage"), [("backup", "blob"), ("flag", "blob"), ("flag", "record")]
+)
+def test_unreadable_last_update_must_be_replaced(cluster, store, tmp_path, source, damage):
+    best_id, second_id, third_id = cluster.search(QUERY, 3).ids
+    cluster_id = cluster.get_status()["cluster_id"]
     update_list(cluster, "add", [best_id])
+    # A command saves the table, so that the store's is also one update behind.
+    cluster.run_command("retire")
     etcd = cluster.etcd_members[0]
     run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
     blobs = list_blobs(store)
     update_list(cluster, "add", [second_id])
-    # Leaves what a leader that stopped before its write to etcd leaves after gc.
     for process in cluster.processes.values():
         process.erase_data()
-    for path in list_blobs(store) - blobs:
-        path.unlink()
-    restore_etcd_member(etcd, tmp_path / "backup.db")
-    for process in [etcd, *cluster.controllers]:
-        process.restart()
-    cluster.nodes[0].restart(wait_until_ready=False)
-    assert list_blocked_ids(cluster) == [best_id]
-    for process in cluster.nodes + cluster.routers:
-        process.restart()
-    update_list(cluster, "add", [second_id])
-    assert not find_best_ids(cluster) & {best_id, second_id}
+    if damage == "blob":
+        for path in list_blobs(store) - blobs:
+            path.unlink()
+    else:
+        os.truncate(max(store.path.glob("control/*/blocklist/0*")), 10)
+    if source == "backup":
+        restore_etcd_member(etcd, tmp_path / "backup.db")
+    else:
+        cluster.controllers[0].argv.append(f"--recover-cluster-id={cluster_id}")
+    for process in cluster.processes.values():
+        process.restart(wait_until_ready=False)
+    cluster.wait_for_status(lambda status: status["epoch"] > 0)
+    assert "blocklist replace" in cluster.run_command("blocklist", "list", expected_status=1).stderr
+    assert not any(cluster.try_search(QUERY, 1, router) for router in cluster.routers)
+
+    update_list(cluster, "replace", [best_id, second_id])
+    for router in cluster.routers:
+        answer = wait_until(lambda router=router: cluster.try_search(QUERY, 1, router), "an answer")
+        assert answer.ids == [third_id]

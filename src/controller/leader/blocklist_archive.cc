@@ -214,28 +214,15 @@ absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::ReconcileWith(
     return list;
   }
 
-  // A table that names an unreadable list would stop every process that restarts.
+  // A table that names an unreadable list would stop every process that restarts. Nor may such a
+  // record be discarded: if the table comes from a backup, the change was acknowledged.
   internal::BlocklistRecord stored;
-  const absl::Status status = MapStoreError(log.ReadRecord(*sequence, stored));
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(log.ReadRecord(*sequence, stored)));
   stored.clear_receipts();
-  absl::StatusOr<ListPointer> list = status.ok() ? LoadList(state, stored) : status;
-  if (list.ok()) {
-    LOCKSTEP_RETURN_IF_ERROR(CommitList(state, **list, MakeRecoveryRequest(*sequence).header()));
-    LOCKSTEP_RETURN_IF_ERROR(ReadReceipts(state, *sequence));
-    return list;
-  }
-  // An interrupted update leaves the store one record ahead. Any other record was acknowledged.
-  if (!absl::IsDataLoss(list.status()) || *sequence != current.sequence() + 1) return list;
-  spdlog::error("discarding blocklist update {}, which did not reach etcd: {}", *sequence,
-                list.status());
-  LOCKSTEP_ASSIGN_OR_RETURN(const ListPointer current_list, LoadList(state, current));
-  if (current.sequence() > 0) {
-    const absl::Status receipts_status = ReadReceipts(state, current.sequence());
-    if (!absl::IsNotFound(receipts_status)) LOCKSTEP_RETURN_IF_ERROR(receipts_status);
-  }
-  LoadedList previous = *current_list;
-  previous.record.set_sequence(*sequence);
-  return WriteList(state, previous, previous.items, MakeRecoveryRequest(*sequence + 1));
+  LOCKSTEP_ASSIGN_OR_RETURN(ListPointer list, LoadList(state, stored));
+  LOCKSTEP_RETURN_IF_ERROR(CommitList(state, *list, MakeRecoveryRequest(*sequence).header()));
+  LOCKSTEP_RETURN_IF_ERROR(ReadReceipts(state, *sequence));
+  return list;
 }
 
 absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::LoadList(
