@@ -12,3 +12,20 @@ was rejected, because frequent takedowns would starve a long batch; so was waiti
 still be in a buffer or the network when the command exits.
 
 **Test.** `EngineTakedownTest.RunningCallOmitsTheItemAndKeepsItsEpoch`.
+
+## While the response was encoded
+
+A tester of histories got items whose takedown had exited up to 1.1 s before the first byte of a batch of 3 million hits. The router
+confirmed a list while earlier responses were still queued for a bulk thread. It now reports the sequence number that such a response
+was checked against, until the connection has it. A takedown therefore waits for that encoding. A router without a lease is not waited
+for. `EngineTakedownTest.ConfirmsNoBlocklistBeforeEarlierResponsesAreSent` shows it.
+
+## After a pause or a partition
+
+The same tester paused a router during a query, or cut it off during a partial one. The nodes confirmed a takedown in its place, and it
+later answered from the replies that it already had. A call that spans 2 s without a frame now repeats one request. Those replies
+announce the nodes' list, which repeats the other requests if needed; without a node the call fails. While calls run, a router pings
+nodes after 500 ms of silence. A query whose timeout passed during the pause now fails.
+
+No router can exclude a pause between its last check and its write. One that had lost its lease before also misses a pause below 2 s.
+`EngineTakedownTest.RepliesFromBeforeAPauseReturnNoBlockedItem` and `RouterThatIsCutOffSendsNoPartialAnswer` show the fix.

@@ -2,14 +2,12 @@
 
 from dataclasses import replace
 
-import grpc
 import numpy as np
 import pytest
-from harness import REPOSITORY, make_catalog, measure_recall, wait_until
+from harness import make_catalog, measure_recall, wait_until
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.replicas import has_replica_count
-from harness.search import make_request
 from harness.upserts import run_upsert
 
 CATALOG = make_catalog()
@@ -60,34 +58,6 @@ def test_upsert_with_a_false_space_is_not_activated(store, start_cluster, ids):
     run_upsert(store, "mixed", "v1", expected_status=None, **flags)
     result = run_until_not_busy(cluster, "rollout", "mixed")
     check_guarantee(result.returncode != 0, "a version with vectors of two models is active")
-
-
-@mark_known_issue("P8: pick_first keeps its connection to a paused router")
-def test_stock_grpc_client_leaves_a_paused_router(cluster):
-    options = {
-        "grpc.service_config": (REPOSITORY / "deploy/grpc_service_config.json").read_text(),
-        "grpc.enable_http_proxy": 0,
-    }
-    first, second, _ = cluster.servers
-    request = make_request(CATALOG.vectors[2]).SerializeToString()
-    target = f"ipv4:{first.grpc_address},{second.grpc_address}"
-    # The channel can connect only to the first address, however long that takes.
-    second.kill()
-    with grpc.insecure_channel(target, [*options.items()]) as channel:
-        search = channel.unary_unary("/lockstep.v1.SearchService/Search")
-
-        def try_search():
-            return search.future(request, timeout=2).code() == grpc.StatusCode.OK
-
-        wait_until(try_search, "an answer of the first router")
-        second.restart()
-        first.pause()
-        try:
-            assert is_item_returned(cluster, second, 2)
-            has_answer = any(try_search() for _ in range(3))
-        finally:
-            first.resume()
-    check_guarantee(has_answer, "3 consecutive calls failed, although the second router answers")
 
 
 @mark_known_issue("P5: a backup of etcd that agrees with the store shows no loss")

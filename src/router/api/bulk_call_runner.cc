@@ -72,6 +72,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     if (status_ = PrepareCall(); !status_.ok()) return FinishJob();
     SearchCall call = std::move(job_.call);
     call.finished_batch = &job_.call.batch;
+    call.blocklist_guard = &blocklist_guard_;
     // `on_finish` keeps this object alive, and no other thread uses it until then.
     call.reserve_response_bytes = [this](size_t encoded_bytes) {
       size_bytes_ = std::max(size_bytes_, kStringExpansionFactor * encoded_bytes);
@@ -99,6 +100,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     responses_ = {};
     memory_.Shrink(0);
     job_.send_response(std::move(response));
+    blocklist_guard_.reset();
   }
 
   BulkJob job_;
@@ -107,6 +109,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
   MemoryReservation memory_;
   size_t size_bytes_ = 0;
   std::vector<index::TagFilter> normalized_tags_;
+  std::shared_ptr<const void> blocklist_guard_;
   absl::Status status_;
   v1::BatchSearchResponse responses_;
 };

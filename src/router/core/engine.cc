@@ -19,6 +19,11 @@ constexpr int kMaxRestartCount = 4;
 // and at most this long.
 constexpr Duration kMaxCatchUpDuration = std::chrono::seconds(1);
 constexpr Duration kSurveyCheckInterval = std::chrono::milliseconds(5);
+constexpr Duration kGuardCheckInterval = std::chrono::milliseconds(5);
+// Less than the time after which a router's lease can expire, and the nodes can confirm a takedown
+// in its place.
+constexpr Duration kContactTimeout = std::chrono::seconds(2);
+constexpr Duration kContactPingInterval = kContactTimeout / 4;
 // Per Statistics, so that a stall does not flood the log.
 constexpr size_t kMaxSlowQueryCount = 4;
 
@@ -202,6 +207,7 @@ void Engine::RouteWaitingCalls(TimePoint now) {
 
 void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
   if (!pinned.is_bulk && !reply_window_.ReserveBytes(pinned, waiting_calls_, now)) return;
+  if (running_calls_.empty()) contact_time_ = now;
   pinned.routes = routes_;
   ++pinned_counts_[routes_->table->number()];
   running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
@@ -235,6 +241,8 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
   if (cluster::AreDifferentClusters(frame.cluster_hash(), outbox_.GetClusterHash())) {
     return HandleDisconnect(node, now);
   }
+  DetectContactLoss(now);
+  contact_time_ = now;
   monitor_.RecordFrame(node, frame, now);
   if (tracker_.RecordNodeBlocklist(node, GetBlocklistSequence(*routes_), now)) {
     for (PinnedCall& pinned : running_calls_) {
@@ -257,6 +265,9 @@ void Engine::HandleDisconnect(NodeIndex node, TimePoint now) {
 
 void Engine::RunDueWork(TimePoint now) {
   monitor_.CheckNodes(now);
+  DetectContactLoss(now);
+  KeepContact(now);
+  CheckBlocklistGuards(now);
   if (now >= wait_end_) RouteWaitingCalls(now);
   for (const auto& [pinned, status] : bulk_window_.ListAbandonedCalls(now)) {
     FinishCall(*pinned, status, now);
@@ -355,11 +366,55 @@ void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
       pinned.repeated_indexes.push_back(index);
     }
   }
+  // The replies to any repeated request announce the nodes' current blocklist.
+  if (std::exchange(pinned.needs_new_reply, false) &&
+      pinned.finished_count == pinned.GetQueryCount()) {
+    pinned.response_bytes -= CountResponseBytes(pinned, 0);
+    pinned.repeated_indexes.push_back(0);
+  }
   if (pinned.finished_count == pinned.GetQueryCount()) {
+    if (pinned.call.blocklist_guard != nullptr)
+      *pinned.call.blocklist_guard = AcquireBlocklistGuard();
     return FinishCall(pinned, absl::OkStatus(), now);
   }
   while (!pinned.is_bulk && pinned.started_count < pinned.GetQueryCount()) {
     StartNextQuery(pinned, now);
+  }
+}
+
+// The node of a server shares its router's faults, and so confirms no takedown in its place.
+void Engine::DetectContactLoss(TimePoint now) {
+  if (now < contact_time_ + kContactTimeout || monitor_.IsServer()) return;
+  contact_time_ = now;
+  for (PinnedCall& pinned : running_calls_) pinned.needs_new_reply = true;
+}
+
+TimePoint Engine::GetContactPingTime() const {
+  if (running_calls_.empty() || monitor_.IsServer()) return TimePoint::max();
+  return std::max(contact_time_, contact_ping_time_) + kContactPingInterval;
+}
+
+void Engine::KeepContact(TimePoint now) {
+  if (now < GetContactPingTime()) return;
+  contact_ping_time_ = now;
+  monitor_.PingSomeNodes(now);
+}
+
+std::shared_ptr<const void> Engine::AcquireBlocklistGuard() {
+  std::weak_ptr<const void>& entry = blocklist_guards_[GetBlocklistSequence(*routes_)];
+  std::shared_ptr<const void> guard = entry.lock();
+  if (guard == nullptr) entry = guard = std::make_shared<char>();
+  return guard;
+}
+
+void Engine::CheckBlocklistGuards(TimePoint now) {
+  const bool was_delaying = std::exchange(guard_check_time_, TimePoint::max()) != TimePoint::max();
+  const size_t released_count =
+      std::erase_if(blocklist_guards_, [](const auto& entry) { return entry.second.expired(); });
+  if (was_delaying && released_count > 0) ++status_revision_;
+  if (!blocklist_guards_.empty() &&
+      blocklist_guards_.begin()->first < GetBlocklistSequence(*routes_)) {
+    guard_check_time_ = now + kGuardCheckInterval;
   }
 }
 
@@ -404,6 +459,7 @@ void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
   if (pinned.is_bulk) bulk_window_.RemoveCall(pinned);
   reply_window_.ReleaseBytes(pinned);
   pinned.started_count = pinned.finished_count = pinned.unchecked_count = 0;
+  pinned.needs_new_reply = false;
   pinned.error = absl::OkStatus();
   const auto count = pinned_counts_.find(pinned.routes->table->number());
   if (--count->second == 0) {
@@ -478,7 +534,7 @@ TimePoint Engine::GetWakeTime() {
   return std::min({runner_.GetRounds().GetWakeTime(), monitor_.GetCheckTime(),
                    outbox_.GetFlushTime(), wait_end_, tracker_.GetWakeTime(),
                    bulk_window_.GetWakeTime(), admission_.GetWakeTime(),
-                   reply_window_.GetWakeTime()});
+                   reply_window_.GetWakeTime(), GetContactPingTime(), guard_check_time_});
 }
 
 EngineStatus Engine::GetStatus() const {
@@ -490,6 +546,10 @@ EngineStatus Engine::GetStatus() const {
         std::min(status.drained_table_number, pinned_counts_.begin()->first);
   }
   status.blocklist_sequence = GetBlocklistSequence(*routes_);
+  if (!blocklist_guards_.empty()) {
+    status.blocklist_sequence =
+        std::min(status.blocklist_sequence, blocklist_guards_.begin()->first);
+  }
   for (NodeIndex node = 0; node < routes_->nodes.size(); ++node) {
     status.has_reachable_node |= monitor_.GetState(node).reachability == Reachability::kUp;
   }

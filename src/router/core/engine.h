@@ -83,6 +83,14 @@ class Engine {
   void CompleteCall(PinnedCall& pinned, TimePoint now);
   // Fails the call with the error of its first failed request, once the earlier ones have ended.
   void FailCallIfDecided(PinnedCall& pinned, TimePoint now);
+  // Sets PinnedCall::needs_new_reply if no frame has arrived for too long.
+  void DetectContactLoss(TimePoint now);
+  // While calls run, pings nodes often enough that only a fault is a loss of contact.
+  void KeepContact(TimePoint now);
+  TimePoint GetContactPingTime() const;
+  std::shared_ptr<const void> AcquireBlocklistGuard();
+  // Forgets the released guards, and polls those that delay the confirmation of a blocklist.
+  void CheckBlocklistGuards(TimePoint now);
   void UnpinCall(PinnedCall& pinned, TimePoint now);
   void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
   // Keeps the previous version from being retired if `call` asks for it: through the router's
@@ -121,6 +129,12 @@ class Engine {
   TimePoint wait_end_ = TimePoint::max();
   // The number of running calls, by the number of their table.
   std::map<uint64_t, size_t> pinned_counts_;
+  // The last frame, the last loss of contact, or the start of the only running call.
+  TimePoint contact_time_;
+  TimePoint contact_ping_time_;
+  // See SearchCall::blocklist_guard. By the sequence number of the blocklist.
+  std::map<uint64_t, std::weak_ptr<const void>> blocklist_guards_;
+  TimePoint guard_check_time_ = TimePoint::max();
   uint64_t status_revision_ = 0;
   // RecordPreviousVersionUse does nothing before this time.
   TimePoint next_use_record_time_;

@@ -79,6 +79,83 @@ TEST(EngineTakedownTest, RunningCallOmitsAnItemThatOnlyTheNodesBlock) {
   }
 }
 
+TEST(EngineTakedownTest, ConfirmsNoBlocklistBeforeEarlierResponsesAreSent) {
+  FakeCluster cluster;
+  std::shared_ptr<const void> guard;
+  absl::Status status = absl::UnknownError("the call has not finished");
+  SearchCall call = {.arrival_time = cluster.GetTime(), .blocklist_guard = &guard};
+  *call.batch.add_requests() = MakeRequest(5);
+  call.on_finish = [&](const absl::Status& result, v1::BatchSearchResponse&) { status = result; };
+  cluster.engine.StartCall(std::move(call), cluster.GetTime());
+  cluster.engine.RunDueWork(cluster.GetTime());
+  cluster.AdvanceTime(100ms);
+  ASSERT_OK(status);
+
+  cluster.blocklist_sequence = 1;
+  cluster.PublishTable();
+  cluster.AdvanceTime(1s);
+  EXPECT_EQ(cluster.engine.GetStatus().blocklist_sequence, 0);
+  const uint64_t revision = cluster.engine.GetStatusRevision();
+  guard.reset();
+  cluster.AdvanceTime(10ms);
+  EXPECT_EQ(cluster.engine.GetStatus().blocklist_sequence, 1);
+  EXPECT_NE(cluster.engine.GetStatusRevision(), revision);
+}
+
+TEST(EngineTakedownTest, RepliesFromBeforeAPauseReturnNoBlockedItem) {
+  for (const int request_count : {1, 4}) {
+    FakeCluster cluster;
+    const uint64_t best_id = cluster.SearchByBruteForce("v1", 1).front();
+    cluster.transmit_frame = [end_time = cluster.GetTime() + 3s](NodeIndex, bool is_reply,
+                                                                 TimePoint now) {
+      return is_reply ? std::max(now + 1ms, end_time) : now + 1ms;
+    };
+    v1::SearchRequest request = MakeRequest(5);
+    request.set_timeout_ms(30'000);
+    const CallResult& result = cluster.StartCall(std::vector(request_count, request));
+    cluster.AdvanceTime(2s);
+    for (FakeNode& node : cluster.nodes) {
+      node.blocklist_sequence = 1'000'000;
+      node.edit_reply = [&](const internal::SubQuery&, internal::SubReply& reply) {
+        if (std::ranges::count(reply.ids(), best_id) > 0) reply.add_blocked_ids(best_id);
+      };
+    }
+    ASSERT_OK(cluster.WaitForCall(result).status);
+    for (const v1::SearchResponse& response : result.batch.responses()) {
+      EXPECT_EQ(ListIds(response), ListIdsAfterBest(cluster, 5)) << request_count;
+    }
+  }
+}
+
+TEST(EngineTakedownTest, RouterThatIsCutOffSendsNoPartialAnswer) {
+  for (const bool is_cut_off : {false, true}) {
+    FakeCluster cluster;
+    for (const NodeIndex node : cluster.ListReplicas(0)) {
+      cluster.nodes[node].state = FakeNode::State::kPaused;
+    }
+    v1::SearchRequest request = MakeRequest(5);
+    request.set_allow_partial(true);
+    request.set_timeout_ms(10'000);
+    const CallResult& result = cluster.StartCall({request});
+    cluster.AdvanceTime(500ms);
+    for (FakeNode& node : cluster.nodes) {
+      if (is_cut_off) node.state = FakeNode::State::kPaused;
+    }
+    EXPECT_EQ(cluster.WaitForCall(result).status.code(),
+              is_cut_off ? absl::StatusCode::kUnavailable : absl::StatusCode::kOk);
+  }
+}
+
+TEST(EngineTakedownTest, SlowQueryOnRunningNodesIsNotRepeated) {
+  FakeCluster cluster({.shard_count = 1, .zone_count = 1, .nodes_per_zone = 1},
+                      {.hedging = HedgingMode::kOff});
+  cluster.nodes[0].shard_time = 8s;
+  v1::SearchRequest request = MakeRequest(5);
+  request.set_timeout_ms(200'000);
+  ASSERT_OK(cluster.RunSearch(request).status());
+  EXPECT_EQ(cluster.nodes[0].received_queries.size(), 1);
+}
+
 TEST(EngineTakedownTest, NodesWithDifferentListsRepeatNoLaterQuery) {
   FakeCluster cluster;
   for (FakeNode& node : cluster.nodes) node.blocklist_sequence = 1'000'000;

@@ -62,10 +62,13 @@ void FakeCluster::ActivateVersion(internal::VersionEntry version) {
 
 void FakeCluster::PublishTable() {
   table.set_number(table.number() + 1);
-  routes_ = BuildRoutes(std::make_shared<internal::RoutingTable>(table), prepared_versions,
-                        std::make_shared<cluster::Blocklist>(
-                            cluster::BlockedItems{{blocked_ids.begin(), blocked_ids.end()}}),
-                        routes_.get(), now_);
+  internal::BlocklistRecord record;
+  record.set_sequence(blocklist_sequence);
+  routes_ =
+      BuildRoutes(std::make_shared<internal::RoutingTable>(table), prepared_versions,
+                  std::make_shared<cluster::Blocklist>(
+                      cluster::BlockedItems{{blocked_ids.begin(), blocked_ids.end()}}, record),
+                  routes_.get(), now_);
   engine.SetRoutes(routes_, now_);
   engine.RunDueWork(now_);
 }

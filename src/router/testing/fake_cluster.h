@@ -87,6 +87,7 @@ class FakeCluster final : private NodeTransport {
   // Sends Poisson arrivals, and waits for their results.
   std::vector<const CallResult*> RunLoad(const v1::SearchRequest& request, double qps,
                                          Duration duration);
+  TimePoint GetTime() const { return now_; }
   void AdvanceTime(Duration duration);
   void ScheduleEvent(Duration delay, std::function<void()> event);
 
@@ -100,6 +101,7 @@ class FakeCluster final : private NodeTransport {
   internal::RoutingTable table;
   PreparedVersions prepared_versions;
   std::set<uint64_t> blocked_ids;
+  uint64_t blocklist_sequence = 0;
   // By version name and shard. The score is the item's vector.
   std::map<std::string, std::vector<std::vector<index::Hit>>> items;
   std::vector<NodeIndex> table_fetches;

@@ -26,6 +26,9 @@ struct PinnedCall {
   // sequence number. They run again unless the router has loaded that list when the call ends.
   uint64_t node_blocklist_sequence = 0;
   int unchecked_count = 0;
+  // The router has lost contact with the nodes since the call began, so the frames that it has read
+  // may precede a takedown.
+  bool needs_new_reply = false;
   // Of queries: the requests, and then those of `repeated_indexes`.
   int started_count = 0;
   int finished_count = 0;

@@ -32,6 +32,9 @@ struct SearchCall {
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // If set, receives `batch` before on_finish, so that another thread can free a large one.
   v1::BatchSearchRequest* finished_batch = nullptr;
+  // If set, receives a reference before on_finish, for a response that is not sent at once. The
+  // router confirms no later blocklist until any thread has released it.
+  std::shared_ptr<const void>* blocklist_guard = nullptr;
   // If set, called with the encoded size of a batch's responses as string ids or attributes add to
   // it. An error fails the call.
   std::function<absl::Status(size_t)> reserve_response_bytes;
