@@ -97,6 +97,8 @@ def test_index_bytes_cover_tags_that_refreshes_removed_from_most_shards(store, s
     catalog = replace(catalog, shards=(catalog.shards + 4) % 64)
     version = store.build_version("v0", catalog, queries, index="ivf", require_index=True)
     catalog = replace(catalog, tags=make_hashed_catalog(64, [0])[0].tags)
+    # An unchanged segment would keep its size.
+    catalog = replace(catalog, vectors=np.float32(1.001) * catalog.vectors)
     for name, shards in [("v1", [5, 6, 7]), ("v2", range(8, 36)), ("v3", range(36, 64))]:
         version = store.build_refresh(name, version, catalog, shards)
     check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "v3")

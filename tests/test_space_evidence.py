@@ -5,7 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import run_upsert
 
 DIMENSION = 128
@@ -75,14 +74,40 @@ def test_edited_products_with_variants_are_no_other_model(store, variant_count, 
             assert "is in another space" in result.stderr
 
 
-@pytest.mark.parametrize(
-    ("row_count", "noise"),
-    [
-        (32, 0.3),
-        (64, 0.6),
-        pytest.param(32, 0.6, marks=mark_known_issue("P10: clusters pass for edited variants")),
-    ],
-)
+@pytest.mark.parametrize(("variant_count", "size_offset"), [(10, 0), (14, 0), (3, 0.5)])
+def test_edited_products_with_distant_variants_are_no_other_model(
+    store, variant_count, size_offset
+):
+    random = np.random.default_rng(0)
+    sizes = size_offset * random.standard_normal((variant_count, 256))
+    noise = 0.7 if size_offset else 1.6
+
+    def draw_variants(row_count):
+        products, offsets = random.standard_normal((2, row_count, 256))
+        product_indexes, size_indexes = np.divmod(np.arange(row_count), variant_count)
+        return (products[product_indexes] + sizes[size_indexes] + noise * offsets).astype("f4")
+
+    catalog = replace(make_catalog(1000, 1, shard_count=4), vectors=draw_variants(1000))
+    store.build_version("base", catalog)
+    for row_count in (9, 12, 20, 28, 32, 64, 128):
+        flags = {"space": catalog.space, "ids": catalog.ids[:row_count]}
+        run_upsert(store, f"edit-{row_count}", "base", vectors=draw_variants(row_count), **flags)
+
+
+@pytest.mark.parametrize(("row_count", "noise"), [(9, 0), (12, 0), (20, 0.3), (28, 0.6)])
+def test_few_replaced_rows_from_another_model_are_refused(store, row_count, noise):
+    catalog = make_catalog(3000, DIMENSION)
+    store.build_version("base", catalog)
+    offsets = make_catalog(3000, DIMENSION, seed=1).vectors
+    for rows in np.arange(5 * row_count).reshape(5, row_count):
+        flags = {"space": catalog.space, "ids": catalog.ids[rows]}
+        vectors = (catalog.vectors[rows] + noise * offsets[rows]) @ ROTATION
+        result = run_upsert(store, "other", "base", 1, vectors=vectors, **flags)
+        assert "is in another space" in result.stderr
+        run_upsert(store, f"edit-{rows[0]}", "base", vectors=offsets[rows], **flags)
+
+
+@pytest.mark.parametrize(("row_count", "noise"), [(32, 0.3), (64, 0.6), (32, 0.6)])
 def test_noisy_rotation_of_a_clustered_catalog_is_refused(store, row_count, noise):
     random = np.random.default_rng(0)
     centers = random.standard_normal((8, DIMENSION), np.float32)
@@ -93,6 +118,4 @@ def test_noisy_rotation_of_a_clustered_catalog_is_refused(store, row_count, nois
     rotated = (vectors + noise * vectors.std() * random.standard_normal(vectors.shape)) @ ROTATION
     for rows in np.arange(10 * row_count).reshape(10, row_count):
         flags = {"space": catalog.space, "ids": catalog.ids[rows], "vectors": rotated[rows]}
-        result = run_upsert(store, "other", "base", expected_status=None, **flags)
-        check_guarantee(result.returncode != 0, "an upsert from another model was published")
-        assert "is in another space" in result.stderr
+        assert "is in another space" in run_upsert(store, "other", "base", 1, **flags).stderr

@@ -3,6 +3,7 @@
 #include <Eigen/Core>
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 namespace lockstep::manifest {
 namespace {
@@ -18,12 +19,15 @@ constexpr float kMinNeighbourAdvantage = 0.02F;
 // Both are 0 for independent vectors and 1 for equal ones. A rotation keeps only the second.
 constexpr double kMaxCoordinateCorrelation = 0.3;
 constexpr double kMinSimilarityCorrelation = 0.5;
+// Fewer pairs need a higher correlation of similarities.
+constexpr size_t kMinCorrelatedPairCount = 32;
 // Of the second over the first. Items that change within one space lose both alike.
 constexpr double kMinCorrelationGap = 0.3;
 // A correlation of similarities, in standard deviations of that of unrelated items.
 constexpr double kMinSignificance = 5;
-// Two items with a higher cosine on both sides may have changed together, as variants do.
-constexpr float kMaxIndependentCosine = 0.25F;
+// Two contrasts with a higher cosine on both sides may have changed together.
+constexpr float kMaxIndependentCosine = 0.5F;
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
 
@@ -31,13 +35,20 @@ Eigen::VectorXd ConvertVector(std::span<const float> vector) {
   return Eigen::Map<const Eigen::VectorXf>(vector.data(), std::ssize(vector)).cast<double>();
 }
 
-// Returns one column per pair: the direction of its vector from the mean direction.
-Eigen::MatrixXf CenterDirections(std::span<const VectorPair> pairs,
+// Returns one column per pair.
+Eigen::MatrixXf NormalizeVectors(std::span<const VectorPair> pairs,
                                  std::vector<float> VectorPair::* side) {
   Eigen::MatrixXf directions((pairs.front().*side).size(), pairs.size());
   for (Eigen::Index item = 0; item < directions.cols(); ++item) {
     directions.col(item) = ConvertVector(pairs[item].*side).normalized().cast<float>();
   }
+  return directions;
+}
+
+// Returns one column per pair: the direction of its vector from the mean direction.
+Eigen::MatrixXf CenterDirections(std::span<const VectorPair> pairs,
+                                 std::vector<float> VectorPair::* side) {
+  Eigen::MatrixXf directions = NormalizeVectors(pairs, side);
   directions.colwise() -= directions.rowwise().mean().eval();
   return directions;
 }
@@ -70,6 +81,8 @@ struct Correlations {
   double similarities = 0;
   // Of the signs of the centered similarities, which a few very similar items cannot dominate.
   double similarity_signs = 0;
+  // Of the old similarities with those between the old and the new vectors.
+  double mixed_similarities = 0;
 };
 
 Correlations MeasureCorrelations(std::span<const VectorPair> pairs) {
@@ -83,8 +96,11 @@ Correlations MeasureCorrelations(std::span<const VectorPair> pairs) {
   };
   const Eigen::MatrixXf old_cosines = center_cosines(reference);
   const Eigen::MatrixXf new_cosines = center_cosines(candidate);
+  Eigen::MatrixXf mixed_products = reference.transpose() * candidate;
+  mixed_products.diagonal().setZero();
   return {std::abs(Correlate(reference, candidate)), Correlate(old_cosines, new_cosines),
-          Correlate(old_cosines.cwiseSign(), new_cosines.cwiseSign())};
+          Correlate(old_cosines.cwiseSign(), new_cosines.cwiseSign()),
+          Correlate(old_cosines, mixed_products)};
 }
 
 // Returns the pairs whose candidate vector has the item's old similarities to the other candidate
@@ -109,90 +125,86 @@ std::vector<VectorPair> SelectRotatedPairs(std::span<const VectorPair> pairs) {
   return selected;
 }
 
-// Returns one pair of each group of items that are alike on both sides.
-std::vector<VectorPair> SelectIndependentPairs(std::span<const VectorPair> pairs) {
-  const Eigen::MatrixXf cosines =
-      ComputeCosines(CenterDirections(pairs, &VectorPair::reference))
-          .cwiseMin(ComputeCosines(CenterDirections(pairs, &VectorPair::candidate)));
-  Eigen::VectorXf max_cosines = Eigen::VectorXf::Zero(cosines.rows());
-  std::vector<VectorPair> selected;
-  for (Eigen::Index item = 0; item < cosines.cols(); ++item) {
-    if (max_cosines[item] > kMaxIndependentCosine) continue;
-    selected.push_back(pairs[item]);
-    max_cosines = max_cosines.cwiseMax(cosines.col(item));
-  }
-  return selected;
-}
-
-// Returns the nonzero differences between items and their nearest reference neighbours. Each item
-// is used once, and whatever two neighbours share cancels, so the differences are independent.
-std::vector<VectorPair> SubtractNeighbours(std::span<const VectorPair> pairs) {
-  const Eigen::MatrixXf reference = CenterDirections(pairs, &VectorPair::reference);
-  const Eigen::MatrixXf candidate = CenterDirections(pairs, &VectorPair::candidate);
-  Eigen::MatrixXf cosines = ComputeCosines(reference);
-  cosines.diagonal().setConstant(-1);
-  std::vector<bool> is_used(pairs.size());
-  std::vector<VectorPair> differences;
-  for (Eigen::Index item = 0; item < cosines.cols(); ++item) {
-    Eigen::Index neighbour = 0;
-    cosines.col(item).maxCoeff(&neighbour);
-    if (is_used[item] || is_used[neighbour]) continue;
-    is_used[item] = is_used[neighbour] = true;
-    if (reference.col(item) == reference.col(neighbour)) continue;
-    const auto subtract_columns = [&](const Eigen::MatrixXf& directions) {
-      const Eigen::VectorXf difference = directions.col(item) - directions.col(neighbour);
-      return std::vector<float>(difference.begin(), difference.end());
-    };
-    differences.push_back({subtract_columns(reference), subtract_columns(candidate)});
-  }
-  return differences;
-}
-
-// Returns the nonzero difference between each item and the mean of the earlier items of its group,
-// which are alike on both sides. A small sample has more of these than of disjoint neighbours.
-std::vector<VectorPair> SubtractGroupMeans(std::span<const VectorPair> pairs) {
-  // The column of a group's first item becomes the group's running mean.
+// Clusters the reference vectors by Ward's method, and returns the nonzero difference between the
+// means of each two merged clusters. Whatever a group of items shares remains in one difference, so
+// the differences are independent, however alike the items of a group are.
+std::vector<VectorPair> ComputeClusterContrasts(std::span<const VectorPair> pairs) {
+  // The column of a cluster's first item becomes the cluster's mean.
   Eigen::MatrixXf reference = CenterDirections(pairs, &VectorPair::reference);
   Eigen::MatrixXf candidate = CenterDirections(pairs, &VectorPair::candidate);
-  std::vector<float> group_sizes(pairs.size());
-  std::vector<VectorPair> differences;
-  const Eigen::MatrixXf cosines = ComputeCosines(reference).cwiseMin(ComputeCosines(candidate));
-  for (Eigen::Index item = 0; item < cosines.cols(); ++item) {
-    Eigen::Index group = item;
-    for (Eigen::Index other = 0; other < item; ++other) {
-      if (group_sizes[other] > 0 &&
-          cosines(other, item) > std::max(kMaxIndependentCosine, cosines(group, item))) {
-        group = other;
-      }
-    }
-    ++group_sizes[group];
-    if (reference.col(item) == reference.col(group)) continue;
-    const auto subtract_mean = [&](Eigen::MatrixXf& directions) {
-      const Eigen::VectorXf difference = directions.col(item) - directions.col(group);
-      directions.col(group) += difference / group_sizes[group];
+  const Eigen::Index item_count = reference.cols();
+  Eigen::ArrayXf sizes = Eigen::ArrayXf::Ones(item_count);
+  // Of merging two clusters. Infinite on the diagonal, and for a cluster that has been merged.
+  Eigen::MatrixXf costs(item_count, item_count);
+  const auto update_costs = [&](Eigen::Index cluster) {
+    const Eigen::ArrayXf squared_distances =
+        (reference.colwise() - reference.col(cluster)).colwise().squaredNorm();
+    const Eigen::ArrayXf products = sizes * sizes[cluster];
+    Eigen::VectorXf cluster_costs =
+        (products > 0).select(squared_distances * products / (sizes + sizes[cluster]), kInfinity);
+    cluster_costs[cluster] = kInfinity;
+    costs.col(cluster) = cluster_costs;
+    costs.row(cluster) = cluster_costs;
+  };
+  for (Eigen::Index item = 0; item < item_count; ++item) update_costs(item);
+  std::vector<VectorPair> contrasts;
+  for (Eigen::Index merge = 1; merge < item_count; ++merge) {
+    Eigen::Index cluster = 0;
+    Eigen::Index other = 0;
+    costs.colwise().minCoeff().minCoeff(&cluster);
+    const float cost = costs.col(cluster).minCoeff(&other);
+    sizes[cluster] += sizes[other];
+    const auto merge_means = [&](Eigen::MatrixXf& means) {
+      const Eigen::VectorXf difference = means.col(other) - means.col(cluster);
+      means.col(cluster) += difference * (sizes[other] / sizes[cluster]);
       return std::vector<float>(difference.begin(), difference.end());
     };
-    differences.push_back({subtract_mean(reference), subtract_mean(candidate)});
+    VectorPair contrast{merge_means(reference), merge_means(candidate)};
+    if (cost > 0) contrasts.push_back(std::move(contrast));
+    sizes[other] = 0;
+    update_costs(other);
+    update_costs(cluster);
   }
-  // A group that joins two products by chance has parallel differences.
-  return differences.empty() ? differences : SelectIndependentPairs(differences);
+  return contrasts;
 }
 
-// Requires independent `pairs`.
-bool HasSignificantGap(std::span<const VectorPair> pairs) {
-  if (pairs.size() < 2) return false;
-  const auto count = static_cast<double>(pairs.size());
-  const Correlations correlations = MeasureCorrelations(pairs);
-  return correlations.similarity_signs > kMinSignificance / std::sqrt(count * (count - 1) / 2) &&
-         correlations.similarities > correlations.coordinates + kMinCorrelationGap;
+// Keeps one of the contrasts that are parallel on both sides, like those between two sizes of
+// several products.
+std::vector<VectorPair> DropParallelContrasts(std::vector<VectorPair> contrasts) {
+  if (contrasts.empty()) return contrasts;
+  const Eigen::MatrixXf cosines =
+      ComputeCosines(NormalizeVectors(contrasts, &VectorPair::reference))
+          .cwiseAbs()
+          .cwiseMin(ComputeCosines(NormalizeVectors(contrasts, &VectorPair::candidate)).cwiseAbs());
+  Eigen::VectorXf max_cosines = Eigen::VectorXf::Zero(cosines.rows());
+  std::vector<VectorPair> selected;
+  for (Eigen::Index index = 0; index < cosines.cols(); ++index) {
+    if (max_cosines[index] > kMaxIndependentCosine) continue;
+    selected.push_back(std::move(contrasts[index]));
+    max_cosines = max_cosines.cwiseMax(cosines.col(index));
+  }
+  return selected;
 }
 
 // The variants of a product stay alike when it is edited. Only another model also keeps the
 // similarities between such groups, or those within them.
 bool KeepsIndependentSimilarities(std::span<const VectorPair> pairs) {
-  return HasSignificantGap(SelectIndependentPairs(pairs)) ||
-         HasSignificantGap(SubtractNeighbours(pairs)) ||
-         HasSignificantGap(SubtractGroupMeans(pairs));
+  const std::vector<VectorPair> contrasts = DropParallelContrasts(ComputeClusterContrasts(pairs));
+  if (contrasts.size() < 2) return false;
+  const auto count = static_cast<double>(contrasts.size());
+  const Correlations correlations = MeasureCorrelations(contrasts);
+  // Edited products may keep the offsets of their sizes, which also keeps the mixed similarities.
+  const double unrotated = std::max(correlations.coordinates, correlations.mixed_similarities);
+  return correlations.similarity_signs > kMinSignificance / std::sqrt(count * (count - 1) / 2) &&
+         correlations.similarities > unrotated + kMinCorrelationGap;
+}
+
+// Unrelated vectors with one dominant direction exceed a correlation c with a probability of about
+// (1 - c)^(pair_count / 2 - 1). The result keeps that of kMinCorrelatedPairCount for fewer pairs.
+double ComputeMinSimilarityCorrelation(size_t pair_count) {
+  const double exponent = static_cast<double>(kMinCorrelatedPairCount - 2) /
+                          static_cast<double>(std::min(pair_count, kMinCorrelatedPairCount) - 2);
+  return 1 - std::pow(1 - kMinSimilarityCorrelation, exponent);
 }
 
 }  // namespace
@@ -229,12 +241,13 @@ std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs) 
 bool IsFromAnotherModel(std::span<const VectorPair> pairs) {
   if (pairs.size() < kMinRotationPairCount) return false;
   const Correlations all = MeasureCorrelations(pairs);
-  if (all.coordinates < kMaxCoordinateCorrelation && all.similarities > kMinSimilarityCorrelation &&
+  if (all.coordinates < kMaxCoordinateCorrelation &&
+      all.similarities > ComputeMinSimilarityCorrelation(pairs.size()) &&
       KeepsIndependentSimilarities(pairs)) {
     return true;
   }
   const std::vector<VectorPair> rotated_pairs = SelectRotatedPairs(pairs);
-  if (rotated_pairs.size() < kMinRotationPairCount) return false;
+  if (rotated_pairs.size() < kMinCorrelatedPairCount) return false;
   const Correlations rotated = MeasureCorrelations(rotated_pairs);
   return rotated.similarities >
              std::max(kMinSimilarityCorrelation, rotated.coordinates + kMinCorrelationGap) &&

@@ -13,7 +13,7 @@
 namespace lockstep::manifest {
 
 // The fewest pairs that IsFromAnotherModel judges.
-inline constexpr size_t kMinRotationPairCount = 32;
+inline constexpr size_t kMinRotationPairCount = kMinPairCount;
 
 // Returns whether a pair of one space keeps its direction while its norm changes over 4 times.
 bool IsScaledPair(const VectorPair& pair);
@@ -25,7 +25,7 @@ std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs);
 
 // Returns whether the candidate vectors are unrelated to the reference vectors, although the items
 // are as similar to one another as before. That distinguishes another model from items that
-// changed, which an upsert consists of. False for fewer than 32 pairs.
+// changed, which an upsert consists of. False for fewer than kMinRotationPairCount pairs.
 bool IsFromAnotherModel(std::span<const VectorPair> pairs);
 
 // Returns whether the vectors of items with the same frequent tag are more alike than chance
