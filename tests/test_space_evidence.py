@@ -107,6 +107,17 @@ def test_few_replaced_rows_from_another_model_are_refused(store, row_count, nois
         run_upsert(store, f"edit-{rows[0]}", "base", vectors=offsets[rows], **flags)
 
 
+@pytest.mark.parametrize("rank", [3, 4, 8])
+def test_rotation_of_vectors_with_a_low_rank_is_refused(store, rank):
+    vectors = make_catalog(3000, rank).vectors @ ROTATION[:rank]
+    catalog = replace(make_catalog(3000, 1), vectors=vectors.astype(np.float32))
+    store.build_version("base", catalog)
+    flags = {"space": catalog.space, "ids": catalog.ids[:64]}
+    result = run_upsert(store, "other", "base", 1, vectors=vectors[:64] @ ROTATION, **flags)
+    assert "is in another space" in result.stderr
+    run_upsert(store, "edit", "base", vectors=vectors[64:128], **flags)
+
+
 @pytest.mark.parametrize(("row_count", "noise"), [(32, 0.3), (64, 0.6), (32, 0.6)])
 def test_noisy_rotation_of_a_clustered_catalog_is_refused(store, row_count, noise):
     random = np.random.default_rng(0)

@@ -26,7 +26,7 @@ constexpr double kMinCorrelationGap = 0.3;
 // A correlation of similarities, in standard deviations of that of unrelated items.
 constexpr double kMinSignificance = 5;
 // Two contrasts with a higher cosine on both sides may have changed together.
-constexpr float kMaxIndependentCosine = 0.5F;
+constexpr float kMaxIndependentCosine = 0.3F;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
@@ -189,7 +189,10 @@ std::vector<VectorPair> DropParallelContrasts(std::vector<VectorPair> contrasts)
 // The variants of a product stay alike when it is edited. Only another model also keeps the
 // similarities between such groups, or those within them.
 bool KeepsIndependentSimilarities(std::span<const VectorPair> pairs) {
-  const std::vector<VectorPair> contrasts = DropParallelContrasts(ComputeClusterContrasts(pairs));
+  std::vector<VectorPair> contrasts = ComputeClusterContrasts(pairs);
+  // This also drops most evidence for vectors of a low rank, so a larger sample keeps all.
+  if (pairs.size() < kMinCorrelatedPairCount)
+    contrasts = DropParallelContrasts(std::move(contrasts));
   if (contrasts.size() < 2) return false;
   const auto count = static_cast<double>(contrasts.size());
   const Correlations correlations = MeasureCorrelations(contrasts);
