@@ -7,7 +7,7 @@ then too few for a significant correlation.
 
 **Fix.** It also correlates the difference between each item and the mean of the earlier items of its group.
 
-**Open.** With 32 rows and 60% noise, 3 of 5 upserts still pass. None of 35 does with 48 to 128 rows or 30% noise.
+With 32 rows and 60% noise, 3 of 5 upserts still passed, until [a cluster tree](bug-small-upsert-with-false-space.md)
+replaced the groups.
 
-**Test.** `test_noisy_rotation_of_a_clustered_catalog_is_refused` in tests/test_space_evidence.py. The open case is an
-expected failure.
+**Test.** `test_noisy_rotation_of_a_clustered_catalog_is_refused` in tests/test_space_evidence.py.

@@ -6,8 +6,8 @@ Found by a tester, who gave 1,500 of 1 million items the previous model's vector
 
 **Fix.** With fewer than 256 such ids, the upsert reads the old vectors of that many of its own rows, chosen by hash. A
 segment without tags or attributes has no checksums of single blocks, so these reads are not verified; the values decide
-only this check, and verifying them would mean reading every vector. Fewer than 32 replaced items, and new ids, still
-rest on `--space`.
+only this check, and verifying them would mean reading every vector. [Very few replaced items, and new ids](bug-small-upsert-with-false-space.md),
+still rest on `--space`.
 
 **Cost.** Up to 256 ranged reads, and the ids, tags and attributes of the layers that have those rows.
 

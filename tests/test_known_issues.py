@@ -46,9 +46,16 @@ def run_until_not_busy(cluster, *arguments):
     return wait_until(try_command, "an exit status other than 75")
 
 
-@mark_known_issue("P10: the space check of an upsert needs 32 ids of its base")
+LACKS_EVIDENCE = mark_known_issue("P10: such rows could be new or edited items of the base's model")
+
+
 @pytest.mark.parametrize(
-    "ids", [CATALOG.ids[:100] + 10**6, CATALOG.ids[:20]], ids=["new_ids", "few_replaced_ids"]
+    "ids",
+    [
+        pytest.param(CATALOG.ids[:100] + 10**6, id="new_ids", marks=LACKS_EVIDENCE),
+        pytest.param(CATALOG.ids[:8], id="8_replaced_ids", marks=LACKS_EVIDENCE),
+        pytest.param(CATALOG.ids[:20], id="20_replaced_ids"),
+    ],
 )
 def test_upsert_with_a_false_space_is_not_activated(store, start_cluster, ids):
     store.build_version("v1", CATALOG)

@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import run_upsert
 
 DIMENSION = 128
@@ -130,3 +131,17 @@ def test_noisy_rotation_of_a_clustered_catalog_is_refused(store, row_count, nois
     for rows in np.arange(10 * row_count).reshape(10, row_count):
         flags = {"space": catalog.space, "ids": catalog.ids[rows], "vectors": rotated[rows]}
         assert "is in another space" in run_upsert(store, "other", "base", 1, **flags).stderr
+
+
+@mark_known_issue("such an edit keeps the similarities of its items, as another model does")
+def test_edit_of_products_and_their_common_variants_is_accepted(store):
+    def draw_variants(seed):
+        products, variants = np.split(make_catalog(23, DIMENSION, seed).vectors, [20])
+        return (products[:, None] + np.float32(0.5) * variants).reshape(-1, DIMENSION)
+
+    catalog = replace(make_catalog(60, 1), vectors=draw_variants(1))
+    store.build_version("base", catalog)
+    flags = {"space": catalog.space, "ids": catalog.ids, "vectors": draw_variants(2)}
+    run_upsert(store, "trusted", "base", trust_space=True, **flags)
+    result = run_upsert(store, "edit", "base", expected_status=None, **flags)
+    check_guarantee(result.returncode == 0, result.stderr)
