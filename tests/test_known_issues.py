@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog, measure_recall, wait_until
+from harness.backups import ControlStateBackup
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.replicas import has_replica_count
@@ -65,6 +66,26 @@ def test_upsert_with_a_false_space_is_not_activated(store, start_cluster, ids):
     run_upsert(store, "mixed", "v1", expected_status=None, **flags)
     result = run_until_not_busy(cluster, "rollout", "mixed")
     check_guarantee(result.returncode != 0, "a version with vectors of two models is active")
+
+
+@pytest.mark.slow
+@mark_known_issue("P9: a process adopts a table with a higher number and fewer commands")
+def test_restore_of_etcd_and_the_store_keeps_a_drain(cluster, tmp_path):
+    first, *others = cluster.servers
+    backup = ControlStateBackup(cluster, tmp_path)
+    cluster.run_command("drain-node", "server-2", "--no-wait")
+    # This waits until every server has the table.
+    cluster.run_command("blocklist", "add", 2)
+    backup.restore_state()
+    first.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, first])
+    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
+    # Each command raises the table number.
+    for _ in range(40):
+        cluster.run_command("blocklist", "remove", 5)
+    restart_processes(others)
+    status = cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
+    check_guarantee(status["nodes"][2]["draining"], "server-2 is no longer draining")
 
 
 @mark_known_issue("P5: a backup of etcd that agrees with the store shows no loss")
