@@ -22,5 +22,4 @@ k = 300, the 10% and the 1% of `als` items that are hits least often have a reca
 Tests: `test_means_of_many_queries_keep_their_recall` and the `averaged` cases of `test_added_rows_are_found` in
 `tests/test_upsert_recall.py`.
 
-Other drift remains open. In `test_ivf_meets_its_recall_target_for_drifted_queries`, an expected failure, each query
-matches 10 items of different clusters, and the recall at k = 10 is 0.08, against 0.99 for queries like the sample.
+Other drift has [its own entry](bug-drifted-query-recall.md).

@@ -13,5 +13,18 @@ judges all rows together.
 
 **Test.** `test_rows_that_a_refresh_replaces_are_found` in tests/test_upsert_recall.py.
 
-A tester of this fix showed that the limit of 5% leaves the bug open: with 7.2% replaced, the recall by the unusual ids is
-0.53. `test_unusual_rows_of_a_large_refresh_are_found` is its expected failure.
+## Large refreshes and small changes
+
+A tester of this fix showed that with 7.2% replaced, the recall by the unusual ids was 0.53. A tester of the clients got 0.5 for
+changes that the sketch does not see: a common offset of 29 degrees, or other values in the later coordinates.
+
+**Fix.** Above 5%, the replaced rows are now searched for small clusters, which are measured on their own; the calibration still
+judges the rest. The sketch also has a hash of the whole vector, and all changed rows are measured if they are at most 5%. The
+[search itself](bug-rebuild-recall-of-small-clusters.md) finds clusters that both steps miss.
+
+**Cost.** A large refresh searches its replaced rows exactly with about 5,000 queries. The sketch has 4 more bytes.
+
+A lead that `cosine` counts all unnormalized rows as replaced did not hold up in the code: vectors are stored as given, unless
+float16 needs them scaled. The comparison now ignores their norms.
+
+**Tests.** `test_unusual_rows_of_a_large_refresh_are_found` and `test_rows_that_a_refresh_shifts_are_found`.

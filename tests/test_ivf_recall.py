@@ -102,6 +102,34 @@ def test_query_file_that_is_sorted_by_language(cluster):
     assert measure_vector_recall(cluster, version, make_sorted_rows(50, 3)[50:]) >= 0.95
 
 
+@pytest.mark.parametrize(
+    ("metric", "sharding"), [("dot", "hash"), ("l2", "hash"), ("cosine", "cells")]
+)
+def test_ivf_meets_its_recall_target_for_drifted_queries(cluster, metric, sharding):
+    random, name = np.random.default_rng(0), f"drift-{metric}"
+    topics = random.standard_normal((100, 64), dtype=np.float32)
+
+    def draw_rows(row_count):
+        noise = random.standard_normal((row_count, 64), dtype=np.float32)
+        return random.choice(topics, row_count) + np.float32(0.35) * noise
+
+    vectors = draw_rows(50_000)
+    # Each drifted query matches 10 items of different topics, and is unlike any sample query.
+    drifted_queries = random.standard_normal((40, 64), dtype=np.float32)
+    vectors[:400] += np.repeat(drifted_queries, 10, axis=0)
+    catalog = make_version_catalog(vectors, metric=metric)
+    if sharding == "cells":
+        catalog = replace(catalog, shards=None, shard_count=6)
+    version = build_ivf_version(cluster, name, catalog, draw_rows(1000), sharding=sharding)
+    for queries in [draw_rows(100), drifted_queries, draw_rows(40) + drifted_queries]:
+        answers = [cluster.search(query, 10, space=name) for query in queries]
+        recalls = [
+            measure_recall(answer, version, query, 10)
+            for answer, query in zip(answers, queries, strict=True)
+        ]
+        assert np.mean(recalls) >= 0.95
+
+
 def test_refresh_that_adds_a_category(cluster):
     old_rows = make_clustered_rows(ITEM_COUNT, slice(0, 32), 1)
     new_rows = make_clustered_rows(3000, slice(48, 80), 2)

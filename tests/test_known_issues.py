@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import make_catalog, measure_recall, wait_until
+from harness import make_catalog, wait_until
 from harness.backups import ControlStateBackup
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
@@ -119,32 +119,3 @@ def test_restore_of_etcd_does_not_reuse_an_unacknowledged_epoch(cluster, store, 
     assert run_until_not_busy(cluster, "rollout", "v3").returncode == 0
     epoch = wait_for_version("v3").epoch
     check_guarantee(epoch > rollback_epoch, f"v3 has epoch {epoch}, and v1 had {rollback_epoch}")
-
-
-@pytest.mark.slow
-@mark_known_issue("P4: the calibration of ivf does not cover queries unlike its sample")
-def test_ivf_meets_its_recall_target_for_drifted_queries(store, start_cluster):
-    random = np.random.default_rng(0)
-    topics = random.standard_normal((100, 64), dtype=np.float32)
-
-    def draw_rows(row_count):
-        noise = random.standard_normal((row_count, 64), dtype=np.float32)
-        return random.choice(topics, row_count) + np.float32(0.35) * noise
-
-    vectors = draw_rows(50_000)
-    # Each drifted query matches 10 items of different topics, and is unlike any sample query.
-    drifted_queries = random.standard_normal((40, 64), dtype=np.float32)
-    vectors[:400] += np.repeat(drifted_queries, 10, axis=0)
-    catalog = replace(make_catalog(len(vectors), 1), vectors=vectors)
-    version = store.build_version("v1", catalog, draw_rows(1000), index="ivf", require_index=True)
-    cluster = start_cluster(servers=3)
-    cluster.run_command("rollout", "v1")
-
-    def measure_mean_recall(queries):
-        return np.mean(
-            [measure_recall(cluster.search(query, 10), version, query, 10) for query in queries]
-        )
-
-    assert measure_mean_recall(draw_rows(100)) >= 0.95
-    recall = measure_mean_recall(drifted_queries)
-    check_guarantee(recall >= 0.95, f"the recall at k=10 is {recall:.3f}, expected at least 0.95")

@@ -111,21 +111,21 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
         assert view.prometheus.evaluate_query('lockstep_controller_live_recall{kind="plain"} < 0.9')
 
 
-def test_warning_follows_the_true_recall_of_a_drifted_query(store, start_cluster):
+def test_warning_follows_the_true_recall_of_a_hard_query(store, start_cluster):
     """The test above follows this warning to the page and to the alert."""
     generator = np.random.default_rng(0)
     topics = generator.standard_normal((100, 64), dtype=np.float32)
     noise = generator.standard_normal((51_000, 64), dtype=np.float32)
     vectors, queries = np.split(generator.choice(topics, len(noise)) + 0.35 * noise, [50_000])
-    # Each matches 10 items of different topics, and is unlike any sample query.
-    drifted_queries = generator.standard_normal((40, 64), dtype=np.float32)
-    vectors[:400] += np.repeat(drifted_queries, 10, axis=0)
-    query = drifted_queries[0]
     catalog = replace(make_catalog(len(vectors), 1), vectors=vectors)
     version = store.build_version("v1", catalog, queries, index="ivf", require_index=True)
     cluster = start_cluster(servers=1, replicas=1, controller_flag=["--live-recall-cpu-share=1"])
     cluster.run_command("rollout", "v1", "--wait-for=complete")
-    recall = measure_recall(cluster.search(query, 10), version, query, 10)
+    for query in queries:
+        recall = measure_recall(cluster.search(query, 10), version, query, 10)
+        if recall < 0.95:
+            break
+    assert recall < 0.95
 
     def has_enough_samples(status):
         entry = get_live_recall(status, "plain")
@@ -134,7 +134,7 @@ def test_warning_follows_the_true_recall_of_a_drifted_query(store, start_cluster
     with BackgroundLoad(cluster, {"model-a": query[np.newaxis]}, 10):
         status = cluster.wait_for_status(has_enough_samples)
     assert get_live_recall(status, "plain")["mean"] == pytest.approx(recall)
-    assert any(problem["name"] == "recall_low" for problem in status["problems"]) == (recall < 0.95)
+    assert any(problem["name"] == "recall_low" for problem in status["problems"])
 
 
 def test_exact_search_proceeds_without_an_idle_core(store, start_cluster):

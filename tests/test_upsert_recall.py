@@ -47,7 +47,8 @@ def activate_base(cluster, arrays):
 
     def activate(metric, sharding):
         base = build_base(metric, sharding)
-        cluster.run_command("rollout", base.name, "--force", "--discard-upserts")
+        flags = ["--force", "--discard-upserts", "--accept-content-change"]
+        cluster.run_command("rollout", base.name, *flags)
         return base
 
     return activate
@@ -64,6 +65,12 @@ def draw_clusters(vectors, count, cluster_count):
     centers = mean + 3 * (average_rows(vectors, cluster_count, 9) - mean)
     noise = 0.4 * vectors.std() * random.standard_normal((count, DIMENSION), dtype=np.float32)
     return random.choice(centers, count) + noise
+
+
+def shift_rows(vectors, count):
+    """Returns a copy of vectors whose first count rows have a common offset of about 29 degrees."""
+    offset = np.random.default_rng(1).standard_normal(DIMENSION, dtype=np.float32)
+    return np.vstack([vectors[:count] + np.float32(0.55) * vectors.std() * offset, vectors[count:]])
 
 
 def add_rows(cluster, name, base, vectors, **flags):
@@ -195,28 +202,78 @@ def test_rows_that_a_refresh_replaces_are_found(cluster, activate_base, arrays):
     check_recall(cluster, version, arrays["queries"])
 
 
-@mark_known_issue("P4: a refresh does not measure replaced vectors above 5% of its rows")
-def test_unusual_rows_of_a_large_refresh_are_found(cluster, activate_base, arrays):
-    base, vectors = activate_base("l2", "hash"), arrays["vectors"].copy()
-    vectors[:200] = average_rows(vectors, 200, 5)
-    vectors[-7000:] = np.roll(vectors[-7000:], 1, axis=0)
+def test_rows_that_a_refresh_shifts_are_found(cluster, activate_base, arrays):
+    base = activate_base("dot", "hash")
+    shards = get_default_shards(base.catalog.ids, SHARD_COUNT)
+    catalog = replace(base.catalog, vectors=shift_rows(arrays["vectors"], 200), shards=shards)
+    version = cluster.store.build_refresh("shifted", base, catalog, list(range(SHARD_COUNT)))
+    cluster.run_command("rollout", "shifted")
+    assert measure_mean_recall(cluster, version, item_ids=range(200)) >= 0.95
+
+
+@mark_known_issue("P4: a full build does not measure a few similar rows on their own")
+def test_shifted_rows_of_a_full_build_are_found(cluster, arrays):
+    ids, queries = np.arange(ITEM_COUNT, dtype=np.uint64), arrays["calibration_queries"][:1500]
+    catalog = Catalog(
+        shift_rows(arrays["vectors"], 200), ids, space="full", shard_count=SHARD_COUNT
+    )
+    version = cluster.store.build_version("full", catalog, queries, index="ivf", require_index=True)
+    cluster.run_command(
+        "rollout", "full", "--force", "--discard-upserts", "--accept-content-change"
+    )
+    recall = measure_mean_recall(cluster, version, item_ids=range(200))
+    check_guarantee(recall >= 0.95, f"the recall by shifted id is {recall:.3f}, expected 0.95")
+
+
+@pytest.mark.parametrize(("metric", "moved_count"), [("l2", 7000), ("l2", 40_000), ("dot", 7000)])
+def test_unusual_rows_of_a_large_refresh_are_found(
+    cluster, activate_base, arrays, metric, moved_count
+):
+    base, vectors = activate_base(metric, "hash"), arrays["vectors"].copy()
+    vectors[:200] = (
+        average_rows(vectors, 200, 5) if metric == "l2" else draw_clusters(vectors, 200, 10)
+    )
+    moved_vectors = vectors[ITEM_COUNT - moved_count :]
+    moved_vectors[:] = np.roll(moved_vectors, 1, axis=0)
     shards = get_default_shards(base.catalog.ids, SHARD_COUNT)
     catalog = replace(base.catalog, vectors=vectors, shards=shards)
-    version = cluster.store.build_refresh("large", base, catalog, list(range(SHARD_COUNT)))
-    cluster.run_command("rollout", "large")
-    recall = measure_mean_recall(cluster, version, item_ids=range(200))
-    check_guarantee(recall >= 0.95, f"the recall by replaced id is {recall:.3f}, expected 0.95")
+    name = f"large-{metric}-{moved_count}"
+    version = cluster.store.build_refresh(name, base, catalog, list(range(SHARD_COUNT)))
+    cluster.run_command("rollout", name, "--accept-content-change")
+    assert measure_mean_recall(cluster, version, arrays["queries"]) >= 0.95
+    for k in [K, 100]:
+        assert measure_mean_recall(cluster, version, item_ids=range(200), k=k) >= 0.95
 
 
-@mark_known_issue("P4: a full build does not measure small clusters on their own")
-def test_added_clusters_are_found_after_a_rebuild(cluster, activate_base, arrays):
-    base = activate_base("dot", "cells")
-    added_vectors = draw_clusters(arrays["vectors"], ADDED_COUNT, 20)
-    version = add_rows(cluster, "before-rebuild", base, added_vectors)
-    cluster.store.run_rebuild("rebuilt", version.name)
-    cluster.run_command("rollout", "rebuilt")
-    recall = measure_mean_recall(cluster, version, item_ids=range(ITEM_COUNT, ITEM_COUNT + 300))
-    check_guarantee(recall >= 0.95, f"the recall by added id is {recall:.3f}, expected 0.95")
+@pytest.mark.parametrize(
+    ("sharding", "row_count", "cluster_count"), [("cells", ADDED_COUNT, 20), ("hash", 200, 10)]
+)
+def test_added_clusters_are_found_after_a_rebuild(
+    cluster, activate_base, arrays, sharding, row_count, cluster_count
+):
+    base, name = activate_base("dot", sharding), f"rebuilt-{sharding}-{row_count}"
+    added_vectors = draw_clusters(arrays["vectors"], row_count, cluster_count)
+    version = add_rows(cluster, f"before-{name}", base, added_vectors)
+    cluster.store.run_rebuild(name, version.name)
+    cluster.run_command("rollout", name)
+    item_ids = range(ITEM_COUNT, ITEM_COUNT + min(row_count, 300))
+    recall = measure_mean_recall(cluster, version, item_ids=item_ids)
+    assert recall >= 0.95, f"the recall by added id is {recall:.3f}, expected 0.95"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("metric", "sharding"), LAYOUTS)
+def test_clusters_spread_over_large_upserts_are_found(
+    cluster, activate_base, arrays, metric, sharding
+):
+    """No upsert has enough rows of a cluster to make them outliers."""
+    version, vectors = activate_base(metric, sharding), arrays["vectors"]
+    for step, cluster_rows in enumerate(np.split(draw_clusters(vectors, 200, 4), 10)):
+        ordinary_rows = np.float32(0.99) * vectors[step * 1000 : (step + 1) * 1000]
+        name = f"spread-{metric}-{sharding}-{step}"
+        version = add_rows(cluster, name, version, np.vstack([cluster_rows, ordinary_rows]))
+    item_ids = [ITEM_COUNT + step * 1020 + row for step in range(10) for row in range(20)]
+    assert measure_mean_recall(cluster, version, item_ids=item_ids) >= 0.95
 
 
 @pytest.mark.slow

@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <string_view>
 
 #include "builder/shard_list.h"
 #include "builder/version_calibration.h"
 #include "common/parallel.h"
 #include "index/ivf/calibration/outlier_detection.h"
 #include "index/ivf/format/ivf_index.h"
+#include "index/kernels/float16.h"
 #include "manifest/stored_shard.h"
 
 namespace lockstep::builder {
@@ -23,9 +25,9 @@ constexpr double kRecentRowFraction = 0.001;
 // unrelated vectors), or the squared norm by a larger factor.
 constexpr double kMaxChangedBitFraction = 0.2;
 constexpr float kMaxSquaredNormRatio = 2;
-// The calibration of a refresh samples enough replaced rows if they exceed this fraction of its
+// The calibration of a refresh samples enough changed rows if they exceed this fraction of its
 // rows.
-constexpr double kMaxReplacedRowFraction = 0.05;
+constexpr double kMinCalibratedRowFraction = 0.05;
 // More measured outliers than this fraction of the catalog are worth reading a sample of it.
 constexpr double kMaxUnconfirmedRowFraction = 0.001;
 
@@ -104,7 +106,8 @@ absl::StatusOr<std::vector<uint32_t>> DetectOutlierRows(store::Store& store,
 // Checks the ascending `input_rows` of `input` and `delta_rows` as one set of rows.
 absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(
     store::Store& store, const ManifestBuilder& builder, uint64_t memory_limit_bytes,
-    const BuildInput& input, std::span<const uint32_t> input_rows, const DeltaRows& delta_rows) {
+    const BuildInput& input, std::span<const uint32_t> input_rows, const DeltaRows& delta_rows,
+    bool is_calibration_pending = false) {
   const index::Schema& schema = builder.quantizer->GetSchema();
   const auto read_vectors =
       [&](std::span<const uint32_t> rows) -> absl::StatusOr<std::vector<float>> {
@@ -126,7 +129,8 @@ absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(
                          .target_recall = builder.manifest.recall().target(),
                          .sample_queries = builder.GetQueries(),
                          .row_count = input_rows.size() + delta_rows.ids.size(),
-                         .read_vectors = read_vectors}));
+                         .read_vectors = read_vectors,
+                         .is_calibration_pending = is_calibration_pending}));
   std::vector<uint64_t> ids(outlier_rows.size());
   std::ranges::transform(outlier_rows, ids.begin(), [&](uint32_t row) {
     return row < input_rows.size() ? input.ids[input_rows[row]]
@@ -142,6 +146,8 @@ struct VectorSketch {
   // Bit i is set if coordinate i is greater than the next one.
   uint32_t order_bits = 0;
   float squared_norm = 0;
+  // Of the values rounded to float16, so that the storage type does not change it.
+  uint32_t hash = 0;
 };
 
 size_t CountOrderBits(size_t dimension) { return std::min<size_t>(dimension - 1, 32); }
@@ -152,6 +158,10 @@ VectorSketch SketchVector(std::span<const float> vector) {
     if (vector[i] > vector[i + 1]) sketch.order_bits |= 1U << i;
   }
   for (const float value : vector) sketch.squared_norm += value * value;
+  std::vector<float> rounded(vector.begin(), vector.end());
+  index::RoundToFloat16(rounded);
+  sketch.hash = static_cast<uint32_t>(std::hash<std::string_view>()(
+      {reinterpret_cast<const char*>(rounded.data()), vector.size_bytes()}));
   return sketch;
 }
 
@@ -173,17 +183,19 @@ absl::StatusOr<std::vector<VectorSketch>> SketchInput(const BuildInput& input) {
   return sketches;
 }
 
-bool IsVectorReplaced(std::span<const float> old_vector, const VectorSketch& new_sketch) {
-  const VectorSketch old_sketch = SketchVector(old_vector);
+bool IsVectorReplaced(const index::Schema& schema, const VectorSketch& old_sketch,
+                      const VectorSketch& new_sketch) {
   const auto [low_norm, high_norm] = std::minmax(old_sketch.squared_norm, new_sketch.squared_norm);
-  return high_norm > kMaxSquaredNormRatio * low_norm ||
+  return (schema.metric != index::Metric::kCosine && high_norm > kMaxSquaredNormRatio * low_norm) ||
          std::popcount(old_sketch.order_bits ^ new_sketch.order_bits) >
-             kMaxChangedBitFraction * static_cast<double>(CountOrderBits(old_vector.size()));
+             kMaxChangedBitFraction * static_cast<double>(CountOrderBits(schema.dimension));
 }
 
 struct ShardComparison {
   // The ascending input rows whose ids the stored shard has.
   std::map<size_t, std::vector<uint32_t>> rows_by_layer;
+  // The input rows whose vectors differ from the stored ones, and those that differ much.
+  std::vector<uint32_t> changed_rows;
   std::vector<uint32_t> replaced_rows;
   std::vector<uint64_t> stored_outlier_ids;
 };
@@ -206,8 +218,13 @@ absl::Status CompareStoredShard(store::Store& store, const ManifestBuilder& buil
     }
     for (const uint32_t row : comparison.rows_by_layer[layer]) {
       const std::optional<size_t> stored_row = loaded->segment->FindRow(input.ids[row]);
-      if (stored_row && IsVectorReplaced(loaded->segment->GetVector(*stored_row), sketches[row]))
-        comparison.replaced_rows.push_back(row);
+      if (!stored_row) continue;
+      const VectorSketch old_sketch = SketchVector(loaded->segment->GetVector(*stored_row));
+      const bool is_replaced =
+          IsVectorReplaced(loaded->segment->GetSchema(), old_sketch, sketches[row]);
+      if (is_replaced) comparison.replaced_rows.push_back(row);
+      if (is_replaced || old_sketch.hash != sketches[row].hash)
+        comparison.changed_rows.push_back(row);
     }
   }
   return absl::OkStatus();
@@ -276,18 +293,27 @@ absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
   };
   LOCKSTEP_RETURN_IF_ERROR(
       RunInParallel(shards.size(), read_shard, memory_limit_bytes / 2 / largest_bytes));
+  std::vector<uint32_t> changed_rows;
   std::vector<uint32_t> replaced_rows;
   for (const ShardComparison& comparison : comparisons) {
     std::ranges::copy(comparison.stored_outlier_ids, std::back_inserter(ids));
+    std::ranges::copy(comparison.changed_rows, std::back_inserter(changed_rows));
     std::ranges::copy(comparison.replaced_rows, std::back_inserter(replaced_rows));
   }
-  const double max_replaced_count = kMaxReplacedRowFraction * static_cast<double>(input.ids.size());
-  if (!replaced_rows.empty() && static_cast<double>(replaced_rows.size()) <= max_replaced_count) {
-    std::ranges::sort(replaced_rows);
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const auto replaced_ids,
-        DetectOutlierIds(store, builder, memory_limit_bytes, input, replaced_rows, {}));
-    std::ranges::copy(replaced_ids, std::back_inserter(ids));
+  const auto is_calibrated = [&](const std::vector<uint32_t>& rows) {
+    return static_cast<double>(rows.size()) >
+           kMinCalibratedRowFraction * static_cast<double>(input.ids.size());
+  };
+  // Small changes dilute the misses of the replaced rows, so those are also measured on their own.
+  if (changed_rows.size() == replaced_rows.size() || is_calibrated(changed_rows))
+    changed_rows.clear();
+  for (std::vector<uint32_t>* rows : {&changed_rows, &replaced_rows}) {
+    if (rows->empty()) continue;
+    std::ranges::sort(*rows);
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto outlier_ids,
+                              DetectOutlierIds(store, builder, memory_limit_bytes, input, *rows, {},
+                                               is_calibrated(*rows)));
+    std::ranges::copy(outlier_ids, std::back_inserter(ids));
   }
   std::ranges::sort(ids);
   return ids;

@@ -18,7 +18,7 @@ absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builde
                               uint64_t memory_limit_bytes, ChangeSet& changes);
 
 // For a refresh of `shards`: returns the ascending ids that the base has in the outlier cell of
-// those shards, and the new or replaced rows of `input` that need it.
+// those shards, and the new or changed rows of `input` that need it.
 absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
     store::Store& store, const ManifestBuilder& builder, const BuildInput& input,
     const manifest::RowLocations& base_locations, std::span<const uint32_t> shards,

@@ -297,13 +297,27 @@ void IvfSearch::RescoreRows(std::span<const uint32_t> rows) {
 void IvfSearch::UpdateProgress() {
   const std::span<const Hit> hits = rescorer_.GetHits();
   const float threshold = rescorer_.GetThreshold();
-  const auto earlier_count = static_cast<float>(
-      std::ranges::count_if(earlier_scores_, [&](float score) { return score >= threshold; }));
+  scores_.resize(hits.size());
+  std::ranges::transform(hits, scores_.begin(), &Hit::score);
+  const auto count_last_hits = [&](float min_score) {
+    const auto reaches = [&](float score) { return score >= min_score; };
+    return static_cast<float>(std::max<ptrdiff_t>(
+        std::ranges::count_if(scores_, reaches) - std::ranges::count_if(earlier_scores_, reaches),
+        0));
+  };
   progress_.hit_count = static_cast<float>(hits.size());
-  progress_.last_hit_count = std::max(progress_.hit_count - earlier_count, 0.0F);
+  progress_.last_hit_count = count_last_hits(threshold);
   progress_.accepted_fraction = rescorer_.GetAcceptedFraction();
-  earlier_scores_.resize(hits.size());
-  std::ranges::transform(hits, earlier_scores_.begin(), &Hit::score);
+  progress_.levels = {};
+  if (progress_.last_hit_count > 0) {
+    const auto [lowest, highest] = std::ranges::minmax(scores_);
+    for (size_t i = 0; i < progress_.levels.size(); ++i) {
+      const float score =
+          std::lerp(lowest, highest, static_cast<float>(i) / progress_.levels.size());
+      progress_.levels[i] = {terms_.ScaleScore(score), count_last_hits(score)};
+    }
+  }
+  std::swap(scores_, earlier_scores_);
 }
 
 }  // namespace lockstep::index

@@ -91,6 +91,7 @@ class IvfSearch {
   // The scores of the hits before the last round.
   std::vector<float> earlier_scores_;
 
+  std::vector<float> scores_;
   std::vector<const uint32_t*> planned_offsets_;
   std::vector<PlannedRange> planned_range_buffer_;
   std::vector<RowRange> queued_ranges_;

@@ -41,6 +41,12 @@ constexpr float kToleranceSlack = 1.3F;
 // Few hits in the scanned lists lower the prediction for the others by at most this factor, because
 // one overestimated list may be their cause.
 constexpr float kMinCorrection = 0.8F;
+// The model does not explain a round's hits if they exceed this multiple of its prediction by this
+// many standard deviations (journal/bug-rebuild-recall-of-small-clusters.md).
+constexpr float kMaxExplainedHitFactor = 8;
+constexpr float kMinExcessDeviationCount = 3;
+// Further such hits may be in any band of the best cells, so the next round scans this many whole.
+constexpr size_t kWholeCellCount = 8;
 // A filter that leaves less of the predicted hits, for its passing fraction, has removed the best.
 constexpr float kMinFoundFraction = 0.35F;
 // Below this fraction, the passing rows may lie in few cells, at depths that calibration does not
@@ -252,6 +258,15 @@ bool ListSelector::LacksBestRows(const Prediction& prediction,
                            kMinFoundFraction * passing_fraction_ * prediction.scanned_hit_count);
 }
 
+bool ListSelector::HasUnexplainedHits(const SearchProgress& progress) {
+  const float allowed_count = plan_->parameters.miss_tolerance * progress.hit_count;
+  return std::ranges::any_of(progress.levels, [&](const SearchProgress::HitLevel& level) {
+    if (level.last_hit_count <= allowed_count) return false;
+    const float max_count = kMaxExplainedHitFactor * PredictHits(level.score).last_hit_count;
+    return level.last_hit_count > max_count + kMinExcessDeviationCount * std::sqrt(max_count);
+  });
+}
+
 float ListSelector::EstimateCorrection(const Prediction& prediction,
                                        const SearchProgress& progress) const {
   float correction = (progress.hit_count + 1) / (prediction.scanned_hit_count + 1);
@@ -325,13 +340,15 @@ float ListSelector::ChooseDensity(float hit_count, float min_row_count, float ma
   });
 }
 
-bool ListSelector::SelectBins(float log_density) {
+bool ListSelector::SelectBins(float log_density, size_t whole_cell_count) {
   return CallVectorized(instruction_set_, [&] {
     const float density = std::exp2(log_density);
     if (GetLaneBits(SelectBands(bins_.front(), log_density, density)) != 0) return false;
     selected_row_count_ = 0;
     for (Bin& bin : std::span(bins_).subspan(1)) {
-      const Integers lanes = SelectBands(bin, log_density, density);
+      const Integers lanes = bin.first_cell < whole_cell_count
+                                 ? bin.row_counts > 0
+                                 : SelectBands(bin, log_density, density);
       bin.last_row_counts = lanes != 0 ? bin.row_counts : 0;
       uint32_t bands = GetLaneBits(lanes);
       if (bands == 0) continue;
@@ -366,7 +383,11 @@ bool ListSelector::SelectBins(float log_density) {
 
 std::span<const ListSelector::Selection> ListSelector::SelectLists(const SearchProgress& progress) {
   const SearchParameters& parameters = plan_->parameters;
-  const bool has_threshold = progress.threshold > kNoThreshold;
+  // Rows that the model does not describe, such as those of a cluster without its own cell, raise
+  // the threshold so far that it predicts no other hit. The search then continues as it would
+  // without a threshold, until a round finds no such rows.
+  const bool has_unexplained_hits = scanned_row_count_ > 0 && HasUnexplainedHits(progress);
+  const bool has_threshold = progress.threshold > kNoThreshold && !has_unexplained_hits;
   const float first_row_count = kMinRowsPerHit * required_hit_count_ / passing_fraction_;
   const float max_row_count =
       std::max({first_row_count, kRoundGrowthFactor * scanned_row_count_,
@@ -407,12 +428,13 @@ std::span<const ListSelector::Selection> ListSelector::SelectLists(const SearchP
       const float threshold =
           BisectThreshold(band_thresholds_, bins_, required_hit_count_ / passing_fraction_,
                           [&](float score) { return PredictHits(score).unscanned_hit_count; });
-      prediction = PredictHits(std::max(threshold, progress.threshold));
+      prediction = PredictHits(has_threshold ? std::max(threshold, progress.threshold) : threshold);
     }
     const float hit_count = prediction.unscanned_hit_count - allowed_hit_count / correction;
     if (!IsTailLarge(
             std::max(allowed_hit_count / correction, prediction.unscanned_hit_count / 4)) &&
-        SelectBins(ChooseDensity(hit_count, min_row_count, max_row_count)))
+        SelectBins(ChooseDensity(hit_count, min_row_count, max_row_count),
+                   has_unexplained_hits ? kWholeCellCount : 0))
       return selections_;
     AddCells(binned_cell_count_);
   }

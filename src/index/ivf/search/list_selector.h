@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -20,6 +21,12 @@ struct SearchProgress {
   float last_hit_count = 0;
   // The part of the best rows that the query's exclusions leave.
   float accepted_fraction = 1;
+  // Scores from the threshold upwards, and the last round's hits that reach each.
+  struct HitLevel {
+    float score = 0;
+    float last_hit_count = 0;
+  };
+  std::array<HitLevel, 4> levels;
 };
 
 // Chooses the lists that a search scans, in rounds: those with the highest predicted density of
@@ -88,6 +95,9 @@ class ListSelector {
   bool IsTailLarge(float hit_count) const;
   // Returns whether a filter or exclusions have removed most of the best rows.
   bool LacksBestRows(const Prediction& prediction, const SearchProgress& progress) const;
+  // Returns whether the last round found hits that the model does not explain, and more of them
+  // than a search may miss. Overwrites the bins' probabilities.
+  bool HasUnexplainedHits(const SearchProgress& progress);
   // Returns the factor by which the unscanned lists are expected to exceed their predicted hits.
   float EstimateCorrection(const Prediction& prediction, const SearchProgress& progress) const;
   // Returns the number of hits to which the tolerance applies if the search has found fewer.
@@ -100,7 +110,8 @@ class ListSelector {
   // Returns the lanes of the unscanned bands that are worth scanning at `log_density`.
   Integers SelectBands(const Bin& bin, float log_density, float density) const;
   // Returns false, and selects nothing, if cells without a bin are worth scanning.
-  bool SelectBins(float log_density);
+  // The first `whole_cell_count` cells are selected with all of their bands.
+  bool SelectBins(float log_density, size_t whole_cell_count);
 
   InstructionSet instruction_set_;
   CellRanker ranker_;

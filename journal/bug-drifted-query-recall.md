@@ -1,0 +1,22 @@
+# Queries far from all samples missed the recall
+
+Found by a review. On a catalog in which each drifted query matches 10 items of different clusters, the recall at k=10 was 0.08.
+Random vectors on 1M `easy` items had 0.82.
+
+**Cause.** Such a query was recognized as out of distribution, but only got a lower tolerance. Its hits are in the tails of many
+cells, for which the model predicts none, so no positive tolerance reaches them.
+
+**Fix.** A query whose distance from its best cell is 1.35 times the calibrated limit scans every list. The distance is Euclidean
+for `l2`, and otherwise the tangent of the angle. Both figures are now 1.00. The limit was stored already, so no format changes.
+
+**Cost.** Such a query costs 35 to 40 times an ordinary one at k=300 on those 1M items, and more on larger catalogs. It exceeds the
+scan budget, and continues as bulk work. On four catalogs, the farthest of 1,000 or 2,000 ordinary queries had a ratio of 1.07 to
+1.25. A few percent of averaged queries exceed the ratio.
+
+**What failed.** Continuing while a round finds [unexplained hits](bug-rebuild-recall-of-small-clusters.md) gave only 0.38: most
+searches see none. A ratio of 1.2 doubled the mean cost of ordinary `easy` queries at k=10.
+
+**Limit.** Queries that drift less keep the earlier rules. With Gaussian noise of 0.8 to 1.1 standard deviations, the library's
+recall at k=300 was 0.938 to 0.943 on 1M `easy` items in 16,000 cells, and above 0.95 in 31,250 cells and on 200,000 items.
+
+**Test.** `test_ivf_meets_its_recall_target_for_drifted_queries` in tests/test_ivf_recall.py.
