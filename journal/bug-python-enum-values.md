@@ -1,8 +1,9 @@
 # Python stored the names of enum members as attribute values
 
-- **Found by:** a tester of the clients.
+- **Found by:** a tester of the clients, and the names by a tester of the first fix.
 - **Symptom:** A member of `class Condition(str, Enum)` that equals "new" was served as "Condition.NEW", and members of
-  an integer enum became strings. An Arrow column of tags was refused.
+  an integer enum became strings. Members that named a version, a space, an attribute or a tag field were
+  renamed too, so an upsert kept a removed tag. An Arrow column of tags was refused.
 - **Cause:** Values were written with `str`, which `Enum` overrides. Tags were iterated as Arrow scalars.
 - **Fix:** A member that is a string or a number stands for its value. Arrow tags are converted to lists, and a null row
   has no tags.

@@ -148,3 +148,16 @@ def test_binary_that_would_keep_the_quotes_of_ids_is_refused(store, tmp_path):
     binary.chmod(0o755)
     with pytest.raises(lockstep.BuildError, match=r"is release 0\.2\.0; .* needs 0\.3\.0"):
         lockstep.build_version(store.uri, "v1", "a", [[1.0]], ids=["SKU-0"], binary=binary)
+
+
+def test_enum_members_name_the_version_space_attributes_and_tag_fields(store):
+    names = enum.Enum("Name", {"V1": "v1", "A": "a", "PRICE": "price", "STOCK": "stock"}, type=str)
+    options = {"ids": [4], "binary": BINARY}
+    row = {"attributes": {names.PRICE: [3]}, "tags": [["stock=yes"]], "shard_count": 1}
+    lockstep.build_version(store.uri, names.V1, names.A, [[1.0]], **row, **options)
+    manifest = (store.path / "versions/v1.json").read_text()
+    assert "Name." not in manifest and '"price"' in manifest
+    options |= {"base": names.V1, "upsert": True, "tags": [[]]}
+    for name, field in {"value": "stock", "member": names.STOCK}.items():
+        lockstep.build_version(store.uri, name, tag_fields=[field], **options)
+    assert read_segments(store, "member") == read_segments(store, "value")

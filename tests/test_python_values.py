@@ -122,3 +122,16 @@ def test_value_that_would_change_is_refused(store, values, expected_message):
         lockstep.build_version(
             store.uri, "v1", SPACE, VECTORS[:2], attributes={"a": values}, binary=BINARY
         )
+
+
+@pytest.mark.parametrize("item_id", [-5, 2**63])
+def test_decimal_string_blocks_an_integer_id(store, start_cluster, item_id):
+    options = {"ids": [item_id, 1], "shard_count": 1, "binary": BINARY}
+    lockstep.build_version(store.uri, "v1", SPACE, [[2.0], [1.0]], **options)
+    cluster = start_cluster(servers=1, replicas=1)
+    with lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file)) as admin:
+        admin.roll_out("v1")
+        admin.block_ids([str(item_id)])
+        with pytest.raises(ValueError, match="ids holds string ids"):
+            admin.block_ids([str(2**64)])
+    assert list(cluster.search(np.ones(1, np.float32), space=SPACE).ids) == [1]

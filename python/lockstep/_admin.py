@@ -2,6 +2,7 @@
 
 import functools
 import math
+import re
 import time
 import uuid
 from collections.abc import Callable, Sequence
@@ -137,7 +138,7 @@ class AdminSession(Connection):
             numbers = list(map(parse_plain_id, texts))
             integers = [number for number in numbers if number is not None]
             strings = [text for text, number in zip(texts, numbers, strict=True) if number is None]
-            id_type = "string" if strings else None
+            id_type = None if all(map(_is_integer_id, strings)) else "string"
         else:
             integers, strings = values.view(np.uint64).tolist(), []
             id_type = "signed" if values.dtype == np.int64 else None
@@ -154,6 +155,10 @@ class AdminSession(Connection):
         response_type = admin_pb2.UpdateBlocklistResponse
         response = yield from self._call_leader("UpdateBlocklist", request, response_type)
         return response.blocked_id_count
+
+
+def _is_integer_id(text: str) -> bool:
+    return re.fullmatch(r"-?[1-9][0-9]{0,19}", text) is not None and -(2**63) <= int(text) < 2**64
 
 
 def _make_header() -> admin_pb2.CommandHeader:

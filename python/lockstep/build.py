@@ -22,6 +22,7 @@ from lockstep._arrays import (
     check_column,
     convert_id,
     convert_ids,
+    convert_scalar,
     convert_uint64,
     parse_plain_id,
 )
@@ -167,9 +168,15 @@ def build_version(
         ):
             if values is not None:
                 flags[name] = save(cast(Any, values), Path(directory, name + suffix))
-        arguments = [f"--{name}={value}" for name, value in flags.items() if value is not None]
-        arguments += [f"--tag-field={field}" for field in tag_fields]
+        arguments = [
+            f"--{name}={convert_scalar(value)}"
+            for name, value in flags.items()
+            if value is not None
+        ]
+        arguments += [f"--tag-field={convert_scalar(field)}" for field in tag_fields]
         for name, column in (attributes or {}).items():
             path = Path(directory, "attribute-" + re.sub(r"\W", "_", name) + f"-{len(arguments)}")
-            arguments.append("--attribute=" + _input_files.save_attribute(name, column, path))
+            arguments.append(
+                "--attribute=" + _input_files.save_attribute(convert_scalar(name), column, path)
+            )
         return run_build(binary, arguments, sys.stderr.write if show_progress else None)
