@@ -340,6 +340,11 @@ absl::Status Leader::WriteEntries(const EtcdView& view,
   if (!revision.ok()) {
     return absl::UnavailableError(fmt::format("cannot write the table: {}", revision.status()));
   }
+  // The mirror would pass for current although it lacks this write.
+  if (*revision <= view.revision) {
+    return absl::UnavailableError(fmt::format("etcd was restored: its revision fell from {} to {}",
+                                              view.revision, *revision));
+  }
   term_->written_revision = *revision;
   return absl::OkStatus();
 }

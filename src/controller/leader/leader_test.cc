@@ -190,6 +190,36 @@ TEST_F(LeaderThreadsTest, ConcurrentCommandsSurviveChangesOfLeader) {
   }));
 }
 
+TEST_F(LeaderThreadsTest, CommandThatReachesARestoredEtcdIsNotAcknowledged) {
+  controllers_.emplace_back(etcd_, *store_, "controller");
+  ASSERT_OK(WaitForState([](const Snapshot& snapshot) {
+    return snapshot.reports.nodes.size() == 3 && snapshot.reports.routers.size() == 3;
+  }));
+  RollOutVersion("v1");
+  const auto restore_at_revision = [&](int64_t revision) {
+    cluster::MemoryEtcd::State backup = etcd_.SaveBackup();
+    backup.revision = revision;
+    etcd_.RestoreBackup(std::move(backup), Clock::now());
+  };
+  restore_at_revision(2'000'000);
+  BlockId(1);
+  v1::CommandHeader header;
+  header.set_request_id("during the restore");
+  bool has_restored = false;
+  absl::Status status;
+  const auto command = [&](TableUpdate&) -> absl::StatusOr<uint64_t> {
+    has_restored = true;
+    restore_at_revision(1'000'000);
+    return 0;
+  };
+  EXPECT_OK(CallLeader([&](TestController& controller) {
+    status = controller.leader.RunCommand(header, command).status();
+    return has_restored ? absl::OkStatus() : status;
+  }));
+  EXPECT_EQ(status.code(), absl::StatusCode::kUnavailable);
+  BlockId(2);
+}
+
 TEST_F(LeaderThreadsTest, AStandbyReplacesALeaderThatHangsUntilItRecovers) {
   Leader& first = controllers_.emplace_back(etcd_, *store_, "first", /*step_timeout=*/1s).leader;
   absl::Notification has_entered_step;
