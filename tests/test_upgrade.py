@@ -470,15 +470,19 @@ def test_refresh_of_the_previous_release_guards_rollbacks(store, start_cluster):
     assert "derives from the same full build" in result.stderr
 
 
+@pytest.mark.parametrize("is_held", [False, True])
 def test_status_lists_a_stopped_router_that_nodes_cannot_confirm_for(
-    store, start_cluster, tmp_path
+    store, start_cluster, tmp_path, is_held
 ):
     catalog = make_catalog()
     (ids_path := tmp_path / "ids.txt").write_text("".join(f"sku-{row}\n" for row in catalog.ids))
     with use_previous_binary():
         store.build_version("v1", replace(catalog, ids=None, shards=None), string_ids=ids_path)
         cluster = start_cluster(router_flag=["--drain-delay=3s"])
-        cluster.run_command("rollout", "v1")
+        if is_held:
+            store.build_version("v0", replace(catalog, space="model-0"))
+            cluster.run_command("rollout", "v0")
+        cluster.run_command("rollout", "v1", *["--hold", "--accept-content-change"] * is_held)
     restart_controller(cluster, BINARY)
     cluster.run_command("blocklist", "list")
     cluster.routers[1].terminate()

@@ -12,12 +12,6 @@
 namespace lockstep::controller {
 namespace {
 
-bool HasVersion(const internal::RoutingTable& table, bool has_string_ids) {
-  return std::ranges::any_of(cluster::ListVersions(table), [&](const auto* version) {
-    return (version->columns().id_type() == v1::ID_TYPE_STRING) == has_string_ids;
-  });
-}
-
 // From 2^63 on, an integer is not the 64-bit id of its decimal string.
 bool AddsStringIds(const v1::UpdateBlocklistRequest& request) {
   return !request.added_string_ids().empty() ||
@@ -42,6 +36,12 @@ bool NeedsIdConversion(const v1::UpdateBlocklistRequest& request,
 }
 
 }  // namespace
+
+bool HasVersion(const internal::RoutingTable& table, bool has_string_ids) {
+  return std::ranges::any_of(cluster::ListVersions(table), [&](const auto* version) {
+    return (version->columns().id_type() == v1::ID_TYPE_STRING) == has_string_ids;
+  });
+}
 
 BlocklistConfirmations::BlocklistConfirmations(const Snapshot& first,
                                                const v1::UpdateBlocklistRequest& request)

@@ -9,6 +9,9 @@
 
 namespace lockstep::controller {
 
+// Returns whether `table` lists a version with string ids, or one with integer ids.
+bool HasVersion(const internal::RoutingTable& table, bool has_string_ids);
+
 // The processes that have not confirmed a change of the blocklist, as of the last snapshot. No I/O.
 // Not thread-safe.
 class BlocklistConfirmations {

@@ -5,6 +5,7 @@
 #include "cluster/blocklist/blocklist.h"
 #include "common/median.h"
 #include "common/status.h"
+#include "controller/core/blocklist_confirmations.h"
 #include "controller/core/capacity_gate.h"
 #include "controller/core/membership.h"
 #include "controller/core/problems.h"
@@ -160,7 +161,7 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     // The operator has to see a stopped router for which the nodes cannot confirm a takedown.
     const bool fails_takedowns =
         known.may_use_replaced_node() ||
-        (!known.reads_blocked_ids() && table.active().columns().id_type() == v1::ID_TYPE_STRING);
+        (!known.reads_blocked_ids() && HasVersion(table, /*has_string_ids=*/true));
     if ((known.has_stopped() && !fails_takedowns) ||
         snapshot.reports.routers.contains(known.name())) {
       continue;
