@@ -12,6 +12,8 @@
 namespace lockstep::store {
 namespace {
 
+constexpr Duration kReleaseRetryDelay = std::chrono::milliseconds(100);
+
 std::string GetRolePrefix(LockRole role) {
   return fmt::format("{}{}-", kLockPrefix, role == LockRole::kBuild ? "build" : "gc");
 }
@@ -29,8 +31,17 @@ class LockHolder final : public LockedStore {
     if (!renewer_.joinable()) return;
     renewer_.request_stop();
     renewer_.join();
-    // A lock that cannot be deleted expires.
-    store_.DeleteObject(key_).IgnoreError();
+    // The other role waits for a remaining lock to expire, so the release outlasts a short outage.
+    const TimePoint deadline = Clock::now() + timeout_ / 30;
+    absl::Status status = store_.DeleteObject(key_);
+    while (!status.ok() && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kReleaseRetryDelay);
+      status = store_.DeleteObject(key_);
+    }
+    if (!status.ok()) {
+      spdlog::warn("cannot delete lock {}, which expires after {}: {}", key_,
+                   FormatDuration(timeout_), status);
+    }
   }
 
   absl::Status AcquireLock() {

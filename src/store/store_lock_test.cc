@@ -42,6 +42,19 @@ TEST(StoreLockTest, LockOfAKilledProcessExpires) {
   EXPECT_THAT(store->GetObjectInfo("locks/build-0"), HasError(StatusCode::kNotFound, ""));
 }
 
+TEST(StoreLockTest, ReleaseOutlastsAShortOutage) {
+  const TestStore store;
+  auto collector = LockStore(*store, LockRole::kCollector, 1h).value();
+  // A directory in place of the lock makes its deletion fail.
+  const std::filesystem::path path = store.GetPath(collector->GetLockKey());
+  std::filesystem::remove(path);
+  std::filesystem::create_directory(path);
+  auto release = std::async(std::launch::async, [&] { collector.reset(); });
+  EXPECT_EQ(release.wait_for(200ms), std::future_status::timeout);
+  std::filesystem::remove(path);
+  release.get();
+}
+
 TEST(StoreLockTest, HolderThatMissedItsRenewalsChangesNothing) {
   const TestStore store;
   const auto locked = LockStore(*store, LockRole::kCollector, 2s).value();
