@@ -259,6 +259,10 @@ absl::StatusOr<uint64_t> RemoveNode(TableUpdate& update, const std::string& name
   // A router and a node on one host have the same default name.
   const internal::NodeEntry* entry = cluster::FindNode(update.table, name);
   if (RemoveKnownRouter(update, name) && (entry == nullptr || !entry->suspect())) return 0;
+  if (entry == nullptr && update.reports.routers.contains(name)) {
+    return absl::FailedPreconditionError(
+        fmt::format("router {} holds a lease; stop it, and wait for the lease to expire", name));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(update, name));
   if (!node->suspect()) {
     return absl::FailedPreconditionError(

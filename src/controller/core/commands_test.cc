@@ -56,6 +56,19 @@ class CommandsTest : public RolloutFixture {
   int upsert_count_ = 0;
 };
 
+TEST_F(CommandsTest, StagedRollbackTargetHasNoEpoch) {
+  cluster_.routers.at("router-0").prepares_versions = false;
+  RunCommand(StartRollback);
+  ASSERT_EQ(GetTable().next().name(), first_.version.name());
+  EXPECT_EQ(GetTable().next().activation_epoch(), 0);
+}
+
+TEST_F(CommandsTest, RemovalOfARouterWithALeaseNamesTheCause) {
+  EXPECT_THAT(
+      cluster_.ApplyCommand([](TableUpdate& update) { return RemoveNode(update, "router-0"); }),
+      HasError(StatusCode::kFailedPrecondition, "router router-0 holds a lease"));
+}
+
 TEST_F(CommandsTest, RefusesARollbackToTheActiveVersion) {
   const Candidate first_upsert = MakeUpsert("u1", second_);
   const Candidate second_upsert = MakeUpsert("u2", first_upsert);

@@ -152,11 +152,13 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
   if (!IsSameVersion(version, GetPreviousVersion(update.table, upsert)) &&
       !IsSameVersion(version, update.table.active())) {
     LOCKSTEP_RETURN_IF_ERROR(CheckTableSize(update, version));
+    internal::VersionEntry next = version;
+    // The target of a rollback has that of its earlier activation.
+    next.clear_activation_epoch();
     if (upsert) {
       EndUpsertRetention(update);
-      *update.table.mutable_next_upsert() = version;
+      *update.table.mutable_next_upsert() = std::move(next);
     } else {
-      internal::VersionEntry next = version;
       // An upsert of the held version replaces it, and so inherits its base for the stale-base
       // check, and the upserts of its source.
       if (IsUpsertOfHeldVersion(update, version)) {
