@@ -85,8 +85,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An acknowledged activation was lost with all disks (L5)](bug-activation-lost-with-all-disks.md)
 - [Assigned shards with frequent tags counted twice their memory](bug-assigned-shards-overcount-tags.md)
 - [Averaged queries missed the recall](bug-averaged-query-recall.md)
-- [A long batch restarts if its retired version has a delta on a shared segment (open)](bug-batch-loses-delta-of-shared-segment.md)
+- [A long batch restarted if its retired version had a delta on a shared segment](bug-batch-loses-delta-of-shared-segment.md)
+- [A batch's error named a later request (Q11)](bug-batch-names-later-request.md)
 - [A running batch returned items whose takedown only the nodes had confirmed](bug-batch-on-router-without-lease.md)
+- [A batch without a timeout outlasted the drain (Q14)](bug-batch-outlasts-drain.md)
 - [One batch was recorded as the day's peak](bug-batch-recorded-as-peak.md)
 - [A blocked item hid its whole group](bug-blocked-hit-hides-group.md)
 - [Three small faults of the builder](bug-builder-small-refusals.md)
@@ -94,6 +96,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Clients took the epoch of a router that was cut off](bug-client-stale-epoch.md)
 - [A step of the wall clock freed the previous version](bug-clock-step-ends-retention.md)
 - [New clusters in a few percent of an upsert escaped its measurement](bug-clusters-in-large-upsert-missed.md)
+- [A backup of a stopped cluster disabled the leader's wait for a node](bug-cold-backup-skips-wait.md)
 - [Commands acted on a version or a cluster that their caller did not choose](bug-command-acts-on-unchosen-target.md)
 - [Commands before the refill of etcd exited with 0 and did not apply](bug-commands-before-refill.md)
 - [The content gate counted dead rows](bug-content-gate-dead-rows.md)
@@ -103,8 +106,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Damaged versions became active (L3)](bug-damaged-versions-pass.md)
 - [A server with the disk of an earlier cluster served that cluster (W12)](bug-data-directory-of-another-cluster.md)
 - [A drained node made every upsert and rollout fail](bug-drained-node-blocks-rollouts.md)
+- [Queries far from all samples missed the recall](bug-drifted-query-recall.md)
 - [A host of a finished drill overwrote the original cluster](bug-drill-host-overwrites-cluster.md)
 - [A recovered cluster on the same store shared its blocklist with the original](bug-drill-shares-blocklist.md)
+- [`rollout --dry-run` passed a version that could not be compared](bug-dry-run-passes-uncompared-version.md)
 - [`encode_and_search` kept a withdrawn space, and Python duplicated calls under overload](bug-encode-and-search-retries.md)
 - [`lockstep etcd` never formed a cluster if a member restarted at the wrong moment](bug-etcd-bootstrap-deadlock.md)
 - [An etcd member on an old copy of its disk lost commands (L4)](bug-etcd-member-on-old-disk.md)
@@ -125,25 +130,31 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Held rollouts reported another version's outcome](bug-held-rollout-status.md)
 - [An id named another item](bug-id-names-other-item.md)
 - [`--inherit-other-blocklists` inherited nothing after a takedown (L15)](bug-inheritance-skipped-after-takedown.md)
+- [An upsert of one tag field gave another field two values](bug-kept-tag-field-gets-two-values.md)
 - [A killed `gc` left the active version without its name](bug-killed-gc-loses-name.md)
-- [One large reply stalls a router's other queries (open)](bug-large-reply-stalls-loops.md)
+- [One large reply stalled a router's other queries](bug-large-reply-stalls-loops.md)
 - [A healthy node of another cluster at a dead node's address stopped routers](bug-live-foreign-node-stops-routers.md)
+- [The live recall counted blocked string ids from 2^63 on](bug-live-recall-counts-blocked-numbers.md)
 - [Live recall stopped on a busy host](bug-live-recall-on-busy-host.md)
+- [`gc` left its lock after a short outage of the store](bug-lock-remains-after-outage.md)
 - [A query with over 4 MiB of excluded string ids timed out](bug-long-exclusion-list-timed-out.md)
+- [A stream of long non-ASCII tags delayed other clients (P11)](bug-long-tags-delay-others.md)
 - [An export undid an upsert of one tag field](bug-lost-tag-field.md)
 - [After a restore of the store, every later full rollout was rejected](bug-lost-upsert-log-blocks-rollouts.md)
 - [A stale export undid upserts that were not in the sample (L1)](bug-lost-upserts-sampled.md)
 - [An older export undid upserts of vectors that moved by far over 1%](bug-lost-vector-upserts.md)
+- [A rollback from a lost full version was refused for lack of memory](bug-lost-version-fills-memory.md)
 - [Merged lists were larger than a node counted](bug-merged-lists-exceed-estimate.md)
 - [An upsert without vectors took rows out of the outlier cell](bug-metadata-upsert-drops-outliers.md)
 - [Processes of the previous release missed tags and takedowns (W13)](bug-mixed-releases.md)
 - [Nothing was repaired while a version was held](bug-no-repair-while-held.md)
+- [A rolling restart while the store hung left the routers unready](bug-node-ready-before-verification.md)
 - [A node with failed replicas was ready](bug-node-ready-with-failed-replicas.md)
 - [A takedown was confirmed by the replacement of a node that a router still used](bug-node-replaced-before-lease-ends.md)
 - [Nodes could not restart without the store or a controller (O18)](bug-node-restart-without-control-plane.md)
 - [An older export undid upserts after an attribute changed its type](bug-old-value-in-another-type.md)
 - [Ties of negative ids, and ids of a pinned version](bug-order-and-id-types.md)
-- [Open: large upserts of ordinary rows become outliers under `l2`](bug-ordinary-l2-upserts-become-outliers.md)
+- [Large upserts of ordinary rows became outliers under `l2`](bug-ordinary-l2-upserts-become-outliers.md)
 - [Another model's vectors entered a version of cells](bug-other-model-on-cells.md)
 - [A small upsert from another model passed on a clustered catalog](bug-other-model-on-clustered-catalog.md)
 - [A refresh from another model passed in a shard with small norms](bug-other-model-with-small-norms.md)
@@ -152,13 +163,18 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A Parquet upsert of one tag column erased the others (L2)](bug-parquet-upsert-erases-tags.md)
 - [A partial answer omitted the shards of a healthy node](bug-partial-answer-omits-healthy-node.md)
 - [A peak during a hold or a failure made the capacity seem ten times higher](bug-peak-without-cpu-time.md)
+- [Upserts of release 0.2.0 were protected only by a sample (partly open)](bug-previous-release-upserts-sampled.md)
 - [The previous version was freed while a client used it](bug-previous-version-freed-in-use.md)
 - [Python dropped the builder's warnings, and Parquet refused `_SUCCESS`](bug-python-build-messages.md)
+- [The Python package with the previous release's binary stored ids in quotes](bug-python-build-with-previous-binary.md)
+- [Python stored the names of enum members as attribute values](bug-python-enum-values.md)
 - [A `TagFilter` from an iterator stopped filtering](bug-python-filter-iterator.md)
+- [Python refused to block the decimal string of a negative or large id](bug-python-refuses-decimal-ids.md)
+- [A blocking Python client with TLS did not reconnect after all its servers were down](bug-python-tls-never-reconnects.md)
 - [Python raised undocumented errors for malformed arguments](bug-python-undocumented-errors.md)
 - [Python took keys, masks and sets for values](bug-python-wrong-containers.md)
 - [A rebuild changed the index or the vector type](bug-rebuild-changes-index.md)
-- [Open: a rebuild lowers the recall within small added clusters](bug-rebuild-recall-of-small-clusters.md)
+- [Searches within small clusters missed their recall](bug-rebuild-recall-of-small-clusters.md)
 - [A rebuild undid a later refresh](bug-rebuild-undoes-refresh.md)
 - [Shards of cells missed the recall at a small k on many nodes](bug-recall-on-many-nodes.md)
 - [A recovered cluster stopped after a later loss of etcd](bug-recovered-cluster-loses-etcd.md)
@@ -188,28 +204,37 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A return to a version forgot its upserts and its predecessor](bug-rollback-after-return.md)
 - [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
 - [The rollback guards misjudged returns](bug-rollback-guards-after-return.md)
-- [The rollback of a version with an exact catch-up is refused (open)](bug-rollback-refused-after-exact-catch-up.md)
+- [The rollback of a version with an exact catch-up was refused](bug-rollback-refused-after-exact-catch-up.md)
 - [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
 - [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
 - [A router kept every node name that it had seen](bug-router-node-list-grows.md)
 - [A router was ready before it could answer (O20)](bug-router-ready-too-early.md)
+- [Routers were unready after a rollback from a lost refresh](bug-routers-unready-for-lost-version.md)
 - [S3: a wrong range crashed `build`, and credentials stalled takedowns (O6)](bug-s3-ranges-and-credentials.md)
 - [A slow completion or an invalid listing failed a build on S3](bug-s3-slow-or-invalid-response.md)
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
 - [A rollout could never start on a slow store](bug-slow-validation-never-starts.md)
 - [A small upsert from another model passed under the base's space name](bug-small-upsert-from-other-model.md)
+- [A small upsert with a false space name passed (partly open)](bug-small-upsert-with-false-space.md)
 - [A smaller `up` after a crash blocked takedowns](bug-smaller-resume-after-crash.md)
 - [A split build of an earlier release failed after all of its shards](bug-split-build-across-upgrade.md)
 - [A split build mixed inputs](bug-split-build-mixed-inputs.md)
 - [A split build accepted another model from the worker of a small shard](bug-split-worker-with-small-shard.md)
+- [Workers with disjoint rows mixed two models](bug-split-workers-with-disjoint-rows.md)
 - [A staged rebuild brought back a withdrawn upsert](bug-staged-rebuild-undoes-rollback.md)
+- [A staged rollback target answered with an epoch](bug-staged-rollback-target-has-epoch.md)
+- [A starting server told a recovering leader that it had no table](bug-starting-server-answers-empty-table.md)
+- [`status` omitted a stopped router of 0.2.0 that failed takedowns](bug-status-hides-router-of-previous-release.md)
+- [Stock gRPC clients never left a hung router (O5)](bug-stock-clients-stay-on-hung-router.md)
 - [Stock gRPC clients never left an unready router (O5)](bug-stock-clients-stay-on-unready-router.md)
 - [A repeated build did not sync its version's directory](bug-store-directory-sync.md)
 - [After a restore of the store, no version could be rolled out (O17)](bug-store-restore-blocks-rollouts.md)
 - [A takedown of many similar string ids failed a running batch](bug-string-takedown-fails-batch.md)
 - [A failed save was never retried, and a hung one kept a server stale (W11)](bug-table-save-not-retried.md)
 - [An upsert or a refresh of one tag field erased other tags](bug-tag-field-erases-other-tags.md)
+- [Tags of one hashed shard needed more memory than a node counted](bug-tag-memory-undercounted.md)
 - [An outdated digest confirmed a takedown (W10)](bug-takedown-confirmed-by-old-digest.md)
+- [A takedown during the restore of an etcd snapshot exited with 0 unconfirmed](bug-takedown-confirmed-by-stale-mirror.md)
 - [A running batch returned a blocked item (W8)](bug-takedown-during-batch.md)
 - [A takedown missed its item under another spelling (W2, W9)](bug-takedown-names-other-id.md)
 - [`blocklist add` exited with 0 beside a router that returned the item (W3)](bug-takedown-unconfirmed-routers.md)
@@ -219,6 +244,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Large replies closed connections and exceeded the router's memory](bug-unbounded-replies.md)
 - [An active version that no node could load blocked its own rollback](bug-unloadable-version-blocks-rollback.md)
 - [An unreachable process with a newer table stopped the leader (O7)](bug-unreachable-process-blocks-leader.md)
+- [A recovery discarded the last takedown if its blob or record was damaged](bug-unreadable-takedown-discarded.md)
+- [`activate` during a store outage counted as a failed rollout](bug-unsaved-activation-counts-as-failed.md)
 - [A resumed `up` blocked takedowns, or did not start](bug-up-cannot-resume.md)
 - [`up` forgot `--etcd-binary`](bug-up-forgets-etcd-binary.md)
 - [A resumed `up` overwrote its saved settings](bug-up-resume-overwrites-settings.md)
@@ -226,8 +253,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An upsert stored other attribute values than it was given](bug-upsert-changes-attribute-values.md)
 - [An upsert wrote the previous model's vectors into a new space (W1)](bug-upsert-from-previous-model.md)
 - [Release 0.2.0 read a new upsert log as empty](bug-upsert-log-across-releases.md)
+- [The capacity gate judged an upsert by some of its shards, or not at all](bug-upsert-measured-in-part.md)
 - [An upsert accepted another model beside edited items](bug-upsert-mixes-other-model-with-edits.md)
 - [Edited products with variants were refused as another model](bug-upsert-of-variants-refused.md)
+- [One lagging node blocked every upsert](bug-upsert-waits-for-lagging-node.md)
 - [An upsert without vectors crashed on `ivf` (O1)](bug-upsert-without-vectors-crash.md)
 - [`ivf` missed upserted rows](bug-upserted-rows-missed.md)
 - [A held version or one full node blocked upserts](bug-upserts-blocked-by-held-version.md)
