@@ -6,7 +6,7 @@ version became active.
 **Cause.** Spaces were compared by common ids, and a worker without one passed.
 
 **Fix.** A uniform sample consists of the catalog's own vectors, so they identify its items. `prepare` without ids keeps
-64 distinct vectors per shard. A worker with a part of the catalog and no common id must find a sixteenth of its expected
+distinct vectors of it. A worker with a part of the catalog and no common id must find a sixteenth of its expected
 share in each shard, and at least one, within 5% of their norm. Otherwise it needs `--trust-space`, as a refresh without
 a common id does. Comparing distributions cannot work: a rotation keeps a Gaussian one, and assigned shards differ anyway.
 

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
 from harness.binary import format_flags
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import read_manifest
 
 CATALOG = make_catalog(6000, ids=np.arange(6000) + 10**6, tags=[["shoes"]] * 6000)
@@ -17,9 +18,9 @@ OTHER_MODEL = replace(CATALOG, vectors=make_catalog(6000, seed=1).vectors)
 SAMPLE = CATALOG.select_rows(np.arange(0, 6000, 7))
 
 
-def run_prepare(store, catalog=CATALOG, **flags):
+def run_prepare(store, catalog=CATALOG, query_count=50, **flags):
     flags |= {"step": "prepare", "shards": 6, "total_items": 6000}
-    return store.run_build("v1", catalog, make_queries(50), **flags)
+    return store.run_build("v1", catalog, make_queries(query_count), **flags)
 
 
 def run_worker(store, catalog, shards, **flags):
@@ -153,6 +154,61 @@ def test_worker_without_items_of_the_sample_needs_trust_space(store, has_ids):
     assert "--trust-space" in run_worker(store, rows, "5", expected_status=1).stderr
     run_worker(store, rows, "5", trust_space=True)
     run_publish(store)
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("layout", ["assigned", "hashed", "cells"])
+def test_whole_file_with_some_rows_of_another_model_is_refused(store, layout, has_ids):
+    catalog = CATALOG if layout == "assigned" else replace(CATALOG, shards=None)
+    other_vectors = OTHER_MODEL.vectors if layout == "assigned" else CATALOG.vectors @ ROTATION
+    vectors = np.where((CATALOG.shards == 5)[:, None], other_vectors, CATALOG.vectors)
+    mixed = replace(catalog, vectors=vectors)
+    flags = {"index": "ivf", "sharding": "cells", "query_count": 200} if layout == "cells" else {}
+    sample = CATALOG if layout == "cells" else SAMPLE
+    run_prepare(store, replace(sample, ids=sample.ids if has_ids else None, shards=None), **flags)
+    run_worker(store, catalog, "0-2")
+    result = run_worker(store, mixed, "3-5", expected_status=int(has_ids))
+    assert "in another space" in (result if has_ids else run_publish(store, 1)).stderr
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_workers_may_read_exports_in_which_some_items_changed(store, has_ids):
+    vectors = np.where((CATALOG.ids % 5 == 0)[:, None], OTHER_MODEL.vectors, CATALOG.vectors)
+    run_prepare(store, replace(SAMPLE, ids=SAMPLE.ids if has_ids else None, shards=None))
+    run_worker(store, CATALOG, "0-2")
+    run_worker(store, replace(CATALOG, vectors=vectors), "3-5")
+    run_publish(store)
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_workers_of_small_shards_are_compared_with_a_sample_without_shards(store, has_ids):
+    rows = np.arange(6000)
+    catalog = replace(CATALOG, shards=np.minimum(rows // 2, 5))
+    run_prepare(store, replace(catalog, ids=catalog.ids if has_ids else None, shards=None))
+    for shard in range(6):
+        other_rows = select_shards(replace(catalog, vectors=OTHER_MODEL.vectors), [shard])
+        assert "another space" in run_worker(store, other_rows, shard, expected_status=1).stderr
+        run_worker(store, select_shards(catalog, [shard]), shard)
+    run_publish(store)
+
+
+def test_common_ids_of_one_shard_do_not_verify_another_shard(store):
+    run_prepare(store, select_shards(SAMPLE, [0, 1, 2]))
+    vectors = np.where((CATALOG.shards == 3)[:, None], OTHER_MODEL.vectors, CATALOG.vectors)
+    rows = select_shards(replace(CATALOG, vectors=vectors), [2, 3])
+    assert "--trust-space" in run_worker(store, rows, "2-3", expected_status=1).stderr
+    run_worker(store, select_shards(CATALOG, [2, 3]), "2-3", trust_space=True)
+
+
+@mark_known_issue("a sample without ids does not show which rows should have its vectors")
+@pytest.mark.parametrize("worker_shards", [range(6), [5]], ids=["whole", "part"])
+def test_only_file_of_a_shard_with_some_rows_of_another_model_is_refused(store, worker_shards):
+    is_other = (CATALOG.shards == 5) & (np.arange(6000) < 4000)
+    vectors = np.where(is_other[:, None], CATALOG.vectors @ ROTATION, CATALOG.vectors)
+    run_prepare(store, replace(SAMPLE, ids=None, shards=None))
+    rows = select_shards(replace(CATALOG, vectors=vectors), worker_shards)
+    result = run_worker(store, rows, ",".join(map(str, worker_shards)), expected_status=None)
+    check_guarantee(result.returncode == 1, "the worker accepted vectors of two models")
 
 
 def test_flag_that_contradicts_prepare_is_refused(store):

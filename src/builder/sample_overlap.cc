@@ -13,8 +13,9 @@
 namespace lockstep::builder {
 namespace {
 
-constexpr size_t kSampleRowsPerShard = 64;
-constexpr size_t kMinSampleRowCount = 1024;
+// Rows are compared with a prefix of the sample that has about this many of them.
+constexpr uint64_t kExpectedMatchCount = 64;
+constexpr uint64_t kMinPrefixRowCount = 1024;
 // A sample of 32 MB.
 constexpr size_t kMaxSampleValueCount = 8 << 20;
 // Of a vector's distance from the origin or from the sample's mean, whichever is nearer. Another
@@ -23,7 +24,8 @@ constexpr float kMatchRadius = 0.05F;
 // A shard needs one match per this many expected ones, because the sample may be of an older
 // export.
 constexpr double kExpectedPerRequiredMatch = 16;
-constexpr size_t kBlockRowCount = 256;
+constexpr size_t kMaxBlockRowCount = 256;
+constexpr size_t kMaxProductCount = 4 << 20;
 
 // Finds the sampled vector that a row is a copy of. Thread-safe.
 class SampleMatcher {
@@ -40,21 +42,26 @@ class SampleMatcher {
     squared_radii_ = kMatchRadius * kMatchRadius * squared_radii_.cwiseMin(squared_norms_);
   }
 
-  // Returns whether `rows` have `required_count` different sampled vectors. Reads no further rows.
-  absl::StatusOr<bool> HasMatches(std::span<const uint32_t> rows, size_t required_count) const {
+  // Returns whether `rows` have `required_count` different ones of the first `prefix_size` sampled
+  // vectors. Reads no further rows.
+  absl::StatusOr<bool> HasMatches(std::span<const uint32_t> rows, Eigen::Index prefix_size,
+                                  size_t required_count) const {
+    const size_t block_row_count =
+        std::clamp<size_t>(kMaxProductCount / prefix_size, 1, kMaxBlockRowCount);
     absl::flat_hash_set<Eigen::Index> matches;
     while (matches.size() < required_count && !rows.empty()) {
-      const auto block_rows = rows.first(std::min(rows.size(), kBlockRowCount));
+      const auto block_rows = rows.first(std::min(rows.size(), block_row_count));
       rows = rows.subspan(block_rows.size());
       LOCKSTEP_ASSIGN_OR_RETURN(std::vector<float> values,
                                 ReadVectors(input_, metric_, block_rows));
       Eigen::Map<Eigen::MatrixXf> block(values.data(), mean_.size(), std::ssize(block_rows));
       block.colwise() -= mean_;
-      const Eigen::MatrixXf products = vectors_.transpose() * block;
+      const Eigen::MatrixXf products = vectors_.leftCols(prefix_size).transpose() * block;
       for (Eigen::Index row = 0; row < block.cols(); ++row) {
         Eigen::Index nearest = 0;
-        const float squared_distance = (squared_norms_ - 2 * products.col(row)).minCoeff(&nearest) +
-                                       block.col(row).squaredNorm();
+        const float squared_distance =
+            (squared_norms_.head(prefix_size) - 2 * products.col(row)).minCoeff(&nearest) +
+            block.col(row).squaredNorm();
         if (squared_distance <= squared_radii_[nearest]) matches.insert(nearest);
       }
     }
@@ -73,12 +80,19 @@ class SampleMatcher {
 
 }  // namespace
 
+size_t GetMaxPlanSampleRowCount(uint32_t dimension) { return kMaxSampleValueCount / dimension; }
+
+size_t CountRequiredMatches(size_t row_count, size_t sample_row_count, uint64_t total_row_count) {
+  const double share = static_cast<double>(row_count) / static_cast<double>(total_row_count);
+  return static_cast<size_t>(share * static_cast<double>(sample_row_count) /
+                             kExpectedPerRequiredMatch);
+}
+
 absl::StatusOr<internal::Fingerprint> SelectOverlapSample(const BuildInput& input,
                                                           index::Metric metric) {
   const uint32_t dimension = input.vectors->GetDimension();
-  const std::vector<uint32_t> rows = manifest::SelectSample(
-      input.ids, std::clamp(kSampleRowsPerShard * input.shard_rows.size(), kMinSampleRowCount,
-                            kMaxSampleValueCount / dimension));
+  const std::vector<uint32_t> rows =
+      manifest::SelectSample(input.ids, GetMaxPlanSampleRowCount(dimension));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
   // Items without an embedding may have the zero vector in every space.
   absl::flat_hash_set<std::vector<float>> listed_vectors;
@@ -97,15 +111,11 @@ absl::StatusOr<bool> OverlapsSample(const BuildInput& input, index::Metric metri
                                     const internal::Fingerprint& sample, uint64_t total_row_count) {
   if (sample.ids().empty()) return false;
   const SampleMatcher matcher(sample, input, metric);
-  const auto count_required_matches = [&](size_t row_count) {
-    const double share = static_cast<double>(row_count) / static_cast<double>(total_row_count);
-    return static_cast<size_t>(share * sample.ids_size() / kExpectedPerRequiredMatch);
-  };
   // Each large shard, and the others together.
   std::vector<std::span<const uint32_t>> groups;
   std::vector<uint32_t> pooled_rows;
   for (const std::vector<uint32_t>& rows : input.shard_rows) {
-    if (count_required_matches(rows.size()) > 0) {
+    if (CountRequiredMatches(rows.size(), sample.ids_size(), total_row_count) > 0) {
       groups.emplace_back(rows);
     } else {
       pooled_rows.insert(pooled_rows.end(), rows.begin(), rows.end());
@@ -115,10 +125,15 @@ absl::StatusOr<bool> OverlapsSample(const BuildInput& input, index::Metric metri
   groups.emplace_back(pooled_rows);
   std::atomic<bool> overlaps = true;
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(groups.size(), [&](size_t group) -> absl::Status {
+    const std::span<const uint32_t> rows = groups[group];
+    const uint64_t prefix_size = std::min<uint64_t>(
+        sample.ids_size(), std::max(kMinPrefixRowCount, kExpectedMatchCount * total_row_count /
+                                                            std::max<size_t>(rows.size(), 1)));
     const size_t match_count =
-        std::max(min_match_count, count_required_matches(groups[group].size()));
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_matches,
-                              matcher.HasMatches(groups[group], match_count));
+        std::max(min_match_count, CountRequiredMatches(rows.size(), prefix_size, total_row_count));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const bool has_matches,
+        matcher.HasMatches(rows, static_cast<Eigen::Index>(prefix_size), match_count));
     if (!has_matches) overlaps = false;
     return absl::OkStatus();
   }));

@@ -16,8 +16,10 @@
 #include "builder/version_calibration.h"
 #include "common/digest.h"
 #include "common/parallel.h"
+#include "manifest/cell_shards.h"
 #include "manifest/id_list.h"
 #include "manifest/space_check.h"
+#include "manifest/vector_comparison.h"
 #include "net/json.h"
 
 namespace lockstep::builder {
@@ -25,7 +27,7 @@ namespace {
 
 constexpr std::string_view kPlanFileName = "plan.json";
 constexpr uint64_t kMaxRecordBytes = 16 << 20;
-// A worker with 1 of 48 shards has about 20 rows of a sample of the whole catalog.
+// For the comparison of workers with one another.
 constexpr size_t kInputSampleRowCount = 1024;
 // For a worker whose input is one small shard.
 constexpr size_t kShardSampleRowCount = 16;
@@ -87,9 +89,9 @@ absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name
                     std::move(builder), plan.input()};
 }
 
-// Returns a sample of all rows of `input` and one of each shard, ascending.
-std::vector<uint32_t> SampleInputRows(const BuildInput& input) {
-  const std::vector<uint32_t> sample = manifest::SelectSample(input.ids, kInputSampleRowCount);
+// Returns a sample of `row_count` rows of `input` and one of each shard, ascending.
+std::vector<uint32_t> SampleInputRows(const BuildInput& input, size_t row_count) {
+  const std::vector<uint32_t> sample = manifest::SelectSample(input.ids, row_count);
   std::set rows(sample.begin(), sample.end());
   for (const std::vector<uint32_t>& shard_rows : input.shard_rows) {
     std::vector<uint64_t> ids(shard_rows.size());
@@ -100,10 +102,10 @@ std::vector<uint32_t> SampleInputRows(const BuildInput& input) {
   return {rows.begin(), rows.end()};
 }
 
-// Stores `sample`, to which it adds vectors by id if `has_item_ids`.
+// Stores `sample`, to which it adds vectors by id unless `sample_row_count` is 0.
 absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const BuildOptions& options,
                                                   const BuildInput& input, index::Metric metric,
-                                                  bool has_item_ids,
+                                                  size_t sample_row_count,
                                                   internal::Fingerprint sample = {}) {
   internal::StepInput description;
   description.set_has_ids(!input.files.ids.empty());
@@ -112,7 +114,8 @@ absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const Bui
   const std::set tag_fields(options.version.tag_fields.begin(), options.version.tag_fields.end());
   description.mutable_tag_fields()->Assign(tag_fields.begin(), tag_fields.end());
   if (input.ids.empty()) return description;
-  const auto rows = has_item_ids ? SampleInputRows(input) : std::vector<uint32_t>();
+  const auto rows =
+      sample_row_count > 0 ? SampleInputRows(input, sample_row_count) : std::vector<uint32_t>();
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
   for (const uint32_t row : rows) sample.add_ids(input.ids[row]);
   sample.mutable_values()->Assign(values.begin(), values.end());
@@ -143,26 +146,37 @@ absl::StatusOr<bool> AreInDifferentSpaces(
   return false;
 }
 
-// For a worker without an id of the plan's sample. PublishSplitBuild compares a whole catalog with
-// the input of every other worker.
-absl::Status CheckUncomparedInput(store::Store& store, const LoadedPlan& plan,
-                                  const BuildInput& input) {
-  if (!plan.input.has_sample() || input.ids.empty() || input.ids.size() >= plan.total_row_count)
-    return absl::OkStatus();
+// Returns whether some of the pairs are from another model. Those may be too few to decide the
+// median of any shard, as the rows of a partly overwritten file are with hashed shards or cells.
+bool HasPairsFromAnotherModel(const internal::Manifest& manifest,
+                              std::span<const std::vector<manifest::VectorPair>> shard_pairs) {
+  std::vector<manifest::VectorPair> pairs;
+  for (const auto& shard : shard_pairs) pairs.insert(pairs.end(), shard.begin(), shard.end());
+  manifest::SortPairs(pairs);
+  const bool normalize = manifest::GetSchema(manifest).metric == index::Metric::kCosine;
+  return manifest::CountPairsFromAnotherModel(pairs, normalize) > 0;
+}
+
+// Returns whether each large shard of `input` has an item of the plan's sample, and `input` at
+// least one. `shard_pairs` has the common ids, of `sampled_id_count` that are comparable.
+absl::StatusOr<bool> HasSampledItems(
+    store::Store& store, const LoadedPlan& plan, const BuildInput& input, size_t sampled_id_count,
+    std::span<const std::vector<manifest::VectorPair>> shard_pairs) {
+  bool has_common_id = false;
+  bool has_uncompared_shard = false;
+  for (size_t shard = 0; shard < shard_pairs.size(); ++shard) {
+    const size_t required_count = CountRequiredMatches(input.shard_rows[shard].size(),
+                                                       sampled_id_count, plan.total_row_count);
+    has_common_id |= !shard_pairs[shard].empty();
+    has_uncompared_shard |= shard_pairs[shard].empty() && required_count > 0;
+  }
+  if (has_common_id) return !has_uncompared_shard;
   const internal::Manifest& manifest = plan.builder.manifest;
   LOCKSTEP_ASSIGN_OR_RETURN(
       const internal::Fingerprint sample,
       manifest::ReadFingerprintBlob(store, plan.input.sample(), manifest.dimension()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool overlaps,
-                            OverlapsSample(input, manifest::GetSchema(manifest).metric,
-                                           sample.hits(), plan.total_row_count));
-  if (overlaps) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "{} may be in another space than the input of --step prepare of version \"{}\": a shard "
-      "lacks "
-      "its share of that input's items; give prepare a uniform sample of the same export, or pass "
-      "--trust-space if the vectors come from the same model",
-      input.files.vectors, manifest.name()));
+  return OverlapsSample(input, manifest::GetSchema(manifest).metric, sample.hits(),
+                        plan.total_row_count);
 }
 
 absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const BuildInput& input,
@@ -191,8 +205,6 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const
     }
     row_shards.resize(rows.size(), shard);
   }
-  if (rows.empty())
-    return trust_space ? absl::OkStatus() : CheckUncomparedInput(store, plan, input);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
                             ReadVectors(input, manifest::GetSchema(manifest).metric, rows));
   std::vector<std::vector<manifest::VectorPair>> shard_pairs(input.shard_rows.size());
@@ -203,12 +215,29 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const
         {std::move(prepared_vectors[id]), {vector.begin(), vector.end()}, id});
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
-                            AreInDifferentSpaces(store, manifest, std::move(shard_pairs)));
-  if (!is_other_space) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("{} is in another space than the input of --step prepare of version \"{}\": the "
-                  "common ids of a shard have unrelated vectors",
-                  input.files.vectors, manifest.name()));
+                            AreInDifferentSpaces(store, manifest, shard_pairs));
+  if (is_other_space || (!trust_space && HasPairsFromAnotherModel(manifest, shard_pairs))) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} is in another space than the input of --step prepare of version \"{}\": "
+                    "common ids have unrelated vectors",
+                    input.files.vectors, manifest.name()));
+  }
+  // PublishSplitBuild compares a whole catalog with the input of every other worker.
+  if (trust_space || !plan.input.has_sample() || input.ids.empty() ||
+      input.ids.size() >= plan.total_row_count) {
+    return absl::OkStatus();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const bool has_sampled_items,
+      HasSampledItems(store, plan, input, prepared_vectors.size(), shard_pairs));
+  if (has_sampled_items) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} may be in another space than the input of --step prepare of version \"{}\": a shard "
+      "lacks its share of the items that prepare sampled (at most {}); either that is no uniform "
+      "sample of the same export, or it is too small for a part with {} of {} items; pass "
+      "--trust-space if the vectors come from the same model",
+      input.files.vectors, manifest.name(), GetMaxPlanSampleRowCount(manifest.dimension()),
+      input.ids.size(), plan.total_row_count));
 }
 
 // Whether a worker has kOtherTagsField depends on its rows.
@@ -218,9 +247,44 @@ std::vector<std::string> ListNamedTagFields(const internal::StepInput& input) {
   return fields;
 }
 
+// By shard: its ids, ascending.
+using ShardIds = std::vector<std::vector<uint64_t>>;
+
+absl::StatusOr<ShardIds> ReadShardIds(store::Store& store, const internal::Manifest& manifest) {
+  ShardIds shard_ids(manifest.segments_size());
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard],
+                              manifest::ReadSegmentIds(store, manifest.segments(shard)));
+    return absl::OkStatus();
+  }));
+  return shard_ids;
+}
+
+// Returns the number of shards if none has `id`.
+size_t FindShard(const ShardIds& shard_ids, uint64_t id) {
+  const auto has_id = [&](const auto& ids) { return std::ranges::binary_search(ids, id); };
+  return std::ranges::find_if(shard_ids, has_id) - shard_ids.begin();
+}
+
+absl::Status CheckUniqueIds(const internal::Manifest& manifest, const ShardIds& shard_ids) {
+  std::vector<uint64_t> all_ids;
+  all_ids.reserve(manifest::GetRowCount(manifest));
+  for (const auto& ids : shard_ids) all_ids.insert(all_ids.end(), ids.begin(), ids.end());
+  tbb::parallel_sort(all_ids);
+  const auto duplicate = std::ranges::adjacent_find(all_ids);
+  if (duplicate == all_ids.end()) return absl::OkStatus();
+  std::vector<uint32_t> shards = ListAllShards(shard_ids.size());
+  std::erase_if(shards, [&](uint32_t shard) {
+    return !std::ranges::binary_search(shard_ids[shard], *duplicate);
+  });
+  return absl::InvalidArgumentError(
+      fmt::format("duplicate id {} is in shards {}", *duplicate, fmt::join(shards, " and ")));
+}
+
 // `inputs` are those of the workers, by shard. Those of an earlier release are not recorded.
 absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& manifest,
-                                 const std::map<uint32_t, internal::StepInput>& inputs) {
+                                 const std::map<uint32_t, internal::StepInput>& inputs,
+                                 const ShardIds& shard_ids) {
   std::set<std::string> sample_digests;
   manifest::VectorsById earlier_vectors;
   for (const auto& [shard, input] : inputs) {
@@ -234,14 +298,17 @@ absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& 
     if (!sample_digests.insert(input.sample().digest()).second) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(const manifest::VectorsById vectors,
                               ReadInputSample(store, input, manifest.dimension()));
-    std::vector<manifest::VectorPair> pairs;
+    std::vector<std::vector<manifest::VectorPair>> shard_pairs(shard_ids.size() + 1);
     for (const auto& [id, vector] : vectors) {
       const auto [earlier, is_new] = earlier_vectors.try_emplace(id, vector);
-      if (!is_new) pairs.push_back({earlier->second, vector, id});
+      if (is_new) continue;
+      // A shard of cells may hold only items that really changed.
+      const size_t group = manifest::HasCellShards(manifest) ? 0 : FindShard(shard_ids, id);
+      shard_pairs[group].push_back({earlier->second, vector, id});
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
-                              AreInDifferentSpaces(store, manifest, {pairs}));
-    if (is_other_space) {
+                              AreInDifferentSpaces(store, manifest, shard_pairs));
+    if (is_other_space || HasPairsFromAnotherModel(manifest, shard_pairs)) {
       return absl::FailedPreconditionError(fmt::format(
           "the --vectors of shard {} are in another space than those of lower shards; build the "
           "shards of the wrong input again",
@@ -282,7 +349,8 @@ absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& 
         fmt::format("shards {} were built without --tags, and the others with it",
                     fmt::join(untagged_shards, ",")));
   }
-  LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ShardIds shard_ids, ReadShardIds(store, manifest));
+  LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs, shard_ids));
   for (const auto& [shard, input] : inputs) {
     const auto& fields = input.tag_fields();
     AddTagFields(std::vector(fields.begin(), fields.end()), plan.builder.samples);
@@ -292,28 +360,7 @@ absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& 
         fmt::format("the shards have {} rows, but the build was prepared for {} (--total-items)",
                     manifest::GetRowCount(manifest), plan.total_row_count));
   }
-  return absl::OkStatus();
-}
-
-absl::Status CheckUniqueIds(store::Store& store, const internal::Manifest& manifest) {
-  std::vector<std::vector<uint64_t>> shard_ids(manifest.segments_size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard],
-                              manifest::ReadSegmentIds(store, manifest.segments(shard)));
-    return absl::OkStatus();
-  }));
-  std::vector<uint64_t> all_ids;
-  all_ids.reserve(manifest::GetRowCount(manifest));
-  for (const auto& ids : shard_ids) all_ids.insert(all_ids.end(), ids.begin(), ids.end());
-  tbb::parallel_sort(all_ids);
-  const auto duplicate = std::ranges::adjacent_find(all_ids);
-  if (duplicate == all_ids.end()) return absl::OkStatus();
-  std::vector<uint32_t> shards = ListAllShards(shard_ids.size());
-  std::erase_if(shards, [&](uint32_t shard) {
-    return !std::ranges::binary_search(shard_ids[shard], *duplicate);
-  });
-  return absl::InvalidArgumentError(
-      fmt::format("duplicate id {} is in shards {}", *duplicate, fmt::join(shards, " and ")));
+  return CheckUniqueIds(manifest, shard_ids);
 }
 
 // A column without values gets the type string, which the rest of the catalog may not have.
@@ -372,14 +419,16 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
   LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
   *plan.mutable_manifest() = builder.manifest;
   internal::Fingerprint sample;
+  size_t sample_row_count = GetMaxPlanSampleRowCount(builder.manifest.dimension());
   if (input.files.ids.empty()) {
+    // The row numbers of a sample are no ids.
+    sample_row_count = is_sample ? 0 : kInputSampleRowCount;
     LOCKSTEP_ASSIGN_OR_RETURN(*sample.mutable_hits(),
                               SelectOverlapSample(input, options.version.metric));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      *plan.mutable_input(),
-      DescribeInput(store, options, input, options.version.metric,
-                    /*has_item_ids=*/!is_sample || !input.files.ids.empty(), std::move(sample)));
+  LOCKSTEP_ASSIGN_OR_RETURN(*plan.mutable_input(),
+                            DescribeInput(store, options, input, options.version.metric,
+                                          sample_row_count, std::move(sample)));
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, options.version.name));
   return store.PutObject(GetPlanKey(options.version.name), FormatJson(plan),
                          store::PutMode::kReplace);
@@ -412,7 +461,7 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(
       internal::StepInput description,
       DescribeInput(store, options, input, manifest::GetSchema(manifest).metric,
-                    /*has_item_ids=*/true));
+                    kInputSampleRowCount));
   AddTagFields(options.version.tag_fields, plan.builder.samples);
   const auto& fields = plan.builder.samples.tag_fields();
   if (HasTagOutsideFields(input, std::vector(fields.begin(), fields.end())))
@@ -448,7 +497,6 @@ absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
   }
   LOCKSTEP_RETURN_IF_ERROR(plan.status());
   LOCKSTEP_RETURN_IF_ERROR(AddParts(store, name, *plan));
-  LOCKSTEP_RETURN_IF_ERROR(CheckUniqueIds(store, plan->builder.manifest));
   if (plan->builder.quantizer != nullptr) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         const index::Calibration calibration,

@@ -19,6 +19,7 @@ constexpr float kMinNeighbourAdvantage = 0.02F;
 // Both are 0 for independent vectors and 1 for equal ones. A rotation keeps only the second.
 constexpr double kMaxCoordinateCorrelation = 0.3;
 constexpr double kMinSimilarityCorrelation = 0.5;
+constexpr size_t kMaxRotationPairCount = 512;
 // Fewer pairs need a higher correlation of similarities.
 constexpr size_t kMinCorrelatedPairCount = 32;
 // Of the second over the first. Items that change within one space lose both alike.
@@ -255,6 +256,20 @@ bool IsFromAnotherModel(std::span<const VectorPair> pairs) {
   return rotated.similarities >
              std::max(kMinSimilarityCorrelation, rotated.coordinates + kMinCorrelationGap) &&
          KeepsIndependentSimilarities(rotated_pairs);
+}
+
+size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normalize) {
+  if (pairs.empty()) return 0;
+  const Displacements displacements = MeasureDisplacements(pairs, normalize);
+  std::vector<VectorPair> moved_pairs;
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    if (displacements.HasMoved(index)) moved_pairs.push_back(pairs[index]);
+  }
+  for (std::span<const VectorPair> sample : {pairs, std::span<const VectorPair>(moved_pairs)}) {
+    sample = sample.first(std::min(sample.size(), kMaxRotationPairCount));
+    if (IsFromAnotherModel(sample)) return sample.size();
+  }
+  return 0;
 }
 
 bool DoTagsFollowVectors(const ContentProfile& profile) {

@@ -28,6 +28,11 @@ std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs);
 // changed, which an upsert consists of. False for fewer than kMinRotationPairCount pairs.
 bool IsFromAnotherModel(std::span<const VectorPair> pairs);
 
+// Applies IsFromAnotherModel to a sample of `pairs`, which SortPairs has ordered, and to one of
+// those that moved, which unchanged items would hide. Returns the size of the sample that is from
+// another model, or 0. `normalize` is as in MeasureDisplacements.
+size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normalize);
+
 // Returns whether the vectors of items with the same frequent tag are more alike than chance
 // explains, as they are if a model assigns the tags.
 bool DoTagsFollowVectors(const ContentProfile& profile);

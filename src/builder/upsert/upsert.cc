@@ -16,7 +16,6 @@
 namespace lockstep::builder {
 namespace {
 
-constexpr size_t kMaxComparedRowCount = 512;
 // Of the replaced rows, this many are compared even if they have to be read from the segments.
 constexpr size_t kMinComparedRowCount = 256;
 
@@ -116,27 +115,15 @@ absl::StatusOr<std::vector<manifest::VectorPair>> CollectSampledPairs(
 absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
                         const ChangeSet& changes) {
   if (changes.input.vectors == nullptr) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(auto pairs, CollectSampledPairs(store, base, changes));
-  if (pairs.empty()) return absl::OkStatus();
-  // Unchanged rows would hide the others in an input of which only a part is from another model.
-  const manifest::Displacements displacements = manifest::MeasureDisplacements(
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto pairs, CollectSampledPairs(store, base, changes));
+  const size_t pair_count = manifest::CountPairsFromAnotherModel(
       pairs, /*normalize=*/manifest::GetSchema(base).metric == index::Metric::kCosine);
-  std::vector<manifest::VectorPair> moved_pairs;
-  for (size_t index = 0; index < pairs.size(); ++index) {
-    if (displacements.HasMoved(index)) moved_pairs.push_back(pairs[index]);
-  }
-  for (std::span<const manifest::VectorPair> sample : {std::span(pairs), std::span(moved_pairs)}) {
-    sample = sample.first(std::min(sample.size(), kMaxComparedRowCount));
-    if (!manifest::IsFromAnotherModel(sample)) continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "{} is in another space than base \"{}\" (space \"{}\"): {} sampled items are as similar "
-        "to "
-        "one another as before, but their vectors are unrelated to their old ones; the vectors of "
-        "a new model need a new space name and a full build, and --trust-space overrides this "
-        "check",
-        changes.input.files.vectors, base.name(), base.space(), sample.size()));
-  }
-  return absl::OkStatus();
+  if (pair_count == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} is in another space than base \"{}\" (space \"{}\"): {} sampled items are as similar "
+      "to one another as before, but their vectors are unrelated to their old ones; the vectors of "
+      "a new model need a new space name and a full build, and --trust-space overrides this check",
+      changes.input.files.vectors, base.name(), base.space(), pair_count));
 }
 
 void ChooseMerges(const internal::Manifest& base, const UpsertOptions& options,
