@@ -146,8 +146,15 @@ std::vector<uint32_t> CountReplicasForReturn(const TableUpdate& update,
 
 std::string DescribeUnpreparedRouters(const TableUpdate& update,
                                       const internal::VersionEntry& version) {
+  const std::optional<NodeIndex> lagging_node =
+      update.observations.FindLaggingNode(update.table, update.now);
   std::vector<std::string> names;
   for (const auto& [name, router] : update.reports.routers) {
+    // A lagging server's router turns unready at the activation, and its clients use the others.
+    if (lagging_node && update.table.epoch() > 0 && update.reports.routers.size() > 1 &&
+        update.table.nodes(static_cast<int>(*lagging_node)).name() == name) {
+      continue;
+    }
     // An inherited blocklist must apply to the first query.
     const bool lacks_blocklist =
         update.table.epoch() == 0 &&

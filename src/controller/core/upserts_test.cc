@@ -43,6 +43,18 @@ TEST_F(UpsertsTest, DoesNotWaitForOneLaggingNode) {
   EXPECT_EQ(GetActiveName(), "u1");
 }
 
+TEST_F(UpsertsTest, DoesNotWaitForTheRouterOfALaggingServer) {
+  cluster_.GetNode(0).loads_deltas = false;
+  cluster_.routers["node-0"].prepares_versions = false;
+  cluster_.routers["node-1"].prepares_versions = false;
+  RunRollout(MakeUpsert("u1", first_));
+  cluster_.AdvanceTime(1min);
+  EXPECT_EQ(GetActiveName(), "v1");
+  cluster_.routers["node-1"].prepares_versions = true;
+  cluster_.RunUntilStable();
+  EXPECT_EQ(GetActiveName(), "u1");
+}
+
 TEST_F(UpsertsTest, WaitsForALaggingNodeThatThePeakNeeds) {
   for (auto& [name, node] : cluster_.nodes) node.busy_thread_count = 0.95;
   cluster_.routers.at("router-0").query_qps = 1000;
