@@ -31,8 +31,8 @@ An exact rotation of a few rows could be recognized, but no second model is one.
 
 **Cost.** An upsert of 9 to 31 replaced vectors now reads their old ones from the segments. The time was not measured.
 
-**Open.** The last two rows of the table are refused more often than before: such an edit nearly is a
-rotation. Dropping parallel contrasts in large samples too accepted most of them, but also every rotation at rank 4.
+**Regression.** The last two rows of the table were [refused more often](bug-edit-of-common-variants-refused.md) than before.
+Dropping parallel contrasts in large samples too accepted most of them, but also every rotation at rank 4.
 
-**Tests.** `tests/test_space_evidence.py`. Its last test, and two cases of
-`test_upsert_with_a_false_space_is_not_activated`, are expected failures.
+**Tests.** `tests/test_space_evidence.py`. Two cases of
+`test_upsert_with_a_false_space_is_not_activated` are expected failures.

@@ -133,15 +133,40 @@ def test_noisy_rotation_of_a_clustered_catalog_is_refused(store, row_count, nois
         assert "is in another space" in run_upsert(store, "other", "base", 1, **flags).stderr
 
 
-@mark_known_issue("such an edit keeps the similarities of its items, as another model does")
-def test_edit_of_products_and_their_common_variants_is_accepted(store):
-    def draw_variants(seed):
-        products, variants = np.split(make_catalog(23, DIMENSION, seed).vectors, [20])
-        return (products[:, None] + np.float32(0.5) * variants).reshape(-1, DIMENSION)
+def draw_common_variants(seed, product_count, variant_count, noise):
+    """Returns each product with each variant, which is an offset that all products share."""
+    random = np.random.default_rng(seed)
+    products = random.standard_normal((product_count, 1, DIMENSION))
+    variants = random.standard_normal((variant_count, DIMENSION))
+    vectors = (products + 0.5 * variants).reshape(-1, DIMENSION)
+    return (vectors + noise * random.standard_normal(vectors.shape)).astype(np.float32)
 
-    catalog = replace(make_catalog(60, 1), vectors=draw_variants(1))
+
+@pytest.mark.parametrize(
+    "shape", [(20, 3, 0), (16, 2, 0), (40, 2, 0.7), (30, 3, 0.35), (10, 10, 0), (100, 5, 0.35)]
+)
+def test_edit_of_products_and_their_common_variants_is_accepted(store, shape):
+    vectors = draw_common_variants(0, *shape)
+    catalog = replace(make_catalog(len(vectors), 1), vectors=vectors)
     store.build_version("base", catalog)
-    flags = {"space": catalog.space, "ids": catalog.ids, "vectors": draw_variants(2)}
-    run_upsert(store, "trusted", "base", trust_space=True, **flags)
-    result = run_upsert(store, "edit", "base", expected_status=None, **flags)
-    check_guarantee(result.returncode == 0, result.stderr)
+    flags = {"space": catalog.space, "ids": catalog.ids}
+    for seed in range(1, 6):
+        edited = draw_common_variants(seed, *shape)
+        run_upsert(store, f"edit-{seed}", "base", vectors=edited, **flags)
+        other = (vectors + 0.3 * edited) @ ROTATION
+        assert (
+            "is in another space"
+            in run_upsert(store, "other", "base", 1, vectors=other, **flags).stderr
+        )
+
+
+@mark_known_issue("such an edit keeps weak similarities of its items, as another model does")
+def test_edit_of_few_products_and_many_common_variants_is_accepted(store):
+    catalog = replace(make_catalog(40, 1), vectors=draw_common_variants(0, 4, 10, 0.7))
+    store.build_version("base", catalog)
+    for seed in range(1, 6):
+        vectors = draw_common_variants(seed, 4, 10, 0.7)
+        flags = {"space": catalog.space, "ids": catalog.ids, "vectors": vectors}
+        run_upsert(store, f"trusted-{seed}", "base", trust_space=True, **flags)
+        result = run_upsert(store, f"edit-{seed}", "base", expected_status=None, **flags)
+        check_guarantee(result.returncode == 0, result.stderr)

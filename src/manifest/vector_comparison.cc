@@ -28,6 +28,14 @@ constexpr double kMinCorrelationGap = 0.3;
 constexpr double kMinSignificance = 5;
 // Two contrasts with a higher cosine on both sides may have changed together.
 constexpr float kMaxIndependentCosine = 0.3F;
+// Two contrasts with a lower cosine share no variant.
+constexpr float kMaxWeakCosine = 0.2F;
+// Of the regression slopes of the weak similarities and of all: the least ratio for another model,
+// and the standard errors by which they differ for an edit.
+constexpr double kMinWeakSlopeRatio = 0.4;
+constexpr double kMinSlopeSignificance = 3;
+// Their 6 cosines estimate the standard error.
+constexpr size_t kMinWeakContrastCount = 4;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
@@ -187,10 +195,50 @@ std::vector<VectorPair> DropParallelContrasts(std::vector<VectorPair> contrasts)
   return selected;
 }
 
+struct Regression {
+  double slope = 0;
+  double standard_error = 0;
+};
+
+// Regresses `candidate` on `reference`, which are from ComputeCosines.
+Regression RegressCosines(const Eigen::MatrixXf& reference, const Eigen::MatrixXf& candidate) {
+  const auto count = static_cast<double>(reference.cols());
+  const float slope = reference.cwiseProduct(candidate).sum() / reference.squaredNorm();
+  const double residual_ratio =
+      (candidate - slope * reference).squaredNorm() / reference.squaredNorm();
+  return {slope, std::sqrt(residual_ratio / ((count * (count - 1) / 2) - 1))};
+}
+
+// Edited products whose common variants change too keep the strong similarities between the
+// contrasts of those variants, and lose the weak ones. Another model keeps both alike. False if
+// there are too few weak ones to tell, as for vectors of a low rank.
+bool LosesWeakSimilarities(std::span<const VectorPair> contrasts) {
+  if (contrasts.empty()) return false;
+  const Eigen::MatrixXf reference =
+      ComputeCosines(NormalizeVectors(contrasts, &VectorPair::reference));
+  const Eigen::MatrixXf candidate =
+      ComputeCosines(NormalizeVectors(contrasts, &VectorPair::candidate));
+  // A selection by the candidate would bias the slope. The last contrasts have the least noise.
+  Eigen::VectorXf max_cosines = Eigen::VectorXf::Zero(reference.rows());
+  std::vector<Eigen::Index> selected;
+  for (Eigen::Index index = reference.cols() - 1; index >= 0; --index) {
+    if (max_cosines[index] > kMaxWeakCosine) continue;
+    selected.push_back(index);
+    max_cosines = max_cosines.cwiseMax(reference.col(index).cwiseAbs());
+  }
+  if (selected.size() < kMinWeakContrastCount) return false;
+  const double slope = RegressCosines(reference, candidate).slope;
+  const Regression weak =
+      RegressCosines(reference(selected, selected), candidate(selected, selected));
+  return weak.slope < kMinWeakSlopeRatio * slope &&
+         weak.slope + (kMinSlopeSignificance * weak.standard_error) < slope;
+}
+
 // The variants of a product stay alike when it is edited. Only another model also keeps the
 // similarities between such groups, or those within them.
 bool KeepsIndependentSimilarities(std::span<const VectorPair> pairs) {
   std::vector<VectorPair> contrasts = ComputeClusterContrasts(pairs);
+  if (LosesWeakSimilarities(contrasts)) return false;
   // This also drops most evidence for vectors of a low rank, so a larger sample keeps all.
   if (pairs.size() < kMinCorrelatedPairCount)
     contrasts = DropParallelContrasts(std::move(contrasts));

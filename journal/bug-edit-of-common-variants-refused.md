@@ -1,0 +1,38 @@
+# An edit of products and their common variants was refused as another model (partly open)
+
+**Found by** a developer's simulation of the fix for [small upserts](bug-small-upsert-with-false-space.md), which made it
+more frequent: 99% of such upserts from 32 rows on, against about 60%.
+
+**Cause.** The contrasts between two variants are parallel for all products, before and after the edit. These many strong
+similarities passed for independent evidence. They cannot simply be dropped, because at a low rank all are strong.
+
+**Fix.** Another model also keeps the weak similarities, and an edit does not. The check selects contrasts with old cosines
+below 0.2, and regresses their new cosines on the old ones. If the slope is under 0.4 times that of all contrasts, and
+lower by 3 standard errors, the upsert is an edit. Too few weak similarities prove nothing, so the refusal then stays.
+
+Refused upserts in percent, before / after, at dimension 128, of 40 runs of the builder per cell:
+
+| Upsert | 28 rows | 40 | 100 |
+|---|---|---|---|
+| Right: 3 common variants | 0 / 0 | 100 / 10 | 100 / 0 |
+| Right: 2 common variants, 70% noise | 0 / 0 | 100 / 0 | 98 / 0 |
+| Right: 3 common variants, 70% noise | 42 / 28 | 100 / 20 | 100 / 2 |
+| Right: 10 common variants, 70% noise | 25 / 22 | 100 / 100 | 100 / 95 |
+| Rotation, 60% noise | 100 / 100 | 100 / 100 | 100 / 100 |
+| Rotation of 8 clusters, 60% noise | 95 / 95 | 100 / 100 | 100 / 100 |
+| Rotation at rank 8, 30% noise | 0 / 0 | 100 / 100 | 100 / 100 |
+| Rotation of products and 3 variants, 60% noise on each | 10 / 10 | 100 / 100 | 100 / 100 |
+| The same with 100% noise | 0 / 0 | 100 / 88 | 100 / 100 |
+
+**Cost.** The last row: a model that keeps only half of the weak similarities is halfway to such an edit. The ratio was
+chosen on these inputs. With 0.5, that row fell to 68 and 55; with a third, more right upserts were refused.
+
+**Not used.** The fit of the new vectors to the base's covariance shows nothing in an isotropic catalog, and would accept a
+model that is rotated within the same subspace. Unchanged rows do not prove the model of a partly overwritten file.
+
+**Open.** With few products, many variants and much noise, the cosines of common variants are themselves weak. Below 32
+rows, release b88edce refused none of these edits, but only because it judged nothing and let every other model activate.
+That was worse: a refusal publishes nothing, and `--trust-space` overrides it.
+
+**Tests.** `test_edit_of_products_and_their_common_variants_is_accepted`.
+`test_edit_of_few_products_and_many_common_variants_is_accepted` is an expected failure.
