@@ -1,9 +1,11 @@
 """Rollouts after a restore of the store from a backup that lacks the active version."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, wait_until
-from harness.upserts import run_upsert
+from harness.upserts import read_manifest, run_upsert
 
 
 @pytest.mark.parametrize("keeps_first_version", [True, False])
@@ -28,6 +30,26 @@ def test_a_new_version_can_become_active(store, start_cluster, keeps_first_versi
         arguments = ["rollout", "mislabelled", "--accept-content-change"]
         assert 'than version "v1"' in cluster.run_command(*arguments, expected_status=1).stderr
     cluster.run_command("rollout", "v3", "--accept-content-change")
+
+
+@pytest.mark.parametrize("other_shards", [range(6), [4]], ids=["all_shards", "one_shard"])
+def test_a_lost_fingerprint_leaves_the_other_shards_compared(store, start_cluster, other_shards):
+    catalog = make_catalog()
+    store.build_version("v1", catalog)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    digest = read_manifest(store, "v1")["segments"][0]["fingerprint"]["digest"]
+    (store.path / "blobs" / digest).unlink()
+
+    catalog = catalog.perturb_shards(range(6))
+    is_other = np.isin(catalog.shards, other_shards)[:, None]
+    vectors = np.where(is_other, make_catalog(seed=1).vectors, catalog.vectors)
+    store.build_version("mislabelled", replace(catalog, vectors=vectors))
+    arguments = ["rollout", "mislabelled", "--accept-content-change"]
+    assert "another space" in cluster.run_command(*arguments, expected_status=1).stderr
+    store.build_version("v2", catalog)
+    assert "cannot be compared" in cluster.run_command("rollout", "v2", expected_status=1).stderr
+    cluster.run_command("rollout", "v2", "--accept-content-change")
 
 
 def test_a_lost_upsert_log_is_discarded_once(store, start_cluster):

@@ -53,15 +53,28 @@ std::vector<float> CopyVector(const internal::Fingerprint& fingerprint, int row,
   return {begin, begin + dimension};
 }
 
+// Returns no rows for a missing or corrupt fingerprint, and keeps the first such error in `loss`.
+absl::StatusOr<internal::Fingerprint> ReadFingerprintOrEmpty(store::Store& store,
+                                                             const internal::Manifest& manifest,
+                                                             uint32_t shard, absl::Status& loss) {
+  absl::StatusOr<internal::Fingerprint> fingerprint = ReadFingerprint(store, manifest, shard);
+  if (!absl::IsDataLoss(fingerprint.status())) return fingerprint;
+  loss.Update(fingerprint.status());
+  return internal::Fingerprint();
+}
+
 // Sets `spread` and `norm` for the items of all shards of `manifest`, or to 0 if it has none.
 absl::StatusOr<Displacements> MeasureCatalogSpread(store::Store& store,
                                                    const internal::Manifest& manifest,
                                                    bool normalize) {
+  // The remaining shards estimate the spread as well.
+  absl::Status loss;
   std::vector<VectorPair> pairs;
   const int stride = ((manifest.segments_size() - 1) / kMaxSpreadShardCount) + 1;
   for (int shard = 0; shard < manifest.segments_size(); shard += stride) {
     if (GetLiveRowCount(manifest.segments(shard)) == 0) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, manifest, shard));
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
+                              ReadFingerprintOrEmpty(store, manifest, shard, loss));
     const double weight = GetSampleWeight(manifest.segments(shard), fingerprint);
     for (int row = 0; row < fingerprint.ids_size(); ++row) {
       const std::vector<float> vector = CopyVector(fingerprint, row, manifest.dimension());
@@ -182,9 +195,11 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
         reference, candidate,
         fmt::format("its dimension is {}, not {}", candidate.dimension(), reference.dimension()));
   }
+  absl::Status loss;
   absl::flat_hash_map<uint64_t, VectorPair> reference_rows;
   for (const uint32_t shard : ListComparedShards(reference, candidate)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, reference, shard));
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
+                              ReadFingerprintOrEmpty(store, reference, shard, loss));
     for (int row = 0; row < fingerprint.ids_size(); ++row) {
       reference_rows[fingerprint.ids(row)] = {
           .reference = CopyVector(fingerprint, row, reference.dimension()),
@@ -210,11 +225,13 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
       pair.weight = std::max(pair.weight, GetSampleWeight(candidate.segments(shard), fingerprint));
     }
   }
-  const size_t min_pooled_count = sampled_all_rows ? 1 : kMinPairCount;
-  if (is_pooled && shard_pairs[0].size() >= min_pooled_count) {
-    return CheckPooledPairs(store, reference, candidate, std::move(shard_pairs[0]), "all shards");
-  }
-  return CheckVectorPairs(store, reference, candidate, std::move(shard_pairs), min_pooled_count);
+  const size_t min_pooled_count = sampled_all_rows && loss.ok() ? 1 : kMinPairCount;
+  LOCKSTEP_RETURN_IF_ERROR(
+      is_pooled && shard_pairs[0].size() >= min_pooled_count
+          ? CheckPooledPairs(store, reference, candidate, std::move(shard_pairs[0]), "all shards")
+          : CheckVectorPairs(store, reference, candidate, std::move(shard_pairs),
+                             min_pooled_count));
+  return loss;
 }
 
 }  // namespace lockstep::manifest
