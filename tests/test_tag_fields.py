@@ -62,3 +62,23 @@ def test_upsert_of_one_field_refuses_a_new_value_of_another(store, start_cluster
     cluster.run_command("rollout", "v2", "--force")
     tag_filter = {"all_of": ["category=hats"], "none_of": ["category=bags"]}
     assert cluster.search(CATALOG.vectors[0], filter=tag_filter).ids == [CATALOG.ids[1]]
+
+
+@pytest.mark.parametrize("base_fields", [FIELDS, []])
+def test_unknown_field_is_reported_and_not_recorded(store, base_fields):
+    store.build_version("v1", CATALOG, tag_field=base_fields)
+    flags = {"ids": CATALOG.ids[:1], "tags": [[]]}
+    for name, base in [("v2", "v1"), ("v3", "v2")]:
+        result = run_upsert(store, name, base, tag_field="stok", **flags)
+        assert "--tag-field stok replaces nothing" in result.stderr
+    new_item = {"ids": CATALOG.ids[:1] + 10**6, "vectors": CATALOG.vectors[:1]}
+    run_upsert(store, "v4", "v3", space=CATALOG.space, tags=[[]], tag_field=FIELDS, **new_item)
+
+
+@pytest.mark.parametrize("base_fields", [FIELDS, []])
+def test_field_of_the_base_or_the_input_is_not_reported(store, base_fields):
+    store.build_version("v0", CATALOG, tag_field=base_fields)
+    for step, (field, tags) in enumerate([("stock", []), ("stock", []), ("sale", ["sale=yes"])]):
+        flags = {"ids": CATALOG.ids, "tags": [tags] * ITEM_COUNT, "tag_field": field}
+        result = run_upsert(store, f"v{step + 1}", f"v{step}", **flags)
+        assert "replaces nothing" not in result.stderr

@@ -15,10 +15,6 @@ std::vector<uint64_t> SelectIds(std::span<const uint64_t> ids, std::span<const u
   return selected;
 }
 
-bool IsTagOfField(std::string_view tag, std::string_view field) {
-  return tag.starts_with(field) && tag.substr(field.size()).starts_with('=');
-}
-
 bool IsKept(std::string_view tag, const TagFields& fields) {
   const auto has_tag = [&](std::string_view field) { return IsTagOfField(tag, field); };
   return std::ranges::none_of(fields.replaced, has_tag) &&

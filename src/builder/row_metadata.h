@@ -26,6 +26,10 @@ struct RowMetadata {
 inline constexpr std::string_view kOtherTagsField = "*";
 inline bool HasNoPrefix(std::string_view field) { return field.starts_with(kOtherTagsField); }
 
+inline bool IsTagOfField(std::string_view tag, std::string_view field) {
+  return tag.starts_with(field) && tag.substr(field.size()).starts_with('=');
+}
+
 // Returns whether `input` has a tag that belongs to none of `fields`, unless that list is empty.
 bool HasTagOutsideFields(const BuildInput& input, std::span<const std::string> fields);
 

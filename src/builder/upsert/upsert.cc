@@ -9,6 +9,7 @@
 #include "builder/upsert/change_set.h"
 #include "builder/upsert/outlier_ids.h"
 #include "builder/upsert/shard_update.h"
+#include "builder/upsert/unused_tag_fields.h"
 #include "common/parallel.h"
 #include "manifest/stored_shard.h"
 #include "manifest/vector_comparison.h"
@@ -195,6 +196,7 @@ absl::StatusOr<manifest::StoredManifest> BuildUpsert(store::Store& store,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(ChangeSet changes, LoadChangeSet(store, base.manifest, builder, options,
                                                              upsert.delete_ids_file));
+  LOCKSTEP_RETURN_IF_ERROR(DropUnusedTagFields(store, base.manifest, changes, builder));
   LOCKSTEP_RETURN_IF_ERROR(ApplyChanges(store, options, base.manifest, upsert, changes, builder));
   *builder.manifest.mutable_upsert() = changes.summary;
   LOCKSTEP_ASSIGN_OR_RETURN(
