@@ -12,5 +12,9 @@ passed, so any node that took longer than the hedge delay counted as silent.
 **Test.** `EngineTest.PartialQueryThatRestartsLateStillWaitsForRunningNodes`.
 
 **Later rounds.** A tester of the clients found the same omission in a second pass of `group_limit`, which starts after
-that time too. Every round now waits for half of the time that remains, and not again for a replica that the query has
-given up on. `EngineTest.LaterRoundsOfAPartialQueryStillWaitForRunningNodes` shows it.
+that time too. `EngineTest.LaterRoundsOfAPartialQueryStillWaitForRunningNodes` shows it.
+
+The first fix let every round wait for half of the remaining time. A tester of the router then saw partial queries on cells
+time out beside one paused node: each round waited for that node again, and no timer ended the wait. The limit now belongs
+to the node, not to the round. A query abandons a node halfway from the start of its silence to the deadline, and not
+before half of its own time. `EngineTest.LaterRoundsOfAPartialQueryCountTheEarlierSilenceOfANode` shows it.

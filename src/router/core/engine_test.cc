@@ -193,6 +193,31 @@ TEST_F(EngineTest, LaterRoundsOfAPartialQueryStillWaitForRunningNodes) {
   }
 }
 
+TEST_F(EngineTest, LaterRoundsOfAPartialQueryCountTheEarlierSilenceOfANode) {
+  cluster_.RunLoad(MakeRequest(5), 1000, 1s);
+  // Each round returns blocked hits, which takes another.
+  for (const uint64_t id : cluster_.SearchByBruteForce("v1", 100)) cluster_.blocked_ids.insert(id);
+  cluster_.PublishTable();
+  const auto pause_replicas = [&](uint32_t shard) {
+    for (const NodeIndex node : cluster_.ListReplicas(shard)) {
+      cluster_.nodes[node].state = FakeNode::State::kPaused;
+    }
+  };
+  v1::SearchRequest request = MakeRequest(5);
+  request.set_allow_partial(true);
+  request.set_timeout_ms(1000);
+  pause_replicas(0);
+  const CallResult& result = cluster_.StartCall({request});
+  // These replicas answer the first round, and another query finds them silent before the second.
+  cluster_.AdvanceTime(100ms);
+  pause_replicas(1);
+  pause_replicas(2);
+  cluster_.StartCall({request});
+  ASSERT_OK(cluster_.WaitForCall(result).status);
+  EXPECT_THAT(result.batch.responses(0).missing_shards(), testing::IsSupersetOf({0, 1, 2}));
+  EXPECT_LT(result.latency, 650ms);
+}
+
 TEST_F(EngineTest, RestartsTheWholeBatchOnANewerTable) {
   v1::SearchRequest request = MakeRequest(5);
   request.set_allow_partial(true);

@@ -121,19 +121,35 @@ bool Dispatcher::ScheduleEarlyHedges(Query& query, AttemptIndex answered, TimePo
   return has_scheduled;
 }
 
+TimePoint Dispatcher::GetAbandonTime(const Query& query, NodeIndex node) const {
+  const TimePoint ping_time = monitor_.GetState(node).ping_time;
+  if (query.partial_time == TimePoint::max() || ping_time == TimePoint::max()) {
+    return TimePoint::max();
+  }
+  // A node is pinged when a sub-query has waited for the hedge delay.
+  const TimePoint silence_start = ping_time - GetHedgeDelay();
+  return std::max({query.partial_time, ping_time + GetHedgeDelay(),
+                   silence_start + (query.task.deadline - silence_start) / 2});
+}
+
 const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex leaf,
                                                 TimePoint now) {
-  const ChoiceConstraints constraints = {
-      .excluded_replicas = query.excluded_replicas,
-      .tried_nodes = pending_nodes_,
-      .silence_threshold = GetHedgeDelay(),
-      .allow_silent = pending_nodes_.empty() && now < query.partial_time};
+  abandoned_nodes_.clear();
+  for (NodeIndex node = 0; now >= query.partial_time && node < query.task.version->nodes.size();
+       ++node) {
+    if (now >= GetAbandonTime(query, node)) abandoned_nodes_.push_back(node);
+  }
+  const ChoiceConstraints constraints = {.excluded_replicas = query.excluded_replicas,
+                                         .tried_nodes = pending_nodes_,
+                                         .silence_threshold = GetHedgeDelay(),
+                                         .allow_silent = pending_nodes_.empty(),
+                                         .abandoned_nodes = abandoned_nodes_};
   const auto choose_anew = [&]() -> const ReplicaChoice& {
     return chooser_.ChooseReplicas(*query.task.version, query.attempts.GetShards(leaf), constraints,
                                    now);
   };
   if (leaf != query.first_attempt || query.attempts[leaf].round > 0 || !constraints.allow_silent ||
-      !query.excluded_replicas.empty()) {
+      !abandoned_nodes_.empty() || !query.excluded_replicas.empty()) {
     EndSharedChoice();
     return choose_anew();
   }

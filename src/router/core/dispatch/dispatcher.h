@@ -58,6 +58,9 @@ class Dispatcher {
   bool IsSilent(NodeIndex node, TimePoint now) const {
     return monitor_.IsSilent(node, GetHedgeDelay(), now);
   }
+  // Returns when a query with allow_partial stops waiting for `node` if that stays silent: halfway
+  // from the start of its silence to the deadline, in whichever round. Otherwise TimePoint::max().
+  TimePoint GetAbandonTime(const Query& query, NodeIndex node) const;
   // For a sub-query that crosses the network.
   Duration GetHedgeDelay() const { return remote_delay_.GetDelay(); }
 
@@ -88,6 +91,7 @@ class Dispatcher {
   absl::flat_hash_map<uint64_t, AttemptReference> in_flight_;
   // The nodes that are searching the shards of the leaf being dispatched.
   std::vector<NodeIndex> pending_nodes_;
+  std::vector<NodeIndex> abandoned_nodes_;
 };
 
 }  // namespace lockstep::router

@@ -30,7 +30,8 @@ float GetHealthFactor(const NodeMonitor& monitor, NodeIndex node,
   const NodeState& state = monitor.GetState(node);
   if (state.reachability == Reachability::kDown) return kInfinity;
   if (monitor.IsSilent(node, constraints.silence_threshold, now)) {
-    return constraints.allow_silent ? 1e24F : kInfinity;
+    const bool is_abandoned = std::ranges::count(constraints.abandoned_nodes, node) > 0;
+    return constraints.allow_silent && !is_abandoned ? 1e24F : kInfinity;
   }
   if (state.reachability == Reachability::kUnknown) return 1e18F;
   if (std::ranges::count(constraints.tried_nodes, node) > 0) return 1e12F;

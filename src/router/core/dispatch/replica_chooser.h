@@ -29,6 +29,8 @@ struct ChoiceConstraints {
   Duration silence_threshold{};
   // Permits a silent node as the last resort.
   bool allow_silent = true;
+  // Silent nodes that are not used even with `allow_silent`.
+  std::span<const NodeIndex> abandoned_nodes;
 };
 
 // A partition of the requested shards. The shards without a usable replica come last, in one group

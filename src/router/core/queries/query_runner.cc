@@ -35,11 +35,6 @@ float GetPlannedNodeCount(const Query& query) {
   return static_cast<float>(version.replicas.size()) / static_cast<float>(version.max_shard_count);
 }
 
-// Each round waits for silent nodes for half of the time that remains at its start.
-TimePoint ComputePartialTime(const QueryTask& task, TimePoint now) {
-  return task.request->allow_partial() ? now + (task.deadline - now) / 2 : TimePoint::max();
-}
-
 // See SearchResponse.was_forwarded.
 bool WasForwarded(const Query& query, const NodeMonitor& monitor) {
   if (!monitor.IsServer()) return false;
@@ -164,7 +159,6 @@ void QueryRunner::ReplanQuery(Query& query, TimePoint now) {
 
 void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now) {
   if (!status.ok()) return FinishQuery(query, std::move(status), now);
-  query.partial_time = ComputePartialTime(query.task, now);
   if (query.is_lookup) return ConcludeLookup(query, now);
   if (query.IsFetch()) return ConcludeFetch(query, now);
   merger_.MergeReplies(query);

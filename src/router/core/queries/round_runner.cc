@@ -125,7 +125,7 @@ void RoundRunner::HandleTimer(Query& query, TimePoint now) {
   for (AttemptIndex index = 0; index < attempt_count && now < query.task.deadline; ++index) {
     Attempt& attempt = query.attempts[index];
     if (attempt.state != State::kInFlight) continue;
-    if (now >= query.partial_time && dispatcher_.IsSilent(attempt.node, now)) {
+    if (now >= dispatcher_.GetAbandonTime(query, attempt.node)) {
       dispatcher_.CancelAttempt(attempt, now);
       // Later rounds do not wait for these replicas again.
       for (const uint32_t shard : query.attempts.GetShards(index)) {
@@ -178,7 +178,11 @@ void RoundRunner::SettleAttempt(Query& query, AttemptIndex index, State state, T
 void RoundRunner::SetTimer(Query& query) {
   TimePoint time = query.task.deadline;
   for (AttemptIndex index = 0; index < query.attempts.GetAttemptCount(); ++index) {
-    if (query.attempts[index].IsOpenLeaf()) time = std::min(time, query.attempts[index].check_time);
+    const Attempt& attempt = query.attempts[index];
+    if (attempt.IsOpenLeaf()) time = std::min(time, attempt.check_time);
+    if (attempt.state == State::kInFlight) {
+      time = std::min(time, dispatcher_.GetAbandonTime(query, attempt.node));
+    }
   }
   if (time >= query.wake_time) return;
   query.wake_time = time;
