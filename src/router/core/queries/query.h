@@ -88,7 +88,9 @@ struct Query {
   std::vector<index::Hit> hits;
   std::vector<ExcludedReplica> excluded_replicas;
   bool was_shed_by_node = false;
-  // With allow_partial: from this time on, silent nodes count as unreachable.
+  // False once a node has refused a fetch. The replies to searches then carry all values.
+  bool may_fetch = true;
+  // With allow_partial: the earliest result of Dispatcher::GetAbandonTime.
   TimePoint partial_time = TimePoint::max();
   Duration queue_delay{};
   // TimePoint::max() until the query is first planned.

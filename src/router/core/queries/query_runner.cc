@@ -70,7 +70,10 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.lookup_error = absl::OkStatus();
   query.excluded_replicas.clear();
   query.was_shed_by_node = false;
-  query.partial_time = ComputePartialTime(task, task.dispatch_time);
+  query.may_fetch = true;
+  query.partial_time = task.request->allow_partial()
+                           ? task.dispatch_time + (task.deadline - task.dispatch_time) / 2
+                           : TimePoint::max();
   query.queue_delay = {};
   query.plan_time = TimePoint::max();
   query.stages = {};
@@ -224,7 +227,8 @@ void QueryRunner::FetchNextPart(Query& query, TimePoint now) {
 
 void QueryRunner::ConcludeFetch(Query& query, TimePoint now) {
   if (query.selector->AppendValues(*query.task.response)) return FetchNextPart(query, now);
-  // A partial answer has lost the shard of a selected hit, so the hits are selected again.
+  // A node has refused the fetch, or a partial answer has lost the shard of a selected hit, so the
+  // hits are selected again.
   query.item_vector.clear();
   query.lookup_error = absl::OkStatus();
   if (absl::Status status = ApplyRequest(query); !status.ok()) {

@@ -71,6 +71,11 @@ void RoundRunner::AcceptReply(Query& query, AttemptIndex index, const internal::
 
 void RoundRunner::RejectReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
                               TimePoint now) {
+  // A node of an earlier release cannot fetch, and may be the shard's only running replica.
+  if (query.IsFetch() && reply.code() == internal::SUB_REPLY_CODE_INVALID) {
+    query.may_fetch = false;
+    return on_round_end_(query, absl::OkStatus(), now);
+  }
   const NodeIndex node = query.attempts[index].node;
   std::span<const uint32_t> failed_shards = query.attempts.GetShards(index);
   switch (reply.code()) {

@@ -13,7 +13,7 @@ namespace lockstep::router {
 // hedge delays and deadlines. Not thread-safe.
 class RoundRunner {
  public:
-  // With OK, the tree is settled, or a lookup has set `item_vector`.
+  // With OK, the tree is settled, a lookup has set `item_vector`, or a node has refused a fetch.
   using RoundHandler = std::function<void(Query&, absl::Status, TimePoint)>;
 
   // The references must outlive the runner.

@@ -99,7 +99,7 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
     return;
   }
   // The reply window bounds the values of ordinary queries.
-  if (task.is_bulk && !task.request->return_attributes().empty()) {
+  if (task.is_bulk && query.may_fetch && !task.request->return_attributes().empty()) {
     message.set_max_value_bytes(HitSelector::kMaxPartBytes * attempt.limit / query.GetK());
   }
   const internal::BlocklistRecord& record = task.GetBlocklistRoutes().blocklist->GetRecord();
