@@ -20,9 +20,13 @@ waits up to 10 s for the others. A node writes one more file per blocklist chang
 answer nothing until they are merged, and an id that only one of the two lists had unblocked is blocked again. The table
 grows by up to 1 KB. A process that returns after 64 terms with changes is judged by the count of removals alone.
 
-**Open.** Other commands have no such merge. A returning process adopts the restored cluster's table once that has the
-higher number. Keeping the table with more commands was considered, but not built: it would undo the restored cluster's own
-commands and placement. `test_restore_of_etcd_and_the_store_keeps_a_drain` is the expected failure.
+**Other commands.** A returning process lost a drain once the restored cluster's table had the higher number. The table
+now has hashes of its last 64 commands, 256 bytes. A process whose table has every command of the cluster's, and more,
+raises its number, so that the leader adopts it.
 
-**Tests.** `tests/test_lost_takedowns.py`, and
+**Open.** If each table has commands of its own, one is lost. A merge has no right result in general, such as for an abort
+and an activation of one hold. Refusing commands while most nodes are silent would refuse `remove-node` and `rollback`
+during an outage. `test_command_after_a_restore_keeps_an_earlier_drain` is the expected failure.
+
+**Tests.** `tests/test_lost_takedowns.py`, `tests/test_restored_tables.py`, and
 `test_restore_of_etcd_and_the_store_waits_for_a_server` in `tests/test_etcd_loss.py`.

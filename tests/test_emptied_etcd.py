@@ -6,6 +6,7 @@ import shutil
 import numpy as np
 import pytest
 from harness import make_catalog, wait_until
+from harness.backups import SKIPPED_EPOCH_COUNT
 from harness.binary import format_flags
 from harness.servers import reserve_address
 from harness.upserts import run_upsert
@@ -124,7 +125,8 @@ def test_rollout_in_an_emptied_etcd_does_not_exclude_unregistered_servers(cluste
 def test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch(cluster):
     cluster_id = cluster.get_status()["cluster_id"]
     restart_with_two_empty_servers(cluster)
-    assert "v2: active, epoch 2" in cluster.run_command("rollout", "v2").stdout
+    output = cluster.run_command("rollout", "v2").stdout
+    assert f"v2: active, epoch {2 + SKIPPED_EPOCH_COUNT}" in output
     assert cluster.get_status()["cluster_id"] == cluster_id
     returned = cluster.servers[2]
     returned.restart()
@@ -141,3 +143,60 @@ def test_loss_of_most_disks_keeps_the_upserts(cluster, store):
     cluster.run_command("blocklist", "add", 2, expected_status=BUSY_EXIT_STATUS)
     cluster.run_command("remove-node", cluster.servers[2].name)
     cluster.run_command("blocklist", "add", 2)
+
+
+def restart_with_empty_disks(cluster, servers):
+    for process in cluster.processes.values():
+        process.erase_data()
+    restart_processes(cluster.etcd_members + cluster.controllers + servers)
+    cluster.wait_for_status(lambda status: count_live_nodes(status) == len(servers))
+
+
+def test_loss_of_every_disk_keeps_the_upserts(cluster, store):
+    run_upsert(store, "deletion", "v1", delete_ids=np.array([5]))
+    cluster.run_command("rollout", "deletion")
+    # A blocklist would refuse the rollout of a new cluster.
+    cluster.run_command("blocklist", "remove", 1)
+    cluster.controllers[0].argv.remove("--inherit-other-blocklists")
+    restart_with_empty_disks(cluster, cluster.servers)
+    assert "would return" in cluster.run_command("rollout", "v2", expected_status=1).stderr
+    assert not is_item_returned(cluster, cluster.servers[0], 5)
+    assert cluster.get_status()["epoch"] > 2
+
+
+@pytest.mark.parametrize("earlier_id", ["0" * 16, "f" * 16])
+def test_refusal_recommends_the_later_of_two_lost_clusters(cluster, store, earlier_id):
+    first_id = cluster.get_status()["cluster_id"]
+    restart_with_empty_disks(cluster, cluster.servers)
+    cluster.run_command("rollout", "v2")
+    second_id = cluster.get_status()["cluster_id"]
+    # The ids are random, and this fixes the order in which the store lists the two.
+    (store.path / "control" / first_id).rename(store.path / "control" / earlier_id)
+    restart_with_empty_disks(cluster, cluster.servers[:2])
+    refusal = cluster.run_command("blocklist", "add", 2, expected_status=BUSY_EXIT_STATUS).stderr
+    assert f"--recover-cluster-id {second_id}" in refusal
+    assert f"cluster {first_id} has used these addresses too" in refusal
+
+
+def test_running_cluster_with_an_equal_etcd_endpoint_is_not_lost(cluster, store, start_cluster):
+    second = start_cluster(nodes=3, routers=1)
+    with reserve_address() as common_address:
+        for member in [cluster, second]:
+            endpoints = f"{member.etcd_members[0].grpc_address},{common_address}"
+            (controller,) = member.controllers
+            controller.argv = replace_flags(controller.argv, {"etcd-endpoints": endpoints})
+            controller.restart()
+        first_id = cluster.get_status()["cluster_id"]
+        endpoints_path = store.path / "control" / first_id / "etcd-endpoints"
+        wait_until(lambda: common_address in endpoints_path.read_text(), "the saved endpoints")
+        second.run_command("rollout", "v2")
+        assert second.get_status()["cluster_id"] != first_id
+
+
+def test_new_cluster_that_ignores_blocklists_resumes_no_stopped_one(cluster):
+    first_id = cluster.get_status()["cluster_id"]
+    cluster.controllers[0].argv.append("--ignore-other-blocklists")
+    restart_with_empty_disks(cluster, cluster.servers[:2])
+    cluster.run_command("rollout", "v2")
+    status = cluster.get_status()
+    assert status["epoch"] == 1 and status["cluster_id"] != first_id

@@ -6,9 +6,7 @@ import numpy as np
 import pytest
 from harness import make_catalog, wait_until
 from harness.backups import ControlStateBackup
-from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
-from harness.replicas import has_replica_count
 from harness.upserts import run_upsert
 
 CATALOG = make_catalog()
@@ -69,8 +67,8 @@ def test_upsert_with_a_false_space_is_not_activated(store, start_cluster, ids):
 
 
 @pytest.mark.slow
-@mark_known_issue("P9: a process adopts a table with a higher number and fewer commands")
-def test_restore_of_etcd_and_the_store_keeps_a_drain(cluster, tmp_path):
+@mark_known_issue("P9: of two tables that each have commands of their own, only one is kept")
+def test_command_after_a_restore_keeps_an_earlier_drain(cluster, tmp_path):
     first, *others = cluster.servers
     backup = ControlStateBackup(cluster, tmp_path)
     cluster.run_command("drain-node", "server-2", "--no-wait")
@@ -80,42 +78,28 @@ def test_restore_of_etcd_and_the_store_keeps_a_drain(cluster, tmp_path):
     first.erase_data()
     restart_processes([*cluster.etcd_members, *cluster.controllers, first])
     cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
-    # Each command raises the table number.
-    for _ in range(40):
-        cluster.run_command("blocklist", "remove", 5)
+    cluster.run_command("undrain-node", "server-0")
     restart_processes(others)
     status = cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
     check_guarantee(status["nodes"][2]["draining"], "server-2 is no longer draining")
 
 
-@mark_known_issue("P5: a backup of etcd that agrees with the store shows no loss")
-def test_restore_of_etcd_does_not_reuse_an_unacknowledged_epoch(cluster, store, tmp_path):
-    store.build_version("v3", CATALOG.perturb_shards([1]))
-    cluster.run_command("rollout", "v2", "--retain=1h")
-    (etcd,) = cluster.etcd_members
-    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+@pytest.mark.slow
+@mark_known_issue("P12: a stopped cluster with equal names and addresses looks like a lost one")
+def test_second_cluster_does_not_resume_a_stopped_one(cluster, tmp_path):
+    for process in cluster.processes.values():
+        process.kill()
+        if process.data_directory.exists():
+            process.data_directory.rename(tmp_path / f"disk-{process.name}")
+    restart_processes([*cluster.etcd_members, *cluster.controllers, *cluster.servers[:2]])
+    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 2)
+    cluster.run_command("rollout", "v2")
+    cluster.run_command("blocklist", "remove", 1)
 
-    def wait_for_version(name):
-        def try_search():
-            answer = cluster.try_search(CATALOG.vectors[2])
-            return answer and answer.version == name and answer
-
-        return wait_until(try_search, f"an answer from {name}")
-
-    unmounted_path = store.path.rename(store.path.with_name("unmounted"))
-    with cluster.start_command("rollback", "--from=v2") as rollback:
-        try:
-            rollback_epoch = wait_for_version("v1").epoch
-        finally:
-            rollback.kill()
     for process in cluster.processes.values():
         process.erase_data()
-    unmounted_path.rename(store.path)
-
-    restore_etcd_member(etcd, tmp_path / "backup.db")
+        if (disk := tmp_path / f"disk-{process.name}").exists():
+            disk.rename(process.data_directory)
     restart_processes(cluster.processes.values())
-    cluster.wait_for_status(lambda status: status["active"] and has_replica_count(status))
-    assert run_until_not_busy(cluster, "retire").returncode == 0
-    assert run_until_not_busy(cluster, "rollout", "v3").returncode == 0
-    epoch = wait_for_version("v3").epoch
-    check_guarantee(epoch > rollback_epoch, f"v3 has epoch {epoch}, and v1 had {rollback_epoch}")
+    blocked_ids = run_until_not_busy(cluster, "blocklist", "list").stdout.split()
+    check_guarantee(blocked_ids == ["1"], "the second cluster has unblocked item 1 in the first")

@@ -1,6 +1,8 @@
 """Takedowns that a restore of both etcd and the store has lost return from the processes' disks."""
 
+import os
 import shutil
+import time
 
 import pytest
 from harness import make_catalog, wait_until
@@ -124,3 +126,64 @@ def test_node_restores_more_takedowns_than_one_report_holds(start_serving_cluste
     wait_until(lambda: list_blocked_ids(cluster) == {"1", "3", *lost_ids}, "the merged list")
     cluster.run_command("blocklist", "add", 3)
     assert not any(is_item_returned(cluster, cluster.routers[0], item_id) for item_id in [2, 3])
+
+
+@pytest.mark.parametrize("lost_change_count", [0, 40])
+def test_returning_router_keeps_a_takedown_from_after_the_restore(
+    start_serving_cluster, tmp_path, lost_change_count
+):
+    cluster = start_serving_cluster(routers=2)
+    first, late = cluster.routers
+    backup = ControlStateBackup(cluster, tmp_path)
+    cluster.run_command("blocklist", "add", 2, 4)
+    # With more changes, the late router's table has a higher number than the restored cluster's.
+    for _ in range(1 + lost_change_count):
+        cluster.run_command("blocklist", "remove", 4)
+    cluster.run_command("blocklist", "add", 2)
+    backup.restore_state()
+    for process in [*cluster.nodes, first]:
+        process.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, *cluster.nodes, first])
+    cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
+    wait_until(
+        lambda: cluster.run_command("blocklist", "add", 3, expected_status=None).returncode == 0,
+        "the confirmation of every node",
+    )
+
+    def is_merged():
+        for router in cluster.routers:
+            answer = cluster.try_search(CATALOG.vectors[3], 10, router)
+            assert not answer or 3 not in answer.ids
+        return answer and list_blocked_ids(cluster) == {"1", "2", "3"}
+
+    late.restart(wait_until_ready=False)
+    wait_until(is_merged, "an answer of the late router, and the merged list")
+
+
+def test_restart_before_the_merge_keeps_a_large_lost_list(start_serving_cluster, store, tmp_path):
+    cluster = start_serving_cluster(servers=3)
+    store.build_version("v2", CATALOG.perturb_shards([0]))
+    *empty, holder = cluster.servers
+    backup = ControlStateBackup(cluster, tmp_path)
+    lost_ids = {"2", *map(str, range(10**7, 10**7 + 5000))}
+    cluster.run_command("blocklist", "add", "--file=-", input="\n".join(lost_ids))
+    backup.restore_state()
+    for server in empty:
+        server.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, *empty])
+    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 2)
+    cluster.run_command("blocklist", "add", 3, expected_status=BUSY_EXIT_STATUS)
+    cluster.run_command("rollout", "v2", "--retain=1h")
+    cluster.controllers[0].kill()
+
+    # This sparse file exceeds the spare space, so a trim deletes it and every older spare file.
+    spare_path = holder.data_directory / "blobs" / ("0" * 64)
+    with spare_path.open("wb") as spare_file:
+        spare_file.truncate(1 << 36)
+    os.utime(spare_path, (time.time() + 3600,) * 2)
+    holder.restart(wait_until_ready=False)
+    wait_until(lambda: not spare_path.exists(), "a trim of the cache")
+    # This ends the lease of its report.
+    holder.terminate()
+    restart_processes([holder, *cluster.controllers])
+    wait_until(lambda: list_blocked_ids(cluster) == {"1", "3", *lost_ids}, "the merged list")

@@ -185,6 +185,8 @@ def test_unreadable_last_update_must_be_replaced(cluster, store, tmp_path, sourc
     assert "blocklist replace" in cluster.run_command("blocklist", "list", expected_status=1).stderr
     assert not any(cluster.try_search(QUERY, 1, router) for router in cluster.routers)
 
+    refusal = cluster.run_command("blocklist", "replace", second_id, expected_status=1).stderr
+    assert "would unblock" in refusal
     update_list(cluster, "replace", [best_id, second_id])
     for router in cluster.routers:
         answer = wait_until(lambda router=router: cluster.try_search(QUERY, 1, router), "an answer")

@@ -31,6 +31,15 @@ uint16_t ChoosePort(const ServerOptions& server, uint16_t configured_port,
   return Acceptor::Open(context, server.GetListenAddress(port)).ok() ? port : 0;
 }
 
+// After a restore of the store, the cache may have the only copy of the saved list's blobs.
+void PinBlocklistBlobs(const internal::RoutingTable& list, BlobCache& cache) {
+  std::set<std::string> digests;
+  for (const internal::BlobReference& blob : ListBlocklistBlobs(GetBlocklistRecord(list))) {
+    digests.insert(blob.digest());
+  }
+  cache.SetPinnedDigests(std::move(digests));
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(RuntimeOptions options) {
@@ -114,10 +123,14 @@ BlocklistSources Runtime::MakeBlocklistSources() {
     return absl::OkStatus();
   };
   const std::filesystem::path directory = server.data_directory / "blocklist";
-  sources.saved_list = {std::bind_front(LoadSavedTable, directory), [directory](const auto& list) {
-                          LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(directory));
-                          return SaveTable(directory, list);
-                        }};
+  if (const auto list = LoadSavedTable(directory); list.ok()) PinBlocklistBlobs(*list, blob_cache_);
+  const auto save_list = [this, directory](const internal::RoutingTable& list) {
+    LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(directory));
+    LOCKSTEP_RETURN_IF_ERROR(SaveTable(directory, list));
+    PinBlocklistBlobs(list, blob_cache_);
+    return absl::OkStatus();
+  };
+  sources.saved_list = {std::bind_front(LoadSavedTable, directory), save_list};
   return sources;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_identity.h"
+#include "cluster/skipped_epochs.h"
 #include "manifest/merged_size.h"
 
 namespace lockstep::cluster {
@@ -11,6 +12,8 @@ bool SupersedesTable(const internal::RoutingTable& candidate,
                      const internal::RoutingTable& current) {
   if (candidate.number() == 0) return false;
   if (GetClusterIdentity(candidate) != GetClusterIdentity(current)) return current.epoch() == 0;
+  // The leader is about to recover `current`.
+  if (IsSkippedEpoch(candidate, current.epoch())) return false;
   return std::pair(candidate.epoch(), candidate.number()) >
          std::pair(current.epoch(), current.number());
 }

@@ -164,7 +164,8 @@ def test_data_directories_serve_with_an_empty_etcd_and_store(fixture_directory, 
 def test_control_plane_state_resumes(fixture_directory, start_cluster, source):
     cluster = start_cluster(**CLUSTER_FLAGS)
     restore_cluster(cluster, fixture_directory, source)
-    epoch = 2 + (SKIPPED_EPOCH_COUNT if source == "store" else 0)
+    # No process has kept its disk, so etcd may be a backup.
+    epoch = 2 + SKIPPED_EPOCH_COUNT
     cluster.wait_for_status(lambda status: status["epoch"] == epoch)
     assert cluster.run_command("blocklist", "list").stdout.split() == list(map(str, BLOCKED_IDS))
     check_version(cluster, fixture_directory, "ivf", BLOCKED_IDS)

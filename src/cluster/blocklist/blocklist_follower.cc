@@ -42,6 +42,18 @@ RoutingTable MakeLossReport(RoutingTable held_list, const internal::BlocklistDel
   return held_list;
 }
 
+// Fails with ABORTED if `record` is of a history that a restore has lost, and the store's record
+// `sequence` has a change from after the restore.
+absl::Status CheckIncludesStoredList(const internal::BlocklistRecord& record, const RecordLog& log,
+                                     uint64_t sequence) {
+  internal::BlocklistRecord stored;
+  const absl::Status status = log.ReadRecord(sequence, stored);
+  if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
+  if (!LacksLatestChange(record.history(), stored.history())) return absl::OkStatus();
+  return absl::AbortedError(fmt::format(
+      "the table's blocklist {} lacks the change {} of the store's", record.sequence(), sequence));
+}
+
 }  // namespace
 
 BlocklistFollower::BlocklistFollower(BlocklistSources sources, Callback on_blocklist)
@@ -109,8 +121,10 @@ absl::Status BlocklistFollower::ApplyNewestList(const RoutingTable& table) {
   RoutingTable report;
   if (saved_list_ && (lost.ByteSizeLong() > 0 || (is_saved_newer && is_verified))) {
     if (blocklist.ok()) report = MakeLossReport(*saved_list_, lost);
-    // Unless its own list is newer, a router relies on the nodes that apply the table's.
-    is_verified &= is_saved_newer;
+    // Unless its own list includes the table's, a router relies on the nodes that apply that one.
+    is_verified &=
+        is_saved_newer && !LacksLatestChange(saved_list_->controller().blocklist_history(),
+                                             list.controller().blocklist_history());
     list = *saved_list_;
     blocklist = LoadList(list, table);
   }
@@ -187,10 +201,13 @@ absl::Status BlocklistFollower::ReadStoredList(const RoutingTable& table) {
   absl::Status status = sequence.ok() && *sequence > record.sequence()
                             ? log.ReadRecord(*sequence, record)
                             : sequence.status();
+  const bool is_store_older =
+      sequence.ok() && *sequence > 0 && *sequence <= table.controller().blocklist_sequence();
   bool is_behind = false;
   // After the list, because a recovered cluster writes its table first.
   if (status.ok()) {
     status = CheckStoredTable(table);
+    if (status.ok() && is_store_older) status = CheckIncludesStoredList(record, log, *sequence);
     is_behind = absl::IsAborted(status);
   }
   if (status.ok()) {
@@ -201,7 +218,7 @@ absl::Status BlocklistFollower::ReadStoredList(const RoutingTable& table) {
   const absl::MutexLock lock(&mutex_);
   if (GetClusterIdentity(*table_) == GetClusterIdentity(table)) {
     has_store_list_ = status.ok();
-    // A node's list says nothing about the epoch.
+    // A node's list says nothing about the epoch, and may be of the same lost history.
     peer_time_ = is_behind ? TimePoint::max() : TimePoint();
     verification_deadline_ = std::min(verification_deadline_, scheduler_.GetTime() + kPeerTimeout);
   }

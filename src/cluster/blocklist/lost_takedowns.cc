@@ -8,16 +8,6 @@ using Term = internal::BlocklistHistory::Term;
 // Bounds the routing table.
 constexpr int kMaxTermCount = 64;
 
-// Returns false if either history is too short to tell.
-bool LacksLatestChange(const internal::BlocklistHistory& current,
-                       const internal::BlocklistHistory& held) {
-  if (current.terms().empty() || held.terms().empty()) return false;
-  const Term& latest = *held.terms().rbegin();
-  if (latest.last_sequence() < current.start_sequence()) return false;
-  const auto term = std::ranges::find(current.terms(), latest.id(), &Term::id);
-  return term == current.terms().end() || term->last_sequence() < latest.last_sequence();
-}
-
 // Moves the term `term_id` to the end, or adds it there.
 void AppendTerm(uint64_t term_id, uint64_t last_sequence, internal::BlocklistHistory& history) {
   auto& terms = *history.mutable_terms();
@@ -32,6 +22,15 @@ void AppendTerm(uint64_t term_id, uint64_t last_sequence, internal::BlocklistHis
 }
 
 }  // namespace
+
+bool LacksLatestChange(const internal::BlocklistHistory& current,
+                       const internal::BlocklistHistory& held) {
+  if (current.terms().empty() || held.terms().empty()) return false;
+  const Term& latest = *held.terms().rbegin();
+  if (latest.last_sequence() < current.start_sequence()) return false;
+  const auto term = std::ranges::find(current.terms(), latest.id(), &Term::id);
+  return term == current.terms().end() || term->last_sequence() < latest.last_sequence();
+}
 
 void RecordBlocklistChange(uint64_t term_id, uint64_t sequence,
                            internal::BlocklistHistory& history) {

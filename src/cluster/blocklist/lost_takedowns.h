@@ -18,6 +18,11 @@ void RecordBlocklistChange(uint64_t term_id, uint64_t sequence,
 void MergeBlocklistHistory(const internal::BlocklistHistory& other,
                            internal::BlocklistHistory& history);
 
+// Returns whether `current` lacks the latest change of `held`. Returns false if either history is
+// too short to tell.
+bool LacksLatestChange(const internal::BlocklistHistory& current,
+                       const internal::BlocklistHistory& held);
+
 // Returns whether the cluster's list `current` must get each entry of the list `held` that it
 // lacks, because it does not derive from `held` through a removal.
 bool MustIncludeEntries(const internal::BlocklistRecord& current,

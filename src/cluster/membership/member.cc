@@ -16,6 +16,7 @@
 #include "cluster/membership/report_publisher.h"
 #include "cluster/membership/table_file.h"
 #include "cluster/membership/table_saver.h"
+#include "cluster/skipped_epochs.h"
 #include "common/file.h"
 #include "common/metrics.h"
 #include "lockstep/internal/reports.pb.h"
@@ -26,6 +27,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPeerFetchInterval = 20ms;
+// More than the leader writes before it reads a report.
+constexpr uint64_t kLostCommandNumberGap = 1000;
 
 EtcdPriority GetEtcdPriority(const MemberOptions& options) {
   if (!options.server.reserves_etcd_member) return EtcdPriority::kNone;
@@ -39,6 +42,20 @@ std::string FindConflictingClusterId(const internal::RoutingTable& etcd_table,
   const std::string identity = GetClusterIdentity(etcd_table);
   if (identity == GetClusterIdentity(own_table) || own_table.epoch() == 0) return "";
   return etcd_table.epoch() > 0 ? identity : own_table.conflicting_cluster_id();
+}
+
+// Returns whether `own_table` has every command of `candidate`, and further ones.
+bool HasLostCommands(const internal::RoutingTable& own_table,
+                     const internal::RoutingTable& candidate) {
+  const internal::ControllerState& own = own_table.controller();
+  const internal::ControllerState& other = candidate.controller();
+  const bool has_same_activation = own_table.epoch() == candidate.epoch() ||
+                                   (own_table.epoch() + kSkippedEpochCount == candidate.epoch() &&
+                                    IsSkippedEpoch(candidate, own_table.epoch() + 1));
+  return GetClusterIdentity(own_table) == GetClusterIdentity(candidate) && has_same_activation &&
+         own.command_count() > other.command_count() &&
+         (other.command_hashes().empty() ||
+          std::ranges::count(own.command_hashes(), *other.command_hashes().rbegin()) > 0);
 }
 
 class CoordinatedMember final : public Member {
@@ -91,20 +108,54 @@ class CoordinatedMember final : public Member {
     if (!saved.ok() && !absl::IsNotFound(saved.status())) {
       spdlog::warn("ignoring the saved routing table: {}", saved.status());
     }
-    internal::RoutingTable table = std::move(saved).value_or(internal::RoutingTable());
+    auto table = std::make_shared<const internal::RoutingTable>(
+        std::move(saved).value_or(internal::RoutingTable()));
+    const TaskMutexLock adoption_lock(&adoption_mutex_);
     if (const absl::StatusOr<EtcdListing> listing = coordinator_->ListPrefix(kTableKey);
         listing.ok()) {
       for (const EtcdEntry& entry : listing->entries) {
-        internal::RoutingTable current = ParseEntry(entry);
-        table.set_conflicting_cluster_id(FindConflictingClusterId(current, table));
-        if (SupersedesTable(current, table)) table = std::move(current);
+        table =
+            ChooseTable(std::make_shared<const internal::RoutingTable>(ParseEntry(entry)), table);
       }
       has_read_etcd_ = true;
     }
-    const TaskMutexLock adoption_lock(&adoption_mutex_);
-    if (table.number() > 0) {
-      InstallTable(std::make_shared<const internal::RoutingTable>(std::move(table)));
+    if (table->number() > 0) InstallTable(table);
+  }
+
+  // Returns what a process that holds `current` holds after it has read `etcd_table`.
+  TablePointer ChooseTable(const TablePointer& etcd_table, const TablePointer& current)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_) {
+    if (SupersedesTable(*etcd_table, *current)) {
+      const bool is_initial = !has_read_etcd_ && etcd_table->epoch() > current->epoch();
+      if (etcd_table->is_initial() == is_initial) return KeepLostCommands(etcd_table, current);
+      auto marked = std::make_shared<internal::RoutingTable>(*etcd_table);
+      marked->set_is_initial(is_initial);
+      return KeepLostCommands(marked, current);
     }
+    has_reported_commands_ |= HasLostCommands(*current, *etcd_table);
+    const std::string cluster_id = FindConflictingClusterId(*etcd_table, *current);
+    if (cluster_id == current->conflicting_cluster_id()) return current;
+    auto marked = std::make_shared<internal::RoutingTable>(*current);
+    marked->set_conflicting_cluster_id(cluster_id);
+    return marked;
+  }
+
+  // Returns `candidate`, which supersedes `current`, unless a restore has lost commands of
+  // `current`. That then gets a higher number, for which the leader recovers it.
+  TablePointer KeepLostCommands(const TablePointer& candidate, const TablePointer& current)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_) {
+    const bool has_lost_commands = HasLostCommands(*current, *candidate);
+    const bool is_discarded = has_reported_commands_ &&
+                              candidate->controller().adoption_table_number() > current->number();
+    has_reported_commands_ = has_lost_commands && !is_discarded;
+    if (!has_reported_commands_) return candidate;
+    spdlog::warn(
+        "table {} lacks commands of the saved table {}; waiting for the leader to adopt it",
+        candidate->number(), current->number());
+    auto renumbered = std::make_shared<internal::RoutingTable>(*current);
+    renumbered->set_epoch(candidate->epoch());
+    renumbered->set_number(candidate->number() + kLostCommandNumberGap);
+    return renumbered;
   }
 
   using Registration = ReportPublisher::Registration;
@@ -149,7 +200,8 @@ class CoordinatedMember final : public Member {
     const TaskMutexLock adoption_lock(&adoption_mutex_);
     table->set_conflicting_cluster_id(GetTable()->conflicting_cluster_id());
     if (!SupersedesTable(*table, *GetTable())) return;
-    InstallTable(std::make_shared<const internal::RoutingTable>(*std::move(table)));
+    InstallTable(KeepLostCommands(std::make_shared<const internal::RoutingTable>(*std::move(table)),
+                                  GetTable()));
     GetCounter("lockstep_peer_tables_total", "Routing tables adopted from a peer.").Increment();
   }
 
@@ -180,12 +232,8 @@ class CoordinatedMember final : public Member {
   void AdoptTable(const TablePointer& table) ABSL_LOCKS_EXCLUDED(adoption_mutex_) {
     const TaskMutexLock adoption_lock(&adoption_mutex_);
     const TablePointer current = GetTable();
-    if (SupersedesTable(*table, *current)) return InstallTable(table);
-    const std::string cluster_id = FindConflictingClusterId(*table, *current);
-    if (cluster_id == current->conflicting_cluster_id()) return;
-    auto marked = std::make_shared<internal::RoutingTable>(*current);
-    marked->set_conflicting_cluster_id(cluster_id);
-    InstallTable(marked);
+    if (const TablePointer chosen = ChooseTable(table, current); chosen != current)
+      InstallTable(chosen);
   }
 
   void InstallTable(const TablePointer& table) ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_) {
@@ -218,6 +266,9 @@ class CoordinatedMember final : public Member {
 
   // Orders the calls of `on_table`.
   TaskMutex adoption_mutex_{scheduler_};
+  // The table has commands that etcd's lacks, and a higher number. A recovery that passes it has
+  // thus discarded it at an operator's request.
+  bool has_reported_commands_ ABSL_GUARDED_BY(adoption_mutex_) = false;
   mutable absl::Mutex table_mutex_;
   TablePointer table_ ABSL_GUARDED_BY(table_mutex_) =
       std::make_shared<const internal::RoutingTable>();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_identity.h"
+#include "cluster/skipped_epochs.h"
 #include "controller/core/capacity_gate.h"
 #include "controller/core/known_routers.h"
 #include "controller/core/leader_checkpoint.h"
@@ -123,7 +124,8 @@ const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable&
 bool IsAheadOfTable(const internal::RoutingTable& table, const std::string& cluster_id,
                     uint64_t table_number) {
   if (cluster_id == cluster::GetClusterIdentity(table) || table.number() == 0)
-    return table_number > table.number();
+    return table_number > table.number() ||
+           cluster::IsSkippedEpoch(table, table_number / kTableNumbersPerEpoch);
   // A table of another cluster wins only if it has an epoch and the one in etcd has none.
   return table.epoch() == 0 && table_number >= kTableNumbersPerEpoch;
 }

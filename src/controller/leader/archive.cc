@@ -84,7 +84,7 @@ absl::Status Archive::MergeReplacedCluster(const std::string& cluster_id) {
 }
 
 absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request) {
-  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckNoLostCluster());
+  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckNoLostCluster(/*is_blocklist_update=*/true));
   const TaskMutexLock lock(&update_mutex_);
   // A replacement is the remedy for a lost list.
   const absl::Status status = PrepareBlocklist();

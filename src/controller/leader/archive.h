@@ -63,7 +63,11 @@ class Archive {
   TaskScheduler& scheduler_ = leader_.GetScheduler();
   store::Store& store_;
   const ArchiveOptions options_;
-  TableArchive tables_{leader_, store_, options_.recovered_cluster_id, options_.etcd_endpoints};
+  TableArchive tables_{leader_,
+                       store_,
+                       options_.recovered_cluster_id,
+                       {options_.etcd_endpoints, options_.inherits_other_blocklists,
+                        options_.ignores_other_blocklists}};
 
   // Held during store I/O.
   TaskMutex update_mutex_{scheduler_};

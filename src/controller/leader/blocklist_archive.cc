@@ -89,6 +89,12 @@ absl::Status BlocklistArchive::UpdateList(v1::UpdateBlocklistRequest request) {
   LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(table, request.header()));
   const bool replaces = request.replace() || request.replace_without_unblocking();
   if (replaces && absl::IsDataLoss(list.status())) {
+    // The loss may be only that of a later record in the store.
+    const absl::StatusOr<ListPointer> served = LoadList(*state, cluster::GetBlocklistRecord(table));
+    if (!absl::IsDataLoss(served.status())) LOCKSTEP_RETURN_IF_ERROR(served.status());
+    if (served.ok() && request.replace_without_unblocking()) {
+      LOCKSTEP_RETURN_IF_ERROR(CheckKeepsBlockedIds((*served)->items, request));
+    }
     const auto sequence =
         RecordLog::OpenBlocklistLog(store_, table.cluster_id()).FindLatestSequence();
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(sequence.status()));

@@ -270,8 +270,7 @@ absl::Status Leader::AdvanceRecovery(const EtcdView& view) {
     PublishRecovery(view, wait);
     return absl::UnavailableError(wait);
   }
-  if (const std::optional<internal::RoutingTable> table =
-          recovery.MakeRecoveredTable(view.reports)) {
+  if (const std::optional<internal::RoutingTable> table = recovery.MakeRecoveredTable()) {
     LOCKSTEP_RETURN_IF_ERROR(CommitTable(view, *table));
     spdlog::warn("etcd was behind: adopted epoch {} of cluster {} in place of epoch {}",
                  table->epoch(), table->cluster_id(), view.table->epoch());

@@ -3,8 +3,9 @@
 #pragma once
 
 #include <optional>
-#include <span>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "common/status.h"
 #include "controller/core/snapshot.h"
@@ -12,10 +13,20 @@
 
 namespace lockstep::controller {
 
-// Another cluster of the store, with nodes that have not registered and so may still serve.
+// The options of a controller that tell its cluster from the store's other ones.
+struct ClusterOrigin {
+  std::vector<std::string> etcd_endpoints;
+  // Either declares that a cluster without an epoch is a new one.
+  bool inherits_other_blocklists = false;
+  bool ignores_other_blocklists = false;
+};
+
+// Another cluster of the store, with nodes that have not registered and so may still serve, or
+// whose processes have all returned with empty disks.
 struct LostCluster {
   // Its latest table in the store.
   internal::RoutingTable table;
+  bool has_missing_nodes = false;
   // It is the only cluster that has used this etcd or these hosts, and most of its nodes have
   // registered with empty disks. So the leader continues from `table`.
   bool is_resumable = false;
@@ -27,12 +38,14 @@ struct LostCluster {
 };
 
 // Returns nothing if the cluster of `snapshot` has an epoch. Of several lost clusters, it returns
-// one that refuses commands. `etcd_endpoints` are those of this controller.
+// one that refuses commands, and of those the last to activate a version. The clusters
+// `running_cluster_ids` have a leader in another etcd.
 absl::StatusOr<std::optional<LostCluster>> FindLostCluster(
-    store::Store& store, const Snapshot& snapshot, std::span<const std::string> etcd_endpoints);
+    store::Store& store, const Snapshot& snapshot, const ClusterOrigin& origin,
+    const std::set<std::string>& running_cluster_ids);
 
 // Records in the store which etcd holds the cluster `cluster_id`, for FindLostCluster.
-absl::Status SaveEtcdEndpoints(store::Store& store, const std::string& cluster_id,
-                               std::span<const std::string> etcd_endpoints);
+absl::Status SaveClusterOrigin(store::Store& store, const std::string& cluster_id,
+                               const ClusterOrigin& origin);
 
 }  // namespace lockstep::controller

@@ -9,7 +9,6 @@
 #include "common/backoff.h"
 #include "common/units.h"
 #include "controller/leader/blocklist_archive.h"
-#include "controller/leader/lost_cluster.h"
 
 namespace lockstep::controller {
 namespace {
@@ -23,6 +22,8 @@ constexpr Duration kReadInterval = 5s;
 // Within the clients' deadline of 60 s. It is long, because a repetition under a new request id is
 // refused if the command has taken effect.
 constexpr Duration kSaveTimeout = 45s;
+// Bounds the routing table.
+constexpr int kMaxCommandHashCount = 64;
 
 // The other changes of a table follow from the reports again after a recovery.
 bool HasUnsavedChanges(const internal::RoutingTable& table, const internal::RoutingTable& saved) {
@@ -34,6 +35,13 @@ bool HasUnsavedChanges(const internal::RoutingTable& table, const internal::Rout
                       candidate.epoch() > 0 ? candidate.nodes_size() : 0);
   };
   return summarize(table) != summarize(saved);
+}
+
+void RecordCommand(const std::string& request_id, internal::ControllerState& state) {
+  state.set_command_count(state.command_count() + 1);
+  auto& hashes = *state.mutable_command_hashes();
+  hashes.Add(static_cast<uint32_t>(std::hash<std::string>()(request_id)));
+  if (hashes.size() > kMaxCommandHashCount) hashes.erase(hashes.begin());
 }
 
 internal::CommandReceipts ListReceipts(const internal::RoutingTable& table) {
@@ -70,11 +78,11 @@ bool IsSuccessorInEtcd(const internal::RoutingTable& stored, const Snapshot& sna
 }  // namespace
 
 TableArchive::TableArchive(Leader& leader, store::Store& store, std::string recovered_cluster_id,
-                           std::vector<std::string> etcd_endpoints)
+                           ClusterOrigin origin)
     : leader_(leader),
       store_(store),
       recovered_cluster_id_(std::move(recovered_cluster_id)),
-      etcd_endpoints_(std::move(etcd_endpoints)),
+      origin_(std::move(origin)),
       task_(scheduler_.StartTask("table-archive", std::bind_front(&TableArchive::RunLoop, this))) {}
 
 absl::StatusOr<LeaderStatePointer> TableArchive::GetRecoveredState() {
@@ -101,15 +109,30 @@ absl::Status TableArchive::CheckStoreOwnership() {
   return SaveTable(table);
 }
 
-absl::Status TableArchive::CheckNoLostCluster() {
+absl::Status TableArchive::CheckNoLostCluster(bool is_blocklist_update) {
   LOCKSTEP_ASSIGN_OR_RETURN(LeaderStatePointer state, leader_.GetState());
   if (MustContinueCluster(*state)) LOCKSTEP_RETURN_IF_ERROR(GetRecoveredState().status());
   const TimePoint deadline = state->term_start_time + TableRecovery::kPeerTimeout;
   while (true) {
     LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
-    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<LostCluster> lost,
-                              FindLostCluster(store_, state->snapshot, etcd_endpoints_));
-    if (!lost) return absl::OkStatus();
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        std::optional<LostCluster> lost,
+        FindLostCluster(store_, state->snapshot, origin_, probe_.ListRunningClusters()));
+    // A later recovery replays the update, and no process is left that could ignore it.
+    if (!lost || (is_blocklist_update && !lost->has_missing_nodes)) return absl::OkStatus();
+    if (!lost->refusal.ok()) {
+      const auto check_shutdown = [&] {
+        return is_shutting_down_ ? absl::UnavailableError("the leader is stopping")
+                                 : leader_.CheckTerm(state->term);
+      };
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          const bool has_probed,
+          probe_.ProbeOnce(lost->table.cluster_id(), state->term, check_shutdown));
+      if (has_probed) {
+        LOCKSTEP_ASSIGN_OR_RETURN(state, leader_.GetState());
+        continue;
+      }
+    }
     if (lost->is_resumable) {
       LOCKSTEP_RETURN_IF_ERROR(OfferClusterTable(*state, std::move(lost->table)));
       return absl::UnavailableError(lost->description);
@@ -137,10 +160,10 @@ absl::StatusOr<uint64_t> TableArchive::RunCommand(const v1::CommandHeader& heade
 
 absl::StatusOr<uint64_t> TableArchive::ApplyCommand(const v1::CommandHeader& header,
                                                     const CommandFunction& command) {
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster());
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(/*is_blocklist_update=*/false));
   if (const auto rollout_id = receipts_.FindRolloutId(header.request_id())) return *rollout_id;
   return leader_.RunCommand(header, [&](TableUpdate& update) {
-    update.GetMutableState().set_command_count(update.GetState().command_count() + 1);
+    RecordCommand(header.request_id(), update.GetMutableState());
     return command(update);
   });
 }
@@ -213,11 +236,11 @@ absl::Status TableArchive::Synchronize() {
   if (table->epoch() > 0) has_seen_epoch_ = true;
   if (MustContinueCluster(*state)) return ContinueCluster(*state);
   if (table->epoch() > 0 && !has_saved_endpoints_) {
-    LOCKSTEP_RETURN_IF_ERROR(SaveEtcdEndpoints(store_, table->cluster_id(), etcd_endpoints_));
+    LOCKSTEP_RETURN_IF_ERROR(SaveClusterOrigin(store_, table->cluster_id(), origin_));
     has_saved_endpoints_ = true;
   }
-  return HasUnsavedChanges(*table, *GetProgress().saved_table) ? SaveTable(table)
-                                                               : absl::OkStatus();
+  if (HasUnsavedChanges(*table, *GetProgress().saved_table)) return SaveTable(table);
+  return table->epoch() > 0 ? probe_.AnswerProbe(table->cluster_id()) : absl::OkStatus();
 }
 
 absl::Status TableArchive::ReadStore(const LeaderState& state) {
@@ -327,8 +350,8 @@ absl::Status TableArchive::ContinueCluster(const LeaderState& state) {
   if (table.controller().recovery_count() > 0 &&
       state.snapshot.now < state.term_start_time + TableRecovery::kPeerTimeout) {
     LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<LostCluster> lost,
-                              FindLostCluster(store_, state.snapshot, etcd_endpoints_));
-    if (lost) return absl::UnavailableError(lost->description);
+                              FindLostCluster(store_, state.snapshot, origin_, {}));
+    if (lost && lost->has_missing_nodes) return absl::UnavailableError(lost->description);
   }
   DetachProcesses(table);
   internal::ControllerState& controller = *table.mutable_controller();

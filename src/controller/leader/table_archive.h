@@ -7,6 +7,8 @@
 #include "absl/synchronization/mutex.h"
 #include "cluster/cluster_identity.h"
 #include "controller/leader/leader.h"
+#include "controller/leader/liveness_probe.h"
+#include "controller/leader/lost_cluster.h"
 #include "controller/leader/receipt_log.h"
 #include "store/store.h"
 
@@ -20,7 +22,7 @@ class TableArchive {
   // `leader` and `store` must outlive the archive. Unless `recovered_cluster_id` is empty, a
   // cluster that has never activated a version continues that one.
   TableArchive(Leader& leader, store::Store& store, std::string recovered_cluster_id,
-               std::vector<std::string> etcd_endpoints);
+               ClusterOrigin origin);
 
   // Returns the leader's state, once that includes what the store has. May read the store.
   absl::StatusOr<LeaderStatePointer> GetRecoveredState();
@@ -30,8 +32,8 @@ class TableArchive {
   absl::Status CheckStoreOwnership();
   // Precedes each command. Fails if the cluster only stands in for one that etcd has lost, and
   // resumes that one if it can; see LostCluster. Blocks for up to TableRecovery::kPeerTimeout, in
-  // which the missing nodes may register.
-  absl::Status CheckNoLostCluster();
+  // which the missing nodes may register, and for a LivenessProbe.
+  absl::Status CheckNoLostCluster(bool is_blocklist_update);
 
   // ApplyCommand, and then WaitForCommands.
   absl::StatusOr<uint64_t> RunCommand(const v1::CommandHeader& header,
@@ -85,7 +87,8 @@ class TableArchive {
   TaskScheduler& scheduler_ = leader_.GetScheduler();
   store::Store& store_;
   const std::string recovered_cluster_id_;
-  const std::vector<std::string> etcd_endpoints_;
+  const ClusterOrigin origin_;
+  LivenessProbe probe_{store_, scheduler_};
   std::atomic<bool> is_shutting_down_ = false;
   // Ends the effect of `recovered_cluster_id_`.
   std::atomic<bool> has_seen_epoch_ = false;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/blocklist/lost_takedowns.h"
 #include "cluster/cluster_identity.h"
 #include "controller/core/core.h"
 #include "controller/core/membership.h"
@@ -19,6 +20,18 @@ using cluster::GetClusterIdentity;
 
 // Each one is a thread and a whole table.
 constexpr size_t kMaxConcurrentFetchCount = 32;
+constexpr uint64_t kSkippedNumberCount = cluster::kSkippedEpochCount * kTableNumbersPerEpoch;
+
+// Returns `table`, or a copy with the same skip if `other` has skipped its epoch.
+cluster::TablePointer AlignEpoch(const cluster::TablePointer& table,
+                                 const internal::RoutingTable& other) {
+  if (!cluster::IsSkippedEpoch(other, table->epoch())) return table;
+  auto aligned = std::make_shared<internal::RoutingTable>(*table);
+  aligned->set_epoch(table->epoch() + cluster::kSkippedEpochCount);
+  aligned->set_number(table->number() + kSkippedNumberCount);
+  aligned->mutable_controller()->set_activation_table_number(aligned->number());
+  return aligned;
+}
 
 auto RankTable(const internal::RoutingTable& table) {
   return std::tuple(table.epoch(), table.controller().command_count(), table.number());
@@ -59,10 +72,14 @@ void TableRecovery::RecordPeerTable(const std::string& address, internal::Routin
   answered_addresses_.insert(address);
   if (table.number() == 0) return;
   const std::string conflicting_id = std::exchange(*table.mutable_conflicting_cluster_id(), "");
-  const uint64_t epoch = table.epoch();
-  Evidence& evidence =
-      RecordTable(std::make_shared<const internal::RoutingTable>(std::move(table)));
-  evidence.peer_epoch = std::max(evidence.peer_epoch, epoch);
+  const bool is_initial = table.is_initial();
+  table.clear_is_initial();
+  const internal::RoutingTable& known = *clusters_[GetClusterIdentity(table)].table;
+  const cluster::TablePointer aligned =
+      AlignEpoch(std::make_shared<const internal::RoutingTable>(std::move(table)), known);
+  Evidence& evidence = RecordTable(aligned);
+  evidence.has_initial_table |= is_initial;
+  if (!is_initial) evidence.peer_epoch = std::max(evidence.peer_epoch, aligned->epoch());
   evidence.holder_addresses.insert(address);
   if (!conflicting_id.empty()) evidence.conflicting_cluster_ids[address] = conflicting_id;
 }
@@ -85,7 +102,11 @@ bool TableRecovery::DiscardPeerTable(const std::string& name, const Reports& rep
     const auto report = reports_by_name.find(name);
     if (report == reports_by_name.end()) return;
     if (report->second->cluster_id() != GetClusterIdentity(*evidence.table)) return;
-    evidence.highest_number = std::max(evidence.highest_number, report->second->table_number());
+    const uint64_t number = report->second->table_number();
+    const bool is_skipped =
+        cluster::IsSkippedEpoch(*evidence.table, number / kTableNumbersPerEpoch);
+    evidence.highest_number =
+        std::max(evidence.highest_number, number + (is_skipped ? kSkippedNumberCount : 0));
   };
   skip_number(reports.nodes);
   skip_number(reports.routers);
@@ -161,10 +182,9 @@ std::string TableRecovery::DescribeWait(const Reports& reports, TimePoint now) c
       FormatNames(names));
 }
 
-std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable(
-    const Reports& reports) const {
-  if (!HasEtcdLostWrites()) return std::nullopt;
+std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable() const {
   const Evidence& best = GetBestCluster();
+  if (!HasEtcdLostWrites() && !MayEtcdHaveLostEpoch()) return std::nullopt;
   internal::RoutingTable table = *best.table;
   internal::ControllerState& state = *table.mutable_controller();
   cluster::SetBlocklistRecord(cluster::GetBlocklistRecord(*best.blocklist_table), table);
@@ -180,12 +200,8 @@ std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable(
   // The epoch of a discarded or corrupt table must not be used for another version.
   const uint64_t lost_epoch = table.number() / kTableNumbersPerEpoch;
   uint64_t epoch = lost_epoch > table.epoch() ? lost_epoch + 1 : table.epoch();
-  // Nor must one that only lost disks had. A silent node may return with a later, acknowledged
-  // epoch, which must then win.
-  if (best.has_stored_table && best.peer_epoch < table.epoch() &&
-      FindSilentNodes(reports).empty()) {
-    epoch += kSkippedEpochCount;
-  }
+  // Nor must one that only lost disks had.
+  if (best.IsEpochUnconfirmed()) epoch += kSkippedEpochCount;
   if (epoch > table.epoch()) {
     table.set_epoch(epoch);
     table.set_number(table.epoch() * kTableNumbersPerEpoch);
@@ -197,11 +213,18 @@ std::optional<internal::RoutingTable> TableRecovery::MakeRecoveredTable(
 TableRecovery::Evidence& TableRecovery::RecordTable(const cluster::TablePointer& table) {
   Evidence& evidence = clusters_[GetClusterIdentity(*table)];
   const internal::ControllerState& state = table->controller();
-  if (RankTable(*table) > RankTable(*evidence.table)) evidence.table = table;
-  if (state.blocklist_sequence() > evidence.blocklist_table->controller().blocklist_sequence()) {
+  const cluster::TablePointer aligned = AlignEpoch(table, *evidence.table);
+  evidence.table = AlignEpoch(evidence.table, *table);
+  if (RankTable(*aligned) > RankTable(*evidence.table)) evidence.table = aligned;
+  // A process reports the takedowns of a history that a restore has lost, and the leader merges
+  // them.
+  const internal::ControllerState& known = evidence.blocklist_table->controller();
+  if (state.blocklist_sequence() > known.blocklist_sequence() &&
+      !cluster::LacksLatestChange(state.blocklist_history(), known.blocklist_history())) {
     evidence.blocklist_table = table;
   }
-  evidence.highest_number = std::max(evidence.highest_number, table->number());
+  evidence.highest_number =
+      std::max({evidence.highest_number, aligned->number(), evidence.table->number()});
   return evidence;
 }
 
@@ -220,6 +243,11 @@ bool TableRecovery::HasEtcdLostWrites() const {
   const Evidence& best = GetBestCluster();
   return best.table->number() > 0 &&
          (best.table != etcd_table_ || best.highest_number > etcd_table_->number());
+}
+
+bool TableRecovery::MayEtcdHaveLostEpoch() const {
+  const Evidence& best = GetBestCluster();
+  return best.has_initial_table && best.IsEpochUnconfirmed();
 }
 
 bool TableRecovery::IsRunningElsewhere(const Reports& reports) const {
@@ -267,7 +295,7 @@ bool TableRecovery::HasNodeAnswered(const Reports& reports) const {
 }
 
 bool TableRecovery::NeedsAllNodes(const Reports& reports, TimePoint now) const {
-  return HasEtcdLostWrites() || now < restart_deadline_ ||
+  return HasEtcdLostWrites() || MayEtcdHaveLostEpoch() || now < restart_deadline_ ||
          (!HasNodeAnswered(reports) && GetBestTable()->epoch() > 0) ||
          (!IsWaitingForStore(now) && !GetBestCluster().has_stored_table);
 }
@@ -276,8 +304,10 @@ std::map<std::string, std::string> TableRecovery::FindPeersAhead(const Reports& 
   const Evidence& best = GetBestCluster();
   internal::RoutingTable known;
   known.set_cluster_id(GetClusterIdentity(*best.table));
-  known.set_epoch(best.table->epoch());
+  known.set_epoch(std::max(best.table->epoch(), best.highest_number / kTableNumbersPerEpoch));
   known.set_number(best.highest_number);
+  // For cluster::IsSkippedEpoch.
+  *known.mutable_controller()->mutable_history() = best.table->controller().history();
   return ListPeersAhead(known, reports);
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/skipped_epochs.h"
 #include "common/status.h"
 #include "controller/core/snapshot.h"
 
@@ -39,9 +40,7 @@ class TableRecovery {
  public:
   static constexpr Duration kStoreTimeout = std::chrono::seconds(5);
   static constexpr Duration kPeerTimeout = std::chrono::seconds(10);
-  // An activation is served before the store has it. A recovery from the store alone skips this
-  // many epochs, far more than the commands that can time out during one outage of the store.
-  static constexpr uint64_t kSkippedEpochCount = 1'000'000;
+  static constexpr uint64_t kSkippedEpochCount = cluster::kSkippedEpochCount;
 
   TableRecovery(cluster::TablePointer etcd_table, TimePoint start_time);
 
@@ -59,7 +58,7 @@ class TableRecovery {
 
   const cluster::TablePointer& GetBestTable() const { return GetBestCluster().table; }
   // Returns the table to commit, or nothing if etcd has lost no write.
-  std::optional<internal::RoutingTable> MakeRecoveredTable(const Reports& reports) const;
+  std::optional<internal::RoutingTable> MakeRecoveredTable() const;
 
  private:
   // What is known of one cluster identity.
@@ -67,8 +66,10 @@ class TableRecovery {
     cluster::TablePointer table = std::make_shared<const internal::RoutingTable>();
     // The table with the latest blocklist.
     cluster::TablePointer blocklist_table = table;
-    // The highest epoch in a table of a node or a router.
+    // The highest epoch in a table of a node or a router, without the initial ones.
     uint64_t peer_epoch = 0;
+    // A process has answered with RoutingTable.is_initial.
+    bool has_initial_table = false;
     uint64_t highest_number = 0;
     std::set<std::string> holder_addresses;
     // By address, for the holders that have found another cluster in their etcd.
@@ -78,6 +79,8 @@ class TableRecovery {
     bool has_stored_table = false;
     bool is_successor = false;
 
+    // The processes that have answered may have lost a later epoch with their disks.
+    bool IsEpochUnconfirmed() const { return has_stored_table && peer_epoch < table->epoch(); }
     bool IsSuperseded() const {
       return !holder_addresses.empty() && conflicting_cluster_ids.size() == holder_addresses.size();
     }
@@ -86,6 +89,8 @@ class TableRecovery {
   Evidence& RecordTable(const cluster::TablePointer& table);
   const Evidence& GetBestCluster() const;
   bool HasEtcdLostWrites() const;
+  // Returns whether etcd may be a backup, although it agrees with the store and the processes.
+  bool MayEtcdHaveLostEpoch() const;
   // Returns whether the best cluster answers from processes that have not registered in this etcd,
   // and lists no node that has. The data directory of a former member may have led to it.
   bool IsRunningElsewhere(const Reports& reports) const;

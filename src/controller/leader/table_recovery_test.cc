@@ -37,7 +37,7 @@ StoredTable MakeStoredTable(const RoutingTable& table) {
 }
 
 RoutingTable GetRecoveredTable(const TableRecovery& recovery) {
-  return recovery.MakeRecoveredTable({}).value_or(RoutingTable());
+  return recovery.MakeRecoveredTable().value_or(RoutingTable());
 }
 
 TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStoreAndOneNode) {
@@ -48,7 +48,7 @@ TEST(TableRecoveryTest, AnOrdinaryElectionWaitsOnlyForTheStoreAndOneNode) {
   EXPECT_THAT(recovery.DescribeWait({}, kOverdueTime), HasSubstr("nodes a, b, c"));
   recovery.RecordPeerTable("b", MakeTable(2, 5, 20));
   EXPECT_EQ(recovery.DescribeWait({}, kStartTime), "");
-  EXPECT_FALSE(recovery.MakeRecoveredTable({}));
+  EXPECT_FALSE(recovery.MakeRecoveredTable());
 }
 
 TEST(TableRecoveryTest, TheFirstNodeAfterAnOutageOfAllDoesNotDecideAlone) {
@@ -118,16 +118,29 @@ TEST(TableRecoveryTest, SkipsTheEpochOfACorruptRecord) {
   EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 5);
 }
 
-TEST(TableRecoveryTest, SkipsEpochsOnlyIfEveryNodeLacksTheStoredOne) {
+TEST(TableRecoveryTest, SkipsEpochsOnlyIfNoProcessHasTheStoredOne) {
   TableRecovery recovery = StartRecovery(MakeTable(1, 1, 10));
   recovery.RecordStoredTable(MakeStoredTable(MakeTable(2, 5, 10)));
   recovery.RecordPeerTable("a", {});
   recovery.RecordPeerTable("b", MakeTable(1, 1, 10));
-  EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2);
+  EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2 + TableRecovery::kSkippedEpochCount);
   recovery.RecordPeerTable("c", {});
   EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2 + TableRecovery::kSkippedEpochCount);
   recovery.RecordPeerTable("router", MakeTable(2, 4, 5));
   EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2);
+}
+
+TEST(TableRecoveryTest, ATableWithASkippedEpochWinsUntilTheNextActivation) {
+  constexpr uint64_t kSkip = TableRecovery::kSkippedEpochCount;
+  for (const uint64_t activation_epoch : {uint64_t{2}, 2 + kSkip}) {
+    RoutingTable table = MakeTable(2 + kSkip, 5, 10);
+    table.mutable_controller()->add_history()->set_epoch(activation_epoch);
+    TableRecovery recovery = StartRecovery(table);
+    recovery.RecordStoredTable(MakeStoredTable(table));
+    recovery.RecordPeerTable("a", table);
+    recovery.RecordPeerTable("b", MakeTable(3, 6, 10));
+    EXPECT_EQ(GetRecoveredTable(recovery).epoch(), activation_epoch == 2 ? 3 + kSkip : 0);
+  }
 }
 
 TEST(TableRecoveryTest, TheClusterOfMostProcessesReplacesOneWithoutAnEpoch) {
@@ -146,7 +159,7 @@ TEST(TableRecoveryTest, TheClusterOfMostProcessesReplacesOneWithoutAnEpoch) {
 TEST(TableRecoveryTest, NoOtherClusterReplacesOneWithAnEpoch) {
   TableRecovery recovery = StartRecovery(MakeTable(1, 1, 1));
   recovery.RecordPeerTable("a", MakeTable(9, 9, 9, "other"));
-  EXPECT_FALSE(recovery.MakeRecoveredTable({}));
+  EXPECT_FALSE(recovery.MakeRecoveredTable());
 }
 
 }  // namespace
