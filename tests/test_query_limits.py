@@ -319,6 +319,20 @@ def call_batch_method(process, method, requests):
     return search_pb2.BatchSearchResponse.FromString(call(batch, timeout=60)).responses
 
 
+@pytest.mark.slow
+def test_filters_of_a_batch_are_reserved_once(store, start_cluster):
+    vectors = make_vectors(100)
+    tags = [["caf\u00e9"] if row == 7 else [] for row in range(len(vectors))]
+    build_version(store, vectors, "exact", tags=tags)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    tag_filter = {"any_of": ["cafe\u0301", *(f"brand={index}" for index in range(259))]}
+    request = make_request(vectors[0], k=300, filter=tag_filter, timeout_ms=60_000)
+    router = cluster.routers[0]
+    responses = call_batch_method(router, "SearchService/BatchSearch", [request] * 10_000)
+    assert [list(response.ids) for response in responses] == [[7]] * 10_000
+
+
 def test_exact_search_omits_string_ids_that_spell_numbers(store, start_cluster):
     first_number = 2**63
     vectors = make_vectors(1000)

@@ -31,6 +31,10 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
                                      : post_large_task_)(std::bind_front(step, shared_from_this()));
   }
 
+  absl::Status ReserveMemory() {
+    return CountRefusal(job_.protocol, RefusalReason::kMemoryLimit, memory_.Resize(size_bytes_));
+  }
+
   absl::Status PrepareCall() {
     SearchCall& call = job_.call;
     if (*call.is_cancelled) return absl::CancelledError("the client cancelled the call");
@@ -51,20 +55,16 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
         if (const std::string_view id = TrimText(text); id.size() < text.size())
           text = std::string(id);
       }
-      if (request.has_filter()) {
-        request.mutable_filter()->DiscardUnknownFields();
-        // For `normalized_tags_`.
-        size_bytes_ += request.filter().SpaceUsedLong();
-      }
+      if (request.has_filter()) request.mutable_filter()->DiscardUnknownFields();
       size_bytes_ += kResponseBytes + request.k() * (kHitBytes + job_.encoded_hit_bytes);
     }
-    LOCKSTEP_RETURN_IF_ERROR(
-        CountRefusal(job_.protocol, RefusalReason::kMemoryLimit, memory_.Resize(size_bytes_)));
+    LOCKSTEP_RETURN_IF_ERROR(ReserveMemory());
     for (const v1::SearchRequest& request : call.batch.requests()) {
       if (*call.is_cancelled) return absl::CancelledError("the client cancelled the call");
-      normalized_tags_.push_back(cluster::NormalizeFilterTags(request.filter()));
+      size_bytes_ += cluster::AddTagReplacements(request.filter(), tag_replacements_);
+      LOCKSTEP_RETURN_IF_ERROR(ReserveMemory());
     }
-    call.normalized_tags = normalized_tags_;
+    call.tag_replacements = &tag_replacements_;
     return absl::OkStatus();
   }
 
@@ -76,7 +76,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     // `on_finish` keeps this object alive, and no other thread uses it until then.
     call.reserve_response_bytes = [this](size_t encoded_bytes) {
       size_bytes_ = std::max(size_bytes_, kStringExpansionFactor * encoded_bytes);
-      return CountRefusal(job_.protocol, RefusalReason::kMemoryLimit, memory_.Resize(size_bytes_));
+      return ReserveMemory();
     };
     call.on_finish = [this, self = shared_from_this()](const absl::Status& status,
                                                        v1::BatchSearchResponse& responses) {
@@ -90,7 +90,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
   // The connection takes over the reservation of the encoded response.
   void FinishJob() {
     job_.call.batch = {};
-    normalized_tags_.clear();
+    tag_replacements_.clear();
     absl::StatusOr<std::string> response = std::string();
     if (status_.ok()) {
       response = job_.encode_response(responses_);
@@ -108,7 +108,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
   const TaskPoster post_large_task_;
   MemoryReservation memory_;
   size_t size_bytes_ = 0;
-  std::vector<index::TagFilter> normalized_tags_;
+  cluster::TagReplacements tag_replacements_;
   std::shared_ptr<const void> blocklist_guard_;
   absl::Status status_;
   v1::BatchSearchResponse responses_;

@@ -219,22 +219,21 @@ void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
   const SearchCall& call = pinned.call;
   const int index = pinned.GetNextRequestIndex();
   const bool is_repeated = pinned.started_count++ >= pinned.GetRoutedCount();
-  runner_.StartQuery(
-      {.call = &pinned,
-       .request_index = index,
-       .request = &call.batch.requests(index),
-       .response = is_repeated ? pinned.responses.mutable_responses(index)
-                               : pinned.responses.add_responses(),
-       .routes = pinned.routes.get(),
-       .version = pinned.choices[index].version,
-       .vector = pinned.choices[index].vector,
-       .start_time = call.is_batch ? now : call.arrival_time,
-       .dispatch_time = now,
-       .deadline = GetQueryDeadline(call, index, now),
-       .may_restart = pinned.restart_count < kMaxRestartCount,
-       .is_bulk = pinned.is_bulk,
-       .blocklist_routes = pinned.blocklist_routes.get(),
-       .normalized_tags = call.normalized_tags.empty() ? nullptr : &call.normalized_tags[index]});
+  runner_.StartQuery({.call = &pinned,
+                      .request_index = index,
+                      .request = &call.batch.requests(index),
+                      .response = is_repeated ? pinned.responses.mutable_responses(index)
+                                              : pinned.responses.add_responses(),
+                      .routes = pinned.routes.get(),
+                      .version = pinned.choices[index].version,
+                      .vector = pinned.choices[index].vector,
+                      .start_time = call.is_batch ? now : call.arrival_time,
+                      .dispatch_time = now,
+                      .deadline = GetQueryDeadline(call, index, now),
+                      .may_restart = pinned.restart_count < kMaxRestartCount,
+                      .is_bulk = pinned.is_bulk,
+                      .blocklist_routes = pinned.blocklist_routes.get(),
+                      .tag_replacements = call.tag_replacements});
 }
 
 void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/query_filter.h"
 #include "index/ivf/sharding/hit_predictor.h"
 #include "index/query_planner.h"
 #include "index/types.h"
@@ -44,8 +45,8 @@ struct QueryTask {
   bool is_bulk = false;
   // If not null, newer routes whose blocklist replaces that of `routes`.
   const Routes* blocklist_routes = nullptr;
-  // If not null, the result of NormalizeFilterTags for the request.
-  const index::TagFilter* normalized_tags = nullptr;
+  // See SearchCall::tag_replacements.
+  const cluster::TagReplacements* tag_replacements = nullptr;
 
   const Routes& GetBlocklistRoutes() const {
     return blocklist_routes ? *blocklist_routes : *routes;

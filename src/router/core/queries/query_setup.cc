@@ -65,9 +65,8 @@ void UpdateFilter(Query& query) {
                                                    : internal::AttributeQuery::default_instance();
   query.has_filter = request.has_filter() || !attributes.full_groups().empty();
   if (!query.has_filter) return;
-  const index::TagFilter* tags = query.task.normalized_tags;
   query.filter = cluster::MakeIndexFilter(
-      tags != nullptr ? *tags : cluster::NormalizeFilterTags(request.filter()), attributes);
+      cluster::NormalizeFilterTags(request.filter(), query.task.tag_replacements), attributes);
 }
 
 }  // namespace
