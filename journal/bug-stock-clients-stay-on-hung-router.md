@@ -16,3 +16,10 @@ leaves with `round_robin`, after 11 s, because it permits no keepalive interval 
 hedging or a local router avoids that.
 
 **Tests.** `test_stock_grpc_client_leaves_a_paused_router` and `test_go_client_leaves_a_paused_router`.
+
+## On a slow link
+
+A tester of the router found that these options failed a response of 11 MB at 20 Mbit/s with `ping timeout`. The
+acknowledgement of a ping waited behind up to 4 MB in the router's socket and 1 MiB in its write buffer. A client connection
+now leaves at most 128 KiB unsent in the kernel, and its parts grow beyond 64 KiB only while each is written in 20 ms. A large
+response costs more system calls. `test_ping_overtakes_a_large_response` shows it.

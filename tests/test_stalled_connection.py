@@ -5,6 +5,7 @@ import json
 import select
 import socket
 import socketserver
+import struct
 import threading
 import time
 
@@ -12,6 +13,8 @@ import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
+from harness.search import make_request
+from lockstep.v1 import search_pb2
 
 STALL_DELAY_S = 1
 # The client closes the connection after 3 s of silence.
@@ -88,3 +91,56 @@ def test_cpp_client_recovers_from_a_stalled_connection(cluster, tmp_path):
     assert {request["code"] for request in requests if request["send_time"] > recovery_time} == {
         "OK"
     }
+
+
+def make_http2_frame(frame_type, flags, stream_id, payload):
+    return struct.pack(">IBI", len(payload) << 8 | frame_type, flags, stream_id) + payload
+
+
+def test_ping_overtakes_a_large_response(cluster):
+    """Keepalive closes a slow connection on which many bytes precede a ping's acknowledgement."""
+    data_type, headers_type, settings_type, ping_type, window_update_type = 0, 1, 4, 6, 8
+    request = make_request(make_queries(1)[0], k=1000, timeout_ms=60_000)
+    batch = search_pb2.BatchSearchRequest(requests=[request] * 600).SerializeToString()
+    body = struct.pack(">BI", 0, len(batch)) + batch
+    headers = [b":method", b"POST", b":scheme", b"http", b":authority", b"router", b":path"]
+    headers += [b"/lockstep.v1.SearchService/BatchSearch", b"content-type", b"application/grpc"]
+    # HPACK literals: a zero byte precedes each name, and the length each string.
+    block = b"".join(
+        bytes([len(text)] if index % 2 else [0, len(text)]) + text
+        for index, text in enumerate(headers)
+    )
+    host, port = cluster.routers[0].grpc_address.split(":")
+    with socket.socket() as connection, connection.makefile("rb") as stream:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        connection.settimeout(60)
+        connection.connect((host, int(port)))
+
+        def read_until(expected_type):
+            """Returns the number of bytes before the next frame of expected_type."""
+            byte_count = 0
+            while True:
+                prefix, _, _ = struct.unpack(">IBI", stream.read(9))
+                payload = stream.read(prefix >> 8)
+                if prefix & 0xFF == expected_type:
+                    return byte_count
+                byte_count += len(payload)
+
+        connection.sendall(
+            b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+            + make_http2_frame(settings_type, 0, 0, struct.pack(">HI", 4, 1 << 30))
+            + make_http2_frame(window_update_type, 0, 0, struct.pack(">I", 1 << 30))
+        )
+        read_until(settings_type)
+        connection.sendall(
+            make_http2_frame(settings_type, 1, 0, b"") + make_http2_frame(headers_type, 4, 1, block)
+        )
+        for offset in range(0, len(body), 16_384):
+            is_last = offset + 16_384 >= len(body)
+            connection.sendall(make_http2_frame(data_type, is_last, 1, body[offset:][:16_384]))
+        read_until(data_type)
+        # The router fills its buffers, and later reads the ping.
+        time.sleep(0.5)
+        connection.sendall(make_http2_frame(ping_type, 0, 0, bytes(8)))
+        time.sleep(0.5)
+        assert read_until(ping_type) < 1 << 20

@@ -22,6 +22,11 @@ constexpr Duration kMaxReadPause = std::chrono::milliseconds(5);
 // A longer output is written in parts, with a pause in which the event loop does other work.
 constexpr size_t kMaxWriteBytes = 1 << 20;
 constexpr Duration kWritePause = std::chrono::microseconds(250);
+// A ping's acknowledgement follows the output that is unsent, in the kernel and in the current
+// part, and gRPC clients close the connection if it is late. Parts therefore grow only on a fast
+// link.
+constexpr int kMaxUnsentBytes = 128 << 10;
+constexpr Duration kMaxFastWriteTime = std::chrono::milliseconds(20);
 // Longer than a round trip: the time for the client to learn of a shutdown.
 constexpr Duration kShutdownDelay = std::chrono::milliseconds(250);
 
@@ -31,6 +36,7 @@ void ConfigureSocket(asio::ip::tcp::socket& socket) {
     setsockopt(socket.native_handle(), level, name, &value, sizeof value);
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
@@ -135,11 +141,11 @@ void ClientConnection::ScheduleWrite() {
 absl::Status ClientConnection::FillOutput() {
   output_.clear();
   LOCKSTEP_RETURN_IF_ERROR(session_->TakeOutput(output_, MemoryReservation::kUnitBytes));
-  if (output_.size() < MemoryReservation::kUnitBytes ||
+  if (output_.size() < MemoryReservation::kUnitBytes || output_.size() >= max_part_bytes_ ||
       !output_memory_.Resize(2 * kMaxWriteBytes).ok()) {
     return absl::OkStatus();
   }
-  const absl::Status status = session_->TakeOutput(output_, kMaxWriteBytes);
+  const absl::Status status = session_->TakeOutput(output_, max_part_bytes_);
   output_memory_.Shrink(output_.capacity());
   return status;
 }
@@ -158,8 +164,11 @@ void ClientConnection::WriteOutput() {
       asio::async_write(
           stream, asio::buffer(output_),
           [](const error_code& error, size_t) { return error ? 0 : 2 * kMaxWriteBytes; },
-          [this, self = shared_from_this()](const error_code& error, size_t byte_count) {
+          [this, self = shared_from_this(), start_time = Clock::now()](const error_code& error,
+                                                                       size_t byte_count) {
             if (error) return CloseSocket();
+            const bool is_fast = Clock::now() - start_time <= kMaxFastWriteTime;
+            max_part_bytes_ = is_fast ? std::min(kMaxWriteBytes, 2 * byte_count) : 0;
             if (byte_count < kMaxWriteBytes) return WriteOutput();
             SetTimer(write_timer_, kWritePause, &ClientConnection::WriteOutput);
           });
@@ -167,7 +176,7 @@ void ClientConnection::WriteOutput() {
   }
   if (!session_->IsFinished()) {
     is_writing_ = false;
-    if (output_.capacity() >= kMaxWriteBytes) FreeOutput();
+    if (output_.capacity() > 2 * MemoryReservation::kUnitBytes) FreeOutput();
     return;
   }
   is_closing_ = true;

@@ -73,6 +73,8 @@ class ClientConnection final : public std::enable_shared_from_this<ClientConnect
   std::unique_ptr<char[]> input_;  // NOLINT(modernize-avoid-c-arrays)
   std::string output_;
   MemoryReservation output_memory_;
+  // The size of the next part of a long output, if that exceeds MemoryReservation::kUnitBytes.
+  size_t max_part_bytes_ = 0;
   TimePoint last_query_time_;
   // Spent on input other than valid queries, since the last such query or pause.
   Duration unproductive_time_{};
