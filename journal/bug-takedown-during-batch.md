@@ -27,5 +27,7 @@ later answered from the replies that it already had. A call that spans 2 s witho
 announce the nodes' list, which repeats the other requests if needed; without a node the call fails. While calls run, a router pings
 nodes after 500 ms of silence. A query whose timeout passed during the pause now fails.
 
-No router can exclude a pause between its last check and its write. One that had lost its lease before also misses a pause below 2 s.
 `EngineTakedownTest.RepliesFromBeforeAPauseReturnNoBlockedItem` and `RouterThatIsCutOffSendsNoPartialAnswer` show the fix.
+
+That fix always repeated the first request, and a tester of the router saw a batch fail because its timeout had passed. The request with
+the latest deadline is now repeated. `EngineTakedownTest.PauseRepeatsNoRequestWhoseTimeoutHasPassed` shows it.

@@ -1,6 +1,7 @@
 #include "router/core/engine.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/cluster_hash.h"
 #include "router/core/calls/call_cost.h"
@@ -368,8 +369,11 @@ void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
   // The replies to any repeated request announce the nodes' current blocklist.
   if (std::exchange(pinned.needs_new_reply, false) &&
       pinned.finished_count == pinned.GetQueryCount()) {
-    pinned.response_bytes -= CountResponseBytes(pinned, 0);
-    pinned.repeated_indexes.push_back(0);
+    const int index = std::ranges::max(
+        std::views::iota(0, pinned.GetRoutedCount()), {},
+        [&](int candidate) { return GetQueryDeadline(pinned.call, candidate, now); });
+    pinned.response_bytes -= CountResponseBytes(pinned, index);
+    pinned.repeated_indexes.push_back(index);
   }
   if (pinned.finished_count == pinned.GetQueryCount()) {
     if (pinned.call.blocklist_guard != nullptr)

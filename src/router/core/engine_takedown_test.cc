@@ -127,6 +127,19 @@ TEST(EngineTakedownTest, RepliesFromBeforeAPauseReturnNoBlockedItem) {
   }
 }
 
+TEST(EngineTakedownTest, PauseRepeatsNoRequestWhoseTimeoutHasPassed) {
+  FakeCluster cluster;
+  v1::SearchRequest request = MakeRequest(5);
+  request.set_timeout_ms(30'000);
+  std::vector requests(1000, request);
+  requests.front().set_timeout_ms(1000);
+  const CallResult& result = cluster.StartCall(requests);
+  cluster.AdvanceTime(20ms);
+  ASSERT_FALSE(result.is_finished);
+  cluster.PauseRouter(2300ms);
+  ASSERT_OK(cluster.WaitForCall(result).status);
+}
+
 TEST(EngineTakedownTest, RouterThatIsCutOffSendsNoPartialAnswer) {
   for (const bool is_cut_off : {false, true}) {
     FakeCluster cluster;

@@ -89,6 +89,8 @@ class FakeCluster final : private NodeTransport {
                                          Duration duration);
   TimePoint GetTime() const { return now_; }
   void AdvanceTime(Duration duration);
+  // Advances the time without running the events and timers that become due.
+  void PauseRouter(Duration duration) { now_ += duration; }
   void ScheduleEvent(Duration delay, std::function<void()> event);
 
   // Returns the true answer's ids.
