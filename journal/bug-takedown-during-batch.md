@@ -31,3 +31,23 @@ nodes after 500 ms of silence. A query whose timeout passed during the pause now
 
 That fix always repeated the first request, and a tester of the router saw a batch fail because its timeout had passed. The request with
 the latest deadline is now repeated. `EngineTakedownTest.PauseRepeatsNoRequestWhoseTimeoutHasPassed` shows it.
+
+## A router without a lease
+
+A tester of the router paused one while it encoded 3 million hits. The nodes confirmed a takedown in its place, and the response with the
+item started 2.7 s later. A router that had lost its lease earlier needed only a slow encoding, or a pause below 2 s.
+
+**Fix.** A call with a large response stays in the engine while it is encoded, so it still hears the nodes. If the encoding took over
+1 s, the call is checked again, and encoded again if a request was repeated. A response thus rests on a frame that is at most 3 s old, and
+a takedown waits that long after the nodes have confirmed for a known router.
+
+**Cost.** Up to 2 ms for each response above 2 MiB, and a second encoding after a takedown or a pause. A takedown takes 3 s more while
+a known router has no lease.
+
+**Tests.** `EngineTakedownTest.SlowlyEncodedResponsesAreCheckedAgain`, `test_router_that_is_paused_while_it_encodes_omits_the_item` and
+`test_router_without_a_lease_omits_the_item_after_a_short_pause`.
+
+**Open.** A takedown cannot wait for a router that no leader has seen, unless every takedown takes 3 s. A shorter limit in the router only
+narrows the window, because a pause after a node's reply can be as short as the command.
+`test_unknown_router_omits_the_item_after_a_short_pause` shows it. No router can exclude a pause between its last check and its write,
+which for a small response includes the encoding. A client cannot tell that from a delay in the network.

@@ -1,6 +1,7 @@
 #include "controller/admin/blocklist_confirmation.h"
 
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/blocklist/blocklist_lag.h"
 #include "controller/core/blocklist_confirmations.h"
 
 namespace lockstep::controller {
@@ -25,6 +26,13 @@ absl::StatusOr<v1::UpdateBlocklistResponse> WaitForBlocklistConfirmation(
   };
   LOCKSTEP_RETURN_IF_ERROR(leader.WaitForState(kConfirmationTimeout, is_confirmed).status());
   if (!confirmations.IsComplete()) return absl::AbortedError(confirmations.DescribeUnconfirmed());
+
+  const auto have_routers_confirmed = [&](const LeaderState& state) {
+    confirmations.RecordSnapshot(state.snapshot);
+    return !confirmations.ReliesOnNodes();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      leader.WaitForState(cluster::kMaxBlocklistLag, have_routers_confirmed).status());
 
   // A router that no leader has seen yet relies on the nodes.
   const auto have_nodes_confirmed = [&](const LeaderState& state) {

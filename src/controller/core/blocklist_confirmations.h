@@ -23,6 +23,8 @@ class BlocklistConfirmations {
 
   // Returns whether the routers with a lease apply the change, and no other returns an added id.
   bool IsComplete() const;
+  // Returns whether the change adds ids, and a known router has not confirmed it.
+  bool ReliesOnNodes() const { return adds_ids_ && !routers_.empty(); }
   // Returns whether the change adds ids, and a node with a lease has not confirmed it.
   bool AwaitsLiveNodes(const Snapshot& snapshot) const;
   // Requires !IsComplete().

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/blocklist/blocklist_lag.h"
 #include "cluster/cluster_hash.h"
 #include "router/core/calls/call_cost.h"
 
@@ -21,9 +22,11 @@ constexpr int kMaxRestartCount = 4;
 constexpr Duration kMaxCatchUpDuration = std::chrono::seconds(1);
 constexpr Duration kSurveyCheckInterval = std::chrono::milliseconds(5);
 constexpr Duration kGuardCheckInterval = std::chrono::milliseconds(5);
-// Less than the time after which a router's lease can expire, and the nodes can confirm a takedown
-// in its place.
-constexpr Duration kContactTimeout = std::chrono::seconds(2);
+constexpr Duration kEncodingPollInterval = std::chrono::milliseconds(2);
+// A response whose encoding took longer is checked against the blocklist again.
+constexpr Duration kMaxUncheckedDuration = std::chrono::seconds(1);
+// The nodes may confirm a takedown in the place of a router that has had no frame for this long.
+constexpr Duration kContactTimeout = cluster::kMaxBlocklistLag - kMaxUncheckedDuration;
 constexpr Duration kContactPingInterval = kContactTimeout / 4;
 // Per Statistics, so that a stall does not flood the log.
 constexpr size_t kMaxSlowQueryCount = 4;
@@ -267,6 +270,7 @@ void Engine::RunDueWork(TimePoint now) {
   monitor_.CheckNodes(now);
   DetectContactLoss(now);
   KeepContact(now);
+  PollEncodings(now);
   CheckBlocklistGuards(now);
   if (now >= wait_end_) RouteWaitingCalls(now);
   for (const auto& [pinned, status] : bulk_window_.ListAbandonedCalls(now)) {
@@ -376,13 +380,38 @@ void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
     pinned.repeated_indexes.push_back(index);
   }
   if (pinned.finished_count == pinned.GetQueryCount()) {
-    if (pinned.call.blocklist_guard != nullptr)
-      *pinned.call.blocklist_guard = AcquireBlocklistGuard();
-    return FinishCall(pinned, absl::OkStatus(), now);
+    return ReleaseResponses(pinned, now);
   }
+  pinned.encoding_time.reset();
+  if (pinned.call.blocklist_guard != nullptr) pinned.call.blocklist_guard->reset();
   while (!pinned.is_bulk && pinned.started_count < pinned.GetQueryCount()) {
     StartNextQuery(pinned, now);
   }
+}
+
+void Engine::ReleaseResponses(PinnedCall& pinned, TimePoint now) {
+  const SearchCall& call = pinned.call;
+  if (call.blocklist_guard != nullptr) *call.blocklist_guard = AcquireBlocklistGuard();
+  if (pinned.encoding_time || !call.start_encoding || !call.start_encoding(pinned.responses)) {
+    return FinishCall(pinned, absl::OkStatus(), now);
+  }
+  pinned.encoding_time = now;
+  encoding_calls_.push_back(&pinned);
+  encoding_poll_time_ = std::min(encoding_poll_time_, now + kEncodingPollInterval);
+}
+
+void Engine::PollEncodings(TimePoint now) {
+  if (now < encoding_poll_time_) return;
+  for (PinnedCall* pinned : std::exchange(encoding_calls_, {})) {
+    if (!pinned->call.poll_encoding(pinned->responses)) {
+      encoding_calls_.push_back(pinned);
+    } else if (pinned->encoding_time > now - kMaxUncheckedDuration) {
+      FinishCall(*pinned, absl::OkStatus(), now);
+    } else {
+      CompleteCall(*pinned, now);
+    }
+  }
+  encoding_poll_time_ = encoding_calls_.empty() ? TimePoint::max() : now + kEncodingPollInterval;
 }
 
 // The node of a server shares its router's faults, and so confirms no takedown in its place.
@@ -463,6 +492,7 @@ void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
   reply_window_.ReleaseBytes(pinned);
   pinned.started_count = pinned.finished_count = pinned.unchecked_count = 0;
   pinned.needs_new_reply = false;
+  if (std::exchange(pinned.encoding_time, std::nullopt)) std::erase(encoding_calls_, &pinned);
   pinned.error = absl::OkStatus();
   const auto count = pinned_counts_.find(pinned.routes->table->number());
   if (--count->second == 0) {
@@ -534,10 +564,10 @@ void Engine::FailCalls(const absl::Status& status, TimePoint now) {
 }
 
 TimePoint Engine::GetWakeTime() {
-  return std::min({runner_.GetRounds().GetWakeTime(), monitor_.GetCheckTime(),
-                   outbox_.GetFlushTime(), wait_end_, tracker_.GetWakeTime(),
-                   bulk_window_.GetWakeTime(), admission_.GetWakeTime(),
-                   reply_window_.GetWakeTime(), GetContactPingTime(), guard_check_time_});
+  return std::min(
+      {runner_.GetRounds().GetWakeTime(), monitor_.GetCheckTime(), outbox_.GetFlushTime(),
+       wait_end_, tracker_.GetWakeTime(), bulk_window_.GetWakeTime(), admission_.GetWakeTime(),
+       reply_window_.GetWakeTime(), GetContactPingTime(), guard_check_time_, encoding_poll_time_});
 }
 
 EngineStatus Engine::GetStatus() const {

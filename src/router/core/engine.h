@@ -81,6 +81,9 @@ class Engine {
   // Finishes a call whose queries have all succeeded, or repeats those whose responses hold an item
   // that has been blocked since their start.
   void CompleteCall(PinnedCall& pinned, TimePoint now);
+  // Finishes a call whose responses have passed the blocklist check, or starts their encoding.
+  void ReleaseResponses(PinnedCall& pinned, TimePoint now);
+  void PollEncodings(TimePoint now);
   // Fails the call with the error of its first failed request, once the earlier ones have ended.
   void FailCallIfDecided(PinnedCall& pinned, TimePoint now);
   // Sets PinnedCall::needs_new_reply if no frame has arrived for too long.
@@ -135,6 +138,9 @@ class Engine {
   // See SearchCall::blocklist_guard. By the sequence number of the blocklist.
   std::map<uint64_t, std::weak_ptr<const void>> blocklist_guards_;
   TimePoint guard_check_time_ = TimePoint::max();
+  // The running calls whose responses another thread has.
+  std::vector<PinnedCall*> encoding_calls_;
+  TimePoint encoding_poll_time_ = TimePoint::max();
   uint64_t status_revision_ = 0;
   // RecordPreviousVersionUse does nothing before this time.
   TimePoint next_use_record_time_;

@@ -102,6 +102,58 @@ TEST(EngineTakedownTest, ConfirmsNoBlocklistBeforeEarlierResponsesAreSent) {
   EXPECT_NE(cluster.engine.GetStatusRevision(), revision);
 }
 
+TEST(EngineTakedownTest, SlowlyEncodedResponsesAreCheckedAgain) {
+  enum class Event : uint8_t { kNone, kTakedown, kTakedownOnNodes, kTakedownDuringPause };
+  for (const Event event :
+       {Event::kNone, Event::kTakedown, Event::kTakedownOnNodes, Event::kTakedownDuringPause}) {
+    SCOPED_TRACE(static_cast<int>(event));
+    FakeCluster cluster;
+    const std::vector<uint64_t> expected_ids =
+        event == Event::kNone ? cluster.SearchByBruteForce("v1", 5) : ListIdsAfterBest(cluster, 5);
+    const uint64_t best_id = cluster.SearchByBruteForce("v1", 1).front();
+    absl::Status status = absl::UnknownError("the call has not finished");
+    v1::BatchSearchResponse encoded;
+    int encoding_count = 0;
+    SearchCall call = {.is_batch = true, .arrival_time = cluster.GetTime()};
+    for (int index = 0; index < 20; ++index) *call.batch.add_requests() = MakeRequest(5);
+    call.start_encoding = [&](v1::BatchSearchResponse& responses) {
+      encoded = std::exchange(responses, {});
+      ++encoding_count;
+      return true;
+    };
+    call.poll_encoding = [&,
+                          end_time = cluster.GetTime() + 3s](v1::BatchSearchResponse& responses) {
+      if (cluster.GetTime() >= end_time) responses = encoded;
+      return cluster.GetTime() >= end_time;
+    };
+    call.on_finish = [&](const absl::Status& result, v1::BatchSearchResponse&) { status = result; };
+    cluster.engine.StartCall(std::move(call), cluster.GetTime());
+    cluster.engine.RunDueWork(cluster.GetTime());
+    cluster.AdvanceTime(100ms);
+    ASSERT_EQ(encoding_count, 1);
+
+    if (event == Event::kTakedown) {
+      cluster.blocked_ids = {best_id};
+      cluster.PublishTable();
+    } else if (event != Event::kNone) {
+      for (FakeNode& node : cluster.nodes) {
+        node.blocklist_sequence = 1;
+        node.edit_reply = [&](const internal::SubQuery&, internal::SubReply& reply) {
+          if (std::ranges::count(reply.ids(), best_id) > 0) reply.add_blocked_ids(best_id);
+        };
+      }
+    }
+    if (event == Event::kTakedownDuringPause) cluster.PauseRouter(3s);
+    cluster.AdvanceTime(4s);
+    ASSERT_OK(status);
+    EXPECT_EQ(encoding_count, event == Event::kNone ? 1 : 2);
+    ASSERT_EQ(encoded.responses_size(), 20);
+    for (const v1::SearchResponse& response : encoded.responses()) {
+      EXPECT_EQ(ListIds(response), expected_ids);
+    }
+  }
+}
+
 TEST(EngineTakedownTest, RepliesFromBeforeAPauseReturnNoBlockedItem) {
   for (const int request_count : {1, 4}) {
     FakeCluster cluster;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "router/core/calls/request_checks.h"
@@ -29,6 +30,8 @@ struct PinnedCall {
   // The router has lost contact with the nodes since the call began, so the frames that it has read
   // may precede a takedown.
   bool needs_new_reply = false;
+  // The start of the encoding of the responses as they are now. See SearchCall::start_encoding.
+  std::optional<TimePoint> encoding_time;
   // Of queries: the requests, and then those of `repeated_indexes`.
   int started_count = 0;
   int finished_count = 0;

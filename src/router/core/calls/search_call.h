@@ -34,6 +34,11 @@ struct SearchCall {
   // If set, receives a reference before on_finish, for a response that is not sent at once. The
   // router confirms no later blocklist until any thread has released it.
   std::shared_ptr<const void>* blocklist_guard = nullptr;
+  // If set, called when the responses have passed the blocklist check. It returns true if it has
+  // taken them for another thread to encode. The call then runs on, and `poll_encoding` is called
+  // until it has put them back and returned true. A later takedown may repeat these steps.
+  std::function<bool(v1::BatchSearchResponse&)> start_encoding;
+  std::function<bool(v1::BatchSearchResponse&)> poll_encoding;
   // If set, called with the encoded size of a batch's responses as string ids or attributes add to
   // it. An error fails the call.
   std::function<absl::Status(size_t)> reserve_response_bytes;

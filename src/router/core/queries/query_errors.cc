@@ -37,7 +37,7 @@ absl::Status MakeDeadlineError(const Query& query) {
   }
   return absl::DeadlineExceededError(
       fmt::format("the deadline passed after {} without an answer from {}",
-                  FormatDuration(query.task.deadline - query.task.start_time),
+                  FormatDuration(std::max(Duration(), query.task.deadline - query.task.start_time)),
                   DescribeShards(query, std::move(shards))));
 }
 
