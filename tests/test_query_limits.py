@@ -161,6 +161,26 @@ def test_large_attributes_are_fetched_in_parts(store, start_cluster):
     assert router.get_metric("lockstep_router_sub_queries_total") >= 10
 
 
+def test_short_attributes_take_few_fetches(store, start_cluster):
+    values = [str(row).ljust(20, "x") for row in range(10_000)]
+    attributes = {f"text{index}": values for index in range(16)}
+    vectors = make_vectors(len(values))
+    build_version(store, vectors, "exact", attributes=attributes)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    cluster.routers[0].restart("--hedging=off")
+
+    def count_sub_queries():
+        return cluster.nodes[0].get_metric("lockstep_node_sub_queries_total")
+
+    earlier_count = count_sub_queries()
+    with connect(cluster) as client:
+        answer = client.search(vectors[0], 10_000, space=SPACE, return_attributes=list(attributes))
+    assert list(answer.attributes["text15"]) == [values[row] for row in answer.ids]
+    # One search, a first part of 512 hits, and three of up to 4,096.
+    assert 1 < count_sub_queries() - earlier_count <= 5
+
+
 def make_text_attributes(row_count):
     """Returns 8 attributes of 256 bytes. Each value is distinct, and some are missing."""
     return {

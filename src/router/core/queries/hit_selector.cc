@@ -249,13 +249,23 @@ bool HitSelector::AppendValues(v1::SearchResponse& response) {
     }
     ++field;
   }
-  part_buffers_.clear();
   ChooseNextPart();
+  part_buffers_.clear();
   return true;
 }
 
 void HitSelector::ChooseNextPart() {
-  const size_t max_hit_count = kMaxPartBytes / (field_count_ * index::kMaxValueBytes);
+  // The records of the last part predict those of the next, which can exceed kMaxPartBytes by at
+  // most this factor.
+  constexpr size_t kMaxUnderestimate = 8;
+  size_t record_bytes = field_count_ * index::kMaxValueBytes;
+  if (!next_part_.empty()) {
+    size_t part_bytes = 0;
+    for (const std::string& buffer : part_buffers_) part_bytes += buffer.size();
+    record_bytes =
+        std::clamp(part_bytes / next_part_.size(), record_bytes / kMaxUnderestimate, record_bytes);
+  }
+  const size_t max_hit_count = kMaxPartBytes / record_bytes;
   next_part_.clear();
   for (const Hit& hit : std::span(selected_hits_).subspan(written_count_)) {
     if (next_part_.size() == max_hit_count) break;
