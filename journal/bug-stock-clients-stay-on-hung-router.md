@@ -23,3 +23,7 @@ A tester of the router found that these options failed a response of 11 MB at 20
 acknowledgement of a ping waited behind up to 4 MB in the router's socket and 1 MiB in its write buffer. A client connection
 now leaves at most 128 KiB unsent in the kernel, and its parts grow beyond 64 KiB only while each is written in 20 ms. A large
 response costs more system calls. `test_ping_overtakes_a_large_response` shows it.
+
+**Open.** A request whose upload takes over 2 s still fails, at 1.5 MB and 5 Mbit/s. The ping then waits in the client's own socket, so the
+router cannot acknowledge it, and a longer timeout would delay every failover.
+`test_stock_client_with_keepalive_completes_a_slow_upload` shows it.

@@ -9,12 +9,15 @@ import struct
 import threading
 import time
 
+import grpc
 import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.search import make_request
 from lockstep.v1 import search_pb2
+from test_go_client import open_stock_channel
 
 STALL_DELAY_S = 1
 # The client closes the connection after 3 s of silence.
@@ -47,6 +50,19 @@ class StallingProxy(socketserver.ThreadingTCPServer):
         self.shutdown()
         self._closed.set()
         super().server_close()
+
+
+class SlowUploadProxy(StallingProxy):
+    """Forwards at most 100 KB/s to the router."""
+
+    def finish_request(self, request, client_address):
+        with socket.create_connection(self._target_address) as target, contextlib.suppress(OSError):
+            while True:
+                for source in select.select([request, target], [], [])[0]:
+                    if not (data := source.recv(5000)):
+                        return
+                    (target if source is request else request).sendall(data)
+                    time.sleep(0.05 if source is request else 0)
 
 
 @pytest.fixture(scope="module")
@@ -144,3 +160,16 @@ def test_ping_overtakes_a_large_response(cluster):
         connection.sendall(make_http2_frame(ping_type, 0, 0, bytes(8)))
         time.sleep(0.5)
         assert read_until(ping_type) < 1 << 20
+
+
+@mark_known_issue("keepalive cannot distinguish a slow upload from a hung router")
+def test_stock_client_with_keepalive_completes_a_slow_upload(cluster):
+    request = make_request(make_queries(1)[0], k=1, timeout_ms=60_000)
+    batch = search_pb2.BatchSearchRequest(requests=[request] * 4000).SerializeToString()
+    with SlowUploadProxy(cluster.routers[0].grpc_address) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        with open_stock_channel([f"127.0.0.1:{proxy.server_address[1]}"]) as channel:
+            method = channel.unary_unary("/lockstep.v1.SearchService/BatchSearch")
+            call = method.future(batch, timeout=90, wait_for_ready=True)
+            assert call.code() in (grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE), call.details()
+    check_guarantee(call.code() == grpc.StatusCode.OK, call.details())
