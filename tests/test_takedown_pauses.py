@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import select
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -93,9 +92,6 @@ def test_router_that_is_paused_while_it_encodes_omits_the_item(cluster):
         paths = [Path(f"/proc/{router.pid}/task/{thread_id}/schedstat") for thread_id in thread_ids]
         return sum(int(path.read_text().split()[0]) for path in paths)
 
-    # On a busy machine, this test then gets a core before the encoding ends.
-    for thread_id in list_threads(router.pid, "bulk-large"):
-        os.setpriority(os.PRIO_PROCESS, thread_id, 19)
     start_nanoseconds = read_encoding_nanoseconds()
     with contextlib.ExitStack() as stack:
         connection = send_http(router.http_address, "/v1/batch_search", body, stack)
