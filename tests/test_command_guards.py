@@ -154,9 +154,11 @@ def test_export_from_before_a_small_vector_change_is_refused(store, cluster, cas
     rows = catalog.select_rows(np.arange(10))
     if case == "relisted":
         base = roll_out_deletion(cluster, "deletion", base, rows.ids)
-    # A shift by 8 values keeps every sum of each eighth value.
+    # A shift by 8 values keeps every sum of each eighth value. It is also a rotation of the space.
     vectors = np.roll(rows.vectors, 8, 1) if case == "sparse" else move_vectors(rows.vectors, 0.03)
-    current = build_upsert(store, "u1", base, replace(rows, vectors=vectors)).catalog
+    current = build_upsert(
+        store, "u1", base, replace(rows, vectors=vectors), trust_space=case == "sparse"
+    ).catalog
     cluster.run_command("rollout", "u1")
     store.build_version("stale", catalog)
     assert "10 of 10 replaced" in run_refused_command(cluster, "rollout", "stale")

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 
+import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog, wait_until
@@ -132,6 +133,12 @@ def test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch(cluster):
     returned.restart()
     cluster.run_command("blocklist", "add", 2)
     assert not any(is_item_returned(cluster, returned, item_id) for item_id in [1, 2])
+
+
+def test_python_rollout_resumes_a_lost_cluster(cluster):
+    restart_with_two_empty_servers(cluster)
+    with lockstep.AdminClient([item.grpc_address for item in cluster.controllers]) as admin:
+        assert admin.roll_out("v2").epoch == 2 + SKIPPED_EPOCH_COUNT
 
 
 def test_loss_of_most_disks_keeps_the_upserts(cluster, store):

@@ -192,7 +192,7 @@ def test_store_restores_a_cluster_that_lost_every_disk(start_active_cluster):
     assert f"--recover-cluster-id {cluster_id}" in refusal
     cluster.controllers[0].restart(f"--recover-cluster-id={cluster_id}")
     check_continuation(cluster, cluster_id, 2 + SKIPPED_EPOCH_COUNT)
-    assert cluster.search(QUERIES["model-a"][0], min_epoch=3).version == "v1"
+    assert cluster.search(QUERIES["model-a"][0], min_epoch=3 + SKIPPED_EPOCH_COUNT).version == "v1"
 
 
 def test_reserved_etcd_member_serves_no_node_and_may_fail(start_active_cluster):

@@ -245,6 +245,9 @@ def roll_out(
         ),
     )
     header = yield from session._make_header_at_current_epoch()
+    # The command may make the leader resume a cluster that etcd has lost, whose gates then apply.
+    if header.expected_epoch == 0:
+        header.ClearField("expected_epoch")
     request = admin_pb2.StartRolloutRequest(header=header, version=version, options=options)
     response = yield from session._call_leader("StartRollout", request, CommandResponse)
     return (yield from wait_for_rollout(session, response.rollout_id, phase, on_progress))
