@@ -8,6 +8,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Architecture](architecture.md)
 - [The baseline against the current version](baseline.md)
 - [Measurements of release 0.2.0](measurements-0.2.0.md)
+- [The cost of the correctness fixes](cost-of-fixes.md)
 - [Peak hour on separate machines](peak-hour.md)
 - [Comparing with Faiss and Redis](peer-comparison.md)
 - [Fault audit](fault-audit.md)

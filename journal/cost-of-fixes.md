@@ -1,0 +1,30 @@
+# The cost of the correctness fixes
+
+## Queries
+
+Commits b88edce and d13ddb4 alternated three times on an otherwise idle 32-core AMD EPYC machine. Between them lie the
+checks of `ivf` for drifted queries and dense rounds, attribute fetches, and the last check of the blocklist. Each built
+its own version of 1M generated items. Three servers with two threads answered 3,000 queries/s from `lockstep bench` for
+5 s. The figures are their CPU µs per query, as median (range). No query failed.
+
+| Data, k | b88edce | d13ddb4 |
+|---|---|---|
+| `trained`, 300 | 533 (526-559) | 533 (493-536) |
+| `trained`, 10 | 346 (341-360) | 329 (327-349) |
+| `easy`, 300 | 591 (567-615) | 543 (538-631) |
+| `easy`, 10 | 311 (303-311) | 239 (229-267) |
+
+Ordinary queries thus show no cost. Filters, cells, searches by id and the fixes before b88edce were not measured.
+
+## Rollouts under load (O9)
+
+The 144-node rollout ran three times on b88edce, with the command of [0.2.0](measurements-0.2.0.md). Two runs failed no
+query. The third shared the machine with compilers: its worst window during the rollout had a p99 of 37 ms, its control
+rose to 1 s, and 140 queries failed. The report does not say in which period.
+
+The 24 upserts first found [a false rejection](bug-upsert-measured-in-part.md). After that fix all became active, in a
+median of 11.7 s, within 1.4 times the memory, with no wrong answer. 11,326 of 599,693 queries failed, and those that the
+report lists were shed; none failed in the 20 s that were checked before the first upsert. The servers got 2.7 of the 8
+cores that they shared with the builder, the store, the load and other jobs, so the run does not separate the upserts
+from the machine. O9 stays open for upserts: the next step is a run on idle cores, and then to find whether the shedding
+follows the replicas that a merge unloads.
