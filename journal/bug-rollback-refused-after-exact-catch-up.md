@@ -14,10 +14,9 @@ upserts changed the item too. And no log that `--discard-upserts` replaced has t
 added item would miss a later price of that item, and still refuse a replaced one. Without the third condition, a
 discarded vector looks exactly like a catch-up.
 
-**Cost.** Such a rollout reads the id lists once more, and the discarded logs. A refresh with `--discard-upserts` counts
-as discarding its whole log, because an entry of its own would displace others. The flag is still needed if an item of the catch-up has a recomputed field, and its upserts were
+**Cost.** Such a rollout reads the id lists once more, and the discarded logs. The flag is still needed if an item of the catch-up has a recomputed field, and its upserts were
 discarded in the last 7 days or precede the target's full build. A later value in a recomputed field of an item that both
-versions' upserts changed counts as part of the new build.
+versions' upserts changed counts as part of the new build. [A later fix](bug-rollback-drops-restored-upsert.md) narrows this.
 
 **Tests.** In `tests/test_lost_upserts.py`, from `test_rollback_of_a_catch_up_with_a_recomputed_attribute_is_accepted` to
 `test_return_protects_a_recomputed_attribute_that_a_refresh_discarded`.

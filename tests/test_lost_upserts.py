@@ -467,6 +467,86 @@ def test_return_protects_a_recomputed_attribute_that_a_refresh_discarded(store, 
     assert "1 upsert" in run_refused_command(cluster, "rollback", "--from=u1")
 
 
+def build_rank_upsert(store, name, base, rank, item_id=5):
+    build_version(store, name, base=base, upsert=True, ids=[item_id], **make_fields(1, rank=rank))
+
+
+def build_ranked_export(store, name, rank, item_rank):
+    ranks = [item_rank if row == 5 else rank for row in range(ITEM_COUNT)]
+    build_version(store, name, "a", CATALOG.vectors, attributes={"rank": ranks})
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        ["rollback", "rollback --past-upserts --from=v2", "rollout u2 --force"],
+        ["rollout v2 --discard-upserts", "rollout u1 --force", "rollout u3 --force"],
+        ["rollout v3", "rollout u1 --force --discard-upserts", "rollout u2 --force"],
+    ],
+    ids=["rollback", "rollout_of_the_base", "discard_of_an_export"],
+)
+def test_return_protects_a_withdrawn_upsert_of_a_recomputed_attribute(
+    store, start_cluster, commands
+):
+    for name, rank, item_rank in [("v1", 1, 1), ("v2", 2, 80), ("v3", 3, 70)]:
+        build_ranked_export(store, name, rank, item_rank)
+    for name, base, rank in [("u1", "v1", 90), ("u2", "v2", 70), ("u3", "u2", 60)]:
+        build_rank_upsert(store, name, base, rank)
+    cluster = start_cluster()
+    for name in ["v1", "u1", "v2", "u2"]:
+        cluster.run_command("rollout", name)
+    for command in commands:
+        cluster.run_command(*command.split())
+    run_refused_command(cluster, "rollback")
+
+
+@pytest.mark.parametrize("figure", CHANGES)
+def test_return_protects_the_first_upsert_of_a_cluster_after_its_rollback(store, cluster, figure):
+    store.build_version("v2", replace(CATALOG, vectors=-CATALOG.vectors, space="model-b"))
+    cluster.run_command("rollout", "v2")
+    rows, deleted_ids = CHANGES[figure]
+    rows = replace(rows, vectors=-rows.vectors, space="model-b")
+    roll_out_upsert(cluster, "u1", "v2", (rows, deleted_ids))
+    cluster.run_command("rollback")
+    cluster.run_command("rollback", "--past-upserts", "--from=v2")
+    cluster.run_command("rollout", "u1", "--force")
+    assert "1 upsert" in run_refused_command(cluster, "rollback")
+
+
+def test_catch_up_that_replaces_the_value_of_the_rollback_target_is_protected(store, start_cluster):
+    for base, name, rank, item_rank, new_rank in [("v1", "u1", 1, 1, 90), ("v2", "c1", 2, 90, 70)]:
+        build_ranked_export(store, base, rank, item_rank)
+        build_rank_upsert(store, name, base, new_rank)
+    cluster = start_cluster_with_an_earlier_log(store, start_cluster)
+    for name in ["v1", "u1"]:
+        cluster.run_command("rollout", name)
+    activate_catch_up(cluster, "v2", "c1")
+    assert "1 upsert" in run_refused_command(cluster, "rollback")
+
+
+def test_withdrawn_upsert_blocks_neither_exports_nor_the_rollback_of_a_catch_up(
+    store, start_cluster
+):
+    for name, rank in [("v1", 1), ("v2", 2), ("v3", 1)]:
+        build_ranked_export(store, name, rank, rank + 10 * int(name[1]))
+    build_rank_upsert(store, "withdrawn", "v1", 99, item_id=6)
+    build_rank_upsert(store, "u3", "v3", 90)
+    cluster = start_cluster()
+    for name in ["v1", "withdrawn"]:
+        cluster.run_command("rollout", name)
+    cluster.run_command("rollback")
+    # Item 6 returns in v3 to the rank that the withdrawn upsert replaced.
+    for name in ["v2", "v3", "u3"]:
+        cluster.run_command("rollout", name)
+    collect_garbage(cluster)
+    assert not (store.path / "versions/withdrawn.json").exists()
+    build_ranked_export(store, "v4", 4, 44)
+    build_rank_upsert(store, "c4", "v4", 70)
+    activate_catch_up(cluster, "v4", "c4")
+    cluster.run_command("rollback")
+    assert get_active_version(cluster) == "u3"
+
+
 @pytest.mark.parametrize("tag_fields", [[], ["stock", "*"]])
 def test_old_value_of_one_tag_field_is_refused(store, start_cluster, tag_fields):
     def build_export(name, *first_tags):

@@ -291,6 +291,56 @@ def test_every_deletion_of_a_previous_upsert_stays_protected(
     check_guarantee(result.returncode != 0, f"the rollout restored deleted item {unsampled_id}")
 
 
+@pytest.mark.parametrize("merged_shard_count", [0, SHARD_COUNT])
+def test_intermediate_states_of_previous_upserts_stay_protected(
+    store, start_cluster, merged_shard_count
+):
+    catalog = make_catalog(3000, shard_count=SHARD_COUNT, shards=None, tags=[["listed"]] * 3000)
+    rows, no_rows = catalog.select_rows(np.arange(1000)), catalog.select_rows([])
+    added_rows = replace(rows, ids=rows.ids + 10**6)
+    reserved_rows, sold_rows = (replace(rows, tags=[[tag]] * 1000) for tag in ["reserved", "sold"])
+    changes = [
+        (added_rows, []),
+        (reserved_rows, []),
+        (sold_rows, added_rows.ids),
+        *((no_rows, np.arange(1100) + 10**7 * step) for step in range(1, 21)),
+    ]
+    with use_previous_binary():
+        version = store.build_version("v1", catalog)
+        for step, change in enumerate(changes):
+            options = {"max_merged_shards": merged_shard_count}
+            version = build_upsert(store, f"u{step}", version, *change, **options)
+    cluster = start_cluster()
+    cluster.run_command("rollout", version.name, "--force")
+    for name, stale_rows in [("deleted", added_rows), ("replaced", reserved_rows)]:
+        store.build_version(name, apply_upsert(version.catalog, stale_rows.select_rows([7])))
+        error = cluster.run_command("rollout", name, "--dry-run", expected_status=1).stderr
+        assert re.search(rf" 1 of \d+ {name}", error)
+    store.build_version("current", version.catalog)
+    cluster.run_command("rollout", "current", "--dry-run")
+
+
+def test_log_of_previous_upserts_is_derived_in_parts(store, start_cluster):
+    catalog = make_catalog(3000, shard_count=SHARD_COUNT, shards=None)
+    with use_previous_binary():
+        version = store.build_version("v1", catalog)
+        for step in range(1, 9):
+            rows = replace(catalog, vectors=catalog.vectors * np.float32(1 + step / 20))
+            version = build_upsert(store, f"u{step}", version, rows, [])
+    cluster = start_cluster()
+    cluster.run_command("rollout", version.name, "--force")
+    store.build_version("current", version.catalog)
+    earlier_paths = set(store.path.glob("blobs/*"))
+    cluster.run_command("rollout", "current", "--dry-run")
+    sizes = {path: path.stat().st_size for path in set(store.path.glob("blobs/*")) - earlier_paths}
+    assert max(sizes.values()) < sum(sizes.values()) / 4
+    # A lost part is derived again.
+    largest_path = max(sizes, key=sizes.get)
+    largest_path.unlink()
+    cluster.run_command("rollout", "current", "--dry-run")
+    assert largest_path.exists()
+
+
 @pytest.mark.parametrize("successor", ["none", "upsert", "full"])
 def test_every_change_of_previous_upserts_stays_protected(store, start_cluster, successor):
     catalog = make_catalog(9000, shard_count=SHARD_COUNT, shards=None, tags=[["listed"]] * 9000)

@@ -13,8 +13,6 @@
 namespace lockstep::manifest {
 namespace {
 
-// Each range costs a pass over the id lists. An export that lacks an older upsert lacks these too.
-constexpr size_t kSingleUpsertRangeCount = 16;
 // A merged shard needs about 200 bytes per row.
 constexpr size_t kMaxConcurrentShardCount = 4;
 
@@ -28,17 +26,36 @@ absl::StatusOr<std::optional<internal::Manifest>> FindBase(store::Store& store,
   return std::move(base->manifest);
 }
 
+// Returns the ids in the deltas of `shard` in both versions. Returns nothing if their base segments
+// differ, so that any id may have changed.
+absl::StatusOr<std::optional<absl::flat_hash_set<uint64_t>>> ListDeltaIds(store::Store& store,
+                                                                          const UpsertRange& range,
+                                                                          uint32_t shard) {
+  const internal::SegmentReference& old_segment = range.base.segments(static_cast<int>(shard));
+  const internal::SegmentReference& new_segment = range.upserted.segments(static_cast<int>(shard));
+  if (old_segment.blob().digest() != new_segment.blob().digest()) return std::nullopt;
+  absl::flat_hash_set<uint64_t> delta_ids;
+  for (const internal::SegmentReference* segment : {&old_segment, &new_segment}) {
+    for (const internal::DeltaReference& delta : segment->changes().deltas()) {
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          const auto ids,
+          ReadIds(store, delta.ids(), delta.row_count() + delta.deleted_id_count()));
+      delta_ids.insert(ids.begin(), ids.end());
+    }
+  }
+  return delta_ids;
+}
+
 // The result is ascending.
 absl::StatusOr<std::vector<StoredId>> ListLiveIds(store::Store& store,
-                                                  const internal::Manifest& version,
-                                                  uint32_t shard) {
+                                                  const internal::Manifest& version, uint32_t shard,
+                                                  absl::FunctionRef<bool(uint64_t)> select) {
   std::vector<StoredId> ids;
   const auto add_id = [&](uint64_t id, RowLocation location) {
     ids.push_back({.id = id, .location = location});
     return absl::OkStatus();
   };
-  LOCKSTEP_RETURN_IF_ERROR(
-      VisitLiveIds(store, version, shard, [](uint64_t /*id*/) { return true; }, add_id));
+  LOCKSTEP_RETURN_IF_ERROR(VisitLiveIds(store, version, shard, select, add_id));
   std::ranges::sort(ids, {}, &StoredId::id);
   return ids;
 }
@@ -46,8 +63,11 @@ absl::StatusOr<std::vector<StoredId>> ListLiveIds(store::Store& store,
 // Returns the ids that `shard` has in only one of the versions, or with different values.
 absl::StatusOr<std::vector<uint64_t>> ListDifferentIds(store::Store& store,
                                                        const UpsertRange& range, uint32_t shard) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto old_ids, ListLiveIds(store, range.base, shard));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto new_ids, ListLiveIds(store, range.upserted, shard));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto delta_ids, ListDeltaIds(store, range, shard));
+  const auto may_differ = [&](uint64_t id) { return !delta_ids || delta_ids->contains(id); };
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto old_ids, ListLiveIds(store, range.base, shard, may_differ));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto new_ids,
+                            ListLiveIds(store, range.upserted, shard, may_differ));
   const StoredShard old_shard(store, range.base.segments(static_cast<int>(shard)));
   const StoredShard new_shard(store, range.upserted.segments(static_cast<int>(shard)));
   std::vector<uint64_t> different_ids;
@@ -88,29 +108,25 @@ absl::StatusOr<std::vector<uint64_t>> ListDifferentIds(store::Store& store,
 
 }  // namespace
 
-absl::StatusOr<std::vector<UpsertRange>> ListUpsertRanges(store::Store& store,
-                                                          const internal::Manifest& version) {
-  std::vector<UpsertRange> ranges;
-  bool precedes_upsert = false;
+absl::Status VisitUpsertRanges(store::Store& store, const internal::Manifest& version,
+                               absl::FunctionRef<absl::Status(const UpsertRange&)> visit) {
   for (internal::Manifest current = version; current.upsert_history().has_sample();) {
     LOCKSTEP_ASSIGN_OR_RETURN(std::optional<internal::Manifest> base, FindBase(store, current));
     if (!base) {
       // A refresh of shards of cells writes deltas too.
       if (HasCellShards(current)) break;
-      UpsertRange& range = ranges.emplace_back(current, current);
-      for (auto& segment : *range.base.mutable_segments()) segment.clear_changes();
+      for (int shard = 0; shard < current.segments_size(); ++shard) {
+        if (current.segments(shard).changes().deltas().empty()) continue;
+        UpsertRange range = {current, current};
+        range.base.mutable_segments(shard)->clear_changes();
+        LOCKSTEP_RETURN_IF_ERROR(visit(range));
+      }
       break;
     }
-    if (current.has_upsert()) {
-      if (!precedes_upsert || ranges.size() <= kSingleUpsertRangeCount)
-        ranges.push_back({.upserted = current});
-      ranges.back().base = *base;
-    }
-    precedes_upsert = current.has_upsert();
+    if (current.has_upsert()) LOCKSTEP_RETURN_IF_ERROR(visit({*base, current}));
     current = *std::move(base);
   }
-  std::ranges::reverse(ranges);
-  return ranges;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<UpsertChanges> DeriveChanges(store::Store& store, const UpsertRange& range) {

@@ -2,8 +2,7 @@
 
 #pragma once
 
-#include <vector>
-
+#include "absl/functional/function_ref.h"
 #include "common/status.h"
 #include "manifest/upsert_history.h"
 #include "store/store.h"
@@ -16,10 +15,10 @@ struct UpsertRange {
   internal::Manifest upserted;
 };
 
-// Returns the upserts between the full build and `version`, oldest first. Each of the newest has
-// its own range. Of those whose base has been deleted, only the deltas that remain are covered.
-absl::StatusOr<std::vector<UpsertRange>> ListUpsertRanges(store::Store& store,
-                                                          const internal::Manifest& version);
+// Calls `visit` for each upsert between the full build and `version`, newest first. Of those whose
+// base has been deleted, only the deltas that remain are covered, in one range per shard.
+absl::Status VisitUpsertRanges(store::Store& store, const internal::Manifest& version,
+                               absl::FunctionRef<absl::Status(const UpsertRange&)> visit);
 
 // Returns the rows that differ, without `id_checks`. Reads the id lists of both versions, and the
 // row digests of the layers that have a changed or merged row.

@@ -234,53 +234,91 @@ bool IsSampledLog(const UpsertLog& head) {
          std::ranges::count(head.old_values(), kLastVectorField, &UpsertLog::OldValues::field) == 0;
 }
 
-// The object has the UpsertHistory of a sampled log, but with the blob of a log that was derived
-// from the versions. Like row digests, it is a cache that lives as long as the blob of its name.
+// The object has the UpsertHistory of a sampled log, but with a blob that lists the parts of a log
+// that was derived from the versions. Like row digests, it is a cache that lives as long as the
+// blob of its name.
 std::string GetDerivedHistoryKey(const internal::BlobReference& sampled_log) {
   return std::string(kRowDigestsPrefix) + sampled_log.digest();
 }
 
-// Returns an empty history if the object or its log is missing or corrupt.
-absl::StatusOr<internal::UpsertHistory> ReadDerivedHistory(
-    store::Store& store, const internal::BlobReference& sampled_log) {
-  const auto bytes =
-      store::ReadWholeObject(store, GetDerivedHistoryKey(sampled_log), kMaxHeadBytes);
-  absl::Status status = bytes.status();
-  if (internal::UpsertHistory history;
-      status.ok() && history.ParseFromString(*bytes) && IsDigest(history.sample().digest())) {
-    status = store::StreamBlob(store, history.sample(),
+struct DerivedLog {
+  internal::UpsertHistory history;
+  // Oldest first.
+  std::vector<internal::BlobReference> parts;
+};
+
+// Returns an empty log if the object or one of its blobs is missing or corrupt.
+absl::StatusOr<DerivedLog> ReadDerivedLog(store::Store& store,
+                                          const internal::BlobReference& sampled_log) {
+  DerivedLog log;
+  const auto read_log = [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::string bytes,
+        store::ReadWholeObject(store, GetDerivedHistoryKey(sampled_log), kMaxHeadBytes));
+    if (!log.history.ParseFromString(bytes) || !IsDigest(log.history.sample().digest()))
+      return absl::DataLossError("the object is not an upsert history");
+    LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head, ReadLog(store, log.history.sample()));
+    log.parts.assign(head.parts().begin(), head.parts().end());
+    const auto verify_part = [&](size_t index) {
+      return store::StreamBlob(store, log.parts[index],
                                [](std::string_view /*chunk*/) { return absl::OkStatus(); });
-    if (status.ok()) return history;
-  }
-  if (!absl::IsNotFound(status) && !absl::IsOutOfRange(status) && !absl::IsDataLoss(status))
-    LOCKSTEP_RETURN_IF_ERROR(status);
-  return internal::UpsertHistory();
+    };
+    return RunOnThreads(log.parts.size(), verify_part, kReadThreadCount);
+  };
+  const absl::Status status = read_log();
+  if (absl::IsNotFound(status) || absl::IsOutOfRange(status) || absl::IsDataLoss(status))
+    return DerivedLog();
+  LOCKSTEP_RETURN_IF_ERROR(status);
+  return log;
 }
 
-// Returns a log of the upserts of `version`, whose own is sampled. Derives it on the first call.
-absl::StatusOr<internal::BlobReference> DeriveLog(store::Store& store,
-                                                  const internal::Manifest& version) {
-  internal::UpsertHistory history = version.upsert_history();
-  const std::string key = GetDerivedHistoryKey(history.sample());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto cached, ReadDerivedHistory(store, history.sample()));
-  *history.mutable_sample() = cached.sample();
-  // Different upserts can have one sample.
-  if (history.SerializeAsString() == cached.SerializeAsString()) return cached.sample();
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto ranges, ListUpsertRanges(store, version));
-  UpsertLog log;
-  for (const UpsertRange& range : ranges) {
+// Writes the changes of the upserts of `version`, and returns their blobs, oldest first. Only the
+// changes of one UpsertRange are in memory at a time.
+absl::StatusOr<std::vector<internal::BlobReference>> WriteDerivedParts(
+    store::Store& store, const internal::Manifest& version) {
+  std::vector<internal::BlobReference> parts;
+  UpsertLog part;
+  const auto write_part = [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(parts.emplace_back(),
+                              store::PutBlob(store, std::exchange(part, {}).SerializeAsString()));
+    return absl::OkStatus();
+  };
+  const auto log_range = [&](const UpsertRange& range) -> absl::Status {
     const absl::StatusOr<UpsertChanges> changes = DeriveChanges(store, range);
+    UpsertLog log;
     const absl::Status status = changes.ok()
                                     ? LogChanges(store, range.base, range.upserted, *changes, log)
                                     : changes.status();
     // The sample still stands for an upsert whose blobs have been deleted.
     if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
-  }
+    log.MergeFrom(part);
+    part = std::move(log);
+    return part.ByteSizeLong() > kMaxHeadBytes ? write_part() : absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(VisitUpsertRanges(store, version, log_range));
+  LOCKSTEP_RETURN_IF_ERROR(write_part());
+  std::ranges::reverse(parts);
+  return parts;
+}
+
+// Returns the parts of a log of the upserts of `version`, whose own is sampled. Derives them on the
+// first call.
+absl::StatusOr<std::vector<internal::BlobReference>> DeriveLog(store::Store& store,
+                                                               const internal::Manifest& version) {
+  internal::UpsertHistory history = version.upsert_history();
+  const std::string key = GetDerivedHistoryKey(history.sample());
+  LOCKSTEP_ASSIGN_OR_RETURN(const DerivedLog cached, ReadDerivedLog(store, history.sample()));
+  *history.mutable_sample() = cached.history.sample();
+  // Different upserts can have one sample.
+  if (history.SerializeAsString() == cached.history.SerializeAsString()) return cached.parts;
+  LOCKSTEP_ASSIGN_OR_RETURN(auto parts, WriteDerivedParts(store, version));
+  UpsertLog head;
+  head.mutable_parts()->Assign(parts.begin(), parts.end());
   LOCKSTEP_ASSIGN_OR_RETURN(*history.mutable_sample(),
-                            store::PutBlob(store, log.SerializeAsString()));
+                            store::PutBlob(store, head.SerializeAsString()));
   LOCKSTEP_RETURN_IF_ERROR(
       store.PutObject(key, history.SerializeAsString(), store::PutMode::kReplace));
-  return history.sample();
+  return parts;
 }
 
 enum ChangeKind : uint8_t { kDeleted, kAdded, kReplaced };
@@ -356,6 +394,11 @@ absl::Status ReadDifferentTags(store::Store& store, const internal::Manifest& ve
   }
   LOCKSTEP_ASSIGN_OR_RETURN(rows.tags, ReadTagDigests(store, version, locations));
   return absl::OkStatus();
+}
+
+bool HasField(const LoggedRows& rows, std::string_view field) {
+  return std::ranges::count(rows.digests.GetFields(),
+                            field == kTagFieldsField ? kTagsField : field) > 0;
 }
 
 // For a field other than the vector.
@@ -471,8 +514,13 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
       const ItemKey item = GetItemKey(values.ids(), values.id_checks(), index);
       const uint32_t row = items.rows.at(item);
       if (!after.locations[row] || (is_lost[row] && !before.locations[row])) continue;
-      if (requires_equal_values && recomputed->HasValue(item.first, field)) continue;
       const std::string_view old_digest = GetValue(values, index);
+      // In such a field only the replaced value shows that `candidate` precedes the upsert.
+      if (requires_equal_values && recomputed->HasValue(item.first, field) &&
+          (IsVectorField(field) || !HasField(after, field) ||
+           !HasValue(after, row, field, old_digest))) {
+        continue;
+      }
       // The fields of the tags are compared separately, because an export may update the others.
       if (requires_equal_values && before.locations[row] && field != kTagsField) {
         count_change(
@@ -558,19 +606,23 @@ absl::Status CompareLoggedChanges(store::Store& store,
   return absl::OkStatus();
 }
 
-// Returns the ids, as in ItemKey, of the items to which the upserts of `log` gave new values.
-absl::StatusOr<absl::flat_hash_set<uint64_t>> ListChangedIds(store::Store& store,
-                                                             const internal::BlobReference& log) {
+// Returns the ids, as in ItemKey, of the items to which the upserts of `logs` gave new values.
+absl::StatusOr<absl::flat_hash_set<uint64_t>> ListChangedIds(
+    store::Store& store, std::span<const internal::BlobReference> logs) {
   absl::flat_hash_set<uint64_t> changed_ids;
   const auto add_ids = [&](const IdField& ids, const IdField& checks) {
     for (int index = 0; index < ids.size(); ++index)
       changed_ids.insert(GetItemKey(ids, checks, index).first);
   };
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListLogBlobs(store, log));
-  for (const internal::BlobReference& blob : blobs) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog part, ReadLog(store, blob));
-    add_ids(part.added_ids(), part.added_id_checks());
-    for (const auto& values : part.old_values()) add_ids(values.ids(), values.id_checks());
+  std::set<std::string> read_digests;
+  for (const internal::BlobReference& log : logs) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListLogBlobs(store, log));
+    for (const internal::BlobReference& blob : blobs) {
+      if (!read_digests.insert(blob.digest()).second) continue;
+      LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog part, ReadLog(store, blob));
+      add_ids(part.added_ids(), part.added_id_checks());
+      for (const auto& values : part.old_values()) add_ids(values.ids(), values.id_checks());
+    }
   }
   return changed_ids;
 }
@@ -596,7 +648,7 @@ absl::StatusOr<std::set<std::string, std::less<>>> ListRecomputedFields(
                             ReadLoggedRows(store, other, version, items, /*reads_digests=*/true));
   const auto is_recomputed = [&](const std::string& field) {
     if (IsVectorField(field)) return version.space() != other.space();
-    if (std::ranges::count(other_rows.digests.GetFields(), field) == 0) return true;
+    if (!HasField(other_rows, field)) return true;
     return std::ranges::any_of(std::views::iota(size_t{0}, items.rows.size()), [&](size_t row) {
       return rows.locations[row] && other_rows.locations[row] &&
              !HaveEqualValues(rows, other_rows, row, field, {});
@@ -611,22 +663,21 @@ absl::StatusOr<std::set<std::string, std::less<>>> ListRecomputedFields(
 
 absl::StatusOr<RecomputedValues> FindRecomputedValues(
     store::Store& store, const internal::Manifest& version, const internal::Manifest& other,
-    std::span<const internal::BlobReference> discarded_logs) {
+    std::span<const internal::BlobReference> withdrawn_logs) {
   RecomputedValues values;
   if (!other.upsert_history().has_sample()) return values;
-  LOCKSTEP_ASSIGN_OR_RETURN(values.ids, ListChangedIds(store, other.upsert_history().sample()));
+  LOCKSTEP_ASSIGN_OR_RETURN(values.ids,
+                            ListChangedIds(store, {&other.upsert_history().sample(), 1}));
   LOCKSTEP_ASSIGN_OR_RETURN(auto changed_ids,
-                            ListChangedIds(store, version.upsert_history().sample()));
+                            ListChangedIds(store, {&version.upsert_history().sample(), 1}));
   changed_ids.insert(values.ids.begin(), values.ids.end());
   LOCKSTEP_ASSIGN_OR_RETURN(values.fields,
                             ListRecomputedFields(store, version, other, changed_ids));
-  for (const internal::BlobReference& log : discarded_logs) {
-    const auto discarded_ids = ListChangedIds(store, log);
-    // The items of a lost log are unknown.
-    if (absl::IsDataLoss(discarded_ids.status())) return RecomputedValues();
-    LOCKSTEP_RETURN_IF_ERROR(discarded_ids.status());
-    for (const uint64_t id : *discarded_ids) values.ids.erase(id);
-  }
+  const auto withdrawn_ids = ListChangedIds(store, withdrawn_logs);
+  // The items of a lost log are unknown.
+  if (absl::IsDataLoss(withdrawn_ids.status())) return RecomputedValues();
+  LOCKSTEP_RETURN_IF_ERROR(withdrawn_ids.status());
+  for (const uint64_t id : *withdrawn_ids) values.ids.erase(id);
   return values;
 }
 
@@ -642,7 +693,8 @@ absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
   if (history.has_sample()) {
     LOCKSTEP_ASSIGN_OR_RETURN(head, ReadLog(store, history.sample()));
     if (IsSampledLog(head)) {
-      LOCKSTEP_ASSIGN_OR_RETURN(*head.add_parts(), DeriveLog(store, base));
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto parts, DeriveLog(store, base));
+      head.mutable_parts()->Assign(parts.begin(), parts.end());
     }
   }
   UpsertLog references;
@@ -670,8 +722,9 @@ absl::StatusOr<std::vector<internal::BlobReference>> ListLogBlobs(
   LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head, ReadLog(store, log));
   std::vector<internal::BlobReference> blobs(head.parts().begin(), head.parts().end());
   if (IsSampledLog(head)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto derived, ReadDerivedHistory(store, log));
-    if (derived.has_sample()) blobs.push_back(derived.sample());
+    LOCKSTEP_ASSIGN_OR_RETURN(const DerivedLog derived, ReadDerivedLog(store, log));
+    blobs = derived.parts;
+    if (derived.history.has_sample()) blobs.push_back(derived.history.sample());
   }
   if (head.has_absent_ids()) blobs.push_back(head.absent_ids());
   blobs.push_back(log);
@@ -692,9 +745,9 @@ absl::Status CheckIncludesUpserts(store::Store& store,
 
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
                                    const internal::Manifest& other, bool compares_vectors,
-                                   std::span<const internal::BlobReference> discarded_logs) {
+                                   std::span<const internal::BlobReference> withdrawn_logs) {
   LOCKSTEP_ASSIGN_OR_RETURN(const RecomputedValues recomputed,
-                            FindRecomputedValues(store, version, other, discarded_logs));
+                            FindRecomputedValues(store, version, other, withdrawn_logs));
   internal::UpsertLogEntry log;
   *log.mutable_blob() = version.upsert_history().sample();
   if (compares_vectors) log.set_space(other.space());

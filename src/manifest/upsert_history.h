@@ -53,10 +53,11 @@ absl::Status CheckIncludesUpserts(store::Store& store,
 // vector differs from every vector of another space. Without it, vectors are ignored.
 //
 // A field that differs between the two builds is not compared for an item that the upserts of
-// `other` changed too, unless one of `discarded_logs` has that item.
+// `other` changed too, unless one of `withdrawn_logs` has that item, or `other` has the value that
+// an upsert of `version` replaced.
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
                                    const internal::Manifest& other, bool compares_vectors,
-                                   std::span<const internal::BlobReference> discarded_logs);
+                                   std::span<const internal::BlobReference> withdrawn_logs);
 
 // Describes the upserts of `later` that follow `earlier`. Empty if they changed no row.
 std::string DescribeUpsertsSince(const internal::UpsertHistory& earlier,

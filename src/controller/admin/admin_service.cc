@@ -271,7 +271,10 @@ absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
   for (const std::string& version : validating_versions) response.add_validating_versions(version);
   // Read after the references, so that a log whose version has left them is among the earlier ones.
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  for (const internal::UpsertLogEntry& log : ListUpsertLogs(*state->snapshot.table)) {
+  std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(*state->snapshot.table);
+  const auto& withdrawn_logs = state->snapshot.table->controller().withdrawn_upsert_logs();
+  logs.insert(logs.end(), withdrawn_logs.begin(), withdrawn_logs.end());
+  for (const internal::UpsertLogEntry& log : logs) {
     const auto blobs = manifest::ListLogBlobs(store_, log.blob());
     if (absl::IsDataLoss(blobs.status())) continue;
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(blobs.status()));

@@ -124,7 +124,9 @@ bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
                      const internal::VersionEntry& version,
                      std::span<const internal::UpsertLogEntry> logs) {
   const internal::VersionEntry& active = table.active();
-  if (!version.has_upsert_history() || table.controller().earlier_upsert_logs().empty() ||
+  const auto& withdrawn_logs = table.controller().withdrawn_upsert_logs();
+  if (!version.has_upsert_history() ||
+      (table.controller().earlier_upsert_logs().empty() && withdrawn_logs.empty()) ||
       IsSameVersion(active, version) ||
       version.base_manifest_digest() == active.manifest().digest()) {
     return false;
@@ -132,11 +134,14 @@ bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
   const auto next = manifest::ReadManifestBlob(store, version.manifest());
   const auto replaced = manifest::ReadManifestBlob(store, active.manifest());
   // Only a space with a log can have had vector upserts that were discarded.
+  const auto has_space = [&](const auto& log) { return log.space() == version.space(); };
   const bool compares_vectors =
-      std::ranges::count(logs, version.space(), &internal::UpsertLogEntry::space) > 0;
+      std::ranges::any_of(logs, has_space) || std::ranges::any_of(withdrawn_logs, has_space);
+  std::vector<internal::BlobReference> withdrawn_blobs;
+  for (const internal::UpsertLogEntry& log : withdrawn_logs) withdrawn_blobs.push_back(log.blob());
   return !next.ok() || !replaced.ok() ||
          !manifest::CheckHasUpsertResults(store, *next, *replaced, compares_vectors,
-                                          ListDiscardedLogs(table))
+                                          withdrawn_blobs)
               .ok();
 }
 

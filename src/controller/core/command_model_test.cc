@@ -128,11 +128,26 @@ class CommandModel {
     return lost;
   }
 
+  // As if every field were recomputed, so that only a withdrawn log distinguishes a change from a
+  // catch-up.
+  bool RestoresUpserts(const std::string& name) const {
+    const Changes& active_changes = versions_.at(table_.active().name()).included_changes;
+    const auto is_restored = [&](const std::string& change) {
+      return versions_.at(name).logged_changes.contains(change) && !active_changes.contains(change);
+    };
+    return std::ranges::any_of(table_.controller().withdrawn_upsert_logs(), [&](const auto& log) {
+      return std::ranges::any_of(versions_.at(log.blob().digest()).logged_changes, is_restored);
+    });
+  }
+
   // As the admin service does before a command, with the store.
   UpsertComparison CompareWithUpserts(const std::string& name) const {
-    return {name, table_.active().upsert_history(),
-            ListLostChanges(name).empty() ? absl::OkStatus()
-                                          : absl::FailedPreconditionError("lacks changes")};
+    return {.manifest_digest = name,
+            .history = table_.active().upsert_history(),
+            .status = ListLostChanges(name).empty()
+                          ? absl::OkStatus()
+                          : absl::FailedPreconditionError("lacks changes"),
+            .restores_upserts = RestoresUpserts(name)};
   }
 
   // Calls `on_success` with the command's rollout before its consequences are checked.
@@ -248,6 +263,13 @@ class CommandModel {
         EXPECT_EQ(versions_.at(active).logged_changes,
                   versions_.at(last_full_activation_).logged_changes);
       }
+      if (!rollout.upsert() && !discards_upserts) {
+        for (const std::string& change : ListLostChanges(rollout.version())) {
+          EXPECT_FALSE(upserted_changes_.contains(change) &&
+                       versions_.at(active).logged_changes.contains(change))
+              << change;
+        }
+      }
       // It withdraws the changes that are active now, and no later one.
       permissions_[rollout.id()] = {.version = rollout.version(),
                                     .discarded_changes = ListLostChanges(rollout.version())};
@@ -306,6 +328,8 @@ class CommandModel {
       EXPECT_THAT(ListLostChanges(activation.version()),
                   testing::IsSubsetOf(permission.discarded_changes));
     }
+    if (activation.upsert() && !activation.rollback())
+      upserted_changes_.insert(activation.version());
     before_activation_ = replaced;
     std::erase_if(aborted_holds_,
                   [&](const auto& hold) { return hold.second || !activation.upsert(); });
@@ -326,6 +350,8 @@ class CommandModel {
   std::map<uint64_t, Permission> permissions_;
   // Of the versions that full rollouts have replaced.
   Changes earlier_changes_;
+  // Those that became active as an upsert, and not as part of a catch-up.
+  Changes upserted_changes_;
   // Each version with its Rollout.upsert.
   std::set<std::pair<std::string, bool>> aborted_holds_;
   std::string failed_full_version_;

@@ -52,6 +52,7 @@ void ReplayFullActivation(TableUpdate& update) {
     // That leader did not record whether the activation discarded these upserts.
     state.mutable_rollback_target()->mutable_included_upserts()->Clear();
     state.add_discarded_log_digests(log.blob().digest());
+    *state.add_withdrawn_upsert_logs() = log;
   }
   // It also counted the upserts of a version that returned as part of its build.
   if (std::ranges::count(activation, history.end(), activation->version(),

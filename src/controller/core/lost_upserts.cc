@@ -1,8 +1,10 @@
 #include "controller/core/lost_upserts.h"
 
 #include <algorithm>
+#include <set>
 
 #include "controller/core/command_guards.h"
+#include "controller/core/rollout.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -37,18 +39,31 @@ bool HasEarlierLog(const internal::ControllerState& state, const std::string& di
                              [&](const auto& log) { return log.blob().digest() == digest; });
 }
 
-// Adds the log of the active version, and drops the expired ones.
-void AddEarlierLog(TableUpdate& update) {
-  std::vector<internal::UpsertLogEntry> logs;
-  for (internal::UpsertLogEntry& log : ListUpsertLogs(update.table)) {
-    if (log.end_time_ms() == 0) log.set_end_time_ms(update.wall_time_ms);
-    const bool is_repeated = !logs.empty() && log.blob().digest() == logs[0].blob().digest();
-    if (!is_repeated && logs.size() < kMaxUpsertLogCount &&
-        std::chrono::milliseconds(update.wall_time_ms - log.end_time_ms()) < kUpsertLogRetention) {
-      logs.push_back(std::move(log));
+// Returns the first of `logs` that are neither expired nor repeated. An entry without an end time
+// ends at `wall_time_ms`.
+std::vector<internal::UpsertLogEntry> TrimLogs(std::vector<internal::UpsertLogEntry> logs,
+                                               int64_t wall_time_ms) {
+  std::vector<internal::UpsertLogEntry> kept;
+  std::set<std::string> digests;
+  for (internal::UpsertLogEntry& log : logs) {
+    if (log.end_time_ms() == 0) log.set_end_time_ms(wall_time_ms);
+    if (kept.size() < kMaxUpsertLogCount &&
+        std::chrono::milliseconds(wall_time_ms - log.end_time_ms()) < kUpsertLogRetention &&
+        digests.insert(log.blob().digest()).second) {
+      kept.push_back(std::move(log));
     }
   }
-  update.GetMutableState().mutable_earlier_upsert_logs()->Assign(logs.rbegin(), logs.rend());
+  return kept;
+}
+
+// Adds the first `log_count` logs of ListUpsertLogs to the withdrawn ones, and drops the expired.
+void WithdrawLogs(TableUpdate& update, size_t log_count) {
+  std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(update.table);
+  logs.resize(std::min(logs.size(), log_count));
+  auto& withdrawn = *update.GetMutableState().mutable_withdrawn_upsert_logs();
+  logs.insert(logs.end(), withdrawn.begin(), withdrawn.end());
+  logs = TrimLogs(std::move(logs), update.wall_time_ms);
+  withdrawn.Assign(logs.begin(), logs.end());
 }
 
 }  // namespace
@@ -70,34 +85,40 @@ bool IsDiscardedLog(const internal::RoutingTable& table, const internal::UpsertL
          std::ranges::count(table.controller().discarded_log_digests(), log.blob().digest()) > 0;
 }
 
-std::vector<internal::BlobReference> ListDiscardedLogs(const internal::RoutingTable& table) {
-  const internal::ControllerState& state = table.controller();
-  std::vector<internal::BlobReference> logs;
-  for (const internal::UpsertLogEntry& log : state.earlier_upsert_logs()) {
-    if (IsDiscardedLog(table, log)) logs.push_back(log.blob());
-  }
-  // A digest without an entry is of a log that the active version continues.
-  const auto has_entry = [&](const std::string& digest) { return HasEarlierLog(state, digest); };
-  if (const auto& history = table.active().upsert_history();
-      history.has_sample() && !std::ranges::all_of(state.discarded_log_digests(), has_entry)) {
-    logs.push_back(history.sample());
-  }
-  return logs;
-}
-
-void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version,
-                     bool discards_upserts) {
+void RetainUpsertLog(TableUpdate& update, const v1::Rollout& rollout,
+                     const internal::VersionEntry& version) {
   internal::ControllerState& state = update.GetMutableState();
   const internal::VersionEntry& active = update.table.active();
+  const bool is_built_on_active = version.base_manifest_digest() == active.manifest().digest();
+  const size_t active_log_count = active.upsert_history().has_sample() ? 1 : 0;
+  if (rollout.upsert()) {
+    if (is_built_on_active) return;
+    WithdrawLogs(update, active_log_count);
+    // The version of a pending rollout may have these changes, unless a new comparison says
+    // otherwise.
+    if (FindPendingRollout(update, /*upsert=*/false) != nullptr) state.set_restores_upserts(true);
+    // So may the rollback target, and a rollback compares nothing.
+    if (const internal::VersionEntry& target = state.rollback_target().version();
+        SharesFullBuild(target, active) &&
+        target.upsert_history().upsert_count() >= active.upsert_history().upsert_count()) {
+      state.mutable_rollback_target()->mutable_included_upserts()->Clear();
+    }
+    return;
+  }
+  if (!state.rollback_target().has_included_upserts()) {
+    WithdrawLogs(update, 0);
+  } else {
+    // A rollback undoes only what followed its target. Another version may lack any logged change.
+    WithdrawLogs(update, rollout.rollback() ? active_log_count : kMaxUpsertLogCount);
+  }
   // A refresh and its upserts continue the log of its base, so they need no entry.
-  const bool continues_log = version.upsert_history().has_sample() &&
-                             version.base_manifest_digest() == active.manifest().digest();
-  if (!continues_log) AddEarlierLog(update);
-  if (continues_log && !discards_upserts) return;
+  if (is_built_on_active && version.upsert_history().has_sample()) return;
+  const auto logs = TrimLogs(ListUpsertLogs(update.table), update.wall_time_ms);
+  state.mutable_earlier_upsert_logs()->Assign(logs.rbegin(), logs.rend());
   auto& digests = *state.mutable_discarded_log_digests();
   const auto is_expired = [&](const std::string& digest) { return !HasEarlierLog(state, digest); };
   digests.erase(std::ranges::remove_if(digests, is_expired).begin(), digests.end());
-  if (discards_upserts && active.upsert_history().has_sample())
+  if (state.rollback_target().has_included_upserts() && active_log_count > 0)
     AddDiscardedLog(active.upsert_history().sample().digest(), state);
 }
 
@@ -122,7 +143,12 @@ void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
                        : state.mutable_included_upserts()) = history;
   };
   ClearUpsertComparison(update, rollout.upsert());
-  if (!rollout.upsert()) update.GetMutableState().set_restores_upserts(comparison.restores_upserts);
+  if (!rollout.upsert()) {
+    // Without a comparison, or if upserts have been withdrawn since, the version may restore them.
+    update.GetMutableState().set_restores_upserts(
+        comparison.restores_upserts || !IsComparisonOf(comparison, update.table, rollout) ||
+        comparison.history.upsert_count() > update.table.active().upsert_history().upsert_count());
+  }
   if (rollout.options().discard_upserts()) {
     for (const std::string& digest : comparison.lost_log_digests)
       AddDiscardedLog(digest, update.GetMutableState());

@@ -31,12 +31,10 @@ std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTabl
 // Returns whether --discard-upserts has been applied to `log`, which is from ListUpsertLogs.
 bool IsDiscardedLog(const internal::RoutingTable& table, const internal::UpsertLogEntry& log);
 
-// Returns those logs, and that of the active version if a refresh has discarded a part of it.
-std::vector<internal::BlobReference> ListDiscardedLogs(const internal::RoutingTable& table);
-
-// Keeps the log of the active version, which the full rollout of `version` is about to replace.
-void RetainUpsertLog(TableUpdate& update, const internal::VersionEntry& version,
-                     bool discards_upserts);
+// Keeps the log of the active version, which `rollout` is about to replace with `version`, and
+// records the logs whose changes that may undo. A full rollout has updated the rollback target.
+void RetainUpsertLog(TableUpdate& update, const v1::Rollout& rollout,
+                     const internal::VersionEntry& version);
 
 // Returns whether the pending `rollout` undoes no upsert, or only those that its caller discarded.
 // Every activation depends on it.

@@ -201,13 +201,12 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
   } else {
     table.clear_next();
     UpdateRollbackTarget(update, rollout, version);
-    RetainUpsertLog(update, version,
-                    /*discards_upserts=*/state.rollback_target().has_included_upserts());
     if (table.has_active()) *table.mutable_previous() = table.active();
     state.clear_upsert_rollback_target();
     state.clear_upsert_retention();
     table.set_upsert_count(0);
   }
+  RetainUpsertLog(update, rollout, version);
   table.set_epoch(table.epoch() + 1);
   table.set_number(std::max(table.number(), table.epoch() * kTableNumbersPerEpoch));
   version.set_activation_epoch(table.epoch());
