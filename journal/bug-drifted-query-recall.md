@@ -20,3 +20,15 @@ searches see none. A ratio of 1.2 doubled the mean cost of ordinary `easy` queri
 recall at k=300 was 0.938 to 0.943 on 1M `easy` items in 16,000 cells, and above 0.95 in 31,250 cells and on 200,000 items.
 
 **Test.** `test_ivf_meets_its_recall_target_for_drifted_queries` in tests/test_ivf_recall.py.
+
+## Drifted queries among the samples
+
+A tester of the recall put 10 drifted queries among 2,000 samples, and their recall fell from 1.00 to 0.52. The limit was the 0.4%
+quantile of the samples, and thus the distance of a drifted query, while the gates allow 1% to fail.
+
+**Fix.** The limit skips the samples that are 1.35 times as far as the 2% quantile. The recall is 1.00 again. A refresh keeps the
+limit of its base, so a stored version needs a full build or `rebuild`.
+
+**Cost.** Up to 2% of the samples, instead of 0.4%, can be out of distribution, and scan all lists.
+
+**Test.** The case of the same test with 5 drifted samples.

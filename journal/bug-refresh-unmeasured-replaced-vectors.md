@@ -18,11 +18,11 @@ judges all rows together.
 A tester of this fix showed that with 7.2% replaced, the recall by the unusual ids was 0.53. A tester of the clients got 0.5 for
 changes that the sketch does not see: a common offset of 29 degrees, or other values in the later coordinates.
 
-**Fix.** Above 5%, the replaced rows are now searched for small clusters, which are measured on their own; the calibration still
-judges the rest. The sketch also has a hash of the whole vector, and all changed rows are measured if they are at most 5%. The
-[search itself](bug-rebuild-recall-of-small-clusters.md) finds clusters that both steps miss.
+**Fix.** The sketch also has a hash of the whole vector, and all changed rows are measured if they are at most 5%. The
+[search itself](bug-rebuild-recall-of-small-clusters.md) finds the clusters of a larger refresh. Measuring those in the build
+[made outliers of ordinary rows](bug-refreshed-variants-become-outliers.md).
 
-**Cost.** A large refresh searches its replaced rows exactly with about 5,000 queries. The sketch has 4 more bytes.
+**Cost.** The sketch has 4 more bytes.
 
 A lead that `cosine` counts all unnormalized rows as replaced did not hold up in the code: vectors are stored as given, unless
 float16 needs them scaled. The comparison now ignores their norms.

@@ -103,10 +103,13 @@ def test_query_file_that_is_sorted_by_language(cluster):
 
 
 @pytest.mark.parametrize(
-    ("metric", "sharding"), [("dot", "hash"), ("l2", "hash"), ("cosine", "cells")]
+    ("metric", "sharding", "drifted_sample_count"),
+    [("dot", "hash", 0), ("dot", "hash", 5), ("l2", "hash", 0), ("cosine", "cells", 0)],
 )
-def test_ivf_meets_its_recall_target_for_drifted_queries(cluster, metric, sharding):
-    random, name = np.random.default_rng(0), f"drift-{metric}"
+def test_ivf_meets_its_recall_target_for_drifted_queries(
+    cluster, metric, sharding, drifted_sample_count
+):
+    random, name = np.random.default_rng(0), f"drift-{metric}-{drifted_sample_count}"
     topics = random.standard_normal((100, 64), dtype=np.float32)
 
     def draw_rows(row_count):
@@ -120,7 +123,9 @@ def test_ivf_meets_its_recall_target_for_drifted_queries(cluster, metric, shardi
     catalog = make_version_catalog(vectors, metric=metric)
     if sharding == "cells":
         catalog = replace(catalog, shards=None, shard_count=6)
-    version = build_ivf_version(cluster, name, catalog, draw_rows(1000), sharding=sharding)
+    sample_queries = draw_rows(1000)
+    sample_queries[:drifted_sample_count] = drifted_queries[:drifted_sample_count]
+    version = build_ivf_version(cluster, name, catalog, sample_queries, sharding=sharding)
     for queries in [draw_rows(100), drifted_queries, draw_rows(40) + drifted_queries]:
         answers = [cluster.search(query, 10, space=name) for query in queries]
         recalls = [

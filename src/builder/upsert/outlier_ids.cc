@@ -106,8 +106,7 @@ absl::StatusOr<std::vector<uint32_t>> DetectOutlierRows(store::Store& store,
 // Checks the ascending `input_rows` of `input` and `delta_rows` as one set of rows.
 absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(
     store::Store& store, const ManifestBuilder& builder, uint64_t memory_limit_bytes,
-    const BuildInput& input, std::span<const uint32_t> input_rows, const DeltaRows& delta_rows,
-    bool is_calibration_pending = false) {
+    const BuildInput& input, std::span<const uint32_t> input_rows, const DeltaRows& delta_rows) {
   const index::Schema& schema = builder.quantizer->GetSchema();
   const auto read_vectors =
       [&](std::span<const uint32_t> rows) -> absl::StatusOr<std::vector<float>> {
@@ -129,8 +128,7 @@ absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(
                          .target_recall = builder.manifest.recall().target(),
                          .sample_queries = builder.GetQueries(),
                          .row_count = input_rows.size() + delta_rows.ids.size(),
-                         .read_vectors = read_vectors,
-                         .is_calibration_pending = is_calibration_pending}));
+                         .read_vectors = read_vectors}));
   std::vector<uint64_t> ids(outlier_rows.size());
   std::ranges::transform(outlier_rows, ids.begin(), [&](uint32_t row) {
     return row < input_rows.size() ? input.ids[input_rows[row]]
@@ -305,14 +303,13 @@ absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
            kMinCalibratedRowFraction * static_cast<double>(input.ids.size());
   };
   // Small changes dilute the misses of the replaced rows, so those are also measured on their own.
-  if (changed_rows.size() == replaced_rows.size() || is_calibrated(changed_rows))
-    changed_rows.clear();
+  if (changed_rows.size() == replaced_rows.size()) changed_rows.clear();
   for (std::vector<uint32_t>* rows : {&changed_rows, &replaced_rows}) {
-    if (rows->empty()) continue;
+    if (rows->empty() || is_calibrated(*rows)) continue;
     std::ranges::sort(*rows);
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto outlier_ids,
-                              DetectOutlierIds(store, builder, memory_limit_bytes, input, *rows, {},
-                                               is_calibrated(*rows)));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const auto outlier_ids,
+        DetectOutlierIds(store, builder, memory_limit_bytes, input, *rows, {}));
     std::ranges::copy(outlier_ids, std::back_inserter(ids));
   }
   std::ranges::sort(ids);

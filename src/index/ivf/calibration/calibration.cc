@@ -29,6 +29,9 @@ constexpr double kMinRefusedScannedFraction = 0.25;
 // This many of the sample queries count as out of distribution. They cost more, and must not set
 // the p99.
 constexpr double kOutOfDistributionFraction = 0.004;
+// The recall gates allow a few sample queries to fail, so those that are distant from this quantile
+// of the samples are out of distribution too.
+constexpr double kMaxDistantFraction = 0.02;
 constexpr uint32_t kMinSearchedK = 40;
 constexpr int kMaxTighteningCount = 8;
 // This many of the sample queries miss the minimum score of their chosen lists, and are searched
@@ -74,8 +77,13 @@ float FindMinCentroidScore(const Quantizer& quantizer, MatrixView queries) {
     scores[row] = planner.GetBestCentroidScore();
   }
   std::ranges::sort(scores);
-  return scores[static_cast<size_t>(kOutOfDistributionFraction *
-                                    static_cast<double>(scores.size()))];
+  const auto get_rank = [&](double fraction) {
+    return static_cast<size_t>(fraction * static_cast<double>(scores.size()));
+  };
+  const float reference_score = scores[get_rank(kMaxDistantFraction)];
+  size_t rank = get_rank(kOutOfDistributionFraction);
+  while (IsDistantScore(quantizer.GetModel().metric, scores[rank], reference_score)) ++rank;
+  return scores[rank];
 }
 
 AlphaRange FindAlphaRange(const Quantizer& quantizer, MatrixView queries) {

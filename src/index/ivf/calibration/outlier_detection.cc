@@ -291,7 +291,7 @@ absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
     return MeetsRecall(input, vector_queries, subset, is_outlier) &&
            MeetsRecall(input, item_queries, subset, is_outlier);
   };
-  if (!input.is_calibration_pending && !meets_recall(QuerySubset::kAll)) {
+  if (!meets_recall(QuerySubset::kAll)) {
     // A few rows that many queries miss need not make outliers of all others.
     double missed_row_count = 0;
     for (size_t i = 0; i < queries.size(); ++i) {
@@ -327,7 +327,6 @@ absl::StatusOr<DetectedOutliers> DetectOutliers(const OutlierDetectionInput& inp
   // Ordinary rows dilute the misses of new clusters, so those are also measured on their own.
   const auto get_input_row = [&](uint32_t row) { return all.clustered_rows[row]; };
   OutlierDetectionInput clustered_input = input;
-  clustered_input.is_calibration_pending = false;
   clustered_input.row_count = all.clustered_rows.size();
   clustered_input.read_vectors = [&](std::span<const uint32_t> rows) {
     std::vector<uint32_t> input_rows(rows.size());

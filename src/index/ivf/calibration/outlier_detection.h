@@ -28,8 +28,6 @@ struct OutlierDetectionInput {
   size_t row_count = 0;
   // Returns the valid vectors of the ascending `rows`. Thread-safe.
   std::function<absl::StatusOr<std::vector<float>>(std::span<const uint32_t> rows)> read_vectors;
-  // A calibration follows, which judges the rows as a whole. Only small clusters are measured then.
-  bool is_calibration_pending = false;
   // Optional: segments with `catalog_fraction` of the catalog's rows. Their search gives the k-th
   // score of each query, which is otherwise the model's prediction.
   std::span<const Segment* const> catalog_segments;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 #include "index/filter/filter_matcher.h"
 #include "index/ivf/planning/list_planner.h"
@@ -18,10 +17,6 @@ constexpr float kUncalibratedToleranceFactor = 0.8F;
 // Calibration exploits the ways in which the model errs for the sample queries. That does not hold
 // for a query that is out of distribution, which gets this fraction of the tolerance.
 constexpr float kOutOfDistributionToleranceFactor = 0.5F;
-// One that is this many times farther from its best cell than the limit of the distribution has its
-// hits in the cells' tails, which nothing has measured, so it scans all lists. The farthest of
-// 1,000 ordinary queries has a ratio of up to 1.25 (journal/bug-drifted-query-recall.md).
-constexpr float kMaxDistanceRatio = 1.35F;
 // The hits of a query that opposes a pronounced mean query are the rows that the prior describes
 // least, so it scans all lists. The vectors of items may do so too, but are calibrated.
 constexpr float kMinAlpha = -0.5F;
@@ -39,13 +34,6 @@ float GetOpposedToleranceFactor(const AlphaRange& alphas, float alpha) {
   const float middle = (alphas.min + alphas.max) / 2;
   if (alphas == AlphaRange() || alpha >= middle) return 1;
   return alpha <= alphas.min ? 0 : std::pow((alpha - alphas.min) / (middle - alphas.min), 2.0F);
-}
-
-// Converts ListPlanner::GetBestCentroidScore to a distance, or to the tangent of an angle.
-float GetCentroidDistance(Metric metric, float score) {
-  if (metric == Metric::kL2) return std::sqrt(std::max(-score, 0.0F));
-  return score > 0 ? std::sqrt(std::max(1 - score * score, 0.0F)) / score
-                   : std::numeric_limits<float>::infinity();
 }
 
 size_t FindLevel(uint32_t k) {
@@ -114,11 +102,9 @@ class IvfPlanner final : public QueryPlanner {
       // The bands, which are made for a typical alpha, add their error to that of the cells.
       if (!alphas.Contains(planner.GetAlpha()))
         plan.parameters.miss_tolerance *= kOutOfDistributionToleranceFactor;
-      const Metric metric = quantizer_->GetModel().metric;
-      if (GetCentroidDistance(metric, planner.GetBestCentroidScore()) >
-          kMaxDistanceRatio * GetCentroidDistance(metric, calibrated.min_centroid_score)) {
-        plan.parameters.miss_tolerance = 0;
-      }
+      plan.is_distant =
+          IsDistantScore(quantizer_->GetModel().metric, planner.GetBestCentroidScore(),
+                         calibrated.min_centroid_score);
     }
     return {SerializeSearchPlan(plan)};
   }

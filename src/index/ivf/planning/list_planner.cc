@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <limits>
 
 namespace lockstep::index {
 namespace {
@@ -14,8 +15,24 @@ constexpr float kProbeCost = 48;
 constexpr size_t kSamplesPerOctave = 12;
 constexpr float kMinLogDensity = -24;
 constexpr int kDensityStepCount = 7;
+// A query that is this many times farther from its best cell than the limit of the distribution has
+// its hits in the cells' tails, which nothing has measured. The farthest of 1,000 ordinary queries
+// has a ratio of up to 1.25 (journal/bug-drifted-query-recall.md).
+constexpr float kMaxDistanceRatio = 1.35F;
+
+// Converts ListPlanner::GetBestCentroidScore to a distance, or to the tangent of an angle.
+float GetCentroidDistance(Metric metric, float score) {
+  if (metric == Metric::kL2) return std::sqrt(std::max(-score, 0.0F));
+  return score > 0 ? std::sqrt(std::max(1 - score * score, 0.0F)) / score
+                   : std::numeric_limits<float>::infinity();
+}
 
 }  // namespace
+
+bool IsDistantScore(Metric metric, float score, float reference_score) {
+  return GetCentroidDistance(metric, score) >
+         kMaxDistanceRatio * GetCentroidDistance(metric, reference_score);
+}
 
 SearchPlan ListPlanner::StartQuery(const Quantizer& quantizer, std::span<const float> vector,
                                    const SearchParameters& parameters, float hit_count) {

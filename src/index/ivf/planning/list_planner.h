@@ -12,6 +12,10 @@ namespace lockstep::index {
 // A node that chooses its own lists searches for more than its share of the hits.
 inline constexpr float kRankingDepthFactor = 2;
 
+// Returns whether `score` stands for a much larger distance than `reference_score`. Both are from
+// ListPlanner::GetBestCentroidScore.
+bool IsDistantScore(Metric metric, float score, float reference_score);
+
 // Ranks the cells of one query at a time. For a query that is split, it also chooses the lists that
 // every node scans, from the model alone (journal/ivf-planning.md). Not thread-safe.
 class ListPlanner {

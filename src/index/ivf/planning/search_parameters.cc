@@ -9,6 +9,9 @@
 namespace lockstep::index {
 namespace {
 
+// Replaces the value 1 of the byte for SearchPlan::is_out_of_distribution.
+constexpr uint8_t kDistantQueryCode = 2;
+
 // The second flag of a plan.
 enum class CellUse : uint8_t { kFirstRanking, kCompleteRanking, kChosenLists };
 
@@ -62,7 +65,7 @@ float SearchParameters::GetTolerance(float scanned_row_count, float row_count,
 std::string SerializeSearchPlan(const SearchPlan& plan) {
   std::string bytes;
   AppendValue(bytes, plan.parameters);
-  AppendValue(bytes, plan.is_out_of_distribution);
+  AppendValue(bytes, plan.is_distant ? kDistantQueryCode : uint8_t{plan.is_out_of_distribution});
   const CellUse ranking_use =
       plan.is_ranking_complete ? CellUse::kCompleteRanking : CellUse::kFirstRanking;
   AppendValue(bytes, plan.planned_cells.empty() ? ranking_use : CellUse::kChosenLists);
@@ -74,16 +77,17 @@ std::string SerializeSearchPlan(const SearchPlan& plan) {
 absl::Status ParseSearchPlan(std::string_view bytes, uint32_t cell_count, SearchPlan& plan) {
   std::string_view rest = bytes;
   std::vector<uint16_t>& cells = plan.best_cells;
-  uint8_t is_out_of_distribution = 0;
+  uint8_t distribution_code = 0;
   CellUse use = {};
   if (ReadValue(rest, plan.parameters) && IsValid(plan.parameters) &&
-      ReadValue(rest, is_out_of_distribution) && ReadValue(rest, use) &&
+      ReadValue(rest, distribution_code) && ReadValue(rest, use) &&
       ReadArray(rest, use == CellUse::kChosenLists ? rest.size() / sizeof(PlannedCell) : 0,
                 plan.planned_cells) &&
       AreCellsValid(plan.planned_cells, cell_count) &&
       ReadArray(rest, rest.size() / sizeof(uint16_t), cells) && rest.empty() &&
       AreCellsValid(cells, cell_count)) {
-    plan.is_out_of_distribution = is_out_of_distribution != 0;
+    plan.is_out_of_distribution = distribution_code != 0;
+    plan.is_distant = distribution_code == kDistantQueryCode;
     plan.is_ranking_complete = use == CellUse::kCompleteRanking;
     return absl::OkStatus();
   }

@@ -53,6 +53,9 @@ struct SearchPlan {
   std::vector<uint16_t> best_cells;
   // The query is unlike those of calibration.
   bool is_out_of_distribution = false;
+  // It is also so far from every cell that a node scans all lists, unless the outlier cell has most
+  // of its hits.
+  bool is_distant = false;
   // The router has found that the other cells hold too few hits, so no node ranks them.
   bool is_ranking_complete = false;
   // If the router has chosen the lists, these replace `best_cells`. In ascending order of cell.

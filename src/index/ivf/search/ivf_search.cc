@@ -20,6 +20,9 @@ constexpr float kUncalibratedCoarseMargin = 0.5F;
 // The rounding of the scanner's tables has an error of a fine code with this residual weight,
 // relative to the norm of the query.
 constexpr float kMinResidualWeight = 0.35F;
+// Multiplies the margins of the outlier cell's rows. Their residuals are whole vectors, and near
+// duplicates among them share one error, so a search would miss all of them together.
+constexpr float kOutlierMarginFactor = 2;
 // The first candidates that are refined, and rescored, per hit.
 constexpr float kFirstRefinedRowsPerHit = 3;
 constexpr float kFirstRescoredRowsPerHit = 1.1F;
@@ -96,6 +99,7 @@ void IvfSearch::StartRounds() {
   progress_ = {.threshold = terms_.ScaleScore(query_.minimum_score)};
   outlier_cell_ = CellScores{quantizer_->GetModel().GetOutlierCell()};
   ScoreCentroids(instruction_set_, *quantizer_, terms_, {&*outlier_cell_, 1});
+  outlier_cell_->terms.residual_weight *= kOutlierMarginFactor;
   if (!plan_.planned_cells.empty()) return FindPlannedRows();
   selector_.StartQuery(*quantizer_, terms_, plan_, rescorer_.GetRequiredHitCount(), query_.limit,
                        /*has_exclusions=*/query_.exclude_ids.size() > 1, rows_);
@@ -154,7 +158,7 @@ std::optional<SearchResult> IvfSearch::ContinueQuery(uint64_t max_cost) {
       }
       if (plan_.planned_cells.empty()) {
         UpdateProgress();
-        selections_ = selector_.SelectLists(progress_);
+        SelectLists();
         selected_row_count_ = selector_.GetSelectedRowCount();
         work_.probed_cell_count = selector_.GetProbedCellCount();
         work_.lookup_count = selector_.GetLookupCount();
@@ -178,6 +182,26 @@ std::optional<SearchResult> IvfSearch::ContinueQuery(uint64_t max_cost) {
   work_.hits = std::move(result.hits);
   work_.truncated = result.truncated;
   return std::move(work_);
+}
+
+void IvfSearch::SelectLists() {
+  if (plan_.is_distant) {
+    // The first round scans only the outlier cell, which identifies that cell's hits.
+    if (outlier_cell_.has_value()) return;
+    if (work_.round_count == 1) {
+      outlier_scores_ = earlier_scores_;
+      // The model predicts none of those hits, and must not be corrected by them.
+      progress_.last_hit_count = 0;
+    }
+  }
+  selections_ = selector_.SelectLists(progress_);
+  if (!selections_.empty() || !plan_.is_distant) return;
+  const float threshold = rescorer_.GetThreshold();
+  const size_t outlier_hit_count =
+      std::ranges::count_if(outlier_scores_, [&](float score) { return score >= threshold; });
+  if (2 * outlier_hit_count > rescorer_.GetHits().size()) return;
+  plan_.parameters.miss_tolerance = 0;
+  selections_ = selector_.SelectLists(progress_);
 }
 
 bool IvfSearch::IsOversized() const {

@@ -47,6 +47,8 @@ class IvfSearch {
   void StartRounds();
   // Fills `planned_ranges_`.
   void FindPlannedRows();
+  // Fills `selections_`. Follows UpdateProgress.
+  void SelectLists();
   void ScanPlannedRows();
   void ScanSelection(const ListSelector::Selection& selection);
   void QueueRows(RowSet::Table& table, uint32_t begin, uint32_t end, CellTerms terms);
@@ -90,6 +92,8 @@ class IvfSearch {
   SortKey min_refined_key_ = 0;
   // The scores of the hits before the last round.
   std::vector<float> earlier_scores_;
+  // For a distant query: those after the round that scans the outlier cell.
+  std::vector<float> outlier_scores_;
 
   std::vector<float> scores_;
   std::vector<const uint32_t*> planned_offsets_;

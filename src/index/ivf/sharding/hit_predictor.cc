@@ -91,7 +91,8 @@ void HitPredictor::ScoreQuery(std::span<const float> vector, std::string_view pl
   scores.complete_score = kInfinity;
   const absl::Status status = ParseSearchPlan(plan_bytes, model.GetCellCount(), plan);
   LOCKSTEP_CHECK(status.ok());
-  scores.miss_tolerance = std::min(plan.parameters.miss_tolerance, kMaxMissTolerance);
+  scores.miss_tolerance =
+      plan.is_distant ? 0 : std::min(plan.parameters.miss_tolerance, kMaxMissTolerance);
   const QueryTerms& terms = scores.terms;
   quantizer_->GetTransform().TransformQuery(vector, scores.terms);
   // A query that is out of distribution has its hits in many cells.

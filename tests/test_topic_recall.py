@@ -1,0 +1,153 @@
+"""The recall and the cost of ivf on catalogs whose topics are well separated."""
+
+import re
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from harness import measure_recall
+from harness.catalog import Catalog
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.upserts import build_upsert
+
+pytestmark = pytest.mark.slow
+
+DIMENSION = 64
+SHARD_COUNT = 6
+IVF_FLAGS = {"index": "ivf", "require_index": True}
+
+
+class TopicModel:
+    def __init__(self, seed, topic_count=200, deviation=0.35):
+        self.random = np.random.default_rng(seed)
+        self.topics = self.draw_noise(topic_count)
+        self.deviation = np.float32(deviation)
+
+    def draw_noise(self, row_count):
+        return self.random.standard_normal((row_count, DIMENSION), dtype=np.float32)
+
+    def draw_rows(self, row_count, topics=None):
+        centers = self.random.choice(self.topics if topics is None else topics, row_count)
+        return centers + self.deviation * self.draw_noise(row_count)
+
+    def draw_groups(self, centers, group_size, deviation):
+        rows = np.repeat(centers, group_size, axis=0)
+        return rows + np.float32(deviation) * self.draw_noise(len(rows))
+
+
+def make_topic_catalog(vectors):
+    return Catalog(vectors, np.arange(len(vectors), dtype=np.uint64), shard_count=SHARD_COUNT)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(servers=1, replicas=1)
+
+
+@pytest.fixture(scope="module")
+def base(cluster):
+    """Has 200 large topics, those of TopicModel(1). Its first 300 rows are 20 small topics."""
+    model = TopicModel(1)
+    small_topics = model.draw_noise(20)
+    vectors = np.vstack([model.draw_groups(small_topics, 15, 0.35), model.draw_rows(100_000)])
+    queries = np.vstack([model.draw_rows(2991), model.draw_rows(9, small_topics)])
+    catalog, queries = make_topic_catalog(vectors), model.random.permutation(queries)
+    return cluster.store.build_version("base", catalog, queries, **IVF_FLAGS)
+
+
+def activate_version(cluster, version):
+    flags = ["--force", "--discard-upserts", "--accept-content-change"]
+    cluster.run_command("rollout", version.name, *flags)
+    # The node has no scan budget before its first search.
+    cluster.search(version.catalog.vectors[1000], 10)
+
+
+def add_rows(cluster, name, base, vectors):
+    ids = len(base.catalog.ids) + np.arange(len(vectors), dtype=np.uint64)
+    rows = replace(base.catalog, vectors=vectors, ids=ids)
+    version = build_upsert(cluster.store, name, base, rows)
+    activate_version(cluster, version)
+    return version
+
+
+def measure_mean_recall(cluster, version, queries, k):
+    return np.mean([measure_recall(cluster.search(row, k), version, row, k) for row in queries])
+
+
+def count_demoted_searches(cluster, queries):
+    """A scan of the whole base exceeds the scan budget of an out-of-distribution query."""
+    (server,) = cluster.list_processes("server")
+    initial_count = server.get_metric("lockstep_node_demoted_sub_queries_total")
+    for query in queries:
+        cluster.search(query, 10)
+    return server.get_metric("lockstep_node_demoted_sub_queries_total") - initial_count
+
+
+def test_queries_for_an_added_topic_do_not_scan_the_catalog(cluster, base):
+    model = TopicModel(2)
+    topics = model.draw_noise(5)
+    version = add_rows(cluster, "topics", base, model.draw_rows(2000, topics))
+    queries = model.draw_rows(20, topics)
+    assert count_demoted_searches(cluster, queries) == 0
+    for k in [10, 1000]:
+        assert measure_mean_recall(cluster, version, queries, k) >= 0.95
+
+
+def test_added_near_duplicates_are_found(cluster, base):
+    model = TopicModel(1)
+    vectors = model.draw_groups(model.draw_rows(40), 100, 0.02)
+    version = add_rows(cluster, "duplicates", base, vectors)
+    recalls = [measure_mean_recall(cluster, version, [query], 10) for query in vectors[::100]]
+    assert min(recalls) >= 0.8
+
+
+@mark_known_issue("B4: a query that is far from every cell scans all lists")
+def test_sums_of_two_queries_do_not_scan_the_catalog(cluster, base):
+    activate_version(cluster, base)
+    model = TopicModel(1)
+    demoted_count = count_demoted_searches(cluster, model.draw_rows(20) + model.draw_rows(20))
+    check_guarantee(demoted_count == 0, f"{demoted_count} of 20 searches exceeded the scan budget")
+
+
+@mark_known_issue("P4: calibration does not measure the queries of rare, small topics on their own")
+def test_topic_with_fewer_than_k_items_meets_the_recall_target(cluster, base):
+    activate_version(cluster, base)
+    queries = TopicModel(2).draw_groups(base.catalog.vectors[:300:5], 1, 0.1)
+    recall = measure_mean_recall(cluster, base, queries, 100)
+    check_guarantee(recall >= 0.95, f"the recall at k=100 is {recall:.3f}, expected 0.95")
+
+
+@pytest.fixture(scope="module")
+def measure_refresh_cost(cluster):
+    """Returns a function that replaces variants, and returns how many more rows a query scans."""
+    model, row_count = TopicModel(1, topic_count=100, deviation=0.5), 60_000
+
+    def draw_variants(count):
+        return model.draw_groups(model.draw_rows(count // 10), 10, 0.1)
+
+    def count_scanned_rows(name, vectors, queries=None, **flags):
+        log = cluster.store.run_build(name, make_topic_catalog(vectors), queries, **flags).stderr
+        return float(re.search(r"a query scans (\S+)%", log)[1]) / 100 * row_count
+
+    base_vectors, queries = draw_variants(row_count), model.draw_rows(1500)
+    new_vectors = draw_variants(6000)
+    base_count = count_scanned_rows(
+        "variants", base_vectors, queries, shards=SHARD_COUNT, **IVF_FLAGS
+    )
+
+    def measure_cost(replaced_count):
+        vectors = np.vstack([new_vectors[:replaced_count], base_vectors[replaced_count:]])
+        flags = {"base": "variants", "refresh_shards": f"0-{SHARD_COUNT - 1}"}
+        return count_scanned_rows(f"variants-{replaced_count}", vectors, **flags) - base_count
+
+    return measure_cost
+
+
+def test_large_refresh_of_product_variants_has_few_outliers(measure_refresh_cost):
+    assert measure_refresh_cost(6000) < 600
+
+
+@mark_known_issue("B4: the outlier detection takes the variants of a product for a new cluster")
+def test_small_refresh_of_product_variants_has_few_outliers(measure_refresh_cost):
+    row_count = measure_refresh_cost(2000)
+    check_guarantee(row_count < 600, f"a query scans {row_count:.0f} more rows, expected under 600")
