@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from harness import make_catalog, wait_until
 from harness.backups import ControlStateBackup
+from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import run_upsert
 
@@ -82,6 +83,58 @@ def test_command_after_a_restore_keeps_an_earlier_drain(cluster, tmp_path):
     restart_processes(others)
     status = cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
     check_guarantee(status["nodes"][2]["draining"], "server-2 is no longer draining")
+
+
+@pytest.mark.slow
+@mark_known_issue("P5: servers that have read an empty etcd confirm the epoch of a restored one")
+def test_restore_of_etcd_under_empty_servers_does_not_reuse_an_epoch(cluster, store, tmp_path):
+    def wait_for_epoch(version):
+        def try_search():
+            answer = cluster.try_search(CATALOG.vectors[2])
+            return answer and answer.version == version and answer.epoch
+
+        return wait_until(try_search, f"an answer from {version}")
+
+    store.build_version("v3", CATALOG.perturb_shards([1]))
+    cluster.run_command("rollout", "v2", "--retain=1h")
+    (etcd,) = cluster.etcd_members
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+    unmounted_path = store.path.rename(store.path.with_name("unmounted"))
+    with cluster.start_command("rollback", "--from=v2") as rollback:
+        try:
+            rollback_epoch = wait_for_epoch("v1")
+        finally:
+            rollback.kill()
+    for process in cluster.processes.values():
+        process.erase_data()
+    unmounted_path.rename(store.path)
+    restart_processes(cluster.processes.values())
+    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 3)
+
+    # The leader starts after the servers have read the restored table.
+    cluster.controllers[0].kill()
+    etcd.erase_data()
+    restore_etcd_member(etcd, tmp_path / "backup.db")
+    etcd.restart()
+    wait_for_epoch("v2")
+    cluster.controllers[0].restart()
+    assert run_until_not_busy(cluster, "retire").returncode == 0
+    assert run_until_not_busy(cluster, "rollout", "v3").returncode == 0
+    check_guarantee(wait_for_epoch("v3") > rollback_epoch, "v3 has the epoch of the rollback")
+
+
+@pytest.mark.slow
+@mark_known_issue("the check for other clusters' blocklists precedes the resumption")
+def test_first_rollout_resumes_a_lost_cluster_with_a_blocklist(cluster):
+    (controller,) = cluster.controllers
+    controller.argv = [flag for flag in controller.argv if "--inherit-other-blocklists" not in flag]
+    for process in cluster.processes.values():
+        process.erase_data()
+    restart_processes(cluster.processes.values())
+    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 3)
+    result = run_until_not_busy(cluster, "rollout", "v2")
+    assert result.returncode == 0 or "--recover-cluster-id" in result.stderr, result.stderr
+    check_guarantee(result.returncode == 0, result.stderr)
 
 
 @pytest.mark.slow

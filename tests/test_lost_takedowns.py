@@ -160,6 +160,47 @@ def test_returning_router_keeps_a_takedown_from_after_the_restore(
     wait_until(is_merged, "an answer of the late router, and the merged list")
 
 
+@pytest.mark.parametrize("lost_ids", [[2], [2, 4, 5]])
+def test_returning_router_with_a_lost_command_does_not_stop_the_running_one(
+    start_serving_cluster, tmp_path, lost_ids
+):
+    cluster = start_serving_cluster(routers=2)
+    first, late = cluster.routers
+    (controller,) = cluster.controllers
+    backup = ControlStateBackup(cluster, tmp_path)
+    cluster.run_command("undrain-node", "node-0")
+    # This waits until every router has saved the table.
+    for item_id in lost_ids:
+        cluster.run_command("blocklist", "add", item_id)
+    backup.restore_state()
+    for process in [*cluster.nodes, first]:
+        process.erase_data()
+    restart_processes([*cluster.etcd_members, controller, *cluster.nodes, first])
+    cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
+    wait_until(
+        lambda: cluster.run_command("blocklist", "add", 3, expected_status=None).returncode == 0,
+        "the confirmation of every node",
+    )
+    # Without a leader, the late router's table reaches the other one through the nodes.
+    controller.kill()
+    assert not is_item_returned(cluster, first, 3)
+    peer_table_count = first.get_metric("lockstep_peer_tables_total")
+
+    def has_adopted_table():
+        assert 3 not in cluster.search(CATALOG.vectors[3], 10, first).ids
+        return first.get_metric("lockstep_peer_tables_total") != peer_table_count
+
+    late.restart(wait_until_ready=False)
+    wait_until(has_adopted_table, "the first router to adopt the late router's table")
+    for _ in range(100):
+        assert 3 not in cluster.search(CATALOG.vectors[3], 10, first).ids
+
+    controller.restart()
+    expected_ids = set(map(str, [1, 3, *lost_ids]))
+    wait_until(lambda: list_blocked_ids(cluster) == expected_ids, "the merged list")
+    assert not any(is_item_returned(cluster, late, item_id) for item_id in [3, *lost_ids])
+
+
 def test_restart_before_the_merge_keeps_a_large_lost_list(start_serving_cluster, store, tmp_path):
     cluster = start_serving_cluster(servers=3)
     store.build_version("v2", CATALOG.perturb_shards([0]))

@@ -40,7 +40,10 @@ def run_until_not_busy(cluster, *arguments):
     return wait_until(try_command, "an exit status other than 75")
 
 
-def test_skip_of_epochs_keeps_the_upsert_of_a_late_router(store, start_cluster, tmp_path):
+@pytest.mark.parametrize("skip_count", [1, 2])
+def test_skip_of_epochs_keeps_the_upsert_of_a_late_router(
+    store, start_cluster, tmp_path, skip_count
+):
     store.build_version("v1", CATALOG)
     run_upsert(store, "u1", "v1", delete_ids=np.array([6]))
     run_upsert(store, "u2", "u1", delete_ids=np.array([7]))
@@ -62,9 +65,18 @@ def test_skip_of_epochs_keeps_the_upsert_of_a_late_router(store, start_cluster, 
         wait_until(lambda node=node: node.read_log().count("serves HTTP") == 2, "the start")
     cluster.controllers[0].restart()
     cluster.wait_for_status(lambda status: status["epoch"] == 2 + SKIPPED_EPOCH_COUNT)
+    if skip_count == 2:
+        cluster.controllers[0].terminate()
+        for process in [*cluster.nodes, first]:
+            process.erase_data()
+        restart_processes([*cluster.nodes, first])
+        for node in cluster.nodes:
+            wait_until(lambda node=node: node.read_log().count("serves HTTP") == 3, "the start")
+        cluster.controllers[0].restart()
+        cluster.wait_for_status(lambda status: status["epoch"] == 2 + 2 * SKIPPED_EPOCH_COUNT)
     late.restart(wait_until_ready=False)
     status = cluster.wait_for_status(lambda status: status["active"]["version"] == "u2")
-    assert status["epoch"] == 3 + SKIPPED_EPOCH_COUNT
+    assert status["epoch"] == 3 + skip_count * SKIPPED_EPOCH_COUNT
     for router in cluster.routers:
 
         def has_adopted_upsert(router=router):

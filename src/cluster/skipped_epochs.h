@@ -12,15 +12,21 @@ namespace lockstep::cluster {
 // Far more than the activations that a store outage or a restore can lose.
 inline constexpr uint64_t kSkippedEpochCount = 1'000'000;
 
+// Returns the sum of the skips that have passed `epoch`, or 0 if no recovery has skipped it or
+// `table` has had an activation since.
+inline uint64_t GetEpochOffset(const internal::RoutingTable& table, uint64_t epoch) {
+  const auto& history = table.controller().history();
+  if (history.empty() || epoch >= table.epoch()) return 0;
+  const uint64_t distance = table.epoch() - epoch;
+  // The upper half of a skip has the epochs to which a recovery with an earlier table has skipped.
+  if (distance % kSkippedEpochCount <= kSkippedEpochCount / 2) return 0;
+  const uint64_t offset = ((distance / kSkippedEpochCount) + 1) * kSkippedEpochCount;
+  return table.epoch() >= history.rbegin()->epoch() + offset ? offset : 0;
+}
+
 // Returns whether a recovery has skipped `epoch`, and `table` has had no activation since.
 inline bool IsSkippedEpoch(const internal::RoutingTable& table, uint64_t epoch) {
-  const auto& history = table.controller().history();
-  if (history.empty() || table.epoch() < history.rbegin()->epoch() + kSkippedEpochCount) {
-    return false;
-  }
-  // The upper half has the epochs to which a recovery with an earlier table has skipped.
-  return epoch + kSkippedEpochCount > table.epoch() &&
-         epoch + (kSkippedEpochCount / 2) < table.epoch();
+  return GetEpochOffset(table, epoch) > 0;
 }
 
 }  // namespace lockstep::cluster

@@ -49,9 +49,8 @@ bool HasLostCommands(const internal::RoutingTable& own_table,
                      const internal::RoutingTable& candidate) {
   const internal::ControllerState& own = own_table.controller();
   const internal::ControllerState& other = candidate.controller();
-  const bool has_same_activation = own_table.epoch() == candidate.epoch() ||
-                                   (own_table.epoch() + kSkippedEpochCount == candidate.epoch() &&
-                                    IsSkippedEpoch(candidate, own_table.epoch() + 1));
+  const bool has_same_activation =
+      own_table.epoch() + GetEpochOffset(candidate, own_table.epoch() + 1) == candidate.epoch();
   return GetClusterIdentity(own_table) == GetClusterIdentity(candidate) && has_same_activation &&
          own.command_count() > other.command_count() &&
          (other.command_hashes().empty() ||
@@ -155,6 +154,10 @@ class CoordinatedMember final : public Member {
     auto renumbered = std::make_shared<internal::RoutingTable>(*current);
     renumbered->set_epoch(candidate->epoch());
     renumbered->set_number(candidate->number() + kLostCommandNumberGap);
+    // Peers adopt this table, and stop answering if its blocklist lacks a change of theirs. The
+    // BlocklistFollower keeps and reports the lost takedowns.
+    SetBlocklistRecord(GetBlocklistRecord(*candidate), *renumbered);
+    renumbered->set_blocklist_content(candidate->blocklist_content());
     return renumbered;
   }
 

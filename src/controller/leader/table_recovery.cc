@@ -20,15 +20,15 @@ using cluster::GetClusterIdentity;
 
 // Each one is a thread and a whole table.
 constexpr size_t kMaxConcurrentFetchCount = 32;
-constexpr uint64_t kSkippedNumberCount = cluster::kSkippedEpochCount * kTableNumbersPerEpoch;
 
-// Returns `table`, or a copy with the same skip if `other` has skipped its epoch.
+// Returns `table`, or a copy with the same skips if `other` has skipped its epoch.
 cluster::TablePointer AlignEpoch(const cluster::TablePointer& table,
                                  const internal::RoutingTable& other) {
-  if (!cluster::IsSkippedEpoch(other, table->epoch())) return table;
+  const uint64_t offset = cluster::GetEpochOffset(other, table->epoch());
+  if (offset == 0) return table;
   auto aligned = std::make_shared<internal::RoutingTable>(*table);
-  aligned->set_epoch(table->epoch() + cluster::kSkippedEpochCount);
-  aligned->set_number(table->number() + kSkippedNumberCount);
+  aligned->set_epoch(table->epoch() + offset);
+  aligned->set_number(table->number() + (offset * kTableNumbersPerEpoch));
   aligned->mutable_controller()->set_activation_table_number(aligned->number());
   return aligned;
 }
@@ -103,10 +103,10 @@ bool TableRecovery::DiscardPeerTable(const std::string& name, const Reports& rep
     if (report == reports_by_name.end()) return;
     if (report->second->cluster_id() != GetClusterIdentity(*evidence.table)) return;
     const uint64_t number = report->second->table_number();
-    const bool is_skipped =
-        cluster::IsSkippedEpoch(*evidence.table, number / kTableNumbersPerEpoch);
+    const uint64_t offset =
+        cluster::GetEpochOffset(*evidence.table, number / kTableNumbersPerEpoch);
     evidence.highest_number =
-        std::max(evidence.highest_number, number + (is_skipped ? kSkippedNumberCount : 0));
+        std::max(evidence.highest_number, number + (offset * kTableNumbersPerEpoch));
   };
   skip_number(reports.nodes);
   skip_number(reports.routers);
