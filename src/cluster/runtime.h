@@ -76,6 +76,9 @@ class Runtime {
   uint16_t ChooseQueryPort(uint16_t configured_port) const;
   // Valid from Role::StartServing to Role::StopServing.
   Member& GetMember() { return *member_; }
+  bool HasHeldLeaseSince(TimePoint time) const {
+    return has_joined_ && member_->HasHeldLeaseSince(time);
+  }
   // Member::CatchUpFromPeer, or nothing before the process has joined.
   void CatchUpFromPeer(const std::string& peer_address);
 

@@ -29,6 +29,7 @@ absl::Status Router::StartWorkers() {
   LOCKSTEP_ASSIGN_OR_RETURN(connections.connection.tls_context,
                             MakeClientTlsContext(runtime_.GetServerOptions().security));
   EngineOptions engine = options_.engine;
+  engine.has_held_lease_since = std::bind_front(&cluster::Runtime::HasHeldLeaseSince, &runtime_);
   engine.max_reply_bytes =
       std::min(engine.max_reply_bytes,
                MemoryBudget::GetProcessBudget().GetLimitBytes() / 2 / options_.thread_count);

@@ -96,6 +96,10 @@ class CoordinatedMember final : public Member {
     publisher_.PublishReport(key_prefix + options_.server.name, std::move(report));
   }
 
+  bool HasHeldLeaseSince(TimePoint time) const override {
+    return publisher_.HasHeldLeaseSince(time);
+  }
+
   void CatchUpFromPeer(const std::string& peer_address) override {
     peer_fetcher_.SubmitValue(peer_address);
   }

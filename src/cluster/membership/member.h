@@ -59,6 +59,9 @@ class Member {
   // without blocking. Only changes are written, and reports that arrive during a write are
   // coalesced. All reports share one lease, which is not taken before the first.
   virtual void PublishReport(const std::string& key_prefix, std::string report) = 0;
+  // Returns whether etcd has had all reports under one lease since `time`, as shown by a renewal
+  // within the last 2 s.
+  virtual bool HasHeldLeaseSince(TimePoint time) const = 0;
 
   // Asks, without blocking, the PeerService at `peer_address` for its table, and adopts that if it
   // is newer. Requests that arrive during a fetch are coalesced.

@@ -170,8 +170,13 @@ TEST_F(MemberTest, RegistersAgainAfterARevocationAndLeavesOnDestruction) {
   std::unique_ptr<Member> member = StartRouter();
   member->PublishReport(kRouterKeyPrefix, "report");
   const int64_t lease_id = WaitForReport("report");
+  const auto has_lease = [&] { return member->HasHeldLeaseSince(Clock::now()); };
+  EXPECT_TRUE(WaitUntil(has_lease));
+  const TimePoint revocation_time = Clock::now();
   ASSERT_OK(etcd_.RevokeLease(lease_id));
   EXPECT_THAT(WaitForReport("report"), testing::Not(testing::AnyOf(0, lease_id)));
+  EXPECT_TRUE(WaitUntil(has_lease));
+  EXPECT_FALSE(member->HasHeldLeaseSince(revocation_time));
   member.reset();
   EXPECT_THAT(etcd_.ListPrefix(kRouterKeyPrefix)->entries, testing::IsEmpty());
 }

@@ -37,6 +37,12 @@ void ReportPublisher::RepublishReports() {
   changed_->NotifyAll();
 }
 
+bool ReportPublisher::HasHeldLeaseSince(TimePoint time) const {
+  // In this order, a renewal of a later lease cannot confirm an earlier registration.
+  return confirmation_time_.load() > scheduler_.GetTime() - 2 * kRenewalInterval &&
+         registration_time_.load() <= time;
+}
+
 void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
   TimePoint renewal_time = scheduler_.GetTime();
   // Writes wait after a failure, but renewals do not: they are cheaper than a new registration.
@@ -62,13 +68,19 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
 
     absl::Status status;
     if (scheduler_.GetTime() >= renewal_time) {
-      renewal_time = scheduler_.GetTime() + kRenewalInterval;
+      const TimePoint start_time = scheduler_.GetTime();
+      renewal_time = start_time + kRenewalInterval;
       if (lease_id_ != 0) status = coordinator_.RenewLease(lease_id_);
+      if (lease_id_ != 0 && status.ok()) confirmation_time_ = start_time;
     }
     for (const auto& [key, report] : reports) {
       if (status.ok()) status = WriteReport(key, report);
     }
-    if (status.ok() && !reports.empty()) backoff.Reset();
+    if (status.ok() && !reports.empty()) {
+      backoff.Reset();
+      if (deferred_keys_.empty())
+        registration_time_ = std::min(registration_time_.load(), scheduler_.GetTime());
+    }
     if (status.ok() || (reports.empty() && !absl::IsNotFound(status))) continue;
 
     if (absl::IsNotFound(status)) {
@@ -77,6 +89,7 @@ void ReportPublisher::RunLoop(const std::stop_token& stop_token) {
       lease_id_ = 0;
     }
     written_keys_.clear();
+    registration_time_ = TimePoint::max();
     RepublishReports();
     if (!absl::IsFailedPrecondition(status)) {
       write_time = scheduler_.GetTime() + coordinator_.ChooseRetryDelay(backoff);
@@ -92,6 +105,7 @@ absl::Status ReportPublisher::WriteReport(const std::string& key, const std::str
   }
   std::vector<EtcdCondition> conditions;
   if (!written_keys_.contains(key)) {
+    registration_time_ = TimePoint::max();
     LOCKSTEP_ASSIGN_OR_RETURN(auto registration, prepare_registration_(key, report, lease_id_));
     if (!registration) {
       deferred_keys_.insert(key);

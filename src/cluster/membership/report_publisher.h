@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <optional>
@@ -31,6 +32,8 @@ class ReportPublisher {
   void PublishReport(const std::string& key, std::string report);
   // Writes the reports again, because etcd may have been restored to an older state.
   void RepublishReports();
+  // See Member::HasHeldLeaseSince.
+  bool HasHeldLeaseSince(TimePoint time) const;
 
  private:
   void RunLoop(const std::stop_token& stop_token);
@@ -45,6 +48,11 @@ class ReportPublisher {
   // Both are keyed by etcd key.
   std::map<std::string, std::string> reports_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, std::string> unwritten_reports_ ABSL_GUARDED_BY(mutex_);
+
+  // The end of the last registration, or max while one is due; and the start of the last renewal
+  // that succeeded. Only `task_` writes them.
+  std::atomic<TimePoint> registration_time_ = TimePoint::max();
+  std::atomic<TimePoint> confirmation_time_ = TimePoint::min();
 
   // Used by `task_` only.
   int64_t lease_id_ = 0;

@@ -405,7 +405,9 @@ void Engine::PollEncodings(TimePoint now) {
   for (PinnedCall* pinned : std::exchange(encoding_calls_, {})) {
     if (!pinned->call.poll_encoding(pinned->responses)) {
       encoding_calls_.push_back(pinned);
-    } else if (pinned->encoding_time > now - kMaxUncheckedDuration) {
+    } else if (pinned->encoding_time > now - kMaxUncheckedDuration ||
+               options_.has_held_lease_since(*pinned->encoding_time)) {
+      // Under a lease, the call's guard has held back every later takedown.
       FinishCall(*pinned, absl::OkStatus(), now);
     } else {
       CompleteCall(*pinned, now);

@@ -103,13 +103,22 @@ TEST(EngineTakedownTest, ConfirmsNoBlocklistBeforeEarlierResponsesAreSent) {
 }
 
 TEST(EngineTakedownTest, SlowlyEncodedResponsesAreCheckedAgain) {
-  enum class Event : uint8_t { kNone, kTakedown, kTakedownOnNodes, kTakedownDuringPause };
-  for (const Event event :
-       {Event::kNone, Event::kTakedown, Event::kTakedownOnNodes, Event::kTakedownDuringPause}) {
+  enum class Event : uint8_t {
+    kNone,
+    kTakedown,
+    kTakedownWithLease,
+    kTakedownOnNodes,
+    kTakedownDuringPause
+  };
+  for (const Event event : {Event::kNone, Event::kTakedown, Event::kTakedownWithLease,
+                            Event::kTakedownOnNodes, Event::kTakedownDuringPause}) {
     SCOPED_TRACE(static_cast<int>(event));
-    FakeCluster cluster;
+    // A takedown waits for the response of a router with a lease.
+    const bool has_lease = event == Event::kTakedownWithLease;
+    const bool is_repeated = event != Event::kNone && !has_lease;
+    FakeCluster cluster({}, {.has_held_lease_since = [=](TimePoint) { return has_lease; }});
     const std::vector<uint64_t> expected_ids =
-        event == Event::kNone ? cluster.SearchByBruteForce("v1", 5) : ListIdsAfterBest(cluster, 5);
+        is_repeated ? ListIdsAfterBest(cluster, 5) : cluster.SearchByBruteForce("v1", 5);
     const uint64_t best_id = cluster.SearchByBruteForce("v1", 1).front();
     absl::Status status = absl::UnknownError("the call has not finished");
     v1::BatchSearchResponse encoded;
@@ -132,7 +141,7 @@ TEST(EngineTakedownTest, SlowlyEncodedResponsesAreCheckedAgain) {
     cluster.AdvanceTime(100ms);
     ASSERT_EQ(encoding_count, 1);
 
-    if (event == Event::kTakedown) {
+    if (event == Event::kTakedown || has_lease) {
       cluster.blocked_ids = {best_id};
       cluster.PublishTable();
     } else if (event != Event::kNone) {
@@ -146,7 +155,7 @@ TEST(EngineTakedownTest, SlowlyEncodedResponsesAreCheckedAgain) {
     if (event == Event::kTakedownDuringPause) cluster.PauseRouter(3s);
     cluster.AdvanceTime(4s);
     ASSERT_OK(status);
-    EXPECT_EQ(encoding_count, event == Event::kNone ? 1 : 2);
+    EXPECT_EQ(encoding_count, is_repeated ? 2 : 1);
     ASSERT_EQ(encoded.responses_size(), 20);
     for (const v1::SearchResponse& response : encoded.responses()) {
       EXPECT_EQ(ListIds(response), expected_ids);

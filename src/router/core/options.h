@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "common/time.h"
 
@@ -29,6 +30,8 @@ struct EngineOptions {
   Duration slow_query_threshold = Duration::max();
   // Seeds the choice among equally good replicas.
   uint64_t seed = 1;
+  // See Member::HasHeldLeaseSince.
+  std::function<bool(TimePoint)> has_held_lease_since = [](TimePoint) { return false; };
 };
 
 }  // namespace lockstep::router
