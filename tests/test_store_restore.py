@@ -2,9 +2,12 @@
 
 from dataclasses import replace
 
+import re
+
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, wait_until
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import read_manifest, run_upsert
 
 
@@ -93,3 +96,29 @@ def test_rollback_from_an_upsert_that_no_node_can_load(store, start_cluster):
     cluster.run_command("rollback", "--from=lost")
     answer = wait_until(lambda: cluster.try_search(make_queries(1)[0]), "an answer")
     assert answer.version == "v1"
+
+
+@mark_known_issue("gc requires every part of a withdrawn upsert's log")
+def test_gc_ignores_a_lost_part_of_a_withdrawn_log(store, start_cluster):
+    catalog = make_catalog(40_000, dimension=4)
+    store.build_version("v1", catalog)
+    store.build_version("v2", catalog.perturb_shards([0]))
+    run_upsert(
+        store,
+        "large",
+        "v1",
+        delete_ids=catalog.ids[:1],
+        ids=catalog.ids[1:9000],
+        tags=[["sold"]] * 8999,
+    )
+    head_digest = read_manifest(store, "large")["upsert_history"]["sample"]["digest"]
+    part_digest = re.search(rb"[0-9a-f]{64}", (store.path / "blobs" / head_digest).read_bytes())[0]
+    cluster = start_cluster()
+    for command in ["rollout v1", "rollout large", "rollback", "rollout v2"]:
+        cluster.run_command(*command.split())
+    (store.path / "blobs" / part_digest.decode()).unlink()
+    store.build_version("v3", catalog.perturb_shards([1]))
+    cluster.run_command("rollout", "v3", "--discard-upserts")
+    result = cluster.run_command("gc", "--store", store.uri, expected_status=None)
+    assert result.returncode == 0 or part_digest.decode() in result.stderr
+    check_guarantee(result.returncode == 0, result.stderr)
