@@ -58,8 +58,9 @@ def start_client(go_client, addresses, config_path=SERVICE_CONFIG_PATH):
     )
 
 
-def open_stock_channel(addresses):
-    options = json.loads(CHANNEL_OPTIONS_PATH.read_text()) | {
+def open_stock_channel(addresses, has_keepalive=True):
+    options = json.loads(CHANNEL_OPTIONS_PATH.read_text()) if has_keepalive else {}
+    options |= {
         "grpc.service_config": SERVICE_CONFIG_PATH.read_text(),
         "grpc.enable_http_proxy": 0,
     }
@@ -155,6 +156,6 @@ def test_stock_clients_leave_a_router_that_is_not_ready(go_client, store, start_
 
         # The router accepts connections again, so the next client starts on it too.
         check_health(b"", timeout=30, wait_for_ready=True)
-        with open_stock_channel(addresses) as channel:
+        with open_stock_channel(addresses, has_keepalive=False) as channel:
             search = channel.unary_unary("/lockstep.v1.SearchService/Search")
             assert search(make_request(item_id=ITEM_ID).SerializeToString(), timeout=30)

@@ -7,6 +7,7 @@ import pytest
 from harness import make_catalog, wait_until
 from harness.backups import SKIPPED_EPOCH_COUNT, ControlStateBackup
 from harness.etcd import restore_etcd_member, run_etcdctl
+from harness.replicas import has_replica_count
 from harness.upserts import run_upsert
 
 pytestmark = pytest.mark.slow
@@ -150,6 +151,9 @@ def test_restore_of_etcd_does_not_reuse_an_unacknowledged_epoch(
     servers = cluster.servers[: 2 if is_one_server_down else 3]
     restart_processes([etcd, *cluster.controllers, *servers])
     wait_until(lambda: cluster.try_search(CATALOG.vectors[2]), "an answer")
+    cluster.wait_for_status(
+        lambda status: status["active"] and has_replica_count(status, len(servers))
+    )
     assert run_until_not_busy(cluster, "retire").returncode == 0
     assert run_until_not_busy(cluster, "rollout", "v3").returncode == 0
     epoch = wait_for_version("v3").epoch

@@ -1,8 +1,7 @@
 """Rollouts after a restore of the store from a backup that lacks the active version."""
 
-from dataclasses import replace
-
 import re
+from dataclasses import replace
 
 import numpy as np
 import pytest
