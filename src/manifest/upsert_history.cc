@@ -449,10 +449,13 @@ void CollectLastVectors(const UpsertLog& log, LastVectors& last_vectors) {
 struct RecomputedValues {
   // The ids of ItemKey.
   absl::flat_hash_set<uint64_t> ids;
+  // Like `ids`, for the vector fields.
+  absl::flat_hash_set<uint64_t> vector_ids;
   std::set<std::string, std::less<>> fields;
 
   bool HasValue(uint64_t id, std::string_view field) const {
-    return ids.contains(id) && fields.contains(field == kTagFieldsField ? kTagsField : field);
+    return (IsVectorField(field) ? vector_ids : ids).contains(id) &&
+           fields.contains(field == kTagFieldsField ? kTagsField : field);
   }
 };
 
@@ -494,11 +497,17 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
     const ItemKey item = GetItemKey(log.added_ids(), log.added_id_checks(), index);
     const uint32_t row = items.rows.at(item);
     const auto is_different = [&](const std::string& field) {
-      return !IsVectorField(field) && !recomputed->HasValue(item.first, field) &&
+      if (IsVectorField(field)) {
+        return field == kVectorField && active.space() == candidate.space() &&
+               ComputeOldVectorRadius(before.digests.GetDigest(row, field),
+                                      after.digests.GetDigest(row, field)) > 0;
+      }
+      return !recomputed->HasValue(item.first, field) &&
              !HaveEqualValues(before, after, row, field, {});
     };
-    const bool has_other_values =
-        requires_equal_values && std::ranges::any_of(before.digests.GetFields(), is_different);
+    const bool has_other_values = requires_equal_values && before.locations[row] &&
+                                  after.locations[row] &&
+                                  std::ranges::any_of(before.digests.GetFields(), is_different);
     count_change(kAdded, row, before.locations[row] && (!after.locations[row] || has_other_values));
   }
   const auto get_current_vector = [&](const ItemKey& item, uint32_t row, std::string_view field) {
@@ -663,7 +672,7 @@ absl::StatusOr<std::set<std::string, std::less<>>> ListRecomputedFields(
 
 absl::StatusOr<RecomputedValues> FindRecomputedValues(
     store::Store& store, const internal::Manifest& version, const internal::Manifest& other,
-    std::span<const internal::BlobReference> withdrawn_logs) {
+    bool has_log_in_space, std::span<const internal::BlobReference> withdrawn_logs) {
   RecomputedValues values;
   if (!other.upsert_history().has_sample()) return values;
   LOCKSTEP_ASSIGN_OR_RETURN(values.ids,
@@ -674,11 +683,24 @@ absl::StatusOr<RecomputedValues> FindRecomputedValues(
   LOCKSTEP_ASSIGN_OR_RETURN(values.fields,
                             ListRecomputedFields(store, version, other, changed_ids));
   const auto withdrawn_ids = ListChangedIds(store, withdrawn_logs);
-  // The items of a lost log are unknown.
-  if (absl::IsDataLoss(withdrawn_ids.status())) return RecomputedValues();
-  LOCKSTEP_RETURN_IF_ERROR(withdrawn_ids.status());
-  for (const uint64_t id : *withdrawn_ids) values.ids.erase(id);
+  values.vector_ids = values.ids;
+  if (absl::IsDataLoss(withdrawn_ids.status())) {
+    // The items of a lost log are unknown.
+    values.ids.clear();
+  } else {
+    LOCKSTEP_RETURN_IF_ERROR(withdrawn_ids.status());
+    for (const uint64_t id : *withdrawn_ids) values.ids.erase(id);
+  }
+  if (has_log_in_space) values.vector_ids = values.ids;
   return values;
+}
+
+// Makes ListLogBlobs return every change of the upserts of `version`.
+absl::Status DeriveLogIfSampled(store::Store& store, const internal::Manifest& version) {
+  if (!version.upsert_history().has_sample()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head,
+                            ReadLog(store, version.upsert_history().sample()));
+  return IsSampledLog(head) ? DeriveLog(store, version).status() : absl::OkStatus();
 }
 
 }  // namespace
@@ -735,22 +757,20 @@ absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
                                   const internal::Manifest& candidate) {
-  if (active.upsert_history().has_sample()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head,
-                              ReadLog(store, active.upsert_history().sample()));
-    if (IsSampledLog(head)) LOCKSTEP_RETURN_IF_ERROR(DeriveLog(store, active).status());
-  }
+  LOCKSTEP_RETURN_IF_ERROR(DeriveLogIfSampled(store, active));
   return CompareLoggedChanges(store, logs, active, candidate, /*recomputed=*/nullptr);
 }
 
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
-                                   const internal::Manifest& other, bool compares_vectors,
+                                   const internal::Manifest& other, bool has_log_in_space,
                                    std::span<const internal::BlobReference> withdrawn_logs) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const RecomputedValues recomputed,
-                            FindRecomputedValues(store, version, other, withdrawn_logs));
+  LOCKSTEP_RETURN_IF_ERROR(DeriveLogIfSampled(store, version));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const RecomputedValues recomputed,
+      FindRecomputedValues(store, version, other, has_log_in_space, withdrawn_logs));
   internal::UpsertLogEntry log;
   *log.mutable_blob() = version.upsert_history().sample();
-  if (compares_vectors) log.set_space(other.space());
+  log.set_space(other.space());
   return CompareLoggedChanges(store, {&log, 1}, version, other, &recomputed);
 }
 

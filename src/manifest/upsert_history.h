@@ -49,14 +49,14 @@ absl::Status CheckIncludesUpserts(store::Store& store,
                                   const internal::Manifest& candidate);
 
 // Like CheckIncludesUpserts for the log of `version`, but `other` must have the value of `version`
-// in each changed field: a third value does not count as newer. With `compares_vectors`, a changed
-// vector differs from every vector of another space. Without it, vectors are ignored.
+// in each changed field: a third value does not count as newer. A replaced vector differs from
+// every vector of another space.
 //
 // A field that differs between the two builds is not compared for an item that the upserts of
 // `other` changed too, unless one of `withdrawn_logs` has that item, or `other` has the value that
-// an upsert of `version` replaced.
+// an upsert of `version` replaced. `withdrawn_logs` apply to vectors only with `has_log_in_space`.
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
-                                   const internal::Manifest& other, bool compares_vectors,
+                                   const internal::Manifest& other, bool has_log_in_space,
                                    std::span<const internal::BlobReference> withdrawn_logs);
 
 // Describes the upserts of `later` that follow `earlier`. Empty if they changed no row.

@@ -125,9 +125,7 @@ bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
                      std::span<const internal::UpsertLogEntry> logs) {
   const internal::VersionEntry& active = table.active();
   const auto& withdrawn_logs = table.controller().withdrawn_upsert_logs();
-  if (!version.has_upsert_history() ||
-      (table.controller().earlier_upsert_logs().empty() && withdrawn_logs.empty()) ||
-      IsSameVersion(active, version) ||
+  if (!version.has_upsert_history() || !table.has_active() || IsSameVersion(active, version) ||
       version.base_manifest_digest() == active.manifest().digest()) {
     return false;
   }
@@ -135,12 +133,12 @@ bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
   const auto replaced = manifest::ReadManifestBlob(store, active.manifest());
   // Only a space with a log can have had vector upserts that were discarded.
   const auto has_space = [&](const auto& log) { return log.space() == version.space(); };
-  const bool compares_vectors =
+  const bool has_log_in_space =
       std::ranges::any_of(logs, has_space) || std::ranges::any_of(withdrawn_logs, has_space);
   std::vector<internal::BlobReference> withdrawn_blobs;
   for (const internal::UpsertLogEntry& log : withdrawn_logs) withdrawn_blobs.push_back(log.blob());
   return !next.ok() || !replaced.ok() ||
-         !manifest::CheckHasUpsertResults(store, *next, *replaced, compares_vectors,
+         !manifest::CheckHasUpsertResults(store, *next, *replaced, has_log_in_space,
                                           withdrawn_blobs)
               .ok();
 }

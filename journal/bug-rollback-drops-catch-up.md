@@ -1,0 +1,34 @@
+# A rollback undid changes that only a catch-up had
+
+**Found by** a tester of the upsert guards. After the activation of a catch-up, `rollback` without a flag brought back a
+deleted item or an old vector.
+
+**Cause.** The comparison of the catch-up with the rollback target had four gaps.
+
+- It did not run without an earlier or withdrawn log: at a cluster's first catch-up, or after a leader of 0.2.0.
+- It ignored vectors unless a log had their space.
+- It ignored the vectors of added items.
+- It read only the sample of a catch-up that 0.2.0 had built.
+
+**Fix.** It always runs, derives the whole log, and includes vectors. Those of added items are compared within one space.
+Between two spaces, the items that the target's upserts changed are [exempt](bug-rollback-refused-after-exact-catch-up.md).
+
+**Cost.** The first catch-up of a cluster is compared like later ones. The rollback of a catch-up in a new space needs
+`--discard-upserts` if it replaces the vector of an item that no upsert of the target changed, even if the target's export
+has that change.
+
+**Tests.** `tests/test_catch_up_rollback.py`.
+
+## Open
+
+Each has an expected-failure test in that file. No fix was implemented for any of them.
+
+- **A catch-up that a leader of 0.2.0 activated is undone by a rollback.** That leader compared nothing, and
+  `ReplayFullActivation` keeps its `activated_upserts`. Clearing them would refuse the rollback of every exact catch-up
+  after an upgrade. A fix needs a comparison when the rollback runs.
+- **The rollback of an exact catch-up is refused if an upsert was withdrawn during its hold.** `RetainUpsertLog` sets
+  `restores_upserts`, and `activate` repeats no comparison, because the active version is the compared one again. Repeating it
+  would make that activation read the store.
+- **An upsert that a rollback with `--discard-upserts` undid gets later exports rejected.** Its log stays in
+  `earlier_upsert_logs`, and a change counts as lost if the active version has a third value. Skipping discarded logs would
+  also drop the protection of their other changes, which a catch-up may have restored.

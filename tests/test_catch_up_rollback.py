@@ -1,0 +1,163 @@
+"""The rollback of a catch-up needs --discard-upserts if its target lacks one of the changes."""
+
+from dataclasses import replace
+
+import pytest
+from harness import make_catalog
+from harness.binary import BINARY, skip_outside_ci
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.upserts import build_upsert
+from test_lost_upserts import (
+    CATALOG,
+    CHANGES,
+    ITEM_COUNT,
+    NO_ROWS,
+    activate_catch_up,
+    build_version,
+    get_active_version,
+    make_fields,
+    roll_out_upsert,
+    run_refused_command,
+    start_cluster_with_an_earlier_log,
+)
+from test_upgrade import PREVIOUS_BINARY, restart_controller, use_previous_binary
+
+
+@pytest.fixture
+def require_previous_binary():
+    if not PREVIOUS_BINARY.exists():
+        skip_outside_ci(f"{PREVIOUS_BINARY} is missing; run scripts/build-previous-release.sh")
+
+
+def run_commands(cluster, *commands):
+    for command in commands:
+        cluster.run_command(*command.split())
+
+
+def try_command(cluster, *arguments):
+    """Returns whether the command succeeds. Only the upsert guard may refuse it."""
+    result = cluster.run_command(*arguments, expected_status=None)
+    assert result.returncode == 0 or "--discard-upserts" in result.stderr, result.stderr
+    return result.returncode == 0
+
+
+@pytest.mark.parametrize("has_string_ids", [False, True])
+@pytest.mark.parametrize("names", [["v1"], ["v1", "u1"]], ids=["no_upsert", "upsert"])
+def test_deletion_of_the_first_catch_up_is_protected(store, start_cluster, names, has_string_ids):
+    ids = [f"item-{row}" if has_string_ids else row for row in range(ITEM_COUNT)]
+    for name, rank in [("v1", 1), ("v2", 2)]:
+        options = make_fields(ITEM_COUNT, rank=rank)
+        build_version(store, name, "a", CATALOG.vectors, ids=ids, **options)
+    build_version(store, "u1", base="v1", upsert=True, delete_ids=ids[7:8])
+    build_version(store, "c1", base="v2", upsert=True, delete_ids=ids[7:9])
+    cluster = start_cluster()
+    for name in names:
+        cluster.run_command("rollout", name)
+    activate_catch_up(cluster, "v2", "c1")
+    run_refused_command(cluster, "rollback")
+
+
+@pytest.mark.parametrize("space", [CATALOG.space, "model-b"])
+@pytest.mark.parametrize("figure", CHANGES)
+def test_rollback_of_the_first_exact_catch_up_is_accepted(store, start_cluster, figure, space):
+    rows, deleted_ids = CHANGES[figure]
+    build_upsert(store, "u1", store.build_version("v1", CATALOG), rows, deleted_ids)
+    base = store.build_version("v2", replace(CATALOG, space=space))
+    build_upsert(store, "c1", base, replace(rows, space=space), deleted_ids)
+    cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout u1")
+    activate_catch_up(cluster, "v2", "c1")
+    cluster.run_command("rollback")
+    assert get_active_version(cluster) == "u1"
+
+
+@pytest.mark.parametrize("target_space", ["a", "b"])
+def test_vector_of_a_catch_up_in_a_space_without_log_is_protected(
+    store, start_cluster, target_space
+):
+    cluster = start_cluster_with_an_earlier_log(store, start_cluster)
+    for name, space in [("v1", target_space), ("v2", "b")]:
+        build_version(store, name, space, CATALOG.vectors, **make_fields(ITEM_COUNT, rank=2))
+    build_version(store, "c1", "b", -CATALOG.vectors[8:9], ids=[8], base="v2", upsert=True)
+    run_commands(cluster, "rollout v1", "retire")
+    activate_catch_up(cluster, "v2", "c1")
+    run_refused_command(cluster, "rollback")
+
+
+def test_newer_vector_of_an_added_item_is_protected(store, start_cluster):
+    cluster = start_cluster_with_an_earlier_log(store, start_cluster)
+    for base, name, row in [("v1", "u1", 1), ("v2", "c1", 2)]:
+        options = make_fields(ITEM_COUNT, rank=2)
+        build_version(store, base, "a", CATALOG.vectors, shard_count=2, **options)
+        options = make_fields(1, rank=1) | {"base": base, "upsert": True, "ids": [10**6]}
+        build_version(store, name, "a", -CATALOG.vectors[[row]], **options)
+    run_commands(cluster, "rollout v1", "rollout u1")
+    activate_catch_up(cluster, "v2", "c1")
+    run_refused_command(cluster, "rollback")
+
+
+@pytest.mark.usefixtures("require_previous_binary")
+def test_unsampled_deletion_of_a_previous_catch_up_is_protected(store, start_cluster):
+    catalog = make_catalog(60000, 8)
+    no_rows = catalog.select_rows([])
+    catalog = build_upsert(store, "u0", store.build_version("v0", catalog), no_rows, [3]).catalog
+    build_upsert(store, "u1", store.build_version("v1", catalog), no_rows, range(1000, 6000))
+    with use_previous_binary():
+        build_upsert(store, "c1", store.build_version("v2", catalog), no_rows, range(1000, 6001))
+    cluster = start_cluster()
+    run_commands(cluster, "rollout v0", "rollout u0", "rollout v1", "rollout u1")
+    activate_catch_up(cluster, "v2", "c1")
+    run_refused_command(cluster, "rollback")
+
+
+@pytest.fixture
+def previous_cluster(require_previous_binary, store, start_cluster):
+    """v1 is active. u1 is an upsert of v2 that deletes an item of v1."""
+    catalog = make_catalog()
+    with use_previous_binary():
+        store.build_version("v1", catalog)
+        build_upsert(store, "u1", store.build_version("v2", catalog), catalog.select_rows([]), [8])
+        cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    return cluster
+
+
+def test_upsert_that_a_previous_leader_withdrew_is_protected(previous_cluster):
+    commands = ["rollout v2", "rollout u1", "rollback", "rollback --past-upserts --from=v2"]
+    run_commands(previous_cluster, *commands)
+    restart_controller(previous_cluster, BINARY)
+    previous_cluster.run_command("rollout", "u1", "--force")
+    run_refused_command(previous_cluster, "rollback", "--from=u1")
+
+
+@mark_known_issue("release 0.2.0 does not compare a catch-up with the rollback target")
+def test_catch_up_that_a_previous_leader_activated_is_protected(previous_cluster):
+    run_commands(previous_cluster, "rollout v2 --hold", "rollout u1 --hold", "activate u1")
+    restart_controller(previous_cluster, BINARY)
+    is_accepted = try_command(previous_cluster, "rollback", "--from=u1")
+    check_guarantee(not is_accepted, "the rollback undid the deletion of u1")
+
+
+@mark_known_issue("activate does not repeat the comparison after the rollback of an upsert")
+def test_exact_catch_up_rolls_back_after_a_withdrawal_during_its_hold(store, start_cluster):
+    store.build_version("v1", CATALOG)
+    store.build_version("v2", replace(CATALOG, space="model-b"))
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [7]))
+    cluster.run_command("rollout", "v2", "--hold")
+    roll_out_upsert(cluster, "c1", "v2", (NO_ROWS, [7]), "--hold")
+    roll_out_upsert(cluster, "u2", "u1", (NO_ROWS, [9]))
+    run_commands(cluster, "rollback --from=u2", "activate c1")
+    check_guarantee(try_command(cluster, "rollback"), "the rollback to u1 was refused")
+
+
+@mark_known_issue("a discarded log is compared with later versions")
+def test_export_is_accepted_after_a_discarding_rollback(store, start_cluster):
+    for name, price in [("v1", 99), ("v2", 100), ("v3", 100)]:
+        build_version(store, name, "a", CATALOG.vectors, **make_fields(ITEM_COUNT, price=price))
+    build_version(store, "u1", base="v2", upsert=True, ids=[5], **make_fields(1, price=0))
+    cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout v2", "rollout u1")
+    cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
+    check_guarantee(try_command(cluster, "rollout", "v3"), "v3 was rejected")
