@@ -130,6 +130,24 @@ def test_upsert_that_a_previous_leader_withdrew_is_protected(previous_cluster):
     run_refused_command(previous_cluster, "rollback", "--from=u1")
 
 
+@pytest.mark.usefixtures("require_previous_binary")
+def test_upsert_of_a_refresh_that_a_previous_leader_held_is_protected(store, start_cluster):
+    catalog = make_catalog()
+    no_rows = catalog.select_rows([])
+    with use_previous_binary():
+        base = store.build_version("v0", catalog)
+        catalog = build_upsert(store, "u0", base, no_rows, [3]).catalog
+        base = store.build_version("v1", catalog)
+        refresh = store.build_refresh("v2", base, catalog.perturb_shards([0]), [0])
+        build_upsert(store, "u1", refresh, no_rows, [8])
+        cluster = start_cluster()
+    run_commands(cluster, "rollout v0", "rollout u0", "rollout v1")
+    run_commands(cluster, "rollout v2 --hold", "rollout u1 --hold")
+    restart_controller(cluster, BINARY)
+    cluster.run_command("activate", "u1")
+    run_refused_command(cluster, "rollback", "--from=u1")
+
+
 @mark_known_issue("release 0.2.0 does not compare a catch-up with the rollback target")
 def test_catch_up_that_a_previous_leader_activated_is_protected(previous_cluster):
     run_commands(previous_cluster, "rollout v2 --hold", "rollout u1 --hold", "activate u1")

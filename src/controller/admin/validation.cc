@@ -125,11 +125,12 @@ bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
                      std::span<const internal::UpsertLogEntry> logs) {
   const internal::VersionEntry& active = table.active();
   const auto& withdrawn_logs = table.controller().withdrawn_upsert_logs();
-  if (!version.has_upsert_history() || !table.has_active() || IsSameVersion(active, version) ||
-      version.base_manifest_digest() == active.manifest().digest()) {
+  if (!version.has_upsert_history() || !table.has_active() || IsSameVersion(active, version)) {
     return false;
   }
   const auto next = manifest::ReadManifestBlob(store, version.manifest());
+  // As in CheckUpserts, only the manifest has the actual base.
+  if (next.ok() && next->base_manifest_digest() == active.manifest().digest()) return false;
   const auto replaced = manifest::ReadManifestBlob(store, active.manifest());
   // Only a space with a log can have had vector upserts that were discarded.
   const auto has_space = [&](const auto& log) { return log.space() == version.space(); };
