@@ -84,6 +84,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 
 - [`abort` returned before the routers applied it](bug-abort-returns-early.md)
 - [An acknowledged activation was lost with all disks (L5)](bug-activation-lost-with-all-disks.md)
+- [Queries for an added topic scanned every list](bug-added-topic-scans-every-list.md)
+- [The loss of every disk undid upserts, and the advice named an obsolete cluster](bug-all-empty-nodes-start-new-cluster.md)
 - [Assigned shards with frequent tags counted twice their memory](bug-assigned-shards-overcount-tags.md)
 - [Averaged queries missed the recall](bug-averaged-query-recall.md)
 - [A long batch restarted if its retired version had a delta on a shared segment](bug-batch-loses-delta-of-shared-segment.md)
@@ -111,7 +113,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A host of a finished drill overwrote the original cluster](bug-drill-host-overwrites-cluster.md)
 - [A recovered cluster on the same store shared its blocklist with the original](bug-drill-shares-blocklist.md)
 - [`rollout --dry-run` passed a version that could not be compared](bug-dry-run-passes-uncompared-version.md)
+- [An edit of products and their common variants was refused as another model (partly open)](bug-edit-of-common-variants-refused.md)
 - [`encode_and_search` kept a withdrawn space, and Python duplicated calls under overload](bug-encode-and-search-retries.md)
+- [The skip of epochs discarded an acknowledged upsert](bug-epoch-skip-discards-upsert.md)
 - [`lockstep etcd` never formed a cluster if a member restarted at the wrong moment](bug-etcd-bootstrap-deadlock.md)
 - [An etcd member on an old copy of its disk lost commands (L4)](bug-etcd-member-on-old-disk.md)
 - [`lockstep etcd` removed a healthy member, and could not replace two (O19)](bug-etcd-member-replacement.md)
@@ -119,6 +123,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Refilling or restoring etcd lost commands (L13)](bug-etcd-recovery-loses-commands.md)
 - [A failed hedge ended the running attempt of `encode_and_search`](bug-failed-hedge-ends-encoded-search.md)
 - [Long batches, many blocked strings and item queries failed needlessly](bug-failures-on-healthy-cluster.md)
+- [Fetches of attributes failed on nodes of an earlier release (P8)](bug-fetch-from-earlier-release.md)
+- [The first command after the loss of every disk can be refused (open)](bug-first-command-after-loss-of-all-disks.md)
 - [Processes of release 0.1.0 were not refused (W13)](bug-first-release-not-refused.md)
 - [A node of another cluster stopped every router that restarted](bug-foreign-node-stops-routers.md)
 - [`status` missed a full store](bug-full-store-not-reported.md)
@@ -140,6 +146,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`gc` left its lock after a short outage of the store](bug-lock-remains-after-outage.md)
 - [A query with over 4 MiB of excluded string ids timed out](bug-long-exclusion-list-timed-out.md)
 - [A stream of long non-ASCII tags delayed other clients (P11)](bug-long-tags-delay-others.md)
+- [One lost fingerprint turned off the space check of all shards](bug-lost-fingerprint-skips-space-check.md)
+- [A node deleted the only copy of a lost blocklist](bug-lost-list-deleted-from-cache.md)
+- [One lost part of a withdrawn upsert's log blocks `gc` (open)](bug-lost-log-part-blocks-gc.md)
 - [An export undid an upsert of one tag field](bug-lost-tag-field.md)
 - [After a restore of the store, every later full rollout was rejected](bug-lost-upsert-log-blocks-rollouts.md)
 - [A stale export undid upserts that were not in the sample (L1)](bug-lost-upserts-sampled.md)
@@ -147,7 +156,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A rollback from a lost full version was refused for lack of memory](bug-lost-version-fills-memory.md)
 - [Merged lists were larger than a node counted](bug-merged-lists-exceed-estimate.md)
 - [An upsert without vectors took rows out of the outlier cell](bug-metadata-upsert-drops-outliers.md)
+- [A misspelt `--tag-field` was accepted in silence](bug-misspelt-tag-field.md)
 - [Processes of the previous release missed tags and takedowns (W13)](bug-mixed-releases.md)
+- [Near duplicates in the outlier cell missed the recall](bug-near-duplicates-in-the-outlier-cell.md)
 - [Nothing was repaired while a version was held](bug-no-repair-while-held.md)
 - [A rolling restart while the store hung left the routers unready](bug-node-ready-before-verification.md)
 - [A node with failed replicas was ready](bug-node-ready-with-failed-replicas.md)
@@ -171,6 +182,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Python stored the names of enum members as attribute values](bug-python-enum-values.md)
 - [A `TagFilter` from an iterator stopped filtering](bug-python-filter-iterator.md)
 - [Python refused to block the decimal string of a negative or large id](bug-python-refuses-decimal-ids.md)
+- [Python's `roll_out` raised `BusyError` when it made the leader resume a lost cluster](bug-python-rollout-busy-on-resumption.md)
 - [A blocking Python client with TLS did not reconnect after all its servers were down](bug-python-tls-never-reconnects.md)
 - [Python raised undocumented errors for malformed arguments](bug-python-undocumented-errors.md)
 - [Python took keys, masks and sets for values](bug-python-wrong-containers.md)
@@ -182,11 +194,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A recovery drill took over the running cluster (L16)](bug-recovery-drill-takes-over-cluster.md)
 - [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
 - [A refresh did not measure the vectors that it replaced](bug-refresh-unmeasured-replaced-vectors.md)
+- [Refreshed product variants became outliers](bug-refreshed-variants-become-outliers.md)
 - [A deletion lost its protection after 256 refreshes](bug-refreshes-displace-upsert-logs.md)
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
 - [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
 - [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
 - [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
+- [`blocklist replace` unblocked a readable list](bug-replace-ignores-readable-list.md)
 - [A batch named a later request, and `l2` refused tiny queries](bug-request-errors.md)
 - [One request's strings stalled the event loops](bug-request-strings-stall.md)
 - [An upsert rejected a held rebuild that was still resident](bug-resident-rebuild-rejected.md)
@@ -195,14 +209,19 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A restore of etcd undid `remove-node` of a router](bug-restore-returns-removed-router.md)
 - [A restore of etcd and the store erased a takedown that the servers held](bug-restore-reuses-blocklist-sequence.md)
 - [A restore without the store served blocked items (W2)](bug-restore-serves-old-blocklist.md)
+- [An epoch repeats if etcd is restored after the empty servers have started (open)](bug-restore-under-empty-servers-repeats-epoch.md)
 - [Servers with new disks answered from the epoch of an etcd snapshot](bug-restored-epoch-served.md)
 - [A retried command acted twice (L7)](bug-retried-command-acts-twice.md)
 - [The documented upsert job failed when it was retried](bug-retried-upsert-job.md)
+- [A returning router served a takedown from after a restore](bug-returning-router-misses-takedown.md)
+- [A returning process with a lost command stopped the running routers](bug-returning-table-stops-routers.md)
 - [Right versions were rejected on cells and after an upgrade](bug-right-versions-rejected.md)
 - [`rollout X || rollback` withdrew good data](bug-rollback-after-failed-rollout.md)
 - [The rollback of a bad nightly version kept it after a refresh](bug-rollback-after-refresh.md)
 - [`activate X || rollback` withdrew good data](bug-rollback-after-refused-activation.md)
 - [A return to a version forgot its upserts and its predecessor](bug-rollback-after-return.md)
+- [A rollback undid changes that only a catch-up had](bug-rollback-drops-catch-up.md)
+- [A rollback dropped an upsert that had been withdrawn and restored](bug-rollback-drops-restored-upsert.md)
 - [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
 - [The rollback guards misjudged returns](bug-rollback-guards-after-return.md)
 - [The rollback of a version with an exact catch-up was refused](bug-rollback-refused-after-exact-catch-up.md)
@@ -213,13 +232,19 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Routers were unready after a rollback from a lost refresh](bug-routers-unready-for-lost-version.md)
 - [S3: a wrong range crashed `build`, and credentials stalled takedowns (O6)](bug-s3-ranges-and-credentials.md)
 - [A slow completion or an invalid listing failed a build on S3](bug-s3-slow-or-invalid-response.md)
+- [A second cluster took the identity of a running one](bug-second-cluster-resumes-running-one.md)
+- [A second skip of epochs discarded acknowledged upserts](bug-second-epoch-skip-discards-upsert.md)
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
+- [3.5 MB of attributes took 21 fetches](bug-short-attributes-take-many-fetches.md)
 - [A rollout could never start on a slow store](bug-slow-validation-never-starts.md)
+- [Open: queries for a topic with fewer than k items miss the recall](bug-small-topic-with-large-k.md)
 - [A small upsert from another model passed under the base's space name](bug-small-upsert-from-other-model.md)
 - [A small upsert with a false space name passed (partly open)](bug-small-upsert-with-false-space.md)
 - [A smaller `up` after a crash blocked takedowns](bug-smaller-resume-after-crash.md)
 - [A split build of an earlier release failed after all of its shards](bug-split-build-across-upgrade.md)
 - [A split build mixed inputs](bug-split-build-mixed-inputs.md)
+- [The worker of a small shard was refused with the right model](bug-split-worker-of-small-shard-refused.md)
+- [A worker's partly overwritten file mixed two models (partly open)](bug-split-worker-with-partly-stale-file.md)
 - [A split build accepted another model from the worker of a small shard](bug-split-worker-with-small-shard.md)
 - [Workers with disjoint rows mixed two models](bug-split-workers-with-disjoint-rows.md)
 - [A staged rebuild brought back a withdrawn upsert](bug-staged-rebuild-undoes-rollback.md)
@@ -240,6 +265,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A takedown missed its item under another spelling (W2, W9)](bug-takedown-names-other-id.md)
 - [`blocklist add` exited with 0 beside a router that returned the item (W3)](bug-takedown-unconfirmed-routers.md)
 - [A takedown before a recovery was lost (L14)](bug-takedown-under-temporary-cluster-id.md)
+- [A series of takedowns kept a large batch from being answered](bug-takedowns-starve-batches.md)
 - [A truncated refresh of cells became active](bug-truncated-refresh-of-cells.md)
 - [Unblocking one id exposed another (W2)](bug-unblock-exposes-other-item.md)
 - [Large replies closed connections and exceeded the router's memory](bug-unbounded-replies.md)
