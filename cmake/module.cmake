@@ -38,7 +38,13 @@ function(lockstep_add_module name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE ${test_libraries} GTest::gmock_main)
     lockstep_use_precompiled_headers(${name}_test test)
-    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES PROPERTIES LABELS ${name}
+    # CTest starts the cases with the highest cost first. These take minutes under a sanitizer.
+    set(cost 0)
+    if(name STREQUAL "simulation")
+      set(cost 1000)
+    endif()
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES
+                         PROPERTIES LABELS ${name} COST ${cost}
                          DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300)
   endif()
   if(LOCKSTEP_SANITIZERS)
