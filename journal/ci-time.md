@@ -58,6 +58,7 @@ unless a process is late. One such test failed in five runs of the suite on an o
 |---|---|---|
 | The cost ratio of a staged version | It expected over 2 for 100 times the rows. Selecting the hits dominates a search of 300 rows, so the ratio was 1.8 to 2.8 with AVX-512, and 6 of 212 runs on ten loaded cores failed. | 1,000 times the rows give 8.6 to 14.4 in 40 runs, and the bound is 3. |
 | A low live recall | The test first ranked 500 queries on the same cluster, and the window sampled those too. Exact searches run at idle priority, so 3 of 8 loaded runs had not replaced them in 60 s. | A new cluster gets only the hard queries: 8 of 8. |
+| The peak-hour scenario on one machine | Its CPU sampler read a restarted server's pid file between the truncation and the write, once. | The file is replaced by a rename. |
 | The cached files across an upgrade | A node deletes the files of retired versions. The first fix skipped their manifests' content, but an upsert's manifest names the digest of its base. | The digests of retired manifests are removed from the list. |
 
 Builds beside the tests ran at nice 19, which has five times the weight of the idle priority that nodes use for staging

@@ -53,7 +53,10 @@ def start_process(context: Context, role: str, command: list[str], **variables: 
             stdout=log,
             stderr=log,
         )
-    (context.data_directory / f"{role}.pid").write_text(str(process.pid))
+    # find_pid may read the file meanwhile.
+    temporary_path = context.data_directory / f"{role}.pid.new"
+    temporary_path.write_text(str(process.pid))
+    temporary_path.replace(context.data_directory / f"{role}.pid")
 
 
 def kill_server(context: Context, role: str) -> None:
