@@ -16,7 +16,7 @@ CPU times are user time, on a 32-core AMD EPYC virtual machine that other jobs s
 | Lint and the sanitizer builds run at the lowest priority beside the cluster tests | The cluster tests use about 30 CPU-minutes in 5 minutes, so the builds fit in their idle time. |
 | CTest runs slow modules as several GoogleTest shards | Under AddressSanitizer, `controller_test` had not finished after 6 minutes in one process. |
 | The previous release is built beside the current one | 19 CPU-minutes at `-O1`, against 43 for the current one. |
-| The previous release, now 0.2.0, is built with precompiled headers at the lowest priority, in the job of its tests | No other test waits for it. The gain was not measured alone. |
+| The previous release, now 0.2.0, is built with precompiled headers before any cluster test | It was built in the job of the upgrade tests, and twice a test of another job ran before it existed. |
 | The members of a simulation share each decoded table, and it links jemalloc | Decoding and freeing tables took 77% of the 1,000-node run, which had not finished after 20 CPU-minutes at a load average above 130. It now takes 7 there, on one core beside the other jobs. |
 | Lint starts after the sanitizer builds, and overlaps their tests | Before, those tests waited for lint and the builds, which took 680 s together in a cold run. Not measured alone. |
 

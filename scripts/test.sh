@@ -17,7 +17,7 @@ core_count=$(nproc)
 tsan_modules=(client cluster net node router server)
 # Their slow tests send queries at a fixed rate, and need a machine that compiles nothing.
 load_test_files=(tests/faults/test_scenarios.py tests/test_bench.py)
-# Their slow tests need the previous release.
+# Their slow tests have a job of their own.
 upgrade_test_files=(tests/test_upgrade.py tests/test_merged_size.py)
 declare -A job_names
 failed_jobs=()
@@ -101,8 +101,11 @@ build_release() {
   if has_stage cluster; then build_preset release lockstep round_trip_probe; fi
 }
 
+build_previous_release() {
+  scripts/build-previous-release.sh
+}
+
 run_upgrade_tests() {
-  (set_idle_priority && scripts/build-previous-release.sh)
   run_pytest 8 -m slow "${upgrade_test_files[@]}"
 }
 
@@ -175,6 +178,8 @@ mkdir -p build/logs
 trap print_failures EXIT
 
 start_job build_release
+# Tests of several jobs run it.
+if has_stage cluster; then start_job build_previous_release; fi
 wait_for_jobs
 
 if has_stage large; then start_job run_large_simulation; fi
