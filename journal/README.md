@@ -139,6 +139,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`--inherit-other-blocklists` inherited nothing after a takedown (L15)](bug-inheritance-skipped-after-takedown.md)
 - [An upsert of one tag field gave another field two values](bug-kept-tag-field-gets-two-values.md)
 - [A killed `gc` left the active version without its name](bug-killed-gc-loses-name.md)
+- [A few rows with large norms multiply the cost of `ivf` queries (open)](bug-large-norms-multiply-cost.md)
 - [One large reply stalled a router's other queries](bug-large-reply-stalls-loops.md)
 - [A healthy node of another cluster at a dead node's address stopped routers](bug-live-foreign-node-stops-routers.md)
 - [The live recall counted blocked string ids from 2^63 on](bug-live-recall-counts-blocked-numbers.md)

@@ -151,3 +151,27 @@ def test_large_refresh_of_product_variants_has_few_outliers(measure_refresh_cost
 def test_small_refresh_of_product_variants_has_few_outliers(measure_refresh_cost):
     row_count = measure_refresh_cost(2000)
     check_guarantee(row_count < 600, f"a query scans {row_count:.0f} more rows, expected under 600")
+
+
+@mark_known_issue("a few rows with large norms raise the cost of every query under dot")
+def test_rows_with_large_norms_do_not_multiply_the_cost(store):
+    random = np.random.default_rng(5)
+    projection = np.float32(np.linalg.qr(random.standard_normal((128, 128)))[0][:32])
+    topics = random.standard_normal((1500, 32), dtype=np.float32)
+
+    def draw_rows(count):
+        latent = topics[random.integers(1500, size=count)]
+        latent += 0.35 * random.standard_normal(latent.shape, dtype=np.float32)
+        return latent @ projection + 0.02 * random.standard_normal((count, 128), dtype=np.float32)
+
+    vectors, queries = draw_rows(300_000), draw_rows(1500)
+
+    def measure_scanned_percent(name):
+        catalog = Catalog(vectors=vectors, shard_count=8, ids=np.arange(300_000, dtype=np.uint64))
+        log = store.run_build(name, catalog, queries, shards=8, **IVF_FLAGS).stderr
+        return float(re.search(r"a query scans ([\d.]+)%", log)[1])
+
+    ordinary_percent = measure_scanned_percent("ordinary")
+    vectors[random.choice(300_000, 300, replace=False)] *= 10
+    percent = measure_scanned_percent("scaled")
+    check_guarantee(percent <= 10 * ordinary_percent, f"{percent}% against {ordinary_percent}%")
