@@ -24,7 +24,14 @@ rose to 1 s, and 140 queries failed. The report does not say in which period.
 
 The 24 upserts first found [a false rejection](bug-upsert-measured-in-part.md). After that fix all became active, in a
 median of 11.7 s, within 1.4 times the memory, with no wrong answer. 11,326 of 599,693 queries failed, and those that the
-report lists were shed; none failed in the 20 s that were checked before the first upsert. The servers got 2.7 of the 8
-cores that they shared with the builder, the store, the load and other jobs, so the run does not separate the upserts
-from the machine. O9 stays open for upserts: the next step is a run on idle cores, and then to find whether the shedding
-follows the replicas that a merge unloads.
+report lists were shed; none failed in the 20 s that were checked before the first upsert. Other jobs shared those cores.
+
+Two more runs, on c8d2eca, had 8 cores without other jobs, on a machine whose other cores were saturated:
+
+| Builder | Failed queries | p99, and that of the worst 5 s | Median upsert |
+|---|---|---|---|
+| On the same 8 cores | 822 of 799,521, shed | 115 and 445 ms | 11.9 s |
+| On other cores | 0 of 899,224 | 21 and 113 ms | 10.2 s |
+
+All nine failures that the first report lists fell into a run of the builder or the generator, and none into a rollout. So
+the rollouts fail no query; a builder that takes the servers' cores does.

@@ -7,6 +7,7 @@ import json
 import re
 import subprocess
 import tomllib
+from dataclasses import replace
 from functools import partial
 
 import pytest
@@ -22,6 +23,21 @@ def run_promtool(*arguments, **options):
     argv = [find_tool("promtool"), *arguments]
     result = subprocess.run(argv, capture_output=True, text=True, **options)
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+def check_firing_minutes(directory, series, alert, minutes, firing_minutes):
+    checks = [
+        {
+            "expr": f'count(ALERTS{{alertname="{alert}", alertstate="firing"}})',
+            "eval_time": f"{minute}m",
+            "exp_samples": [{"labels": "{}", "value": 1}] if minute in firing_minutes else [],
+        }
+        for minute in minutes
+    ]
+    test = {"interval": "10s", "input_series": series, "promql_expr_test": checks}
+    path = directory / "rule_test.yml"
+    path.write_text(yaml.dump({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
+    run_promtool("test", "rules", path)
 
 
 def test_files_pass_promtool():
@@ -40,19 +56,19 @@ def test_latency_alert_fires_after_its_delay(tmp_path, slow_percentage, firing_m
         }
         for bound, count in (counts | {"0.1": 1000, "+Inf": 1000}).items()
     ]
-    expression = 'count(ALERTS{alertname="LockstepLatencyHigh", alertstate="firing"})'
-    checks = [
-        {
-            "expr": expression,
-            "eval_time": f"{minute}m",
-            "exp_samples": [{"labels": "{}", "value": 1}] if minute in firing_minutes else [],
-        }
-        for minute in (4, 7, 20)
+    check_firing_minutes(tmp_path, series, "LockstepLatencyHigh", (4, 7, 20), firing_minutes)
+
+
+@pytest.mark.parametrize(
+    ("problem", "alert"),
+    [("store_error", "LockstepStoreUnwritable"), ("routers_down", "LockstepProcessDown")],
+)
+def test_problem_raises_its_alert_while_every_process_is_scraped(tmp_path, problem, alert):
+    series = [
+        {"series": f'lockstep_controller_problems{{name="{problem}"}}', "values": "1x120"},
+        {"series": 'up{job="lockstep"}', "values": "1x120"},
     ]
-    test = {"interval": "10s", "input_series": series, "promql_expr_test": checks}
-    path = tmp_path / "rule_test.yml"
-    path.write_text(yaml.dump({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
-    run_promtool("test", "rules", path)
+    check_firing_minutes(tmp_path, series, alert, (1, 3), [3])
 
 
 def test_prometheus_scrapes_every_process_of_the_example_configuration():
@@ -101,3 +117,31 @@ def test_dashboard_has_data_and_alerts_follow_failures(store, start_cluster, tmp
             node.kill()
         prometheus.wait_for_alerts("ProcessDown", "ReplicasBelowFloor")
         assert "ShardUnavailable" not in prometheus.list_alerts()
+
+
+def test_rollout_of_one_kind_hides_no_rejection_of_the_other(store, start_cluster, tmp_path):
+    catalog = make_catalog()
+    store.build_version("v1", catalog)
+    store.build_version("v2", make_catalog(seed=1, space="model-b"))
+    store.build_version("truncated", catalog.select_rows(range(300)))
+    for name, rows in [("good", catalog.select_rows([0])), ("bad", make_catalog(seed=2))]:
+        store.run_build(name, replace(rows, shards=None), base="v1", upsert=True)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    with run_prometheus(cluster, tmp_path) as prometheus:
+
+        def wait_for_rejected_kinds(*kinds):
+            def list_kinds():
+                alerts = prometheus.evaluate_query('ALERTS{alertname="LockstepRolloutRejected"}')
+                return sorted(alert["metric"].get("kind") for alert in alerts)
+
+            wait_until(lambda: list_kinds() == list(kinds), f"rejections of {kinds}")
+
+        cluster.run_command("rollout", "v2", "--hold")
+        cluster.run_command("rollout", "bad", expected_status=1)
+        wait_for_rejected_kinds("upsert")
+        cluster.run_command("abort")
+        cluster.run_command("rollout", "truncated", expected_status=1)
+        wait_for_rejected_kinds("full", "upsert")
+        cluster.run_command("rollout", "good")
+        wait_for_rejected_kinds("full")

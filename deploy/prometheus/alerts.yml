@@ -53,11 +53,11 @@ groups:
   - name: lockstep-cluster
     rules:
       - alert: LockstepProcessDown
-        expr: up{job=~"lockstep.*"} == 0
+        expr: up{job=~"lockstep.*"} == 0 or max(lockstep_controller_problems{name="routers_down"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not answer"
+          summary: "{{ with $labels.instance }}{{ . }} does not answer{{ else }}A router holds no lease{{ end }}"
       - alert: LockstepNoLeader
         expr: absent(lockstep_controller_leader == 1)
         for: 1m
@@ -111,11 +111,11 @@ groups:
   - name: lockstep-dependencies
     rules:
       - alert: LockstepStoreUnwritable
-        expr: max(lockstep_controller_problems{name="store_unwritable"}) > 0
+        expr: max(lockstep_controller_problems{name=~"store_unwritable|store_error"}) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: A controller cannot write the store, so takedowns fail
+          summary: A controller cannot write the store or read its recovery state, so takedowns fail
       - alert: LockstepEtcdOutOfSpace
         expr: max(lockstep_controller_problems{name="etcd_out_of_space"}) > 0
         for: 0s
@@ -138,16 +138,16 @@ groups:
         annotations:
           summary: A rollout was refused, and none has been accepted since
       - alert: LockstepRolloutRejected
-        expr: max(lockstep_controller_rollout_phase{phase="rejected"}) == 1
+        expr: max by (kind) (lockstep_controller_rollout_phase{phase="rejected"}) == 1
         labels: {severity: warning}
         annotations:
-          summary: The latest rollout was rejected, and the earlier version keeps serving
+          summary: The latest {{ $labels.kind }} rollout was rejected, and the earlier version keeps serving
       - alert: LockstepRolloutSlow
-        expr: max(sum by (instance) (lockstep_controller_rollout_phase{phase=~"validating|staging"})) == 1
+        expr: max by (kind) (lockstep_controller_rollout_phase{phase=~"validating|staging"}) == 1
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: A rollout has been staging for 30 minutes
+          summary: The latest {{ $labels.kind }} rollout has been staging for 30 minutes
       - alert: LockstepPreviousVersionInUse
         expr: max(lockstep_controller_fallback_qps) > 0
         for: 30m

@@ -115,8 +115,11 @@ void ExportStatus(const v1::ClusterStatus& status) {
   SetGauge("warnings", "Warnings in the cluster status.", status.warnings_size());
   for (int number = v1::ROLLOUT_PHASE_VALIDATING; number <= v1::RolloutPhase_MAX; ++number) {
     const auto phase = static_cast<v1::RolloutPhase>(number);
-    SetGauge("rollout_phase", "1 for the phase of the latest rollout.",
-             status.rollout().phase() == phase ? 1 : 0, {{"phase", GetEnumName(phase)}});
+    for (const auto& [kind, rollout] : {std::pair("full", &status.full_rollout()),
+                                        std::pair("upsert", &status.upsert_rollout())}) {
+      SetGauge("rollout_phase", "1 for the phase of the latest rollout of each kind.",
+               rollout->phase() == phase ? 1 : 0, {{"kind", kind}, {"phase", GetEnumName(phase)}});
+    }
     // An alert on an increase needs the series to exist beforehand.
     GetPhaseCounter(phase);
   }
