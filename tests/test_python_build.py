@@ -1,7 +1,9 @@
 """Building versions from arrays and Parquet files."""
 
+import datetime
 import enum
 import json
+import types
 from dataclasses import replace
 
 import lockstep
@@ -130,6 +132,32 @@ def test_enum_members_give_the_segments_of_their_values(store, values):
             store.uri, name, "model-a", CATALOG.vectors[:2], attributes={"a": column}, **OPTIONS
         )
     assert read_segments(store, "members") == read_segments(store, "values")
+
+
+class NullableFloatColumn(list):
+    """Converts to objects, as a column of pandas 1.5 with the dtype Float32 does."""
+
+    dtype = types.SimpleNamespace(numpy_dtype=np.dtype(np.float32))
+
+    def __array__(self, dtype=None, copy=None):
+        return np.array([value and float(np.float32(value)) for value in self], object)
+
+    def to_numpy(self, dtype, na_value):
+        return np.array([na_value if value is None else value for value in self], dtype)
+
+
+@pytest.mark.parametrize("column", [[np.float32(19.99), None], NullableFloatColumn([19.99, None])])
+def test_float32_attribute_keeps_its_type_in_any_container(store, column):
+    for name, values in {"array": np.float32([19.99, np.nan]), "column": column}.items():
+        lockstep.build_version(
+            store.uri, name, "model-a", CATALOG.vectors[:2], attributes={"a": values}, **OPTIONS
+        )
+    assert read_segments(store, "column") == read_segments(store, "array")
+
+
+def test_date_names_a_version_by_its_text(store):
+    lockstep.build_version(store.uri, datetime.date(2027, 1, 9), "a", CATALOG.vectors, **OPTIONS)
+    assert [path.name for path in store.path.glob("versions/*")] == ["2027-01-09.json"]
 
 
 def test_arrow_tags_give_the_segments_of_lists(store):

@@ -60,6 +60,12 @@ def convert_timestamps(timestamps: NDArray[Any]) -> NDArray[np.int64]:
     return np.ma.masked_array(timestamps.astype(_MAX_TIMESTAMP.dtype).astype(np.int64), is_missing)
 
 
+def convert_enum_member(value: Any) -> Any:
+    """Returns the value of an enum member that is a string or a number, or else the argument."""
+    is_member = isinstance(value, enum.Enum) and isinstance(value, str | int | float)
+    return value.value if is_member else value
+
+
 def convert_scalar(value: Any) -> Any:
     """Returns an attribute value or a bound as a built-in type, or None if it is missing.
 
@@ -67,8 +73,7 @@ def convert_scalar(value: Any) -> Any:
     """
     if value is None or type(value) in (int, str):
         return value
-    if isinstance(value, enum.Enum) and isinstance(value, str | int | float):
-        value = value.value
+    value = convert_enum_member(value)
     if isinstance(value, np.ndarray) and value.ndim == 0:
         value = value[()]
     if isinstance(value, np.timedelta64):

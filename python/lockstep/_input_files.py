@@ -97,6 +97,10 @@ def _convert_attribute(values: Any) -> Any:
     if hasattr(getattr(values, "type", None), "index_type"):
         # A chunked Arrow dictionary would give NumPy one of its values in place of a null.
         values = values.cast(values.type.value_type)
+    element_type = getattr(getattr(values, "dtype", None), "numpy_dtype", None)
+    if element_type is not None and element_type.kind == "f":
+        # A nullable column of pandas may give NumPy objects, which have lost their type.
+        return values.to_numpy(dtype=element_type, na_value=np.nan)
     array = np.asanyarray(values)
     if array.dtype.kind == "f":
         # pandas, polars and Arrow turn integers into floats if one is missing.
@@ -129,9 +133,12 @@ def save_attribute(name: str, values: Any, path: Path) -> str:
         raise ValueError(f"attribute {name!r} {error}{row}") from None
     except TypeError as error:
         raise TypeError(f"attribute {name!r}: {error}") from None
+    kinds = set(map(type, converted)) - {type(None)} if isinstance(converted, list) else set()
+    if kinds in ({np.float16}, {np.float32}):
+        # None becomes NaN.
+        converted = np.array(converted, kinds.pop())
     if isinstance(converted, np.ndarray):
         return f"{name}={save_array(converted, path.with_suffix('.npy'))}"
-    kinds = set(map(type, converted)) - {type(None)}
     if all(issubclass(kind, str) for kind in kinds):
         type_suffix = ":string"
     elif all(issubclass(kind, int) for kind in kinds):

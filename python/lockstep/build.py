@@ -20,9 +20,9 @@ from lockstep import _input_files
 from lockstep._arrays import (
     Ids,
     check_column,
+    convert_enum_member,
     convert_id,
     convert_ids,
-    convert_scalar,
     convert_uint64,
     parse_plain_id,
 )
@@ -169,14 +169,15 @@ def build_version(
             if values is not None:
                 flags[name] = save(cast(Any, values), Path(directory, name + suffix))
         arguments = [
-            f"--{name}={convert_scalar(value)}"
+            f"--{name}={convert_enum_member(value)}"
             for name, value in flags.items()
             if value is not None
         ]
-        arguments += [f"--tag-field={convert_scalar(field)}" for field in tag_fields]
+        arguments += [f"--tag-field={convert_enum_member(field)}" for field in tag_fields]
         for name, column in (attributes or {}).items():
             path = Path(directory, "attribute-" + re.sub(r"\W", "_", name) + f"-{len(arguments)}")
             arguments.append(
-                "--attribute=" + _input_files.save_attribute(convert_scalar(name), column, path)
+                "--attribute="
+                + _input_files.save_attribute(convert_enum_member(name), column, path)
             )
         return run_build(binary, arguments, sys.stderr.write if show_progress else None)
