@@ -24,9 +24,14 @@ grows by up to 1 KB. A process that returns after 64 terms with changes is judge
 now has hashes of its last 64 commands, 256 bytes. A process whose table has every command of the cluster's, and more,
 raises its number, so that the leader adopts it.
 
-**Open.** If each table has commands of its own, one is lost. A merge has no right result in general, such as for an abort
-and an activation of one hold. Refusing commands while most nodes are silent would refuse `remove-node` and `rollback`
-during an outage. `test_command_after_a_restore_keeps_an_earlier_drain` is the expected failure.
+**Commands on both sides.** A command after the restore made the cluster lose a drain. The table now logs its last 64
+`drain-node` and `undrain-node` commands with their times, about 30 bytes each. A returning process and the leader replay
+those that a table lacks, and the latest one for each node decides. They no longer count in the choice between two
+tables, so a drain after the restore does not displace a lost rollout either.
 
-**Tests.** `tests/test_lost_takedowns.py`, `tests/test_restored_tables.py`, and
+**Open.** If each table has other commands of its own, one is lost. A merge has no right result in general, such as for an abort
+and an activation of one hold. Refusing commands while most nodes are silent would refuse `remove-node` and `rollback`
+during an outage. One case of `test_command_after_a_restore_keeps_an_earlier_one` is the expected failure.
+
+**Tests.** `tests/test_lost_takedowns.py`, `tests/test_restored_tables.py`, `LostCommandsTest`, and
 `test_restore_of_etcd_and_the_store_waits_for_a_server` in `tests/test_etcd_loss.py`.

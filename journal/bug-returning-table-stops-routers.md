@@ -9,6 +9,11 @@ adopted that table with the lost blocklist. That list lacked the new takedown, s
 **Fix.** The renumbered table takes the blocklist record of the table that it replaces. The process still applies its saved
 list, and reports the lost takedowns to the leader.
 
-**Cost.** None measured.
+**Without a lost command,** a returning table with a higher number had the same effect. A process that fetches a table
+whose blocklist lacks a change of its own now takes the blocklist record from etcd, if that has such a change too. Its own
+record is no evidence, because it may be the lost one.
 
-**Test.** `tests/test_lost_takedowns.py::test_returning_router_with_a_lost_command_does_not_stop_the_running_one`.
+**Cost.** One read of etcd in that case. If etcd is down too, routers still stop until the merge, rather than return a
+blocked item.
+
+**Test.** `tests/test_lost_takedowns.py::test_returning_router_does_not_stop_the_running_one`.

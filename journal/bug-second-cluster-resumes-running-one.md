@@ -13,10 +13,18 @@ elsewhere, and is ignored. A cluster whose leaders recorded no endpoints answers
 **Cost.** Every leader looks for a probe once in 2 s. The first command of a cluster with an address in common waits up
 to 2 s for a running cluster, and 5 s in each term for a lost one.
 
-**Open.** Without that flag, a cluster that has no leader at that moment is still resumed. The second leader then sees
-exactly what it sees after a loss of most disks, so only a refusal of every resumption could prevent it. Host names and
-machine ids were rejected: containers repeat them, and a reinstallation changes them.
-`test_second_cluster_does_not_resume_a_stopped_one` is the expected failure.
+**A stopped cluster.** A cluster without a leader was still resumed, because the second leader sees exactly what it sees
+after a loss of disks. Host names and machine ids were rejected as evidence: containers repeat them, and a reinstallation
+changes them. So nothing writes under another cluster's id any more without `--recover-cluster-id`.
 
-**Tests.** `test_running_cluster_with_an_equal_etcd_endpoint_is_not_lost` and
-`test_new_cluster_that_ignores_blocklists_resumes_no_stopped_one` in `tests/test_emptied_etcd.py`.
+- Without a flag, commands are refused with the flag for each case.
+- With a blocklist flag, 0.2.0 created a cluster, so the command must succeed. The flag may be left from the lost
+  cluster's creation, so epochs and upserts must continue too. The new cluster is a copy under a new id, which is safe
+  in both cases.
+
+That costs one restart of the controllers after the loss of every disk. After a copy, a node that returns with its disk
+must be emptied, and `gc` needs the deletion of the original's directory.
+
+**Tests.** `test_running_cluster_with_an_equal_etcd_endpoint_is_not_lost`,
+`test_new_cluster_that_ignores_blocklists_resumes_no_stopped_one`, `test_second_cluster_does_not_resume_a_stopped_one` and
+`test_loss_of_every_disk_keeps_the_upserts` in `tests/test_emptied_etcd.py`.

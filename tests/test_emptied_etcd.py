@@ -6,46 +6,34 @@ import shutil
 import lockstep
 import numpy as np
 import pytest
-from harness import make_catalog, wait_until
+from harness import wait_until
 from harness.backups import SKIPPED_EPOCH_COUNT
 from harness.binary import format_flags
+from harness.catalog import Catalog
+from harness.recovery import (
+    BUSY_EXIT_STATUS,
+    CATALOG,
+    is_item_returned,
+    restart_processes,
+    run_until_not_busy,
+    start_cluster_with_takedown,
+    wait_for_live_nodes,
+)
+from harness.search import call_search_service, make_request
 from harness.servers import reserve_address
 from harness.upserts import run_upsert
 
 pytestmark = pytest.mark.slow
 
-CATALOG = make_catalog()
-BUSY_EXIT_STATUS = 75
-
 
 @pytest.fixture
 def cluster(store, start_cluster):
-    """v1 is active, item 1 is blocked, and v2 is in the store."""
-    store.build_version("v1", CATALOG)
-    store.build_version("v2", CATALOG.perturb_shards([0]))
-    cluster = start_cluster(servers=3)
-    cluster.run_command("rollout", "v1", "--wait-for=complete")
-    cluster.run_command("blocklist", "add", 1)
-    return cluster
-
-
-def restart_processes(processes):
-    for process in processes:
-        process.restart(wait_until_ready=False)
+    return start_cluster_with_takedown(store, start_cluster)
 
 
 def replace_flags(argv, flags):
     prefixes = tuple(f"--{name}=" for name in flags)
     return [flag for flag in argv if not flag.startswith(prefixes)] + format_flags(flags)
-
-
-def is_item_returned(cluster, router, item_id):
-    query = CATALOG.vectors[item_id]
-    return item_id in wait_until(lambda: cluster.try_search(query, 10, router), "an answer").ids
-
-
-def count_live_nodes(status):
-    return sum(node["live"] for node in status["nodes"])
 
 
 def restart_etcd_with_new_servers(cluster, server_count):
@@ -66,7 +54,7 @@ def restart_etcd_with_new_servers(cluster, server_count):
                 flags[f"{kind}-port"] = address.split(":")[1]
             argv = replace_flags(server.argv, flags)
             cluster.add_process(name, "server", argv, directory, *addresses[:2])
-        cluster.wait_for_status(lambda status: count_live_nodes(status) == server_count)
+        wait_for_live_nodes(cluster, server_count)
 
 
 def restart_with_two_empty_servers(cluster):
@@ -108,7 +96,7 @@ def test_rollout_in_an_emptied_etcd_does_not_exclude_unregistered_servers(cluste
 
     if remedy == "servers":
         restart_processes(old_servers)
-        cluster.wait_for_status(lambda status: count_live_nodes(status) == 5)
+        wait_for_live_nodes(cluster, 5)
     elif remedy == "flag":
         cluster.controllers[0].restart(f"--recover-cluster-id={cluster_id}")
         cluster.wait_for_status(lambda status: status["epoch"] > 0)
@@ -128,8 +116,12 @@ def test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch(cluster):
     restart_with_two_empty_servers(cluster)
     output = cluster.run_command("rollout", "v2").stdout
     assert f"v2: active, epoch {2 + SKIPPED_EPOCH_COUNT}" in output
-    assert cluster.get_status()["cluster_id"] == cluster_id
+    assert cluster.get_status()["cluster_id"] != cluster_id
     returned = cluster.servers[2]
+    returned.restart(wait_until_ready=False)
+    wait_until(lambda: "delete its data directory" in returned.read_log(), "the cluster conflict")
+    assert not cluster.try_search(CATALOG.vectors[2], 10, returned)
+    returned.erase_data()
     returned.restart()
     cluster.run_command("blocklist", "add", 2)
     assert not any(is_item_returned(cluster, returned, item_id) for item_id in [1, 2])
@@ -139,6 +131,17 @@ def test_python_rollout_resumes_a_lost_cluster(cluster):
     restart_with_two_empty_servers(cluster)
     with lockstep.AdminClient([item.grpc_address for item in cluster.controllers]) as admin:
         assert admin.roll_out("v2").epoch == 2 + SKIPPED_EPOCH_COUNT
+
+
+@pytest.mark.parametrize("command", [["rollback"], ["rollout", "deletion", "--dry-run"]])
+def test_first_command_after_the_loss_of_most_disks_succeeds(cluster, store, command):
+    cluster.run_command("rollout", "v2")
+    run_upsert(store, "deletion", "v2", delete_ids=np.array([5]))
+    # The store's table predates this change.
+    cluster.run_command("blocklist", "add", 2)
+    restart_with_two_empty_servers(cluster)
+    cluster.run_command(*command)
+    assert cluster.run_command("blocklist", "list").stdout.split() == ["1", "2"]
 
 
 def test_loss_of_most_disks_keeps_the_upserts(cluster, store):
@@ -156,19 +159,7 @@ def restart_with_empty_disks(cluster, servers):
     for process in cluster.processes.values():
         process.erase_data()
     restart_processes(cluster.etcd_members + cluster.controllers + servers)
-    cluster.wait_for_status(lambda status: count_live_nodes(status) == len(servers))
-
-
-def test_loss_of_every_disk_keeps_the_upserts(cluster, store):
-    run_upsert(store, "deletion", "v1", delete_ids=np.array([5]))
-    cluster.run_command("rollout", "deletion")
-    # A blocklist would refuse the rollout of a new cluster.
-    cluster.run_command("blocklist", "remove", 1)
-    cluster.controllers[0].argv.remove("--inherit-other-blocklists")
-    restart_with_empty_disks(cluster, cluster.servers)
-    assert "would return" in cluster.run_command("rollout", "v2", expected_status=1).stderr
-    assert not is_item_returned(cluster, cluster.servers[0], 5)
-    assert cluster.get_status()["epoch"] > 2
+    wait_for_live_nodes(cluster, len(servers))
 
 
 @pytest.mark.parametrize("earlier_id", ["0" * 16, "f" * 16])
@@ -207,3 +198,72 @@ def test_new_cluster_that_ignores_blocklists_resumes_no_stopped_one(cluster):
     cluster.run_command("rollout", "v2")
     status = cluster.get_status()
     assert status["epoch"] == 1 and status["cluster_id"] != first_id
+
+
+def test_second_cluster_does_not_resume_a_stopped_one(cluster, tmp_path):
+    before = cluster.get_status()
+    for process in cluster.processes.values():
+        process.kill()
+        if process.data_directory.exists():
+            process.data_directory.rename(tmp_path / f"disk-{process.name}")
+    restart_processes([*cluster.etcd_members, *cluster.controllers, *cluster.servers[:2]])
+    wait_for_live_nodes(cluster, 2)
+    cluster.run_command("rollout", "v2")
+    cluster.run_command("blocklist", "remove", 1)
+
+    for process in cluster.processes.values():
+        process.erase_data()
+        if (disk := tmp_path / f"disk-{process.name}").exists():
+            disk.rename(process.data_directory)
+    restart_processes(cluster.processes.values())
+    blocked_ids = run_until_not_busy(cluster, "blocklist", "list").stdout.split()
+    assert blocked_ids == ["1"], "the second cluster has unblocked item 1 in the first"
+    after = cluster.get_status()
+    assert all(after[field] == before[field] for field in ["cluster_id", "epoch"])
+    assert after["active"]["version"] == "v1"
+    assert not any(is_item_returned(cluster, server, 1) for server in cluster.servers)
+
+
+@pytest.mark.parametrize(("server_count", "blocked_ids"), [(3, []), (2, ["item-1"])])
+def test_loss_of_every_disk_keeps_the_upserts(
+    store, start_cluster, tmp_path, server_count, blocked_ids
+):
+    """Runs on ivf, cells and string ids."""
+    random = np.random.default_rng(0)
+    rows = random.choice(random.standard_normal((250, 32)), 24_600)
+    rows = (rows + 0.3 * random.standard_normal(rows.shape)).astype(np.float32)
+    queries, vectors = rows[:600], rows[600:]
+    ids_path, deleted_path = tmp_path / "ids.txt", tmp_path / "deleted.txt"
+    ids_path.write_text("".join(f"item-{item_id}\n" for item_id in range(len(vectors))))
+    deleted_path.write_text("item-5\n")
+    flags = {"index": "ivf", "sharding": "cells", "string_ids": ids_path}
+    for name in ["v1", "v2"]:
+        store.build_version(name, Catalog(vectors, None), queries, **flags)
+    run_upsert(store, "deletion", "v1", delete_ids=deleted_path)
+    cluster = start_cluster(servers=3)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    cluster.run_command("rollout", "deletion")
+    for item_id in blocked_ids:
+        cluster.run_command("blocklist", "add", item_id)
+    cluster_id = cluster.get_status()["cluster_id"]
+    (controller,) = cluster.controllers
+    controller.argv.remove("--inherit-other-blocklists")
+    restart_with_empty_disks(cluster, cluster.servers[:server_count])
+
+    # A second cluster beside a stopped one looks the same, so the operator must choose.
+    expected_status = 1 if server_count == 3 else BUSY_EXIT_STATUS
+    for command in [("rollout", "v2"), ("rollout", "deletion", "--dry-run"), ("rollback",)]:
+        refusal = cluster.run_command(*command, expected_status=expected_status).stderr
+        assert f"--recover-cluster-id {cluster_id}" in refusal
+        assert "--inherit-other-blocklists or --ignore-other-blocklists" in refusal
+    assert cluster.get_status()["epoch"] == 0
+
+    controller.restart(f"--recover-cluster-id={cluster_id}")
+    cluster.wait_for_status(lambda status: status["epoch"] == 2 + SKIPPED_EPOCH_COUNT)
+    assert "would return" in cluster.run_command("rollout", "v2", expected_status=1).stderr
+    server = cluster.servers[0]
+    for row in [1, 2, 5]:
+        request = make_request(vectors[row], k=100)
+        wait_until(lambda row=row: cluster.try_search(vectors[row]), "an answer")
+        is_returned = f"item-{row}" in call_search_service(server, "Search", request).string_ids
+        assert is_returned == (f"item-{row}" not in ["item-5", *blocked_ids])

@@ -5,13 +5,16 @@ import shutil
 import time
 
 import pytest
-from harness import make_catalog, wait_until
+from harness import wait_until
 from harness.backups import ControlStateBackup
+from harness.recovery import (
+    BUSY_EXIT_STATUS,
+    CATALOG,
+    is_item_returned,
+    restart_processes,
+)
 
 pytestmark = pytest.mark.slow
-
-CATALOG = make_catalog()
-BUSY_EXIT_STATUS = 75
 
 
 @pytest.fixture
@@ -27,22 +30,12 @@ def start_serving_cluster(store, start_cluster):
     return start
 
 
-def restart_processes(processes):
-    for process in processes:
-        process.restart(wait_until_ready=False)
-
-
 def list_blocked_ids(cluster):
     return set(cluster.run_command("blocklist", "list").stdout.split())
 
 
 def wait_for_one_live_node(cluster):
     cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
-
-
-def is_item_returned(cluster, router, item_id):
-    query = CATALOG.vectors[item_id]
-    return item_id in wait_until(lambda: cluster.try_search(query, 10, router), "an answer").ids
 
 
 # With more changes than one, the lost list has the higher sequence number.
@@ -160,21 +153,31 @@ def test_returning_router_keeps_a_takedown_from_after_the_restore(
     wait_until(is_merged, "an answer of the late router, and the merged list")
 
 
-@pytest.mark.parametrize("lost_ids", [[2], [2, 4, 5]])
-def test_returning_router_with_a_lost_command_does_not_stop_the_running_one(
-    start_serving_cluster, tmp_path, lost_ids
+# Without a lost command, the many changes give the late router the higher table number.
+@pytest.mark.parametrize(
+    ("has_lost_command", "lost_ids"), [(True, [2]), (True, [2, 4, 5]), (False, range(100, 160))]
+)
+def test_returning_router_does_not_stop_the_running_one(
+    start_serving_cluster, tmp_path, has_lost_command, lost_ids
 ):
     cluster = start_serving_cluster(routers=2)
     first, late = cluster.routers
     (controller,) = cluster.controllers
+    cluster.nodes[0].pause()
+    shutil.copytree(cluster.nodes[0].data_directory, tmp_path / "stale-disk")
+    cluster.nodes[0].resume()
     backup = ControlStateBackup(cluster, tmp_path)
-    cluster.run_command("undrain-node", "node-0")
+    if has_lost_command:
+        cluster.run_command("undrain-node", "node-0")
     # This waits until every router has saved the table.
     for item_id in lost_ids:
         cluster.run_command("blocklist", "add", item_id)
     backup.restore_state()
     for process in [*cluster.nodes, first]:
         process.erase_data()
+    if not has_lost_command:
+        # This confirms the epoch, so the leader skips none.
+        shutil.copytree(tmp_path / "stale-disk", cluster.nodes[0].data_directory)
     restart_processes([*cluster.etcd_members, controller, *cluster.nodes, first])
     cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
     wait_until(

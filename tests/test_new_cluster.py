@@ -5,16 +5,14 @@ import shutil
 import pytest
 from harness import Store, make_catalog, make_queries, wait_until
 from harness.backups import SKIPPED_EPOCH_COUNT
+from harness.recovery import (
+    start_cluster_with_takedown,
+)
 
 
 @pytest.fixture
 def cluster(store, start_cluster):
-    store.build_version("v1", make_catalog())
-    store.build_version("v2", make_catalog().perturb_shards([0]))
-    cluster = start_cluster(servers=3)
-    cluster.run_command("rollout", "v1", "--wait-for=complete")
-    cluster.run_command("blocklist", "add", 1)
-    return cluster
+    return start_cluster_with_takedown(store, start_cluster)
 
 
 def list_blocked_ids(cluster):

@@ -4,41 +4,26 @@ import shutil
 
 import numpy as np
 import pytest
-from harness import make_catalog, wait_until
+from harness import wait_until
 from harness.backups import SKIPPED_EPOCH_COUNT, ControlStateBackup
 from harness.etcd import restore_etcd_member, run_etcdctl
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.recovery import (
+    CATALOG,
+    restart_processes,
+    run_until_not_busy,
+    start_cluster_with_takedown,
+    wait_for_live_nodes,
+)
 from harness.replicas import has_replica_count
 from harness.upserts import run_upsert
 
 pytestmark = pytest.mark.slow
 
-CATALOG = make_catalog()
-
 
 @pytest.fixture
 def cluster(store, start_cluster):
-    """v1 is active, item 1 is blocked, and v2 is in the store."""
-    store.build_version("v1", CATALOG)
-    store.build_version("v2", CATALOG.perturb_shards([0]))
-    cluster = start_cluster(servers=3)
-    cluster.run_command("rollout", "v1", "--wait-for=complete")
-    cluster.run_command("blocklist", "add", 1)
-    return cluster
-
-
-def restart_processes(processes):
-    for process in processes:
-        process.restart(wait_until_ready=False)
-
-
-def run_until_not_busy(cluster, *arguments):
-    """Repeats the command while its exit status is 75, and returns the finished command."""
-
-    def try_command():
-        result = cluster.run_command(*arguments, "--controller-timeout=90s", expected_status=None)
-        return result.returncode != 75 and result
-
-    return wait_until(try_command, "an exit status other than 75")
+    return start_cluster_with_takedown(store, start_cluster)
 
 
 @pytest.mark.parametrize("skip_count", [1, 2])
@@ -112,7 +97,7 @@ def test_restore_of_etcd_and_the_store_keeps_a_drain(cluster, tmp_path, disk):
     if disk == "stale":
         shutil.copytree(tmp_path / "stale-disk", first.data_directory)
     restart_processes([*cluster.etcd_members, *cluster.controllers, first])
-    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
+    wait_for_live_nodes(cluster, 1)
     # Each command raises the table number.
     for _ in range(40):
         cluster.run_command("blocklist", "remove", 5)
@@ -173,10 +158,80 @@ def test_returning_table_does_not_undo_a_command_from_after_the_restore(cluster,
     first.erase_data()
     shutil.copytree(tmp_path / "stale-disk", first.data_directory)
     restart_processes([*cluster.etcd_members, *cluster.controllers, first])
-    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 1)
+    wait_for_live_nodes(cluster, 1)
     cluster.run_command("drain-node", "server-1", "--no-wait")
     for _ in range(40):
         cluster.run_command("blocklist", "remove", 5)
     restart_processes(others)
     status = cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
     assert status["nodes"][1]["draining"]
+
+
+def test_restore_of_etcd_under_empty_servers_does_not_reuse_an_epoch(cluster, store, tmp_path):
+    def wait_for_epoch(version):
+        def try_search():
+            answer = cluster.try_search(CATALOG.vectors[2])
+            return answer and answer.version == version and answer.epoch
+
+        return wait_until(try_search, f"an answer from {version}")
+
+    store.build_version("v3", CATALOG.perturb_shards([1]))
+    cluster.run_command("rollout", "v2", "--retain=1h")
+    (etcd,) = cluster.etcd_members
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+    unmounted_path = store.path.rename(store.path.with_name("unmounted"))
+    with cluster.start_command("rollback", "--from=v2") as rollback:
+        try:
+            rollback_epoch = wait_for_epoch("v1")
+        finally:
+            rollback.kill()
+    for process in cluster.processes.values():
+        process.erase_data()
+    unmounted_path.rename(store.path)
+    restart_processes(cluster.processes.values())
+    wait_for_live_nodes(cluster, 3)
+
+    # The leader starts after the servers have read the restored table.
+    cluster.controllers[0].kill()
+    etcd.erase_data()
+    restore_etcd_member(etcd, tmp_path / "backup.db")
+    etcd.restart()
+    wait_for_epoch("v2")
+    cluster.controllers[0].restart()
+    assert run_until_not_busy(cluster, "retire").returncode == 0
+    assert run_until_not_busy(cluster, "rollout", "v3").returncode == 0
+    assert wait_for_epoch("v3") > rollback_epoch, "v3 has the epoch of the rollback"
+
+
+@pytest.mark.parametrize(
+    ("lost_command", "later_command"),
+    [
+        ("drain-node server-2 --no-wait", "undrain-node server-0"),
+        ("drain-node server-2 --no-wait", "retire"),
+        ("rollout v2 --hold", "drain-node server-2 --no-wait"),
+        pytest.param(
+            "rollout v2 --hold",
+            "retire",
+            marks=mark_known_issue("P9: of two histories, only the drain commands are merged"),
+        ),
+    ],
+)
+def test_command_after_a_restore_keeps_an_earlier_one(
+    cluster, tmp_path, lost_command, later_command
+):
+    first, *others = cluster.servers
+    backup = ControlStateBackup(cluster, tmp_path)
+    cluster.run_command(*lost_command.split())
+    # This waits until every server has the table.
+    cluster.run_command("blocklist", "add", 2)
+    backup.restore_state()
+    first.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, first])
+    wait_for_live_nodes(cluster, 1)
+    assert run_until_not_busy(cluster, *later_command.split()).returncode == 0
+    restart_processes(others)
+    status = wait_for_live_nodes(cluster, 3)
+    is_drained = "drain-node server-2 --no-wait" in (lost_command, later_command)
+    assert [node["draining"] for node in status["nodes"]] == [False, False, is_drained]
+    is_held = (status["rollout"] or {}).get("version") == "v2"
+    check_guarantee(is_held == ("--hold" in lost_command), "the rollout of v2 is lost")

@@ -112,7 +112,9 @@ class AdminSession(Connection):
 
     def _make_header_at_current_epoch(self) -> Operation[admin_pb2.CommandHeader]:
         header = _make_header()
-        header.expected_epoch = (yield from get_status(self, omit_replicas=True)).epoch
+        # At epoch 0, the command may make the leader copy a cluster that etcd has lost.
+        if epoch := (yield from get_status(self, omit_replicas=True)).epoch:
+            header.expected_epoch = epoch
         return header
 
     def _send_rollout_command(self, method: str) -> Operation[int]:
@@ -245,9 +247,6 @@ def roll_out(
         ),
     )
     header = yield from session._make_header_at_current_epoch()
-    # The command may make the leader resume a cluster that etcd has lost, whose gates then apply.
-    if header.expected_epoch == 0:
-        header.ClearField("expected_epoch")
     request = admin_pb2.StartRolloutRequest(header=header, version=version, options=options)
     response = yield from session._call_leader("StartRollout", request, CommandResponse)
     return (yield from wait_for_rollout(session, response.rollout_id, phase, on_progress))

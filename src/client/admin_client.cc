@@ -157,7 +157,8 @@ absl::StatusOr<v1::ClusterStatus> AdminClient::GetStatus(bool omit_replicas) {
 absl::StatusOr<v1::CommandHeader> AdminClient::MakeHeaderAtCurrentEpoch() {
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status, GetStatus(/*omit_replicas=*/true));
   v1::CommandHeader header = MakeHeader();
-  header.set_expected_epoch(status.epoch());
+  // At epoch 0, the command may make the leader copy a cluster that etcd has lost.
+  if (status.epoch() > 0) header.set_expected_epoch(status.epoch());
   return header;
 }
 
@@ -173,8 +174,6 @@ absl::StatusOr<uint64_t> AdminClient::StartRollout(const std::string& version,
                                                    const v1::RolloutOptions& options) {
   v1::StartRolloutRequest request;
   LOCKSTEP_ASSIGN_OR_RETURN(*request.mutable_header(), MakeHeaderAtCurrentEpoch());
-  // The command may make the leader resume a cluster that etcd has lost, whose gates then apply.
-  if (request.header().expected_epoch() == 0) request.mutable_header()->clear_expected_epoch();
   request.set_version(version);
   *request.mutable_options() = options;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto response,

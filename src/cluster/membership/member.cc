@@ -6,17 +6,18 @@
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/blocklist/lost_takedowns.h"
 #include "cluster/cluster_identity.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/etcd/table_codec.h"
 #include "cluster/etcd/table_watcher.h"
 #include "cluster/latest_value_worker.h"
+#include "cluster/lost_commands.h"
 #include "cluster/membership/report_key.h"
 #include "cluster/membership/report_publisher.h"
 #include "cluster/membership/table_file.h"
 #include "cluster/membership/table_saver.h"
-#include "cluster/skipped_epochs.h"
 #include "common/file.h"
 #include "common/metrics.h"
 #include "lockstep/internal/reports.pb.h"
@@ -44,17 +45,18 @@ std::string FindConflictingClusterId(const internal::RoutingTable& etcd_table,
   return etcd_table.epoch() > 0 ? identity : own_table.conflicting_cluster_id();
 }
 
-// Returns whether `own_table` has every command of `candidate`, and further ones.
-bool HasLostCommands(const internal::RoutingTable& own_table,
-                     const internal::RoutingTable& candidate) {
-  const internal::ControllerState& own = own_table.controller();
-  const internal::ControllerState& other = candidate.controller();
-  const bool has_same_activation =
-      own_table.epoch() + GetEpochOffset(candidate, own_table.epoch() + 1) == candidate.epoch();
-  return GetClusterIdentity(own_table) == GetClusterIdentity(candidate) && has_same_activation &&
-         own.command_count() > other.command_count() &&
-         (other.command_hashes().empty() ||
-          std::ranges::count(own.command_hashes(), *other.command_hashes().rbegin()) > 0);
+// Peers adopt `table`, and stop answering if its blocklist lacks a change of theirs. The
+// BlocklistFollower of the process that has the replaced list keeps and reports its takedowns.
+void CopyBlocklist(const internal::RoutingTable& source, internal::RoutingTable& table) {
+  SetBlocklistRecord(GetBlocklistRecord(source), table);
+  table.set_blocklist_content(source.blocklist_content());
+}
+
+bool LacksBlocklistChange(const internal::RoutingTable& table,
+                          const internal::RoutingTable& other) {
+  return GetClusterIdentity(table) == GetClusterIdentity(other) &&
+         LacksLatestChange(table.controller().blocklist_history(),
+                           other.controller().blocklist_history());
 }
 
 class CoordinatedMember final : public Member {
@@ -129,13 +131,16 @@ class CoordinatedMember final : public Member {
   TablePointer ChooseTable(const TablePointer& etcd_table, const TablePointer& current)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_) {
     if (SupersedesTable(*etcd_table, *current)) {
-      const bool is_initial = !has_read_etcd_ && etcd_table->epoch() > current->epoch();
+      // A restore can replace the content of an empty etcd that this process has already read.
+      const bool is_first_table =
+          !has_read_etcd_ || GetClusterIdentity(*etcd_table) != GetClusterIdentity(*current);
+      const bool is_initial = is_first_table && etcd_table->epoch() > current->epoch();
       if (etcd_table->is_initial() == is_initial) return KeepLostCommands(etcd_table, current);
       auto marked = std::make_shared<internal::RoutingTable>(*etcd_table);
       marked->set_is_initial(is_initial);
       return KeepLostCommands(marked, current);
     }
-    has_reported_commands_ |= HasLostCommands(*current, *etcd_table);
+    has_reported_commands_ |= MergeLostCommands(current, etcd_table) != nullptr;
     const std::string cluster_id = FindConflictingClusterId(*etcd_table, *current);
     if (cluster_id == current->conflicting_cluster_id()) return current;
     auto marked = std::make_shared<internal::RoutingTable>(*current);
@@ -144,24 +149,21 @@ class CoordinatedMember final : public Member {
   }
 
   // Returns `candidate`, which supersedes `current`, unless a restore has lost commands of
-  // `current`. That then gets a higher number, for which the leader recovers it.
+  // `current`. The merged table then gets a higher number, for which the leader recovers it.
   TablePointer KeepLostCommands(const TablePointer& candidate, const TablePointer& current)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_) {
-    const bool has_lost_commands = HasLostCommands(*current, *candidate);
+    const TablePointer merged = MergeLostCommands(current, candidate);
     const bool is_discarded = has_reported_commands_ &&
                               candidate->controller().adoption_table_number() > current->number();
-    has_reported_commands_ = has_lost_commands && !is_discarded;
+    has_reported_commands_ = merged != nullptr && !is_discarded;
     if (!has_reported_commands_) return candidate;
     spdlog::warn(
         "table {} lacks commands of the saved table {}; waiting for the leader to adopt it",
         candidate->number(), current->number());
-    auto renumbered = std::make_shared<internal::RoutingTable>(*current);
+    auto renumbered = std::make_shared<internal::RoutingTable>(*merged);
     renumbered->set_epoch(candidate->epoch());
     renumbered->set_number(candidate->number() + kLostCommandNumberGap);
-    // Peers adopt this table, and stop answering if its blocklist lacks a change of theirs. The
-    // BlocklistFollower keeps and reports the lost takedowns.
-    SetBlocklistRecord(GetBlocklistRecord(*candidate), *renumbered);
-    renumbered->set_blocklist_content(candidate->blocklist_content());
+    CopyBlocklist(*candidate, *renumbered);
     return renumbered;
   }
 
@@ -204,12 +206,24 @@ class CoordinatedMember final : public Member {
   void FetchFromPeer(const std::string& address) {
     absl::StatusOr<internal::RoutingTable> table = coordinator_->FetchPeerTable(address);
     if (!table.ok()) return;
+    if (SupersedesTable(*table, *GetTable()) && LacksBlocklistChange(*table, *GetTable())) {
+      RepairBlocklist(*table);
+    }
     const TaskMutexLock adoption_lock(&adoption_mutex_);
     table->set_conflicting_cluster_id(GetTable()->conflicting_cluster_id());
     if (!SupersedesTable(*table, *GetTable())) return;
     InstallTable(KeepLostCommands(std::make_shared<const internal::RoutingTable>(*std::move(table)),
                                   GetTable()));
     GetCounter("lockstep_peer_tables_total", "Routing tables adopted from a peer.").Increment();
+  }
+
+  // A restore has lost the blocklist of either the peer or this process. Only etcd tells which.
+  void RepairBlocklist(internal::RoutingTable& peer_table) {
+    const EtcdListing listing = coordinator_->ListPrefix(kTableKey).value_or(EtcdListing());
+    for (const EtcdEntry& entry : listing.entries) {
+      const internal::RoutingTable etcd_table = ParseEntry(entry);
+      if (LacksBlocklistChange(peer_table, etcd_table)) CopyBlocklist(etcd_table, peer_table);
+    }
   }
 
   // Returns an empty table, which supersedes none, for a foreign or malformed entry.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/lost_commands.h"
 #include "cluster/table.h"
 #include "controller/core/command_guards.h"
 #include "controller/core/known_routers.h"
@@ -245,6 +246,7 @@ absl::StatusOr<uint64_t> SetNodeDraining(TableUpdate& update, const std::string&
                                          bool draining) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto node, GetNode(update, name));
   node->set_draining(draining);
+  cluster::RecordDrainCommand(name, draining, update.wall_time_ms, update.GetMutableState());
   const auto remaining_count =
       std::ranges::count(update.table.nodes(), false, &internal::NodeEntry::draining);
   if (draining && remaining_count < update.options.placement.min_replicas) {

@@ -115,6 +115,8 @@ absl::StatusOr<v1::ListReferencesResponse> Archive::ListReferences() {
 }
 
 absl::Status Archive::CheckOtherBlocklists() {
+  // A rollout must not be validated against a cluster that stands in for a lost one.
+  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckNoLostCluster(/*is_blocklist_update=*/false));
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
   if (table.epoch() > 0 || options_.inherits_other_blocklists ||

@@ -46,7 +46,7 @@ class Archive {
 
   // Fails if this is a new cluster on a store in which another one has blocked items, because that
   // is what a cluster looks like after it has lost every disk. Passes if the options say what to do
-  // with those items.
+  // with those items. Includes TableArchive::CheckNoLostCluster.
   absl::Status CheckOtherBlocklists();
 
   // Returns the error of the last background save or recovery.

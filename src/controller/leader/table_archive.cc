@@ -133,8 +133,14 @@ absl::Status TableArchive::CheckNoLostCluster(bool is_blocklist_update) {
         continue;
       }
     }
-    if (lost->is_resumable) {
-      LOCKSTEP_RETURN_IF_ERROR(OfferClusterTable(*state, std::move(lost->table)));
+    if (lost->must_be_copied) {
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          internal::RoutingTable copy,
+          CopyClusterTable(store_, lost->table,
+                           fmt::format("{:016x}", scheduler_.DrawRandomBits())));
+      spdlog::warn("creating cluster {} as a copy of cluster {}", copy.cluster_id(),
+                   lost->table.cluster_id());
+      LOCKSTEP_RETURN_IF_ERROR(OfferClusterTable(*state, std::move(copy)));
       return absl::UnavailableError(lost->description);
     }
     if (scheduler_.GetTime() >= deadline) return lost->refusal;

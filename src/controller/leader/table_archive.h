@@ -31,8 +31,8 @@ class TableArchive {
   // or none, so that another cluster can make the same check.
   absl::Status CheckStoreOwnership();
   // Precedes each command. Fails if the cluster only stands in for one that etcd has lost, and
-  // resumes that one if it can; see LostCluster. Blocks for up to TableRecovery::kPeerTimeout, in
-  // which the missing nodes may register, and for a LivenessProbe.
+  // may replace it with a copy of that one; see LostCluster. Blocks for up to
+  // TableRecovery::kPeerTimeout, in which the missing nodes may register, and for a LivenessProbe.
   absl::Status CheckNoLostCluster(bool is_blocklist_update);
 
   // ApplyCommand, and then WaitForCommands.

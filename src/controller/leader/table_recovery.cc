@@ -8,6 +8,7 @@
 #include "cluster/blocklist/blocklist.h"
 #include "cluster/blocklist/lost_takedowns.h"
 #include "cluster/cluster_identity.h"
+#include "cluster/lost_commands.h"
 #include "controller/core/core.h"
 #include "controller/core/membership.h"
 #include "controller/core/versions.h"
@@ -35,6 +36,18 @@ cluster::TablePointer AlignEpoch(const cluster::TablePointer& table,
 
 auto RankTable(const internal::RoutingTable& table) {
   return std::tuple(table.epoch(), table.controller().command_count(), table.number());
+}
+
+// Returns the better table, with the drain commands of the other.
+cluster::TablePointer MergeTables(const cluster::TablePointer& known,
+                                  const cluster::TablePointer& found) {
+  const cluster::TablePointer merged_known = cluster::ReplayDrainCommands(known, *found);
+  const cluster::TablePointer merged_found = cluster::ReplayDrainCommands(found, *known);
+  const auto rank_merged = [](const auto& merged, const auto& original) {
+    return std::tuple(merged->epoch(), merged->controller().command_count(), RankTable(*original));
+  };
+  return rank_merged(merged_found, found) > rank_merged(merged_known, known) ? merged_found
+                                                                             : merged_known;
 }
 
 // Returns the live nodes. A backup that was taken while all were stopped lists none, although they
@@ -70,6 +83,9 @@ TableRecovery::TableRecovery(cluster::TablePointer etcd_table, TimePoint start_t
 
 void TableRecovery::RecordPeerTable(const std::string& address, internal::RoutingTable table) {
   answered_addresses_.insert(address);
+  if (table.epoch() == 0 && GetClusterIdentity(table) != GetClusterIdentity(*etcd_table_)) {
+    clusters_[GetClusterIdentity(*etcd_table_)].has_initial_table = true;
+  }
   if (table.number() == 0) return;
   const std::string conflicting_id = std::exchange(*table.mutable_conflicting_cluster_id(), "");
   const bool is_initial = table.is_initial();
@@ -88,9 +104,10 @@ void TableRecovery::RecordStoredTable(StoredTable stored) {
   Evidence& evidence = clusters_[stored.cluster_id];
   evidence.store_status = stored.status;
   evidence.is_successor |= stored.is_successor;
-  evidence.has_stored_table = stored.table.number() > 0;
+  // The store has no table yet under the identity of a continued or copied cluster.
+  evidence.has_stored_table |= stored.table.number() > 0;
   evidence.highest_number = std::max(evidence.highest_number, stored.min_table_number);
-  if (evidence.has_stored_table) {
+  if (stored.table.number() > 0) {
     RecordTable(std::make_shared<const internal::RoutingTable>(std::move(stored.table)));
   }
 }
@@ -215,7 +232,7 @@ TableRecovery::Evidence& TableRecovery::RecordTable(const cluster::TablePointer&
   const internal::ControllerState& state = table->controller();
   const cluster::TablePointer aligned = AlignEpoch(table, *evidence.table);
   evidence.table = AlignEpoch(evidence.table, *table);
-  if (RankTable(*aligned) > RankTable(*evidence.table)) evidence.table = aligned;
+  evidence.table = MergeTables(evidence.table, aligned);
   // A process reports the takedowns of a history that a restore has lost, and the leader merges
   // them.
   const internal::ControllerState& known = evidence.blocklist_table->controller();

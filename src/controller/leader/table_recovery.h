@@ -31,7 +31,7 @@ bool IsStoreAhead(const StoredTable& stored, const internal::RoutingTable& table
 
 // Decides with which table a term starts, because etcd may have been emptied or restored. Among the
 // tables of etcd, the store, the nodes and the routers, the highest epoch wins, then the most
-// commands, then the highest number. No I/O. Not thread-safe.
+// commands, then the highest number. It gets the drain commands of all. No I/O. Not thread-safe.
 //
 // The store has every acknowledged command, unless it was restored too. So if it shows no loss, one
 // node must answer. Otherwise the nodes get kPeerTimeout. While the store fails, half of them
@@ -68,7 +68,7 @@ class TableRecovery {
     cluster::TablePointer blocklist_table = table;
     // The highest epoch in a table of a node or a router, without the initial ones.
     uint64_t peer_epoch = 0;
-    // A process has answered with RoutingTable.is_initial.
+    // A process has answered with RoutingTable.is_initial, or will once it has read etcd.
     bool has_initial_table = false;
     uint64_t highest_number = 0;
     std::set<std::string> holder_addresses;

@@ -1,5 +1,6 @@
 #include "controller/leader/table_recovery.h"
 
+#include "cluster/lost_commands.h"
 #include "common/testing/assertions.h"
 #include "controller/core/versions.h"
 
@@ -84,6 +85,23 @@ TEST(TableRecoveryTest, CommandsOutrankAHigherNumber) {
   EXPECT_GT(table.number(), stale.number());
 }
 
+TEST(TableRecoveryTest, KeepsTheDrainsOfBothHistories) {
+  const auto add_drain = [](RoutingTable table, int node) {
+    table.mutable_nodes(node)->set_draining(true);
+    table.mutable_controller()->add_command_hashes(node + 1);
+    cluster::RecordDrainCommand(table.nodes(node).name(), true, node, *table.mutable_controller());
+    return table;
+  };
+  for (const uint64_t lost_epoch : {1, 2, 3}) {
+    TableRecovery recovery = StartRecovery(add_drain(MakeTable(2, 6, 10), 1));
+    recovery.RecordPeerTable("a", add_drain(MakeTable(lost_epoch, 6, 50), 0));
+    const RoutingTable table = GetRecoveredTable(recovery);
+    ASSERT_EQ(table.nodes_size(), 3);
+    EXPECT_TRUE(table.nodes(0).draining() && table.nodes(1).draining());
+    EXPECT_EQ(table.controller().command_count(), 7);
+  }
+}
+
 TEST(TableRecoveryTest, WaitsABoundedTimeForTheListedNodesAfterALoss) {
   const auto report = std::make_shared<internal::NodeReport>();
   report->set_cluster_id("cluster");
@@ -128,6 +146,19 @@ TEST(TableRecoveryTest, SkipsEpochsOnlyIfNoProcessHasTheStoredOne) {
   EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2 + TableRecovery::kSkippedEpochCount);
   recovery.RecordPeerTable("router", MakeTable(2, 4, 5));
   EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2);
+}
+
+TEST(TableRecoveryTest, SkipsEpochsIfEmptyNodesHaveNotReadTheRestoredEtcd) {
+  for (const RoutingTable& peer_table : {RoutingTable(), MakeTable(0, 0, 3, "temporary")}) {
+    const RoutingTable table = MakeTable(2, 5, 10);
+    TableRecovery recovery = StartRecovery(table);
+    recovery.RecordStoredTable(MakeStoredTable(table));
+    recovery.RecordPeerTable("a", peer_table);
+    EXPECT_THAT(recovery.DescribeWait({}, kStartTime), HasSubstr("nodes b, c"));
+    EXPECT_EQ(GetRecoveredTable(recovery).epoch(), 2 + TableRecovery::kSkippedEpochCount);
+    recovery.RecordPeerTable("b", table);
+    EXPECT_FALSE(recovery.MakeRecoveredTable());
+  }
 }
 
 TEST(TableRecoveryTest, ATableWithASkippedEpochWinsUntilTheNextActivation) {
