@@ -10,6 +10,7 @@ from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import (
     CATALOG,
+    is_item_returned,
     restart_processes,
     run_until_not_busy,
     start_cluster_with_takedown,
@@ -26,9 +27,9 @@ def cluster(store, start_cluster):
     return start_cluster_with_takedown(store, start_cluster)
 
 
-@pytest.mark.parametrize("skip_count", [1, 2])
+@pytest.mark.parametrize(("skip_count", "has_takedowns"), [(1, False), (2, False), (1, True)])
 def test_skip_of_epochs_keeps_the_upsert_of_a_late_router(
-    store, start_cluster, tmp_path, skip_count
+    store, start_cluster, tmp_path, skip_count, has_takedowns
 ):
     store.build_version("v1", CATALOG)
     run_upsert(store, "u1", "v1", delete_ids=np.array([6]))
@@ -39,8 +40,12 @@ def test_skip_of_epochs_keeps_the_upsert_of_a_late_router(
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     run_etcdctl(etcd, "snapshot", "save", tmp_path / "early.db")
     cluster.run_command("rollout", "u1")
+    if has_takedowns:
+        cluster.run_command("blocklist", "add", 1)
     backup = ControlStateBackup(cluster, tmp_path)
     (tmp_path / "early.db").replace(tmp_path / "backup.db")
+    if has_takedowns:
+        cluster.run_command("blocklist", "add", 2)
     cluster.run_command("rollout", "u2")
 
     backup.restore_state()
@@ -70,6 +75,8 @@ def test_skip_of_epochs_keeps_the_upsert_of_a_late_router(
             return answer and answer.epoch == status["epoch"] and 7 not in answer.ids
 
         wait_until(has_adopted_upsert, "an answer without item 7")
+        for item_id in [1, 2]:
+            assert is_item_returned(cluster, router, item_id) != has_takedowns
 
 
 def test_restart_with_one_disk_skips_no_epoch(cluster):

@@ -18,6 +18,7 @@
 #include "cluster/membership/report_publisher.h"
 #include "cluster/membership/table_file.h"
 #include "cluster/membership/table_saver.h"
+#include "cluster/skipped_epochs.h"
 #include "common/file.h"
 #include "common/metrics.h"
 #include "lockstep/internal/reports.pb.h"
@@ -192,12 +193,18 @@ class CoordinatedMember final : public Member {
     LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, coordinator_->ListPrefix(kTableKey));
     AdoptListing(listing);
     const TablePointer own_table = GetTable();
+    const auto table = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);
+    // Such a router verifies no blocklist until the leader has seen its report.
+    const auto awaits_leader = [&] {
+      return !own_table->conflicting_cluster_id().empty() ||
+             (table != listing.entries.end() &&
+              IsSkippedEpoch(ParseEntry(*table), own_table->epoch()));
+    };
     internal::RouterReport router;
-    if (entry.lease_id != lease_id && own_table->conflicting_cluster_id().empty() &&
-        router.ParseFromString(report) && !AppliesBlocklist(router, *own_table)) {
+    if (entry.lease_id != lease_id && router.ParseFromString(report) &&
+        !AppliesBlocklist(router, *own_table) && !awaits_leader()) {
       return std::nullopt;
     }
-    const auto table = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);
     registration.conditions.push_back(
         {kTableKey, table == listing.entries.end() ? 0 : table->revision});
     return registration;
