@@ -7,7 +7,7 @@ version became active.
 
 **Fix.** A uniform sample consists of the catalog's own vectors, so they identify its items. `prepare` without ids keeps
 distinct vectors of it. A worker with a part of the catalog and no common id must find a sixteenth of its expected
-share in each shard, and at least one, within 5% of their norm. Otherwise it needs `--trust-space`, as a refresh without
+share in each shard, and at least one, within 5% of their norm ([now exactly](bug-split-worker-with-partly-stale-file.md)). Otherwise it needs `--trust-space`, as a refresh without
 a common id does. Comparing distributions cannot work: a rotation keeps a Gaussian one, and assigned shards differ anyway.
 
 **Cost.** Up to 32 MB in the store until the publication. The worker compares about a sixteenth of its rows with the

@@ -1,6 +1,7 @@
 """The steps of a split build must agree on their attempt, their flags and their input."""
 
 import json
+import os
 import shutil
 import tarfile
 from dataclasses import replace
@@ -10,7 +11,6 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
 from harness.binary import format_flags
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import read_manifest
 
 CATALOG = make_catalog(6000, ids=np.arange(6000) + 10**6, tags=[["shoes"]] * 6000)
@@ -135,14 +135,19 @@ def test_placeholder_vectors_do_not_link_two_models(store, placeholder):
     run_worker(store, select_shards(add_placeholders(CATALOG), [0]), "0")
 
 
-def test_sample_without_ids_may_be_from_an_older_run_of_the_model(store):
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_sample_from_an_older_run_of_the_model_needs_ids_or_trust_space(store, has_ids):
     noise = make_catalog(len(SAMPLE.ids), seed=2).vectors
     vectors = (SAMPLE.vectors + 0.02 * noise).astype(np.float16)
     vectors[::5] = noise[::5]
-    run_prepare(store, replace(SAMPLE, vectors=vectors.astype(np.float32), ids=None, shards=None))
+    ids = SAMPLE.ids if has_ids else None
+    run_prepare(store, replace(SAMPLE, vectors=vectors.astype(np.float32), ids=ids, shards=None))
+    flags = {} if has_ids else {"trust_space": True}
     for shard in range(6):
-        run_worker(store, select_shards(CATALOG, [shard]), shard)
-    run_publish(store)
+        run_worker(store, select_shards(CATALOG, [shard]), shard, **flags)
+    if not has_ids:
+        assert "--trust-space" in run_publish(store, 1).stderr
+    run_publish(store, **flags)
 
 
 @pytest.mark.parametrize("has_ids", [False, True])
@@ -177,7 +182,23 @@ def test_workers_may_read_exports_in_which_some_items_changed(store, has_ids):
     run_prepare(store, replace(SAMPLE, ids=SAMPLE.ids if has_ids else None, shards=None))
     run_worker(store, CATALOG, "0-2")
     run_worker(store, replace(CATALOG, vectors=vectors), "3-5")
-    run_publish(store)
+    if not has_ids:
+        assert "had no --ids" in run_publish(store, 1).stderr
+    run_publish(store, **({} if has_ids else {"trust_space": True}))
+
+
+def test_trust_space_of_publish_accepts_what_that_of_a_worker_does(store):
+    is_other = (CATALOG.ids % 5 == 0)[:, None]
+    mixed = replace(
+        CATALOG, vectors=np.where(is_other, CATALOG.vectors @ ROTATION, CATALOG.vectors)
+    )
+    run_prepare(store, replace(SAMPLE, ids=None, shards=None))
+    run_worker(store, CATALOG, "0-2")
+    run_worker(store, OTHER_MODEL, "3-5")
+    assert "--trust-space" not in run_publish(store, 1, trust_space=True).stderr
+    run_worker(store, mixed, "3-5")
+    assert "--trust-space" in run_publish(store, 1).stderr
+    run_publish(store, trust_space=True)
 
 
 @pytest.mark.parametrize("has_ids", [False, True])
@@ -200,15 +221,50 @@ def test_common_ids_of_one_shard_do_not_verify_another_shard(store):
     run_worker(store, select_shards(CATALOG, [2, 3]), "2-3", trust_space=True)
 
 
-@mark_known_issue("a sample without ids does not show which rows should have its vectors")
+@pytest.mark.parametrize("metric", ["dot", "cosine"])
 @pytest.mark.parametrize("worker_shards", [range(6), [5]], ids=["whole", "part"])
-def test_only_file_of_a_shard_with_some_rows_of_another_model_is_refused(store, worker_shards):
+def test_only_file_of_a_shard_with_some_rows_of_another_model_is_refused(
+    store, worker_shards, metric
+):
     is_other = (CATALOG.shards == 5) & (np.arange(6000) < 4000)
     vectors = np.where(is_other[:, None], CATALOG.vectors @ ROTATION, CATALOG.vectors)
-    run_prepare(store, replace(SAMPLE, ids=None, shards=None))
+    run_prepare(store, replace(SAMPLE, ids=None, shards=None), metric=metric)
+    run_worker(store, select_shards(CATALOG, range(5)), "0-4")
     rows = select_shards(replace(CATALOG, vectors=vectors), worker_shards)
-    result = run_worker(store, rows, ",".join(map(str, worker_shards)), expected_status=None)
-    check_guarantee(result.returncode == 1, "the worker accepted vectors of two models")
+    run_worker(store, rows, ",".join(map(str, worker_shards)))
+    assert f"{is_other[::7].sum()} of its 858 sampled vectors" in run_publish(store, 1).stderr
+    run_worker(store, select_shards(CATALOG, worker_shards), ",".join(map(str, worker_shards)))
+    run_publish(store)
+
+
+@pytest.mark.parametrize(("layout", "has_ids"), [("hash", False), ("hash", True), ("cells", True)])
+def test_one_sampled_row_of_another_model_is_refused(store, layout, has_ids):
+    catalog = replace(CATALOG, ids=CATALOG.ids if has_ids else None, shards=None)
+    vectors = CATALOG.vectors.copy()
+    vectors[7] = OTHER_MODEL.vectors[7]
+    flags = {"index": "ivf", "sharding": "cells", "query_count": 200} if layout == "cells" else {}
+    sample = CATALOG if layout == "cells" else CATALOG.select_rows(np.arange(1000))
+    run_prepare(store, replace(sample, ids=None, shards=None), **flags)
+    run_worker(store, replace(catalog, vectors=vectors), "0-5")
+    assert "1 of its" in run_publish(store, 1).stderr
+    # The right file counts only for the shards that are built from it, and row 7 is not in shard 0.
+    run_worker(store, catalog, "0")
+    assert "such as row 7;" in run_publish(store, 1).stderr
+    run_worker(store, catalog, "1-5")
+    result = run_publish(store, int(layout == "cells"))
+    assert layout == "hash" or "ivf cannot beat exact" in result.stderr
+
+
+def test_repeated_publish_renews_the_age_of_the_version(store):
+    run_prepare(store)
+    run_worker(store, CATALOG, "0-5")
+    run_publish(store)
+    path = store.path / "versions/v1.json"
+    content = path.read_bytes()
+    os.utime(path, (1, 1))
+    run_publish(store)
+    assert path.stat().st_mtime > 1
+    assert path.read_bytes() == content
 
 
 def test_flag_that_contradicts_prepare_is_refused(store):

@@ -1,10 +1,7 @@
 #include "builder/sample_overlap.h"
 
-#include <Eigen/Core>
 #include <algorithm>
-#include <atomic>
-#include <span>
-#include <vector>
+#include <numeric>
 
 #include "absl/container/flat_hash_set.h"
 #include "common/parallel.h"
@@ -13,70 +10,13 @@
 namespace lockstep::builder {
 namespace {
 
-// Rows are compared with a prefix of the sample that has about this many of them.
-constexpr uint64_t kExpectedMatchCount = 64;
-constexpr uint64_t kMinPrefixRowCount = 1024;
 // A sample of 32 MB.
 constexpr size_t kMaxSampleValueCount = 8 << 20;
-// Of a vector's distance from the origin or from the sample's mean, whichever is nearer. Another
-// run of the model, or a narrower number type, moves it by less.
-constexpr float kMatchRadius = 0.05F;
-// A shard needs one match per this many expected ones, because the sample may be of an older
+// A shard needs one match per this many expected ones, because a sample with ids may be of an older
 // export.
 constexpr double kExpectedPerRequiredMatch = 16;
-constexpr size_t kMaxBlockRowCount = 256;
-constexpr size_t kMaxProductCount = 4 << 20;
-
-// Finds the sampled vector that a row is a copy of. Thread-safe.
-class SampleMatcher {
- public:
-  SampleMatcher(const internal::Fingerprint& sample, const BuildInput& input, index::Metric metric)
-      : input_(input),
-        metric_(metric),
-        vectors_(Eigen::Map<const Eigen::MatrixXf>(
-            sample.values().data(), input.vectors->GetDimension(), sample.ids_size())),
-        mean_(vectors_.rowwise().mean()),
-        squared_radii_(vectors_.colwise().squaredNorm()) {
-    vectors_.colwise() -= mean_;
-    squared_norms_ = vectors_.colwise().squaredNorm();
-    squared_radii_ = kMatchRadius * kMatchRadius * squared_radii_.cwiseMin(squared_norms_);
-  }
-
-  // Returns whether `rows` have `required_count` different ones of the first `prefix_size` sampled
-  // vectors. Reads no further rows.
-  absl::StatusOr<bool> HasMatches(std::span<const uint32_t> rows, Eigen::Index prefix_size,
-                                  size_t required_count) const {
-    const size_t block_row_count =
-        std::clamp<size_t>(kMaxProductCount / prefix_size, 1, kMaxBlockRowCount);
-    absl::flat_hash_set<Eigen::Index> matches;
-    while (matches.size() < required_count && !rows.empty()) {
-      const auto block_rows = rows.first(std::min(rows.size(), block_row_count));
-      rows = rows.subspan(block_rows.size());
-      LOCKSTEP_ASSIGN_OR_RETURN(std::vector<float> values,
-                                ReadVectors(input_, metric_, block_rows));
-      Eigen::Map<Eigen::MatrixXf> block(values.data(), mean_.size(), std::ssize(block_rows));
-      block.colwise() -= mean_;
-      const Eigen::MatrixXf products = vectors_.leftCols(prefix_size).transpose() * block;
-      for (Eigen::Index row = 0; row < block.cols(); ++row) {
-        Eigen::Index nearest = 0;
-        const float squared_distance =
-            (squared_norms_.head(prefix_size) - 2 * products.col(row)).minCoeff(&nearest) +
-            block.col(row).squaredNorm();
-        if (squared_distance <= squared_radii_[nearest]) matches.insert(nearest);
-      }
-    }
-    return matches.size() >= required_count;
-  }
-
- private:
-  const BuildInput& input_;
-  index::Metric metric_;
-  // One column per sampled vector, minus `mean_`.
-  Eigen::MatrixXf vectors_;
-  Eigen::VectorXf mean_;
-  Eigen::VectorXf squared_radii_;
-  Eigen::VectorXf squared_norms_;
-};
+// A block of 1 MB.
+constexpr size_t kBlockValueCount = 256 << 10;
 
 }  // namespace
 
@@ -107,37 +47,59 @@ absl::StatusOr<internal::Fingerprint> SelectOverlapSample(const BuildInput& inpu
   return sample;
 }
 
-absl::StatusOr<bool> OverlapsSample(const BuildInput& input, index::Metric metric,
-                                    const internal::Fingerprint& sample, uint64_t total_row_count) {
-  if (sample.ids().empty()) return false;
-  const SampleMatcher matcher(sample, input, metric);
-  // Each large shard, and the others together.
-  std::vector<std::span<const uint32_t>> groups;
-  std::vector<uint32_t> pooled_rows;
-  for (const std::vector<uint32_t>& rows : input.shard_rows) {
-    if (CountRequiredMatches(rows.size(), sample.ids_size(), total_row_count) > 0) {
-      groups.emplace_back(rows);
-    } else {
-      pooled_rows.insert(pooled_rows.end(), rows.begin(), rows.end());
-    }
+SampleIndexes IndexSample(const internal::Fingerprint& sample, uint32_t dimension) {
+  SampleIndexes indexes;
+  for (int index = 0; index < sample.ids_size(); ++index) {
+    indexes.emplace(absl::MakeSpan(sample.values()).subspan(int64_t{index} * dimension, dimension),
+                    index);
   }
-  const size_t min_match_count = groups.empty() ? 1 : 0;
-  groups.emplace_back(pooled_rows);
-  std::atomic<bool> overlaps = true;
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(groups.size(), [&](size_t group) -> absl::Status {
-    const std::span<const uint32_t> rows = groups[group];
-    const uint64_t prefix_size = std::min<uint64_t>(
-        sample.ids_size(), std::max(kMinPrefixRowCount, kExpectedMatchCount * total_row_count /
-                                                            std::max<size_t>(rows.size(), 1)));
-    const size_t match_count =
-        std::max(min_match_count, CountRequiredMatches(rows.size(), prefix_size, total_row_count));
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const bool has_matches,
-        matcher.HasMatches(rows, static_cast<Eigen::Index>(prefix_size), match_count));
-    if (!has_matches) overlaps = false;
+  return indexes;
+}
+
+absl::StatusOr<SampleMatches> SampleMatches::Find(const BuildInput& input, index::Metric metric,
+                                                  const internal::Fingerprint& sample) {
+  SampleMatches matches;
+  if (sample.ids().empty()) return matches;
+  const uint32_t dimension = input.vectors->GetDimension();
+  const SampleIndexes indexes = IndexSample(sample, dimension);
+  matches.sample_row_count_ = sample.ids_size();
+  matches.sample_indexes_.assign(input.ids.size(), -1);
+  const size_t block_row_count = kBlockValueCount / dimension;
+  const size_t block_count = (input.ids.size() + block_row_count - 1) / block_row_count;
+  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(block_count, [&](size_t block) -> absl::Status {
+    const size_t first_row = block * block_row_count;
+    std::vector<uint32_t> rows(std::min(block_row_count, input.ids.size() - first_row));
+    std::iota(rows.begin(), rows.end(), first_row);
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const auto entry = indexes.find(absl::MakeSpan(values).subspan(index * dimension, dimension));
+      if (entry != indexes.end()) matches.sample_indexes_[rows[index]] = entry->second;
+    }
     return absl::OkStatus();
   }));
-  return overlaps.load();
+  return matches;
+}
+
+std::vector<uint32_t> SampleMatches::SelectRows(std::span<const uint32_t> rows) const {
+  std::vector<uint32_t> selected_rows;
+  if (sample_indexes_.empty()) return selected_rows;
+  absl::flat_hash_set<int32_t> found_indexes;
+  for (const uint32_t row : rows) {
+    if (sample_indexes_[row] >= 0 && found_indexes.insert(sample_indexes_[row]).second)
+      selected_rows.push_back(row);
+  }
+  return selected_rows;
+}
+
+bool SampleMatches::HasExpectedShare(const BuildInput& input, uint64_t total_row_count) const {
+  bool has_match = false;
+  for (const std::vector<uint32_t>& rows : input.shard_rows) {
+    const size_t match_count = SelectRows(rows).size();
+    if (match_count < CountRequiredMatches(rows.size(), sample_row_count_, total_row_count))
+      return false;
+    has_match |= match_count > 0;
+  }
+  return has_match;
 }
 
 }  // namespace lockstep::builder

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "absl/random/random.h"
@@ -89,8 +90,8 @@ absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name
                     std::move(builder), plan.input()};
 }
 
-// Returns a sample of `row_count` rows of `input` and one of each shard, ascending.
-std::vector<uint32_t> SampleInputRows(const BuildInput& input, size_t row_count) {
+// Returns a sample of `row_count` rows of `input` and one of each shard.
+std::set<uint32_t> SampleInputRows(const BuildInput& input, size_t row_count) {
   const std::vector<uint32_t> sample = manifest::SelectSample(input.ids, row_count);
   std::set rows(sample.begin(), sample.end());
   for (const std::vector<uint32_t>& shard_rows : input.shard_rows) {
@@ -99,13 +100,13 @@ std::vector<uint32_t> SampleInputRows(const BuildInput& input, size_t row_count)
     for (const uint32_t index : manifest::SelectSample(ids, kShardSampleRowCount))
       rows.insert(shard_rows[index]);
   }
-  return {rows.begin(), rows.end()};
+  return rows;
 }
 
-// Stores `sample`, to which it adds vectors by id unless `sample_row_count` is 0.
+// Stores `sample`, to which it adds the vectors of `rows` by id.
 absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const BuildOptions& options,
                                                   const BuildInput& input, index::Metric metric,
-                                                  size_t sample_row_count,
+                                                  const std::set<uint32_t>& sampled_rows,
                                                   internal::Fingerprint sample = {}) {
   internal::StepInput description;
   description.set_has_ids(!input.files.ids.empty());
@@ -114,8 +115,7 @@ absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const Bui
   const std::set tag_fields(options.version.tag_fields.begin(), options.version.tag_fields.end());
   description.mutable_tag_fields()->Assign(tag_fields.begin(), tag_fields.end());
   if (input.ids.empty()) return description;
-  const auto rows =
-      sample_row_count > 0 ? SampleInputRows(input, sample_row_count) : std::vector<uint32_t>();
+  const std::vector rows(sampled_rows.begin(), sampled_rows.end());
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
   for (const uint32_t row : rows) sample.add_ids(input.ids[row]);
   sample.mutable_values()->Assign(values.begin(), values.end());
@@ -133,6 +133,17 @@ absl::StatusOr<manifest::VectorsById> ReadInputSample(store::Store& store,
                             manifest::ReadFingerprintBlob(store, input.sample(), dimension));
   manifest::AddVectors(sample, dimension, vectors);
   return vectors;
+}
+
+// Returns the vectors of the plan's sample if workers with or without ids cannot find them by id.
+absl::StatusOr<internal::Fingerprint> ReadSampleWithoutIds(store::Store& store,
+                                                           const LoadedPlan& plan,
+                                                           bool workers_have_ids) {
+  if (!plan.input.has_sample() || plan.input.has_ids()) return internal::Fingerprint();
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const internal::Fingerprint sample,
+      manifest::ReadFingerprintBlob(store, plan.input.sample(), plan.builder.manifest.dimension()));
+  return workers_have_ids || sample.ids().empty() ? sample.hits() : internal::Fingerprint();
 }
 
 // `shard_pairs` is as in manifest::CheckVectorPairs.
@@ -159,9 +170,8 @@ bool HasPairsFromAnotherModel(const internal::Manifest& manifest,
 
 // Returns whether each large shard of `input` has an item of the plan's sample, and `input` at
 // least one. `shard_pairs` has the common ids, of `sampled_id_count` that are comparable.
-absl::StatusOr<bool> HasSampledItems(
-    store::Store& store, const LoadedPlan& plan, const BuildInput& input, size_t sampled_id_count,
-    std::span<const std::vector<manifest::VectorPair>> shard_pairs) {
+bool HasSampledIds(const LoadedPlan& plan, const BuildInput& input, size_t sampled_id_count,
+                   std::span<const std::vector<manifest::VectorPair>> shard_pairs) {
   bool has_common_id = false;
   bool has_uncompared_shard = false;
   for (size_t shard = 0; shard < shard_pairs.size(); ++shard) {
@@ -170,17 +180,11 @@ absl::StatusOr<bool> HasSampledItems(
     has_common_id |= !shard_pairs[shard].empty();
     has_uncompared_shard |= shard_pairs[shard].empty() && required_count > 0;
   }
-  if (has_common_id) return !has_uncompared_shard;
-  const internal::Manifest& manifest = plan.builder.manifest;
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const internal::Fingerprint sample,
-      manifest::ReadFingerprintBlob(store, plan.input.sample(), manifest.dimension()));
-  return OverlapsSample(input, manifest::GetSchema(manifest).metric, sample.hits(),
-                        plan.total_row_count);
+  return has_common_id && !has_uncompared_shard;
 }
 
 absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const BuildInput& input,
-                              bool trust_space) {
+                              const SampleMatches& matches, bool trust_space) {
   const internal::Manifest& manifest = plan.builder.manifest;
   for (const auto& [flag, is_omitted] :
        {std::pair("--ids", plan.input.has_ids() && input.files.ids.empty()),
@@ -222,15 +226,15 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const
                     "common ids have unrelated vectors",
                     input.files.vectors, manifest.name()));
   }
-  // PublishSplitBuild compares a whole catalog with the input of every other worker.
+  // PublishSplitBuild compares a whole catalog with the sample and with every other worker.
   if (trust_space || !plan.input.has_sample() || input.ids.empty() ||
       input.ids.size() >= plan.total_row_count) {
     return absl::OkStatus();
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const bool has_sampled_items,
-      HasSampledItems(store, plan, input, prepared_vectors.size(), shard_pairs));
-  if (has_sampled_items) return absl::OkStatus();
+  if (HasSampledIds(plan, input, prepared_vectors.size(), shard_pairs) ||
+      matches.HasExpectedShare(input, plan.total_row_count)) {
+    return absl::OkStatus();
+  }
   return absl::FailedPreconditionError(fmt::format(
       "{} may be in another space than the input of --step prepare of version \"{}\": a shard "
       "lacks its share of the items that prepare sampled (at most {}); either that is no uniform "
@@ -284,7 +288,7 @@ absl::Status CheckUniqueIds(const internal::Manifest& manifest, const ShardIds& 
 // `inputs` are those of the workers, by shard. Those of an earlier release are not recorded.
 absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& manifest,
                                  const std::map<uint32_t, internal::StepInput>& inputs,
-                                 const ShardIds& shard_ids) {
+                                 const ShardIds& shard_ids, bool trust_space) {
   std::set<std::string> sample_digests;
   manifest::VectorsById earlier_vectors;
   for (const auto& [shard, input] : inputs) {
@@ -308,17 +312,53 @@ absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& 
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
                               AreInDifferentSpaces(store, manifest, shard_pairs));
-    if (is_other_space || HasPairsFromAnotherModel(manifest, shard_pairs)) {
+    if (is_other_space || (!trust_space && HasPairsFromAnotherModel(manifest, shard_pairs))) {
       return absl::FailedPreconditionError(fmt::format(
           "the --vectors of shard {} are in another space than those of lower shards; build the "
-          "shards of the wrong input again",
-          shard));
+          "shards of the wrong input again{}",
+          shard, is_other_space ? "" : ", or pass --trust-space if all come from one model"));
     }
   }
   return absl::OkStatus();
 }
 
-absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& plan) {
+// Without ids, a sampled vector that the version lacks may belong to an item that changed, or to a
+// row from another model. `inputs` is as in CompareWorkerInputs.
+absl::Status CheckSampleIsSubset(store::Store& store, const LoadedPlan& plan,
+                                 const std::map<uint32_t, internal::StepInput>& inputs,
+                                 const ShardIds& shard_ids) {
+  if (inputs.empty()) return absl::OkStatus();
+  const internal::Manifest& manifest = plan.builder.manifest;
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
+                            ReadSampleWithoutIds(store, plan, inputs.begin()->second.has_ids()));
+  SampleIndexes missing = IndexSample(sample, manifest.dimension());
+  std::map<std::string, std::vector<uint32_t>> shards_by_digest;
+  for (const auto& [shard, input] : inputs)
+    shards_by_digest[input.sample().digest()].push_back(shard);
+  for (const auto& [digest, shards] : shards_by_digest) {
+    if (missing.empty()) break;
+    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::VectorsById vectors,
+                              ReadInputSample(store, inputs.at(shards[0]), manifest.dimension()));
+    for (const auto& [id, vector] : vectors) {
+      // The version has only those rows of a worker that are in its shards.
+      const auto has_id = [&](uint32_t shard) {
+        return std::ranges::binary_search(shard_ids[shard], id);
+      };
+      if (std::ranges::any_of(shards, has_id)) missing.erase(vector);
+    }
+  }
+  if (missing.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "some shards of version \"{}\" may be in another space than the input of --step prepare: "
+      "that step had no --ids, and {} of its {} sampled vectors are in no shard, such as row {}; "
+      "build the shards of a wrong input again, give --step prepare the --ids of a sample from "
+      "another export, or pass --trust-space if all vectors come from one model",
+      manifest.name(), missing.size(), sample.ids_size(),
+      sample.ids(static_cast<int>(std::ranges::min(missing | std::views::values)))));
+}
+
+absl::Status AddParts(store::Store& store, const std::string& name, bool trust_space,
+                      LoadedPlan& plan) {
   internal::Manifest& manifest = plan.builder.manifest;
   std::vector<uint32_t> missing_shards;
   std::vector<uint32_t> untagged_shards;
@@ -350,7 +390,7 @@ absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& 
                     fmt::join(untagged_shards, ",")));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const ShardIds shard_ids, ReadShardIds(store, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs, shard_ids));
+  LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs, shard_ids, trust_space));
   for (const auto& [shard, input] : inputs) {
     const auto& fields = input.tag_fields();
     AddTagFields(std::vector(fields.begin(), fields.end()), plan.builder.samples);
@@ -360,7 +400,8 @@ absl::Status AddParts(store::Store& store, const std::string& name, LoadedPlan& 
         fmt::format("the shards have {} rows, but the build was prepared for {} (--total-items)",
                     manifest::GetRowCount(manifest), plan.total_row_count));
   }
-  return CheckUniqueIds(manifest, shard_ids);
+  LOCKSTEP_RETURN_IF_ERROR(CheckUniqueIds(manifest, shard_ids));
+  return trust_space ? absl::OkStatus() : CheckSampleIsSubset(store, plan, inputs, shard_ids);
 }
 
 // A column without values gets the type string, which the rest of the catalog may not have.
@@ -419,16 +460,18 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
   LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
   *plan.mutable_manifest() = builder.manifest;
   internal::Fingerprint sample;
-  size_t sample_row_count = GetMaxPlanSampleRowCount(builder.manifest.dimension());
-  if (input.files.ids.empty()) {
+  std::set<uint32_t> sampled_rows;
+  if (!input.files.ids.empty()) {
+    sampled_rows = SampleInputRows(input, GetMaxPlanSampleRowCount(builder.manifest.dimension()));
+  } else {
     // The row numbers of a sample are no ids.
-    sample_row_count = is_sample ? 0 : kInputSampleRowCount;
+    if (!is_sample) sampled_rows = SampleInputRows(input, kInputSampleRowCount);
     LOCKSTEP_ASSIGN_OR_RETURN(*sample.mutable_hits(),
                               SelectOverlapSample(input, options.version.metric));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(*plan.mutable_input(),
                             DescribeInput(store, options, input, options.version.metric,
-                                          sample_row_count, std::move(sample)));
+                                          sampled_rows, std::move(sample)));
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, options.version.name));
   return store.PutObject(GetPlanKey(options.version.name), FormatJson(plan),
                          store::PutMode::kReplace);
@@ -457,16 +500,24 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input, trust_space));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      internal::StepInput description,
-      DescribeInput(store, options, input, manifest::GetSchema(manifest).metric,
-                    kInputSampleRowCount));
+  const index::Metric metric = manifest::GetSchema(manifest).metric;
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
+                            ReadSampleWithoutIds(store, plan, !input.files.ids.empty()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const SampleMatches matches,
+                            SampleMatches::Find(input, metric, sample));
+  LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input, matches, trust_space));
+  std::set<uint32_t> sampled_rows = SampleInputRows(input, kInputSampleRowCount);
+  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(plan.builder, input));
+  // For CheckSampleIsSubset.
+  for (const uint32_t shard : shards) {
+    for (const uint32_t row : matches.SelectRows(input.shard_rows[shard])) sampled_rows.insert(row);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(internal::StepInput description,
+                            DescribeInput(store, options, input, metric, sampled_rows));
   AddTagFields(options.version.tag_fields, plan.builder.samples);
   const auto& fields = plan.builder.samples.tag_fields();
   if (HasTagOutsideFields(input, std::vector(fields.begin(), fields.end())))
     description.add_tag_fields(std::string(kOtherTagsField));
-  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(plan.builder, input));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, shards, options.memory_limit_bytes, plan.builder));
   // The parts of an abandoned attempt are never published, but would replace those of the next.
@@ -489,14 +540,17 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
 }
 
 absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
-                                                           const BuildOptions& options) {
+                                                           const BuildOptions& options,
+                                                           bool trust_space) {
   const std::string& name = options.version.name;
   absl::StatusOr<LoadedPlan> plan = LoadPlan(store, name);
   if (absl::IsNotFound(plan.status())) {
-    if (auto published = manifest::ReadManifest(store, name); published.ok()) return published;
+    // This renews the age of the version, as any repeated build does.
+    if (const auto published = manifest::ReadManifest(store, name); published.ok())
+      return manifest::PublishManifest(store, published->manifest);
   }
   LOCKSTEP_RETURN_IF_ERROR(plan.status());
-  LOCKSTEP_RETURN_IF_ERROR(AddParts(store, name, *plan));
+  LOCKSTEP_RETURN_IF_ERROR(AddParts(store, name, trust_space, *plan));
   if (plan->builder.quantizer != nullptr) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         const index::Calibration calibration,

@@ -34,9 +34,11 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list, bool trust_space = false);
 
 // Checks that every shard was built from the current plan and from the same kind of input, that the
-// rows add up, and that no id is in two shards. Then calibrates and publishes.
+// rows add up, and that no id is in two shards. Without `trust_space`, the shards must also have
+// every vector of a sample without ids. Then calibrates and publishes.
 absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
-                                                           const BuildOptions& options);
+                                                           const BuildOptions& options,
+                                                           bool trust_space = false);
 
 // Returns the blobs that the object `key` below kBuildPrefix refers to.
 absl::StatusOr<std::vector<internal::BlobReference>> ListSplitBuildBlobs(store::Store& store,

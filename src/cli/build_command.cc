@@ -129,7 +129,7 @@ absl::Status ContinueSplitBuild(store::Store& store, const BuildFlags& flags) {
   WarnOfUnusedQueries(flags, "--step prepare");
   if (flags.step == "shards")
     return builder::BuildSplitShards(store, flags.options, flags.only_shards, flags.trust_space);
-  return PrintPublished(builder::PublishSplitBuild(store, flags.options));
+  return PrintPublished(builder::PublishSplitBuild(store, flags.options, flags.trust_space));
 }
 
 // A job that takes --base from the active version, and is retried after its rollout, names its own
@@ -317,9 +317,10 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
       ->needs("--tags");
   command.add_flag("--require-index", flags.options.requires_index,
                    "Fail instead of building an exact index in place of --index ivf");
-  command.add_flag("--trust-space", flags.trust_space,
-                   "Accept a refresh that has under 9 ids in common with its base, an upsert that "
-                   "appears to be in another space, or shards without the items of --step prepare");
+  command.add_flag(
+      "--trust-space", flags.trust_space,
+      "Accept a refresh that has under 9 ids in common with its base, an upsert that "
+      "appears to be in another space, or a split build without the items of --step prepare");
 }
 
 void AddSplitBuildFlags(CLI::App& command, BuildFlags& flags) {
