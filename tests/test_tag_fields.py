@@ -69,10 +69,24 @@ def test_unknown_field_is_reported_and_not_recorded(store, base_fields):
     store.build_version("v1", CATALOG, tag_field=base_fields)
     flags = {"ids": CATALOG.ids[:1], "tags": [[]]}
     for name, base in [("v2", "v1"), ("v3", "v2")]:
-        result = run_upsert(store, name, base, tag_field="stok", **flags)
-        assert "--tag-field stok replaces nothing" in result.stderr
+        result = run_upsert(store, name, base, tag_field="sale", **flags)
+        assert "--tag-field sale replaces nothing" in result.stderr
     new_item = {"ids": CATALOG.ids[:1] + 10**6, "vectors": CATALOG.vectors[:1]}
     run_upsert(store, "v4", "v3", space=CATALOG.space, tags=[[]], tag_field=FIELDS, **new_item)
+
+
+@pytest.mark.parametrize("base_fields", [FIELDS, []])
+@pytest.mark.parametrize("field", ["stok", "stocks", "stick", "sotck", "STOCK"])
+def test_misspelt_field_is_refused(store, base_fields, field):
+    store.build_version("v1", CATALOG, tag_field=base_fields)
+    flags = {"ids": CATALOG.ids[:1], "tags": [[]]}
+    for result in [
+        run_upsert(store, "v2", "v1", 1, tag_field=field, **flags),
+        store.run_build("v2", CATALOG, tag_field=field, expected_status=1),
+    ]:
+        assert "correct it to --tag-field stock" in result.stderr
+    run_upsert(store, "v2", "v1", tag_field=[field, "stock"], **flags)
+    store.run_build("v3", CATALOG, tag_field=[field, "stock"])
 
 
 @pytest.mark.parametrize("base_fields", [FIELDS, []])

@@ -7,6 +7,7 @@
 
 #include "builder/cell_sharding.h"
 #include "builder/row_metadata.h"
+#include "builder/tag_field_spelling.h"
 #include "builder/vector_storage.h"
 #include "builder/version_calibration.h"
 #include "common/digest.h"
@@ -128,6 +129,9 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   builder.samples.set_answer_k(kAnswerK);
   builder.samples.set_tags_keep_selectors(options.tags_keep_selectors);
   if (options.rebuild_source) *builder.samples.mutable_rebuild_source() = *options.rebuild_source;
+  // A rebuild has the fields of its source, and a sample may lack the tags of a field.
+  if (!options.rebuild_source && input.ids.size() == total_row_count)
+    LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(input, options.tag_fields));
   AddTagFields(options.tag_fields, builder.samples);
   AddOtherTagsField(input, builder.samples);
   LOCKSTEP_ASSIGN_OR_RETURN(
