@@ -224,3 +224,23 @@ def test_edits_within_and_between_categories_are_no_other_model(store, dimension
     for moved_share in (0, 0.3, 0.6, 1):
         flags = {"space": CATALOG.space, "ids": IDS[:1000], "vectors": draw_items(moved_share)}
         run_upsert(store, f"moved-{moved_share}", "base", **flags)
+
+
+def test_lost_fingerprints_do_not_make_a_changed_category_another_space(store, start_cluster):
+    store.build_version("v1", CATALOG, QUERIES, **CELL_FLAGS)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    # With other shards, no fingerprint is shared with v1.
+    for name, catalog in [
+        ("right", RECATEGORIZED),
+        ("rotated", replace(CATALOG, vectors=CATALOG.vectors @ ROTATION)),
+    ]:
+        store.build_version(name, replace(catalog, shard_count=30), QUERIES, **CELL_FLAGS)
+    for shard, segment in enumerate(read_manifest(store, "v1")["segments"]):
+        if np.isin(list_shard_rows(store, "v1", [shard]), CATEGORY_ROWS).mean() < 0.5:
+            (store.path / "blobs" / segment["fingerprint"]["digest"]).unlink()
+    flags = ["--dry-run", "--accept-content-change"]
+    result = cluster.run_command("rollout", "rotated", *flags, expected_status=1)
+    assert "another space" in result.stderr
+    assert "cannot be compared" in plan_rollout(cluster, "right", 1).stderr
+    cluster.run_command("rollout", "right", *flags)

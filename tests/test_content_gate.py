@@ -138,6 +138,28 @@ def test_accepts_ordinary_nights(store, cluster):
     cluster.run_command("rollout", "churned")
 
 
+def test_recomputed_tag_field_leaves_the_other_fields_checked(store, start_cluster):
+    def add_tags(catalog, **fields):
+        fields["cluster"] = np.argmax(catalog.vectors[:, :7], axis=1)
+        tags = [[f"{name}={values[row]}" for name, values in fields.items()] for row in ROWS]
+        return replace(catalog, tags=tags)
+
+    regions = ROWS % 5
+    store.build_version("v1", add_tags(GOOD, region=regions))
+    store.build_version("right", add_tags(RETRAINED, region=regions))
+    shuffled_regions = np.random.default_rng(0).permutation(regions)
+    store.build_version("shuffled", add_tags(RETRAINED, region=shuffled_regions))
+    # A field that follows the vectors and stays on its ids is evidence for the tag file.
+    scaled = replace(GOOD, vectors=2 * GOOD.vectors, space="model-b")
+    store.build_version("one-new-field", add_tags(scaled, region=shuffled_regions))
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    for name in ["right", "one-new-field"]:
+        cluster.run_command("rollout", name, "--dry-run")
+    error = cluster.run_command("rollout", "shuffled", "--dry-run", expected_status=1).stderr
+    assert "reassigned_tags is " in error
+
+
 def test_catalog_with_clusters_and_spread_norms(store, start_cluster):
     """The norms are those of implicit ALS, so a row times 10 is rarely an outlier."""
     random = np.random.default_rng(8)

@@ -95,7 +95,10 @@ def test_edited_products_with_distant_variants_are_no_other_model(
         run_upsert(store, f"edit-{row_count}", "base", vectors=draw_variants(row_count), **flags)
 
 
-@pytest.mark.parametrize(("row_count", "noise"), [(9, 0), (12, 0), (20, 0.3), (28, 0.6)])
+@pytest.mark.parametrize(
+    ("row_count", "noise"),
+    [(6, 0), (8, 0), (8, 0.1), (9, 0), (12, 0), (14, 0.3), (20, 0.3), (28, 0.6)],
+)
 def test_few_replaced_rows_from_another_model_are_refused(store, row_count, noise):
     catalog = make_catalog(3000, DIMENSION)
     store.build_version("base", catalog)
@@ -133,12 +136,12 @@ def test_noisy_rotation_of_a_clustered_catalog_is_refused(store, row_count, nois
         assert "is in another space" in run_upsert(store, "other", "base", 1, **flags).stderr
 
 
-def draw_common_variants(seed, product_count, variant_count, noise):
+def draw_common_variants(seed, product_count, variant_count, noise, dimension=DIMENSION):
     """Returns each product with each variant, which is an offset that all products share."""
     random = np.random.default_rng(seed)
-    products = random.standard_normal((product_count, 1, DIMENSION))
-    variants = random.standard_normal((variant_count, DIMENSION))
-    vectors = (products + 0.5 * variants).reshape(-1, DIMENSION)
+    products = random.standard_normal((product_count, 1, dimension))
+    variants = random.standard_normal((variant_count, dimension))
+    vectors = (products + 0.5 * variants).reshape(-1, dimension)
     return (vectors + noise * random.standard_normal(vectors.shape)).astype(np.float32)
 
 
@@ -160,8 +163,40 @@ def test_edit_of_products_and_their_common_variants_is_accepted(store, shape):
         )
 
 
-@mark_known_issue("such an edit keeps weak similarities of its items, as another model does")
+@pytest.mark.parametrize("shape", [(14, 3, 0.7, 768), (20, 3, 1.2, 768), (20, 3, 0, 32)])
+def test_edit_of_common_variants_is_accepted_at_other_dimensions(store, shape):
+    vectors = draw_common_variants(0, *shape)
+    catalog = replace(make_catalog(len(vectors), 1), vectors=vectors)
+    store.build_version("base", catalog)
+    flags = {"space": catalog.space, "ids": catalog.ids}
+    for seed in range(1, 6):
+        edited = draw_common_variants(seed, *shape)
+        run_upsert(store, f"edit-{seed}", "base", vectors=edited, **flags)
+        other = np.roll(vectors + 0.3 * edited, 1, axis=1)
+        assert (
+            "another space" in run_upsert(store, "other", "base", 1, vectors=other, **flags).stderr
+        )
+
+
+@pytest.mark.parametrize("feature_count", [1, 2])
+def test_edit_of_few_sparse_vectors_is_accepted(store, feature_count):
+    random = np.random.default_rng(0)
+
+    def draw_vectors(row_count):
+        return np.eye(64, dtype=np.float32)[
+            random.integers(64, size=(feature_count, row_count))
+        ].sum(0)
+
+    catalog = replace(make_catalog(100, 1), vectors=draw_vectors(100))
+    store.build_version("base", catalog)
+    for rows in np.arange(96).reshape(12, 8):
+        flags = {"space": catalog.space, "ids": catalog.ids[rows]}
+        run_upsert(store, f"edit-{rows[0]}", "base", vectors=draw_vectors(8), **flags)
+
+
+@mark_known_issue("the same file is the output of another model, which must be refused")
 def test_edit_of_few_products_and_many_common_variants_is_accepted(store):
+    """Each seed is also a model: a table of vectors for the products and one for the variants."""
     catalog = replace(make_catalog(40, 1), vectors=draw_common_variants(0, 4, 10, 0.7))
     store.build_version("base", catalog)
     for seed in range(1, 6):

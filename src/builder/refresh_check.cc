@@ -192,7 +192,8 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
   // All items of a shard of cells may really change, but they then lose their similarities.
   std::vector<manifest::VectorPair> pooled_pairs;
   for (uint32_t shard = 0; shard < shard_pairs.size(); ++shard) {
-    if (manifest::IsFromAnotherModel(shard_pairs[shard])) {
+    if (shard_pairs[shard].size() >= min_pair_count &&
+        manifest::IsFromAnotherModel(shard_pairs[shard])) {
       LOCKSTEP_RETURN_IF_ERROR(manifest::CheckPooledPairs(store, base, refresh, shard_pairs[shard],
                                                           fmt::format("shard {}", shard)));
     }
