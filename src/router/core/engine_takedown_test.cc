@@ -253,5 +253,15 @@ TEST(EngineTakedownTest, NodeOfAnotherClusterGetsNoQueryAndDelaysNone) {
   EXPECT_TRUE(cluster.table_fetches.empty());
 }
 
+TEST(EngineTakedownTest, UnidentifiedNodeAtTheAddressOfAMissingOneDelaysNoQuery) {
+  FakeCluster cluster;
+  cluster.table.mutable_nodes(0)->set_suspect(true);
+  cluster.PublishTable();
+  cluster.nodes[0].table_number = cluster.table.number() + 1000;
+  cluster.AdvanceTime(5s);
+  for (int count = 0; count < 20; ++count) ASSERT_OK(cluster.RunSearch(MakeRequest(5)).status());
+  EXPECT_TRUE(cluster.table_fetches.empty());
+}
+
 }  // namespace
 }  // namespace lockstep::router

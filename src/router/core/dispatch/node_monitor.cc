@@ -57,7 +57,12 @@ void NodeMonitor::RecordFrame(NodeIndex node, const internal::ReplyFrame& frame,
   state.ping_time = TimePoint::max();
   state.missed_check_count = 0;
   state.blocklist_sequence = frame.blocklist_sequence();
-  state.table_number = frame.table_number();
+  // A process that names no cluster may have taken the address of a missing node. The router could
+  // never adopt the table of another cluster.
+  const bool may_be_foreign =
+      frame.cluster_hash() == 0 && routes_->nodes[node].suspect &&
+      !std::ranges::all_of(routes_->table->nodes(), &internal::NodeEntry::suspect);
+  state.table_number = may_be_foreign ? 0 : frame.table_number();
   if (state.table_number >= nodes_[newest_node_].table_number) newest_node_ = node;
 }
 
