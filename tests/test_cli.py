@@ -1,10 +1,13 @@
 """Exit statuses, flag sources and the output of the admin commands."""
 
 import json
+import subprocess
+import threading
 
 import pytest
 from harness import make_catalog, run_lockstep
 from harness.servers import reserve_address
+from harness.upserts import read_manifest
 
 
 @pytest.fixture(scope="module")
@@ -229,6 +232,26 @@ def test_retire_returns_while_a_node_is_down(store, start_cluster):
     cluster.nodes[0].kill()
     cluster.run_command("retire")
     assert cluster.get_status()["previous"] is None
+
+
+def test_drain_names_the_retained_version_that_uses_the_memory(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    store.build_version("v2", make_catalog(seed=1, space="model-b"))
+    segments = read_manifest(store, "v1")["segments"]
+    size_bytes = sum(int(segment["blob"]["size_bytes"]) for segment in segments)
+    cluster = start_cluster(index_memory_limit=int(1.45 * size_bytes))
+    for name in ["v1", "v2"]:
+        cluster.run_command("rollout", name, "--retain=1h")
+    with cluster.start_command("drain-node", "node-0", stderr=subprocess.PIPE, text=True) as drain:
+        timer = threading.Timer(60, drain.kill)
+        timer.start()
+        try:
+            assert any("retire the previous version v1" in line for line in drain.stderr)
+            cluster.run_command("retire")
+            assert drain.wait() == 0
+        finally:
+            timer.cancel()
+            drain.kill()
 
 
 def test_drain_undrain_and_remove_a_node(store, start_cluster):

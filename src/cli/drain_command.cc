@@ -12,6 +12,8 @@ namespace {
 using client::AdminClient;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+// The controller may take a few polls to start the next wave.
+constexpr int kReportedStallPollCount = 8;
 
 std::shared_ptr<std::string> AddNodeArgument(CLI::App& command) {
   auto node = std::make_shared<std::string>();
@@ -19,7 +21,26 @@ std::shared_ptr<std::string> AddNodeArgument(CLI::App& command) {
   return node;
 }
 
+bool IsMoving(const v1::ReplicaStatus& replica) {
+  return replica.state() != v1::REPLICA_STATE_SERVING &&
+         replica.state() != v1::REPLICA_STATE_FAILED && replica.state() != v1::REPLICA_STATE_DOWN;
+}
+
+// Returns what lets a drain continue, or nothing while a replica loads or unloads.
+std::string DescribeStall(const v1::ClusterStatus& status) {
+  for (const v1::NodeStatus& node : status.nodes()) {
+    if (std::ranges::any_of(node.replicas(), IsMoving)) return "";
+  }
+  std::string text = "no replica is moving; if the other nodes lack index memory, add a node";
+  if (status.has_previous())
+    text += fmt::format(", or retire the previous version {}", status.previous().version());
+  if (status.has_next())
+    text += fmt::format(", or abort the rollout of version {}", status.next().version());
+  return text;
+}
+
 absl::Status WaitForDrain(AdminClient& admin, const std::string& name) {
+  int stalled_poll_count = 0;
   for (int shown_replica_count = 0;; SleepFor(kPollInterval, {})) {
     LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status, admin.GetStatus());
     const auto node = std::ranges::find(status.nodes(), name, &v1::NodeStatus::name);
@@ -30,6 +51,9 @@ absl::Status WaitForDrain(AdminClient& admin, const std::string& name) {
     if (std::exchange(shown_replica_count, node->replicas_size()) != node->replicas_size()) {
       fmt::print(stderr, "{} holds {} replicas\n", name, shown_replica_count);
     }
+    const std::string stall = DescribeStall(status);
+    stalled_poll_count = stall.empty() ? 0 : stalled_poll_count + 1;
+    if (stalled_poll_count == kReportedStallPollCount) fmt::print(stderr, "{}\n", stall);
   }
   fmt::print("{} is drained\n", name);
   return absl::OkStatus();
