@@ -1,4 +1,4 @@
-# Upserts of release 0.2.0 were protected only by a sample (partly open)
+# Upserts of release 0.2.0 were protected only by a sample
 
 **Found by** a tester of upgrades. An export that lacked one of 5,000 deletions was activated, and the item returned.
 
@@ -17,10 +17,16 @@ protobuf's limit at 45M. Each upsert now has its own comparison, and the log has
 and 24 upserts of 2% each, it took 5.1 s instead of 1.0 s on a busy machine, and the largest part had 0.9 MB. It was not
 timed on a large catalog.
 
-**Open.** After a merge and `gc`, no blob has the deleted ids, so they cannot be told from new items of an export. On
-shards of cells a delta may come from a refresh, so a deleted base is enough. Only the sample covers a deleted id that the
-base lacked.
+**Deleted bases.** After a merge and `gc`, no blob has the deleted ids, and on shards of cells a delta may come from a refresh.
+So `gc` now derives the logs of the versions in use before it deletes anything. If the `gc` of 0.2.0 came first, the
+derived changes and the sample are counted against the manifest's totals. If neither covers them, the log gets a marker,
+and only a rebuild of the active version passes without `--discard-upserts`.
+
+That refuses right exports too: every refresh until the next full build, and that build. It takes bases that `gc` deleted
+before the upgrade, by default those older than 24 hours. Only the sample covers a deleted id that the base lacked, and
+a log that an earlier 0.3.0 build derived has no marker.
 
 **Tests.** `test_every_change_of_previous_upserts_stays_protected`,
-`test_intermediate_states_of_previous_upserts_stay_protected`, `test_log_of_previous_upserts_is_derived_in_parts` and
-`test_every_deletion_of_a_previous_upsert_stays_protected` in `tests/test_upgrade.py`. The open case is an expected failure.
+`test_intermediate_states_of_previous_upserts_stay_protected`, `test_log_of_previous_upserts_is_derived_in_parts`,
+`test_previous_upsert_without_its_base_blocks_exports_unless_its_sample_is_complete` and
+`test_every_deletion_of_a_previous_upsert_stays_protected` in `tests/test_upgrade.py`.

@@ -21,16 +21,5 @@ has that change.
 
 **Tests.** `tests/test_catch_up_rollback.py`.
 
-## Open
-
-Each has an expected-failure test in that file. No fix was implemented for any of them.
-
-- **A catch-up that a leader of 0.2.0 activated is undone by a rollback.** That leader compared nothing, and
-  `ReplayFullActivation` keeps its `activated_upserts`. Clearing them would refuse the rollback of every exact catch-up
-  after an upgrade. A fix needs a comparison when the rollback runs.
-- **The rollback of an exact catch-up is refused if an upsert was withdrawn during its hold.** `RetainUpsertLog` sets
-  `restores_upserts`, and `activate` repeats no comparison, because the active version is the compared one again. Repeating it
-  would make that activation read the store.
-- **An upsert that a rollback with `--discard-upserts` undid gets later exports rejected.** Its log stays in
-  `earlier_upsert_logs`, and a change counts as lost if the active version has a third value. Skipping discarded logs would
-  also drop the protection of their other changes, which a catch-up may have restored.
+Two later fixes cover [the upgrade](bug-upgrade-skips-upsert-comparison.md) and
+[a withdrawal during the hold](bug-rollback-refused-after-withdrawal.md).

@@ -2,11 +2,12 @@
 
 from dataclasses import replace
 
+import lockstep
+import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY, skip_outside_ci
-from harness.known_issues import check_guarantee, mark_known_issue
-from harness.upserts import build_upsert
+from harness.upserts import apply_upsert, build_upsert
 from test_lost_upserts import (
     CATALOG,
     CHANGES,
@@ -32,13 +33,6 @@ def require_previous_binary():
 def run_commands(cluster, *commands):
     for command in commands:
         cluster.run_command(*command.split())
-
-
-def try_command(cluster, *arguments):
-    """Returns whether the command succeeds. Only the upsert guard may refuse it."""
-    result = cluster.run_command(*arguments, expected_status=None)
-    assert result.returncode == 0 or "--discard-upserts" in result.stderr, result.stderr
-    return result.returncode == 0
 
 
 @pytest.mark.parametrize("has_string_ids", [False, True])
@@ -148,34 +142,94 @@ def test_upsert_of_a_refresh_that_a_previous_leader_held_is_protected(store, sta
     run_refused_command(cluster, "rollback", "--from=u1")
 
 
-@mark_known_issue("release 0.2.0 does not compare a catch-up with the rollback target")
+@pytest.mark.usefixtures("require_previous_binary")
+def test_version_that_a_previous_leader_held_is_compared_again(store, start_cluster):
+    catalog = make_catalog(30_000, 8)
+    with use_previous_binary():
+        base = store.build_version("v1", catalog)
+        upsert = build_upsert(store, "u1", base, catalog.select_rows([]), catalog.ids[:5000])
+        store.build_version("v2", apply_upsert(upsert.catalog, catalog.select_rows([4998])))
+        cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout u1", "rollout v2 --hold")
+    restart_controller(cluster, BINARY)
+    assert "1 of 5000 deleted" in run_refused_command(cluster, "activate", "v2")
+
+
+def test_catch_up_that_a_previous_leader_held_is_protected(previous_cluster):
+    run_commands(previous_cluster, "rollout v2 --hold", "rollout u1 --hold")
+    restart_controller(previous_cluster, BINARY)
+    previous_cluster.run_command("activate", "u1")
+    run_refused_command(previous_cluster, "rollback", "--from=u1")
+
+
 def test_catch_up_that_a_previous_leader_activated_is_protected(previous_cluster):
     run_commands(previous_cluster, "rollout v2 --hold", "rollout u1 --hold", "activate u1")
     restart_controller(previous_cluster, BINARY)
-    is_accepted = try_command(previous_cluster, "rollback", "--from=u1")
-    check_guarantee(not is_accepted, "the rollback undid the deletion of u1")
+    run_refused_command(previous_cluster, "rollback", "--from=u1")
+    previous_cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
 
 
-@mark_known_issue("activate does not repeat the comparison after the rollback of an upsert")
-def test_exact_catch_up_rolls_back_after_a_withdrawal_during_its_hold(store, start_cluster):
+@pytest.mark.usefixtures("require_previous_binary")
+@pytest.mark.parametrize("space", [CATALOG.space, "model-b"])
+def test_exact_catch_up_that_a_previous_leader_activated_rolls_back(store, start_cluster, space):
+    with use_previous_binary():
+        build_upsert(store, "u1", store.build_version("v1", CATALOG), NO_ROWS, [7])
+        base = store.build_version("v2", replace(CATALOG, space=space))
+        build_upsert(store, "c1", base, NO_ROWS, [7])
+        cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout u1")
+    activate_catch_up(cluster, "v2", "c1")
+    restart_controller(cluster, BINARY)
+    cluster.run_command("rollback")
+    assert get_active_version(cluster) == "u1"
+
+
+@pytest.mark.parametrize("deleted_ids", [[7], [7, 9]], ids=["exact", "withdrawn_change"])
+def test_exact_catch_up_rolls_back_after_a_withdrawal_during_its_hold(
+    store, start_cluster, deleted_ids
+):
     store.build_version("v1", CATALOG)
     store.build_version("v2", replace(CATALOG, space="model-b"))
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
     roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [7]))
     cluster.run_command("rollout", "v2", "--hold")
-    roll_out_upsert(cluster, "c1", "v2", (NO_ROWS, [7]), "--hold")
+    roll_out_upsert(cluster, "c1", "v2", (NO_ROWS, deleted_ids), "--hold")
     roll_out_upsert(cluster, "u2", "u1", (NO_ROWS, [9]))
     run_commands(cluster, "rollback --from=u2", "activate c1")
-    check_guarantee(try_command(cluster, "rollback"), "the rollback to u1 was refused")
+    if 9 in deleted_ids:
+        run_refused_command(cluster, "rollback")
+    else:
+        cluster.run_command("rollback")
+        assert get_active_version(cluster) == "u1"
 
 
-@mark_known_issue("a discarded log is compared with later versions")
 def test_export_is_accepted_after_a_discarding_rollback(store, start_cluster):
-    for name, price in [("v1", 99), ("v2", 100), ("v3", 100)]:
-        build_version(store, name, "a", CATALOG.vectors, **make_fields(ITEM_COUNT, price=price))
-    build_version(store, "u1", base="v2", upsert=True, ids=[5], **make_fields(1, price=0))
+    for name, price, count in [("v1", 99, ITEM_COUNT - 1), ("v2", 100, ITEM_COUNT)]:
+        options = make_fields(count, price=price)
+        build_version(store, name, "a", CATALOG.vectors[:count], shard_count=2, **options)
+    options = make_fields(1, price=0) | {"upsert": True, "ids": [5]}
+    build_version(store, "u1", base="v2", delete_ids=[ITEM_COUNT - 1], **options)
+    shards = lockstep.get_default_shards(CATALOG.ids, 2)
+    rows = np.flatnonzero(shards[:-1] != shards[5])
+    fields = make_fields(len(rows), price=99) | {"refresh_shards": [1 - int(shards[5])]}
+    build_version(store, "r1", "a", CATALOG.vectors[rows], ids=rows, base="v1", **fields)
+    build_version(store, "repeated", base="r1", **options)
     cluster = start_cluster()
     run_commands(cluster, "rollout v1", "rollout v2", "rollout u1")
     cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
-    check_guarantee(try_command(cluster, "rollout", "v3"), "v3 was rejected")
+    run_commands(cluster, "rollout v2 --dry-run", "rollout r1", "rollout v2 --dry-run")
+    # Only the log of u1 shows that the price in v2 is older than the repeated change.
+    cluster.run_command("rollout", "repeated")
+    assert "1 of 1 replaced" in run_refused_command(cluster, "rollout", "v2")
+    run_commands(cluster, "rollback --from=repeated", "rollout v2")
+
+
+def test_rolled_back_upsert_is_protected_once_an_export_has_it(store, start_cluster):
+    for name, price in [("v1", 99), ("v2", 100), ("v3", 80)]:
+        build_version(store, name, "a", CATALOG.vectors, **make_fields(ITEM_COUNT, price=price))
+    build_version(store, "u1", base="v2", upsert=True, ids=[5], **make_fields(1, price=80))
+    cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout v2", "rollout u1")
+    run_commands(cluster, "rollback --past-upserts --discard-upserts", "rollout v3")
+    run_refused_command(cluster, "rollout", "v2")

@@ -6,7 +6,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, wait_until
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import read_manifest, run_upsert
 
 
@@ -97,7 +96,6 @@ def test_rollback_from_an_upsert_that_no_node_can_load(store, start_cluster):
     assert answer.version == "v1"
 
 
-@mark_known_issue("gc requires every part of a withdrawn upsert's log")
 def test_gc_ignores_a_lost_part_of_a_withdrawn_log(store, start_cluster):
     catalog = make_catalog(40_000, dimension=4)
     store.build_version("v1", catalog)
@@ -118,6 +116,6 @@ def test_gc_ignores_a_lost_part_of_a_withdrawn_log(store, start_cluster):
     (store.path / "blobs" / part_digest.decode()).unlink()
     store.build_version("v3", catalog.perturb_shards([1]))
     cluster.run_command("rollout", "v3", "--discard-upserts")
-    result = cluster.run_command("gc", "--store", store.uri, expected_status=None)
-    assert result.returncode == 0 or part_digest.decode() in result.stderr
-    check_guarantee(result.returncode == 0, result.stderr)
+    output = cluster.run_command("gc", "--store", store.uri, "--min-age=0s").stdout
+    assert 'deleted version "large"' in output
+    assert (store.path / "blobs" / head_digest).exists()

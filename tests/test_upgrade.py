@@ -19,10 +19,10 @@ from harness import (
     make_catalog,
     make_queries,
     measure_recall,
+    run_lockstep,
     search_by_brute_force,
 )
 from harness.binary import BINARY, skip_outside_ci
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
 
 PREVIOUS_BINARY = Path(
@@ -261,19 +261,10 @@ def collect_garbage(cluster):
     cluster.run_command("gc", f"--store={cluster.store.uri}", "--min-age=0s")
 
 
-@pytest.mark.parametrize(
-    ("merged_shard_count", "is_base_deleted"),
-    [
-        (0, False),
-        (SHARD_COUNT, False),
-        (0, True),
-        pytest.param(
-            SHARD_COUNT, True, marks=mark_known_issue("P10: no blob has the unsampled ids")
-        ),
-    ],
-)
+@pytest.mark.parametrize("merged_shard_count", [0, SHARD_COUNT])
+@pytest.mark.parametrize("gc_release", [None, "current", "previous"])
 def test_every_deletion_of_a_previous_upsert_stays_protected(
-    store, start_cluster, merged_shard_count, is_base_deleted
+    store, start_cluster, merged_shard_count, gc_release
 ):
     catalog, unsampled_id = make_catalog(30_000, shard_count=SHARD_COUNT), 4998
     with use_previous_binary():
@@ -282,13 +273,42 @@ def test_every_deletion_of_a_previous_upsert_stays_protected(
         upsert = build_upsert(store, "u1", base, *changes, max_merged_shards=merged_shard_count)
     cluster = start_cluster()
     cluster.run_command("rollout", "u1", "--force", "--wait-for=complete")
-    if is_base_deleted:
-        collect_garbage(cluster)
+    if gc_release:
+        with use_previous_binary() if gc_release == "previous" else contextlib.nullcontext():
+            collect_garbage(cluster)
         assert not (store.path / "versions/v1.json").exists()
     store.build_version("stale", apply_upsert(upsert.catalog, catalog.select_rows([unsampled_id])))
-    result = cluster.run_command("rollout", "stale", expected_status=None)
-    assert result.returncode == 0 or "--discard-upserts" in result.stderr, result.stderr
-    check_guarantee(result.returncode != 0, f"the rollout restored deleted item {unsampled_id}")
+    error = cluster.run_command("rollout", "stale", expected_status=1).stderr
+    store.build_version("current", upsert.catalog)
+    if gc_release == "previous" and merged_shard_count > 0:
+        assert "logged only a sample" in error
+        cluster.run_command("rollout", "current", "--discard-upserts")
+        store.build_version("next", apply_upsert(upsert.catalog, catalog.select_rows([]), [6000]))
+        cluster.run_command("rollout", "next")
+    else:
+        assert "1 of 5000 deleted" in error
+        cluster.run_command("rollout", "current")
+
+
+@pytest.mark.parametrize(("row_count", "expected_status"), [(10, 0), (200, 1)])
+def test_previous_upsert_without_its_base_blocks_exports_unless_its_sample_is_complete(
+    store, start_cluster, row_count, expected_status
+):
+    catalog = make_catalog(3000, shard_count=SHARD_COUNT)
+    rows = catalog.select_rows(np.arange(row_count))
+    with use_previous_binary():
+        changes = (replace(rows, vectors=1.5 * rows.vectors), range(2000, 2900))
+        base = store.build_version("v1", catalog)
+        upsert = build_upsert(store, "u1", base, *changes, max_merged_shards=SHARD_COUNT)
+    assert read_manifest(store, "u1")["upsert"]["merged_shards"]
+    (store.path / "versions/v1.json").unlink()
+    upsert = build_upsert(store, "u2", upsert, catalog.select_rows([]), [1000])
+    cluster = start_cluster()
+    cluster.run_command("rollout", "u2", "--force")
+    store.build_version("current", upsert.catalog)
+    cluster.run_command("rollout", "current", "--dry-run", expected_status=expected_status)
+    run_lockstep("rebuild", f"--store={store.uri}", "--from=u2", "--version=rebuilt")
+    cluster.run_command("rollout", "rebuilt")
 
 
 @pytest.mark.parametrize("merged_shard_count", [0, SHARD_COUNT])

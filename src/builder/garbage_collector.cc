@@ -40,12 +40,6 @@ absl::Status CheckReferences(store::Store& store, const ClusterReferences& refer
     return absl::FailedPreconditionError(
         "the cluster has no version, so it cannot tell which versions are in use");
   }
-  for (const std::string& digest : references.blob_digests) {
-    if (!IsDigest(digest)) continue;
-    LOCKSTEP_RETURN_IF_ERROR(
-        AddContext(store.GetObjectInfo(store::GetBlobKey(digest)).status(),
-                   fmt::format("the cluster may use another store than {}", store.GetUri())));
-  }
   for (const std::string& name : references.versions) {
     const absl::StatusOr<manifest::StoredManifest> stored = manifest::ReadManifest(store, name);
     LOCKSTEP_RETURN_IF_ERROR(
@@ -53,9 +47,9 @@ absl::Status CheckReferences(store::Store& store, const ClusterReferences& refer
     // Blobs are kept through the name, which a restored backup may give to an earlier version.
     if (!references.blob_digests.contains(stored->blob.digest())) {
       return absl::FailedPreconditionError(fmt::format(
-          "{} is not the version of that name that the cluster uses; delete it, and the controller "
-          "restores the right one",
-          manifest::GetVersionKey(name)));
+          "{} is not the version of that name that the cluster uses; if {} is the cluster's store, "
+          "delete that object, and the controller restores the right one",
+          manifest::GetVersionKey(name), store.GetUri()));
     }
   }
   return absl::OkStatus();
@@ -97,7 +91,7 @@ absl::StatusOr<std::set<std::string>> ListKeptKeys(store::Store& store,
 }
 
 absl::Status PlanVersions(store::LockedStore& store, const std::set<std::string>& kept_keys,
-                          Duration min_age, CollectionPlan& plan) {
+                          const CollectionOptions& options, CollectionPlan& plan) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto objects,
                             store.ListObjects(std::string(manifest::kVersionPrefix)));
   for (const store::ObjectInfo& object : objects) {
@@ -107,10 +101,16 @@ absl::Status PlanVersions(store::LockedStore& store, const std::set<std::string>
     // A newer release may have written it, so the blobs that it needs are unknown.
     const absl::StatusOr<internal::Manifest> manifest = manifest::ParseManifest(bytes);
     LOCKSTEP_RETURN_IF_ERROR(AddContext(manifest.status(), object.key));
-    const bool kept = kept_keys.contains(object.key) || !IsOlderThan(store, object, min_age);
+    const bool kept =
+        kept_keys.contains(object.key) || !IsOlderThan(store, object, options.min_age);
     std::set<std::string>& digests = kept ? plan.kept_digests : plan.released_digests;
     digests.insert(ComputeDigest(bytes));
     if (const auto& history = manifest->upsert_history(); history.has_sample()) {
+      // The log of upserts of release 0.2.0 can be derived only while their bases exist.
+      if (kept_keys.contains(object.key) && !options.dry_run) {
+        const absl::Status status = manifest::DeriveLogIfSampled(store, *manifest);
+        if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
+      }
       const auto log_blobs = manifest::ListLogBlobs(store, history.sample());
       if (!absl::IsDataLoss(log_blobs.status())) LOCKSTEP_RETURN_IF_ERROR(log_blobs.status());
       if (log_blobs.ok()) AddDigests(*log_blobs, digests);
@@ -210,7 +210,7 @@ absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto kept_keys, ListKeptKeys(store, references, options));
   CollectionPlan plan{.kept_digests = references.blob_digests};
-  LOCKSTEP_RETURN_IF_ERROR(PlanVersions(store, kept_keys, options.min_age, plan));
+  LOCKSTEP_RETURN_IF_ERROR(PlanVersions(store, kept_keys, options, plan));
   // No process holds the lock between the steps of a split build.
   LOCKSTEP_RETURN_IF_ERROR(PlanSplitBuilds(store, std::max(options.min_age, kMinOrphanAge), plan));
   LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, store::kBlobPrefix, plan));

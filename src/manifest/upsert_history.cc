@@ -35,6 +35,8 @@ constexpr float kMinVectorMovement = 0.004F;
 constexpr float kOldVectorRadius = 0.1F;
 // An attribute that a build recomputes for 1% of the items is missed with a probability of 3e-5.
 constexpr size_t kUnchangedSampleRowCount = 1024;
+// Release 0.2.0 logged at most this many of the deleted ids of one upsert.
+constexpr int kMaxSampledIdCount = 1024;
 
 // An id and its check, which is 0 if the id identifies the item by itself.
 using ItemKey = std::pair<uint64_t, uint64_t>;
@@ -272,12 +274,56 @@ absl::StatusOr<DerivedLog> ReadDerivedLog(store::Store& store,
   return log;
 }
 
+// Returns the part that marks a derived log as incomplete. It has no change.
+std::string SerializeIncompleteMarker() {
+  UpsertLog part;
+  part.add_old_values()->set_field("unknown changes");
+  return part.SerializeAsString();
+}
+
+// Adds the changes of `range` to the counts of `covered`.
+void CountCoveredChanges(const UpsertRange& range, const UpsertChanges& changes,
+                         internal::UpsertHistory& covered) {
+  internal::UpsertSummary counts = range.upserted.upsert();
+  // The summary also counts rows that were written without a change, but covers no range of deltas.
+  if (range.base.name() == range.upserted.name()) {
+    const auto written = std::span(changes.base_locations).first(changes.written_count);
+    counts.set_added_count(
+        std::ranges::count(written, false, &RowLocations::value_type::has_value));
+    counts.set_replaced_count(written.size() - counts.added_count());
+    counts.set_deleted_count(changes.ids.size() - written.size());
+  }
+  covered.set_added_count(covered.added_count() + counts.added_count());
+  covered.set_replaced_count(covered.replaced_count() + counts.replaced_count());
+  covered.set_deleted_count(covered.deleted_count() + counts.deleted_count());
+}
+
+internal::UpsertHistory CountSampledChanges(const UpsertLog& sample) {
+  absl::flat_hash_set<uint64_t> replaced_ids;
+  for (const auto& values : sample.old_values())
+    replaced_ids.insert(values.ids().begin(), values.ids().end());
+  internal::UpsertHistory counts;
+  counts.set_added_count(sample.added_ids_size());
+  counts.set_replaced_count(replaced_ids.size());
+  // A truncated list may have ids that no base had in place of the deleted items.
+  if (sample.deleted_ids_size() < kMaxSampledIdCount)
+    counts.set_deleted_count(sample.deleted_ids_size());
+  return counts;
+}
+
+bool CoversHistory(const internal::UpsertHistory& covered, const internal::UpsertHistory& history) {
+  return covered.added_count() >= history.added_count() &&
+         covered.replaced_count() >= history.replaced_count() &&
+         covered.deleted_count() >= history.deleted_count();
+}
+
 // Writes the changes of the upserts of `version`, and returns their blobs, oldest first. Only the
 // changes of one UpsertRange are in memory at a time.
 absl::StatusOr<std::vector<internal::BlobReference>> WriteDerivedParts(
     store::Store& store, const internal::Manifest& version) {
   std::vector<internal::BlobReference> parts;
   UpsertLog part;
+  internal::UpsertHistory covered;
   const auto write_part = [&]() -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(parts.emplace_back(),
                               store::PutBlob(store, std::exchange(part, {}).SerializeAsString()));
@@ -291,12 +337,19 @@ absl::StatusOr<std::vector<internal::BlobReference>> WriteDerivedParts(
                                     : changes.status();
     // The sample still stands for an upsert whose blobs have been deleted.
     if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
+    if (status.ok()) CountCoveredChanges(range, *changes, covered);
     log.MergeFrom(part);
     part = std::move(log);
     return part.ByteSizeLong() > kMaxHeadBytes ? write_part() : absl::OkStatus();
   };
   LOCKSTEP_RETURN_IF_ERROR(VisitUpsertRanges(store, version, log_range));
   LOCKSTEP_RETURN_IF_ERROR(write_part());
+  const internal::UpsertHistory& history = version.upsert_history();
+  LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog sample, ReadLog(store, history.sample()));
+  if (!CoversHistory(covered, history) && !CoversHistory(CountSampledChanges(sample), history)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(parts.emplace_back(),
+                              store::PutBlob(store, SerializeIncompleteMarker()));
+  }
   std::ranges::reverse(parts);
   return parts;
 }
@@ -463,6 +516,7 @@ struct RecomputedValues {
 absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
                               const internal::Manifest& active, const internal::Manifest& candidate,
                               const LastVectors& last_vectors, const RecomputedValues* recomputed,
+                              const absl::flat_hash_set<uint64_t>* selected_ids,
                               LostChanges& lost) {
   const bool requires_equal_values = recomputed != nullptr;
   LoggedItems items;
@@ -482,7 +536,11 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
   // An item counts once per kind, and is lost once.
   std::vector<uint8_t> compared_kinds(items.rows.size());
   std::vector<bool> is_lost(items.rows.size());
+  std::vector<bool> is_selected(items.rows.size());
+  for (const auto& [item, row] : items.rows)
+    is_selected[row] = selected_ids == nullptr || selected_ids->contains(item.first);
   const auto count_change = [&](ChangeKind kind, uint32_t row, bool is_undone) {
+    if (!is_selected[row]) return;
     lost.compared_counts[kind] += (compared_kinds[row] >> kind & 1) ^ 1;
     compared_kinds[row] |= 1 << kind;
     if (!is_undone || is_lost[row]) return;
@@ -573,11 +631,13 @@ absl::StatusOr<UpsertLog> ReadBatch(
   return batch;
 }
 
+// With `selected_ids`, which are as in ItemKey, no change of another item is lost.
 absl::Status CompareLoggedChanges(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
                                   const internal::Manifest& candidate,
-                                  const RecomputedValues* recomputed) {
+                                  const RecomputedValues* recomputed,
+                                  const absl::flat_hash_set<uint64_t>* selected_ids = nullptr) {
   std::vector<std::vector<std::pair<internal::BlobReference, bool>>> batches;
   std::set<std::string> listed_digests;
   uint64_t batch_bytes = kMaxBatchBytes;
@@ -598,8 +658,8 @@ absl::Status CompareLoggedChanges(store::Store& store,
     LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog batch, ReadBatch(store, blobs));
     if (active.space() != candidate.space()) CollectLastVectors(batch, last_vectors);
     LostChanges lost;
-    LOCKSTEP_RETURN_IF_ERROR(
-        CountLostChanges(store, batch, active, candidate, last_vectors, recomputed, lost));
+    LOCKSTEP_RETURN_IF_ERROR(CountLostChanges(store, batch, active, candidate, last_vectors,
+                                              recomputed, selected_ids, lost));
     if (std::ranges::max(lost.lost_counts) == 0) continue;
     const auto format_count = [&](ChangeKind kind) {
       return fmt::format("{} of {}", lost.lost_counts[kind], lost.compared_counts[kind]);
@@ -695,14 +755,6 @@ absl::StatusOr<RecomputedValues> FindRecomputedValues(
   return values;
 }
 
-// Makes ListLogBlobs return every change of the upserts of `version`.
-absl::Status DeriveLogIfSampled(store::Store& store, const internal::Manifest& version) {
-  if (!version.upsert_history().has_sample()) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head,
-                            ReadLog(store, version.upsert_history().sample()));
-  return IsSampledLog(head) ? DeriveLog(store, version).status() : absl::OkStatus();
-}
-
 }  // namespace
 
 absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
@@ -753,12 +805,50 @@ absl::StatusOr<std::vector<internal::BlobReference>> ListLogBlobs(
   return blobs;
 }
 
+absl::Status DeriveLogIfSampled(store::Store& store, const internal::Manifest& version) {
+  if (!version.upsert_history().has_sample()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head,
+                            ReadLog(store, version.upsert_history().sample()));
+  return IsSampledLog(head) ? DeriveLog(store, version).status() : absl::OkStatus();
+}
+
+absl::Status CheckLogIsComplete(store::Store& store, const internal::Manifest& version) {
+  if (!version.upsert_history().has_sample()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs,
+                            ListLogBlobs(store, version.upsert_history().sample()));
+  const std::string marker_digest = ComputeDigest(SerializeIncompleteMarker());
+  if (std::ranges::count(blobs, marker_digest, &internal::BlobReference::digest) == 0)
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "no logged change would be undone, but release 0.2.0 logged only a sample of the upserts of "
+      "version {}, and their bases have been deleted; use --discard-upserts if the export was "
+      "taken after those upserts",
+      version.name()));
+}
+
 absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
-                                  const internal::Manifest& candidate) {
+                                  const internal::Manifest& candidate,
+                                  const std::string& rolled_back_digest) {
   LOCKSTEP_RETURN_IF_ERROR(DeriveLogIfSampled(store, active));
-  return CompareLoggedChanges(store, logs, active, candidate, /*recomputed=*/nullptr);
+  const internal::BlobReference& active_log = active.upsert_history().sample();
+  std::vector<internal::UpsertLogEntry> other_logs;
+  const internal::UpsertLogEntry* rolled_back_log = nullptr;
+  for (const internal::UpsertLogEntry& log : logs) {
+    if (log.blob().digest() == rolled_back_digest && rolled_back_digest != active_log.digest()) {
+      rolled_back_log = &log;
+    } else {
+      other_logs.push_back(log);
+    }
+  }
+  LOCKSTEP_RETURN_IF_ERROR(
+      CompareLoggedChanges(store, other_logs, active, candidate, /*recomputed=*/nullptr));
+  if (rolled_back_log == nullptr || !active.upsert_history().has_sample()) return absl::OkStatus();
+  // An upsert that repeats an undone change logs the value of the rollback target as the old one.
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto changed_ids, ListChangedIds(store, {&active_log, 1}));
+  return CompareLoggedChanges(store, {rolled_back_log, 1}, active, candidate,
+                              /*recomputed=*/nullptr, &changed_ids);
 }
 
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
@@ -771,7 +861,8 @@ absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest
   internal::UpsertLogEntry log;
   *log.mutable_blob() = version.upsert_history().sample();
   log.set_space(other.space());
-  return CompareLoggedChanges(store, {&log, 1}, version, other, &recomputed);
+  LOCKSTEP_RETURN_IF_ERROR(CompareLoggedChanges(store, {&log, 1}, version, other, &recomputed));
+  return CheckLogIsComplete(store, version);
 }
 
 std::string DescribeUpsertsSince(const internal::UpsertHistory& earlier,

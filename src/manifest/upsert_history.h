@@ -39,18 +39,28 @@ absl::StatusOr<internal::UpsertHistory> ExtendUpsertHistory(store::Store& store,
 absl::StatusOr<std::vector<internal::BlobReference>> ListLogBlobs(
     store::Store& store, const internal::BlobReference& log);
 
+// Makes ListLogBlobs return every change of the upserts of `version` that its remaining bases and
+// deltas show, if release 0.2.0 logged only a sample of them.
+absl::Status DeriveLogIfSampled(store::Store& store, const internal::Manifest& version);
+
+// Fails with FAILED_PRECONDITION if DeriveLogIfSampled could not find all changes of `version`.
+absl::Status CheckLogIsComplete(store::Store& store, const internal::Manifest& version);
+
 // Fails with FAILED_PRECONDITION and the figures if `candidate` has a value that an upsert of
 // `logs` replaced and that `active` does not have. Fails with DATA_LOSS if a blob is corrupt, and
 // other errors are transient. Reads the id lists and row digests of the shards that the two do not
 // share, and their tags where those of a changed item differ.
+//
+// The log `rolled_back_digest` applies only to the items that the upserts of `active` changed too.
 absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
-                                  const internal::Manifest& candidate);
+                                  const internal::Manifest& candidate,
+                                  const std::string& rolled_back_digest = "");
 
 // Like CheckIncludesUpserts for the log of `version`, but `other` must have the value of `version`
 // in each changed field: a third value does not count as newer. A replaced vector differs from
-// every vector of another space.
+// every vector of another space. Includes CheckLogIsComplete for `version`.
 //
 // A field that differs between the two builds is not compared for an item that the upserts of
 // `other` changed too, unless one of `withdrawn_logs` has that item, or `other` has the value that

@@ -171,7 +171,7 @@ absl::Status AdminService::Abort(const rpc::BlockingCall&, const v1::CommandHead
 
 absl::Status AdminService::Rollback(const rpc::BlockingCall&, const v1::CommandHeader& request,
                                     v1::CommandResponse& response) {
-  return RunCommand(request, StartRollback, response);
+  return RunRollback(request, StartRollback, response);
 }
 
 absl::Status AdminService::RollbackFromVersion(const rpc::BlockingCall&,
@@ -180,7 +180,7 @@ absl::Status AdminService::RollbackFromVersion(const rpc::BlockingCall&,
   const auto command = [&](TableUpdate& update) {
     return StartRollbackFrom(update, request.version());
   };
-  return RunCommand(request.header(), command, response);
+  return RunRollback(request.header(), command, response);
 }
 
 absl::Status AdminService::RollbackPastUpserts(const rpc::BlockingCall&,
@@ -189,7 +189,7 @@ absl::Status AdminService::RollbackPastUpserts(const rpc::BlockingCall&,
   const auto command = [&](TableUpdate& update) {
     return StartRollbackPastUpserts(update, request.version(), request.discard_upserts());
   };
-  return RunCommand(request.header(), command, response);
+  return RunRollback(request.header(), command, response);
 }
 
 absl::Status AdminService::AbortVersion(const rpc::BlockingCall&, const v1::VersionRequest& request,
@@ -290,6 +290,26 @@ absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
                             archive_.GetTables().RunCommand(header, command));
   response.set_rollout_id(rollout_id);
   return absl::OkStatus();
+}
+
+absl::Status AdminService::RunRollback(const v1::CommandHeader& header,
+                                       const CommandFunction& command,
+                                       v1::CommandResponse& response) {
+  absl::Status status = RunCommand(header, command, response);
+  if (!absl::IsFailedPrecondition(status)) return status;
+  internal::RoutingTable table;
+  const auto run_compared_command = [&](TableUpdate& update) {
+    RecordRollbackComparison(update, table.epoch());
+    return command(update);
+  };
+  bool needs_comparison = false;
+  LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
+    table = update.table;
+    needs_comparison = NeedsRollbackComparison(table) && run_compared_command(update).ok();
+    return absl::OkStatus();
+  }));
+  if (!needs_comparison || !IsRollbackLossless(store_, table)) return status;
+  return RunCommand(header, run_compared_command, response);
 }
 
 absl::Status AdminService::RunAbort(const v1::CommandHeader& header, const CommandFunction& command,

@@ -82,6 +82,10 @@ class AdminService final {
  private:
   absl::Status RunCommand(const v1::CommandHeader& header, const CommandFunction& command,
                           v1::CommandResponse& response);
+  // Runs `command`. Reads the store only if it is refused for upserts that the rollback target may
+  // include.
+  absl::Status RunRollback(const v1::CommandHeader& header, const CommandFunction& command,
+                           v1::CommandResponse& response);
   // Runs `command`, and waits until every router with a lease has dropped the aborted version.
   absl::Status RunAbort(const v1::CommandHeader& header, const CommandFunction& command,
                         v1::CommandResponse& response);

@@ -116,22 +116,31 @@ absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& tab
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference,
                             manifest::ReadManifestBlob(store, active.manifest()));
-  return manifest::CheckIncludesUpserts(store, logs, reference, candidate);
+  LOCKSTEP_RETURN_IF_ERROR(manifest::CheckIncludesUpserts(
+      store, logs, reference, candidate, table.controller().rolled_back_log_digest()));
+  absl::Status completeness = manifest::CheckLogIsComplete(store, reference);
+  if (!absl::IsFailedPrecondition(completeness)) return completeness;
+  // A rebuild of the active version has the changes that no log shows.
+  const auto source_upsert_count =
+      manifest::CheckRebuildSource(store, candidate, active.name(), active.manifest());
+  return source_upsert_count.value_or(0) == active.upsert_history().upsert_count()
+             ? absl::OkStatus()
+             : completeness;
 }
 
-// See UpsertComparison::restores_upserts. True if the two cannot be compared.
+// Returns whether a return from `version` to `target` would undo logged changes, or the two cannot
+// be compared. `logs` are those of `target` and its predecessors.
 bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
-                     const internal::VersionEntry& version,
+                     const internal::VersionEntry& version, const internal::VersionEntry& target,
                      std::span<const internal::UpsertLogEntry> logs) {
-  const internal::VersionEntry& active = table.active();
   const auto& withdrawn_logs = table.controller().withdrawn_upsert_logs();
-  if (!version.has_upsert_history() || !table.has_active() || IsSameVersion(active, version)) {
+  if (!version.has_upsert_history() || !target.has_manifest() || IsSameVersion(target, version)) {
     return false;
   }
   const auto next = manifest::ReadManifestBlob(store, version.manifest());
   // As in CheckUpserts, only the manifest has the actual base.
-  if (next.ok() && next->base_manifest_digest() == active.manifest().digest()) return false;
-  const auto replaced = manifest::ReadManifestBlob(store, active.manifest());
+  if (next.ok() && next->base_manifest_digest() == target.manifest().digest()) return false;
+  const auto replaced = manifest::ReadManifestBlob(store, target.manifest());
   // Only a space with a log can have had vector upserts that were discarded.
   const auto has_space = [&](const auto& log) { return log.space() == version.space(); };
   const bool has_log_in_space =
@@ -167,7 +176,14 @@ UpsertComparison CompareWithUpserts(store::Store& store, const internal::Routing
     status = MapStoreError(status);
   }
   return {version.manifest().digest(), table.active().upsert_history(), std::move(status),
-          std::move(lost_log_digests), RestoresUpserts(store, table, version, logs)};
+          std::move(lost_log_digests),
+          RestoresUpserts(store, table, version, table.active(), logs)};
+}
+
+bool IsRollbackLossless(store::Store& store, const internal::RoutingTable& table) {
+  const internal::ControllerState& state = table.controller();
+  const std::vector logs(state.earlier_upsert_logs().begin(), state.earlier_upsert_logs().end());
+  return !RestoresUpserts(store, table, table.active(), state.rollback_target().version(), logs);
 }
 
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,

@@ -17,4 +17,8 @@ absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::R
 UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
                                     const internal::VersionEntry& version);
 
+// Returns whether the rollback target of `table` has the results of all upserts of its active
+// version. Blocks. False if the two cannot be compared.
+bool IsRollbackLossless(store::Store& store, const internal::RoutingTable& table);
+
 }  // namespace lockstep::controller

@@ -217,6 +217,31 @@ TEST_F(CommandsTest, RefreshesDoNotDisplaceTheLogOfAnEarlierBuild) {
   EXPECT_THAT(digests, testing::ElementsAre("u2", "deletion"));
 }
 
+TEST_F(CommandsTest, RetentionOfAWithdrawnLogStartsAtItsWithdrawal) {
+  // An end time of 0 means none.
+  cluster_.AdvanceTime(std::chrono::hours(1));
+  Candidate upsert = MakeUpsert("u1", second_);
+  upsert.version.mutable_upsert_history()->mutable_sample()->set_digest("u1");
+  RunRollout(upsert);
+  const auto roll_out_export = [&](const std::string& name, bool discards_upserts) {
+    Candidate candidate = MakeVersion(name);
+    candidate.upserts = {.manifest_digest = name, .history = GetTable().active().upsert_history()};
+    v1::RolloutOptions options;
+    options.set_discard_upserts(discards_upserts);
+    RunRollout(candidate, options);
+    ASSERT_EQ(GetActiveName(), name);
+  };
+  roll_out_export("current", /*discards_upserts=*/false);
+  cluster_.AdvanceTime(std::chrono::days(6));
+  roll_out_export("stale", /*discards_upserts=*/true);
+  cluster_.AdvanceTime(std::chrono::days(6));
+  roll_out_export("later", /*discards_upserts=*/false);
+  EXPECT_EQ(GetTable().controller().withdrawn_upsert_logs_size(), 1);
+  cluster_.AdvanceTime(std::chrono::days(2));
+  roll_out_export("last", /*discards_upserts=*/false);
+  EXPECT_EQ(GetTable().controller().withdrawn_upsert_logs_size(), 0);
+}
+
 TEST_F(CommandsTest, ReplacedHoldIsNotReportedAsActive) {
   const uint64_t id = cluster_.BeginRollout(third_, MakeHoldOptions()).value();
   cluster_.RunUntilStable();

@@ -34,6 +34,35 @@ void ReplayRollouts(TableUpdate& update) {
   update.GetMutableState().clear_refused_version();
 }
 
+// That leader compares a version with only a sample of the upserts, and not with the rollback
+// target.
+void ClearSampledComparisons(TableUpdate& update) {
+  const internal::ControllerState& state = update.GetState();
+  const internal::LeaderCheckpoint& checkpoint = state.leader_checkpoint();
+  const bool has_new_activation =
+      !state.history().empty() && state.history().rbegin()->epoch() > checkpoint.epoch();
+  for (const bool upsert : {false, true}) {
+    const v1::Rollout* rollout = FindPendingRollout(update, upsert);
+    if (rollout == nullptr ||
+        (rollout->id() <= checkpoint.last_rollout_id() && !has_new_activation))
+      continue;
+    if (upsert) {
+      update.GetMutableState().clear_upsert_included_upserts();
+    } else {
+      update.GetMutableState().clear_included_upserts();
+      update.GetMutableState().set_restores_upserts(true);
+    }
+  }
+}
+
+void AddLog(const internal::VersionEntry& version, int64_t end_time_ms,
+            google::protobuf::RepeatedPtrField<internal::UpsertLogEntry>& logs) {
+  internal::UpsertLogEntry& log = *logs.Add();
+  *log.mutable_blob() = version.upsert_history().sample();
+  log.set_space(version.space());
+  log.set_end_time_ms(end_time_ms);
+}
+
 // The table names only the version that the last full activation replaced.
 void ReplayFullActivation(TableUpdate& update) {
   const auto history = update.GetState().history() | std::views::reverse;
@@ -44,30 +73,37 @@ void ReplayFullActivation(TableUpdate& update) {
   }
   internal::ControllerState& state = update.GetMutableState();
   const internal::VersionEntry& replaced = state.rollback_target().version();
+  const internal::VersionEntry& active = update.table.active();
+  state.clear_rolled_back_log_digest();
   if (replaced.upsert_history().has_sample()) {
-    internal::UpsertLogEntry& log = *state.add_earlier_upsert_logs();
-    *log.mutable_blob() = replaced.upsert_history().sample();
-    log.set_space(replaced.space());
-    log.set_end_time_ms(activation->time_ms());
+    AddLog(replaced, activation->time_ms(), *state.mutable_earlier_upsert_logs());
     // That leader did not record whether the activation discarded these upserts.
     state.mutable_rollback_target()->mutable_included_upserts()->Clear();
-    state.add_discarded_log_digests(log.blob().digest());
-    *state.add_withdrawn_upsert_logs() = log;
+    state.add_discarded_log_digests(replaced.upsert_history().sample().digest());
+    AddLog(replaced, activation->time_ms(), *state.mutable_withdrawn_upsert_logs());
   }
-  // It also counted the upserts of a version that returned as part of its build.
-  if (std::ranges::count(activation, history.end(), activation->version(),
-                         &v1::Activation::version) > 1) {
+  // It also counted the upserts of the activated version as part of its build, without comparing
+  // them with `replaced`. Only a refresh is known to add none.
+  const bool is_refresh = !activation->rollback() && !active.upsert() &&
+                          active.base_manifest_digest() == replaced.manifest().digest();
+  if (state.activated_upserts().has_sample() && !is_refresh) {
+    // It may have withdrawn the same vectors in an earlier attempt at this space.
+    if (!activation->rollback() && active.space() != replaced.space() &&
+        std::ranges::count(activation, history.end(), active.space(), &v1::Activation::space) > 1) {
+      AddLog(active, activation->time_ms(), *state.mutable_withdrawn_upsert_logs());
+    }
     state.clear_activated_upserts();
   }
   if (activation->rollback()) return;
   state.clear_version_before_build();
-  if (SharesFullBuild(update.table.active(), replaced)) state.mutable_version_before_build();
+  if (SharesFullBuild(active, replaced)) state.mutable_version_before_build();
 }
 
 }  // namespace
 
 void ReplayChangesSinceCheckpoint(TableUpdate& update) {
   ReplayRollouts(update);
+  ClearSampledComparisons(update);
   ReplayFullActivation(update);
 }
 

@@ -1,6 +1,7 @@
 #include "controller/core/lost_upserts.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "controller/core/command_guards.h"
@@ -60,6 +61,8 @@ std::vector<internal::UpsertLogEntry> TrimLogs(std::vector<internal::UpsertLogEn
 void WithdrawLogs(TableUpdate& update, size_t log_count) {
   std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(update.table);
   logs.resize(std::min(logs.size(), log_count));
+  // Their retention starts at the withdrawal, and not when their version was replaced.
+  for (internal::UpsertLogEntry& log : logs) log.clear_end_time_ms();
   auto& withdrawn = *update.GetMutableState().mutable_withdrawn_upsert_logs();
   logs.insert(logs.end(), withdrawn.begin(), withdrawn.end());
   logs = TrimLogs(std::move(logs), update.wall_time_ms);
@@ -110,6 +113,14 @@ void RetainUpsertLog(TableUpdate& update, const v1::Rollout& rollout,
   } else {
     // A rollback undoes only what followed its target. Another version may lack any logged change.
     WithdrawLogs(update, rollout.rollback() ? active_log_count : kMaxUpsertLogCount);
+  }
+  // The target may have most changes of a log that a full rollout has replaced before.
+  if (const std::string& digest = active.upsert_history().sample().digest();
+      rollout.rollback() && state.rollback_target().has_included_upserts() &&
+      !HasEarlierLog(state, digest)) {
+    state.set_rolled_back_log_digest(digest);
+  } else if (!is_built_on_active) {
+    state.clear_rolled_back_log_digest();
   }
   // A refresh and its upserts continue the log of its base, so they need no entry.
   if (is_built_on_active && version.upsert_history().has_sample()) return;
@@ -180,8 +191,8 @@ void HoldIfUpsertsFollowed(TableUpdate& update, v1::Rollout& rollout) {
   if (rollout.options().hold() || MayReplaceUpserts(update.table, rollout)) return;
   rollout.mutable_options()->set_hold(true);
   rollout.set_reason(fmt::format(
-      "it is held because upsert {} became active after its validation; `activate {}` compares the "
-      "two again; if it lacks changes, {}",
+      "it is held because upsert {} became active after its validation, or release 0.2.0 validated "
+      "it; `activate {}` compares the two again; if it lacks changes, {}",
       update.table.active().name(), rollout.version(), DescribeCatchUp(rollout.version())));
   RecordFailedCommand(update, rollout.version(), rollout.upsert());
 }
@@ -199,6 +210,20 @@ absl::Status ReleaseUpsertHold(TableUpdate& update, uint64_t rollout_id,
   }
   RecordUpsertComparison(update, *rollout, comparison);
   return CheckUpsertComparison(comparison, rollout->version());
+}
+
+bool NeedsRollbackComparison(const internal::RoutingTable& table) {
+  const internal::ControllerState& state = table.controller();
+  const auto history = state.history() | std::views::reverse;
+  const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
+  return last_full != history.end() && !last_full->rollback() &&
+         last_full->version() == table.active().name() && state.has_rollback_target() &&
+         state.activated_upserts().upsert_count() < table.active().upsert_history().upsert_count();
+}
+
+void RecordRollbackComparison(TableUpdate& update, uint64_t epoch) {
+  if (update.table.epoch() != epoch) return;
+  *update.GetMutableState().mutable_activated_upserts() = update.table.active().upsert_history();
 }
 
 }  // namespace lockstep::controller

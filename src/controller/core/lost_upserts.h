@@ -57,4 +57,13 @@ void HoldIfUpsertsFollowed(TableUpdate& update, v1::Rollout& rollout);
 absl::Status ReleaseUpsertHold(TableUpdate& update, uint64_t rollout_id,
                                const UpsertComparison& comparison, bool discards_upserts);
 
+// Returns whether the active version had upserts at its activation that the rollback target is not
+// known to include. The table has no valid comparison of the two after a leader of the previous
+// release, or after the rollback of an upsert during the staging.
+bool NeedsRollbackComparison(const internal::RoutingTable& table);
+
+// Records that the rollback target includes the upserts of the version that was active in `epoch`.
+// Does nothing in another epoch.
+void RecordRollbackComparison(TableUpdate& update, uint64_t epoch);
+
 }  // namespace lockstep::controller

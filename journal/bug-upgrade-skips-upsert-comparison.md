@@ -1,0 +1,20 @@
+# A new leader trusted the upsert checks of release 0.2.0
+
+**Found by** a tester of the upsert guards and a tester of the operator's tools. Deleted items returned after an upgrade
+in three ways: `rollback` undid a catch-up that a 0.2.0 leader had activated, or had only held, and `activate` accepted a
+held export that lacked a deletion outside the sample.
+
+**Cause.** That leader compares a version with only a sample of the upserts, and never with the rollback target. The new
+leader took its `included_upserts` and `activated_upserts` for complete comparisons.
+
+**Fix.** The new leader drops both, so `activate` compares again, and a rollback is refused without evidence. A rollback
+that would be refused only for the upserts of the activated version first compares that version with its target.
+
+**Cost.** That rollback reads the store, and needs `--discard-upserts` while the store is down. So does one whose catch-up
+has a recomputed attribute, because 0.2.0 does not record withdrawals. A full rollout that is staging during the upgrade is
+held if there are upserts, and needs `activate`.
+
+**Limit.** The leader checkpoint shows new rollouts and activations only. It does not show that a 0.2.0 leader, elected
+between two new ones, repeated `rollout --hold` for a version that was already held.
+
+**Tests.** Those with `previous_leader` in `tests/test_catch_up_rollback.py`.
