@@ -5,6 +5,7 @@ import pytest
 from harness import make_catalog
 from harness.admin import call_admin_service
 from harness.mock_s3 import make_error
+from harness.upserts import build_upsert
 from lockstep.v1 import admin_pb2
 
 # More than the table and one blocklist record remember.
@@ -40,6 +41,30 @@ def s3_cluster(mock_s3, start_cluster):
 def is_record_write(request):
     key = request.path.rpartition("/blocklist/")[2]
     return request.method == "PUT" and key.isdigit()
+
+
+def test_retry_of_a_full_rollout_tolerates_only_upserts_since_its_epoch(store, start_cluster):
+    def start_rollout(version, epoch):
+        header = {"request_id": f"{version}-{epoch}", "expected_epoch": epoch}
+        request = admin_pb2.StartRolloutRequest(
+            header=header, version=version, options={"hold": True}
+        )
+        call_admin_service(cluster, "StartRollout", request)
+
+    cluster = start_active_cluster(store, start_cluster)
+    catalog = make_catalog()
+    no_rows = catalog.select_rows([])
+    upsert = build_upsert(store, "u1", store.build_version("v2", catalog), no_rows, [7])
+    build_upsert(store, "u2", upsert, no_rows, [8])
+    build_upsert(store, "catch-up", store.build_version("v3", catalog), no_rows, [7])
+    for name in ["v2", "u1"]:
+        cluster.run_command("rollout", name)
+    for version, epoch in [("v3", 1), ("v3", 4), ("u2", 2)]:
+        with pytest.raises(grpc.RpcError, match=f"expected_epoch is {epoch}"):
+            start_rollout(version, epoch)
+    for version in ["v3", "catch-up"]:
+        start_rollout(version, 2)
+    assert cluster.get_status()["next"]["version"] == "catch-up"
 
 
 def test_late_retry_of_a_removal_keeps_a_later_takedown(store, start_cluster):

@@ -9,6 +9,7 @@
 #include "controller/admin/validation.h"
 #include "controller/core/problems.h"
 #include "controller/core/status.h"
+#include "controller/core/upserts.h"
 #include "controller/core/versions.h"
 #include "manifest/column_schema.h"
 #include "manifest/names.h"
@@ -386,7 +387,18 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, candidate));
   // From here on StartRollout compares the epoch, and tolerates upserts during the validation.
   v1::CommandHeader header = request.header();
-  if (header.expected_epoch() == candidate.checked_epoch) header.clear_expected_epoch();
+  LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
+    // A client repeats a call that has timed out with the same header, so the upserts may also
+    // precede this validation.
+    const uint64_t first_epoch = UsesUpsertSlots(update, candidate.version)
+                                     ? candidate.checked_epoch
+                                     : update.table.epoch() - update.table.upsert_count();
+    const uint64_t epoch = header.expected_epoch();
+    if (epoch == candidate.checked_epoch ||
+        (epoch >= first_epoch && epoch < candidate.checked_epoch))
+      header.clear_expected_epoch();
+    return absl::OkStatus();
+  }));
   return archive_.GetTables().ApplyCommand(
       header, [&](TableUpdate& update) -> absl::StatusOr<uint64_t> {
         // Another leader would not have protected the version from garbage collection.
