@@ -90,6 +90,35 @@ def test_newer_vector_of_an_added_item_is_protected(store, start_cluster):
     run_refused_command(cluster, "rollback")
 
 
+@pytest.mark.parametrize(
+    ("noise", "changed_row"), [(0.003, None), (0.15, None), (0.003, 0), (0.02, 499)]
+)
+def test_catch_up_from_another_encoder_run_is_protected_only_for_its_changes(
+    store, start_cluster, noise, changed_row
+):
+    random = np.random.default_rng(1)
+
+    def encode_vectors(vectors, noise):
+        offsets = noise * vectors.std() * random.standard_normal(vectors.shape)
+        return (vectors + offsets).astype(np.float32)
+
+    # Half of the items are replaced, and half are added.
+    ids = np.arange(ITEM_COUNT - 250, ITEM_COUNT + 250)
+    for base, name, level in [("v1", "u1", 0), ("v2", "c1", noise)]:
+        build_version(store, base, "a", encode_vectors(CATALOG.vectors, level))
+        vectors = encode_vectors(CATALOG.vectors[:500], level)
+        if name == "c1" and changed_row is not None:
+            vectors[changed_row] = encode_vectors(vectors[changed_row], 0.3)
+        build_version(store, name, "a", vectors, ids=ids, base=base, upsert=True, trust_space=True)
+    cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout u1")
+    activate_catch_up(cluster, "v2", "c1")
+    if changed_row is None:
+        cluster.run_command("rollback")
+    else:
+        run_refused_command(cluster, "rollback")
+
+
 @pytest.mark.usefixtures("require_previous_binary")
 def test_unsampled_deletion_of_a_previous_catch_up_is_protected(store, start_cluster):
     catalog = make_catalog(60000, 8)

@@ -35,6 +35,9 @@ constexpr float kMinVectorMovement = 0.004F;
 constexpr float kOldVectorRadius = 0.1F;
 // An attribute that a build recomputes for 1% of the items is missed with a probability of 3e-5.
 constexpr size_t kUnchangedSampleRowCount = 1024;
+// Of the median distance between the vectors of one item in two builds. The digests put an item
+// with the median distance above this with a probability below 1e-20.
+constexpr float kEncoderNoiseFactor = 4;
 // Release 0.2.0 logged at most this many of the deleted ids of one upsert.
 constexpr int kMaxSampledIdCount = 1024;
 
@@ -505,7 +508,13 @@ struct RecomputedValues {
   // Like `ids`, for the vector fields.
   absl::flat_hash_set<uint64_t> vector_ids;
   std::set<std::string, std::less<>> fields;
+  // Of its norm: how far encoding an item again in the same space can move its vector.
+  float vector_tolerance = 0;
 
+  bool IsEncoderNoise(uint64_t id, std::string_view digest, std::string_view other_digest) const {
+    return vector_ids.contains(id) &&
+           MeasureDistance(digest, other_digest) < vector_tolerance * MeasureNorm(digest);
+  }
   bool HasValue(uint64_t id, std::string_view field) const {
     return (IsVectorField(field) ? vector_ids : ids).contains(id) &&
            fields.contains(field == kTagFieldsField ? kTagsField : field);
@@ -547,6 +556,11 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
     is_lost[row] = true;
     ++lost.lost_counts[kind];
   };
+  const auto has_encoder_noise = [&](const ItemKey& item, uint32_t row) {
+    return requires_equal_values && before.locations[row] &&
+           recomputed->IsEncoderNoise(item.first, before.digests.GetDigest(row, kVectorField),
+                                      after.digests.GetDigest(row, kVectorField));
+  };
   for (int index = 0; index < log.deleted_ids_size(); ++index) {
     const uint32_t row = items.GetRow(log.deleted_ids(), log.deleted_id_checks(), index);
     count_change(kDeleted, row, after.locations[row] && !before.locations[row]);
@@ -557,6 +571,7 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
     const auto is_different = [&](const std::string& field) {
       if (IsVectorField(field)) {
         return field == kVectorField && active.space() == candidate.space() &&
+               !has_encoder_noise(item, row) &&
                ComputeOldVectorRadius(before.digests.GetDigest(row, field),
                                       after.digests.GetDigest(row, field)) > 0;
       }
@@ -581,6 +596,7 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
       const ItemKey item = GetItemKey(values.ids(), values.id_checks(), index);
       const uint32_t row = items.rows.at(item);
       if (!after.locations[row] || (is_lost[row] && !before.locations[row])) continue;
+      if (IsVectorField(field) && has_encoder_noise(item, row)) continue;
       const std::string_view old_digest = GetValue(values, index);
       // In such a field only the replaced value shows that `candidate` precedes the upsert.
       if (requires_equal_values && recomputed->HasValue(item.first, field) &&
@@ -696,11 +712,28 @@ absl::StatusOr<absl::flat_hash_set<uint64_t>> ListChangedIds(
   return changed_ids;
 }
 
-// Returns the fields that differ between the builds of the two versions: the vectors of two spaces,
-// an attribute that `other` lacks, and the fields that differ for an item outside `changed_ids`.
-absl::StatusOr<std::set<std::string, std::less<>>> ListRecomputedFields(
-    store::Store& store, const internal::Manifest& version, const internal::Manifest& other,
-    const absl::flat_hash_set<uint64_t>& changed_ids) {
+// Returns the median distance between the vectors of an item in both, relative to its norm.
+float MeasureMedianMovement(const LoggedRows& rows, const LoggedRows& other_rows) {
+  std::vector<float> movements;
+  for (size_t row = 0; row < rows.locations.size(); ++row) {
+    if (!rows.locations[row] || !other_rows.locations[row]) continue;
+    const std::string_view digest = rows.digests.GetDigest(row, kVectorField);
+    if (const float norm = MeasureNorm(digest); norm > 0) {
+      movements.push_back(MeasureDistance(digest, other_rows.digests.GetDigest(row, kVectorField)) /
+                          norm);
+    }
+  }
+  std::ranges::sort(movements);
+  return movements.empty() ? 0 : movements[movements.size() / 2];
+}
+
+// Sets the `vector_tolerance` of `values`, and its `fields` to those that differ between the builds
+// of the two versions: the vectors of two spaces, an attribute that `other` lacks, and the fields
+// that differ for an item outside `changed_ids`.
+absl::Status CompareBuilds(store::Store& store, const internal::Manifest& version,
+                           const internal::Manifest& other,
+                           const absl::flat_hash_set<uint64_t>& changed_ids,
+                           RecomputedValues& values) {
   IdField sampled_ids;
   for (const uint32_t shard : ListUnsharedShards(version, other)) {
     if (std::cmp_greater_equal(sampled_ids.size(), kUnchangedSampleRowCount)) break;
@@ -723,11 +756,12 @@ absl::StatusOr<std::set<std::string, std::less<>>> ListRecomputedFields(
              !HaveEqualValues(rows, other_rows, row, field, {});
     });
   };
-  std::set<std::string, std::less<>> fields;
   for (const std::string& field : rows.digests.GetFields()) {
-    if (is_recomputed(field)) fields.insert(field);
+    if (is_recomputed(field)) values.fields.insert(field);
   }
-  return fields;
+  if (version.space() == other.space())
+    values.vector_tolerance = kEncoderNoiseFactor * MeasureMedianMovement(rows, other_rows);
+  return absl::OkStatus();
 }
 
 absl::StatusOr<RecomputedValues> FindRecomputedValues(
@@ -740,8 +774,7 @@ absl::StatusOr<RecomputedValues> FindRecomputedValues(
   LOCKSTEP_ASSIGN_OR_RETURN(auto changed_ids,
                             ListChangedIds(store, {&version.upsert_history().sample(), 1}));
   changed_ids.insert(values.ids.begin(), values.ids.end());
-  LOCKSTEP_ASSIGN_OR_RETURN(values.fields,
-                            ListRecomputedFields(store, version, other, changed_ids));
+  LOCKSTEP_RETURN_IF_ERROR(CompareBuilds(store, version, other, changed_ids, values));
   const auto withdrawn_ids = ListChangedIds(store, withdrawn_logs);
   values.vector_ids = values.ids;
   if (absl::IsDataLoss(withdrawn_ids.status())) {

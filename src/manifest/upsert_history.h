@@ -65,6 +65,7 @@ absl::Status CheckIncludesUpserts(store::Store& store,
 // A field that differs between the two builds is not compared for an item that the upserts of
 // `other` changed too, unless one of `withdrawn_logs` has that item, or `other` has the value that
 // an upsert of `version` replaced. `withdrawn_logs` apply to vectors only with `has_log_in_space`.
+// In one space, the vector of such an item may differ by as much as the builds' other vectors.
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
                                    const internal::Manifest& other, bool has_log_in_space,
                                    std::span<const internal::BlobReference> withdrawn_logs);
