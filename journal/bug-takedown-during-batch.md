@@ -47,7 +47,25 @@ a known router has no lease.
 **Tests.** `EngineTakedownTest.SlowlyEncodedResponsesAreCheckedAgain`, `test_router_that_is_paused_while_it_encodes_omits_the_item` and
 `test_router_without_a_lease_omits_the_item_after_a_short_pause`.
 
-**Open.** A takedown cannot wait for a router that no leader has seen, unless every takedown takes 3 s. A shorter limit in the router only
-narrows the window, because a pause after a node's reply can be as short as the command.
-`test_unknown_router_omits_the_item_after_a_short_pause` shows it. No router can exclude a pause between its last check and its write,
-which for a small response includes the encoding. A client cannot tell that from a delay in the network.
+## A router that no leader knows
+
+A tester of the router paused one that had never reached etcd, or that `remove-node` had removed, for under 3 s. The takedown did not wait
+for it, and it returned the item. Encoding a large response had the same effect.
+
+**Fix.** Each node reports the routers that are connected to it, or were within the last 3 s. One that has not confirmed counts like a known
+router: the takedown needs every node, and then waits 3 s, or else names its peer address and exits with 75. A shorter limit in the router
+was rejected, because a pause after a node's reply can be as short as the command.
+
+**Cost.** A node writes its report when a router connects or leaves. A takedown takes 3 s more beside such a router, also one that left in
+the last 3 s. Nodes of earlier releases report no routers.
+
+**Tests.** `test_unknown_router_omits_the_item_after_a_short_pause`, `BlocklistConfirmationsTest.RouterThatOnlyANodeNamesNeedsEveryNode`.
+
+## No fix exists for a pause after the last check
+
+Suppose that a router has checked a response and stops before its write. The command hears nothing from it, as from a router that has died.
+If the command ever exits with 0 beside a silent router, this one can resume afterwards and write, since no instruction both reads a clock
+and sends. If it never does, one dead router fails every takedown. Even that is not enough: a response that was written before the router
+confirmed can stay in the network for any time, and the client sees the same bytes at the same moment in both cases. Only a client that
+asks again after it has received a response could tell, and its own pause after that has the same effect. Such a call began before the
+command ended.

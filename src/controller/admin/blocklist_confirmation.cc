@@ -24,8 +24,20 @@ absl::StatusOr<v1::UpdateBlocklistResponse> WaitForBlocklistConfirmation(
     confirmations.RecordSnapshot(state.snapshot);
     return confirmations.IsComplete();
   };
-  LOCKSTEP_RETURN_IF_ERROR(leader.WaitForState(kConfirmationTimeout, is_confirmed).status());
-  if (!confirmations.IsComplete()) return absl::AbortedError(confirmations.DescribeUnconfirmed());
+  const auto wait_for_confirmation = [&]() -> absl::Status {
+    LOCKSTEP_RETURN_IF_ERROR(leader.WaitForState(kConfirmationTimeout, is_confirmed).status());
+    if (confirmations.IsComplete()) return absl::OkStatus();
+    return absl::AbortedError(confirmations.DescribeUnconfirmed());
+  };
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_confirmation());
+
+  // The nodes' reports name the routers that no leader knows.
+  const auto have_nodes_confirmed = [&](const LeaderState& state) {
+    confirmations.RecordSnapshot(state.snapshot);
+    return !confirmations.AwaitsLiveNodes(state.snapshot);
+  };
+  LOCKSTEP_RETURN_IF_ERROR(leader.WaitForState(kLiveNodeTimeout, have_nodes_confirmed).status());
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_confirmation());
 
   const auto have_routers_confirmed = [&](const LeaderState& state) {
     confirmations.RecordSnapshot(state.snapshot);
@@ -33,13 +45,6 @@ absl::StatusOr<v1::UpdateBlocklistResponse> WaitForBlocklistConfirmation(
   };
   LOCKSTEP_RETURN_IF_ERROR(
       leader.WaitForState(cluster::kMaxBlocklistLag, have_routers_confirmed).status());
-
-  // A router that no leader has seen yet relies on the nodes.
-  const auto have_nodes_confirmed = [&](const LeaderState& state) {
-    confirmations.RecordSnapshot(state.snapshot);
-    return !confirmations.AwaitsLiveNodes(state.snapshot);
-  };
-  LOCKSTEP_RETURN_IF_ERROR(leader.WaitForState(kLiveNodeTimeout, have_nodes_confirmed).status());
   v1::UpdateBlocklistResponse response;
   response.set_blocked_id_count(cluster::CountBlockedItems(*first->snapshot.table));
   return response;

@@ -72,6 +72,7 @@ void BlocklistConfirmations::RecordSnapshot(const Snapshot& snapshot) {
   for (const auto& [name, report] : snapshot.reports.routers) {
     if (HasConfirmed(*report)) {
       std::erase_if(routers_, [&](const auto& router) { return IsSameRouter(router, *report); });
+      confirmed_addresses_.insert(report->peer_address());
     } else {
       waiting_routers_.push_back(name);
     }
@@ -80,7 +81,11 @@ void BlocklistConfirmations::RecordSnapshot(const Snapshot& snapshot) {
   for (const auto& [name, report] : snapshot.reports.foreign_routers) {
     if (adds_ids_ && !report->has_blocklist_sequence()) waiting_routers_.push_back(name);
   }
+  unconfirmed_addresses_.clear();
   for (const auto& [name, report] : snapshot.reports.nodes) {
+    for (const std::string& address : report->router_addresses()) {
+      if (!confirmed_addresses_.contains(address)) unconfirmed_addresses_.insert(address);
+    }
     const auto node = nodes_.find(name);
     if (node != nodes_.end() && node->second == report->query_address() && HasConfirmed(*report)) {
       nodes_.erase(node);
@@ -116,10 +121,9 @@ bool BlocklistConfirmations::IsCoveredByNodes(const internal::KnownRouter& route
 }
 
 bool BlocklistConfirmations::IsComplete() const {
-  const auto is_covered = [&](const auto& router) {
-    return nodes_.empty() && IsCoveredByNodes(router);
-  };
-  return waiting_routers_.empty() && (!adds_ids_ || std::ranges::all_of(routers_, is_covered));
+  const auto is_covered = [&](const auto& router) { return IsCoveredByNodes(router); };
+  return waiting_routers_.empty() &&
+         (!ReliesOnNodes() || (nodes_.empty() && std::ranges::all_of(routers_, is_covered)));
 }
 
 bool BlocklistConfirmations::AwaitsLiveNodes(const Snapshot& snapshot) const {
@@ -138,6 +142,12 @@ std::string BlocklistConfirmations::DescribeUnconfirmed() const {
   std::vector<std::string> router_names;
   for (const internal::KnownRouter& router : routers_) {
     if (!nodes_.empty() || !IsCoveredByNodes(router)) router_names.push_back(router.name());
+  }
+  // KnownRouter has no peer address, so these may be the same routers.
+  if (router_names.empty()) {
+    for (const std::string& address : unconfirmed_addresses_) {
+      router_names.push_back("with the peer address " + address);
+    }
   }
   const auto node_names = nodes_ | std::views::keys;
   return fmt::format(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,11 @@ class BlocklistConfirmations {
 
   // Returns whether the routers with a lease apply the change, and no other returns an added id.
   bool IsComplete() const;
-  // Returns whether the change adds ids, and a known router has not confirmed it.
-  bool ReliesOnNodes() const { return adds_ids_ && !routers_.empty(); }
+  // Returns whether the change adds ids, and a router that the table or a node names has not
+  // confirmed it.
+  bool ReliesOnNodes() const {
+    return adds_ids_ && !(routers_.empty() && unconfirmed_addresses_.empty());
+  }
   // Returns whether the change adds ids, and a node with a lease has not confirmed it.
   bool AwaitsLiveNodes(const Snapshot& snapshot) const;
   // Requires !IsComplete().
@@ -44,6 +48,10 @@ class BlocklistConfirmations {
   // By sequence number: the digests of the lists from that of the change on.
   std::map<uint64_t, std::string> accepted_digests_;
   std::vector<internal::KnownRouter> routers_;
+  // The peer addresses of the routers that have confirmed.
+  std::set<std::string> confirmed_addresses_;
+  // The others in any NodeReport.router_addresses. They include routers that no leader knows.
+  std::set<std::string> unconfirmed_addresses_;
   // The query address of each node, by name.
   std::map<std::string, std::string> nodes_;
   // Those that hold a lease.

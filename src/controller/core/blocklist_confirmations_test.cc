@@ -75,6 +75,20 @@ TEST_F(BlocklistConfirmationsTest, NeedsBothTheSequenceAndTheDigest) {
   EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("have not applied it: r;"));
 }
 
+TEST_F(BlocklistConfirmationsTest, RouterThatOnlyANodeNamesNeedsEveryNode) {
+  AddRouter("r", "r:1").set_peer_address("r:2");
+  internal::NodeReport& node = AddNode("n", "n:1");
+  node.add_router_addresses("r:2");
+  AddNode("m", "m:1").set_blocklist_sequence(2);
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+  EXPECT_FALSE(BlocklistConfirmations(snapshot_, request_).ReliesOnNodes());
+  node.add_router_addresses("unknown:2");
+  EXPECT_THAT(DescribeUnconfirmed(), HasSubstr("peer address unknown:2 and nodes m have not"));
+  AddNode("m", "m:1");
+  EXPECT_EQ(DescribeUnconfirmed(), "");
+  EXPECT_TRUE(BlocklistConfirmations(snapshot_, request_).ReliesOnNodes());
+}
+
 TEST_F(BlocklistConfirmationsTest, AbsentRouterNeedsEveryNodeHoweverItLeft) {
   for (const bool is_stopping : {false, true}) {
     AddRouter("r", "r:1").set_stopping(is_stopping);

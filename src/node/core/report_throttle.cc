@@ -51,6 +51,7 @@ bool ReportThrottle::IsUrgent(internal::NodeReport report,
   report.set_table_number(published_.table_number());
   report.set_resident_set_bytes(published_.resident_set_bytes());
   report.set_blocklist_digest(published_.blocklist_digest());
+  *report.mutable_router_addresses() = published_.router_addresses();
   if (published_.has_blocklist_sequence()) {
     report.set_blocklist_sequence(published_.blocklist_sequence());
   }

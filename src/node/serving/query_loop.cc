@@ -140,7 +140,11 @@ void QueryLoop::OpenSession(asio::ip::tcp::socket socket) {
 }
 
 void QueryLoop::CloseSession(uint64_t session_id) {
-  sessions_.extract(session_id).mapped()->CloseConnection();
+  const std::shared_ptr<RouterSession> session = sessions_.extract(session_id).mapped();
+  session->CloseConnection();
+  if (session->is_registered) {
+    dependencies_.routers.RemoveConnection(session->peer_address, Clock::now());
+  }
   --connection_count_;
 }
 
@@ -169,9 +173,16 @@ void QueryLoop::UpdateAnnouncement(const Catalog& catalog) {
 
 void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) {
   RouterSession& session = *sessions_.at(session_id);
+  if (session.peer_address.empty()) session.peer_address = frame.peer_address();
+  // Precedes the read of the catalog, so that the report of any newer blocklist names the router.
+  // The frame with the address has no cluster hash.
+  if (frame.peer_address().empty() && !session.peer_address.empty() &&
+      !cluster::AreDifferentClusters(frame.cluster_hash(), cluster_hash_) &&
+      !std::exchange(session.is_registered, true)) {
+    dependencies_.routers.AddConnection(session.peer_address);
+  }
   const std::shared_ptr<const Catalog> catalog = dependencies_.catalog.GetCatalog();
   UpdateAnnouncement(*catalog);
-  if (!frame.peer_address().empty()) session.peer_address = frame.peer_address();
   if (frame.table_number() > table_number_ && session_id != kLocalSessionId &&
       !cluster::AreDifferentClusters(frame.cluster_hash(), cluster_hash_)) {
     dependencies_.on_newer_table(frame.table_number(), session.peer_address);

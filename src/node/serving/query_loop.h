@@ -10,6 +10,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "cluster/local_node.h"
 #include "node/catalog.h"
+#include "node/core/connected_routers.h"
 #include "node/core/scan_budget.h"
 #include "node/serving/query_statistics.h"
 #include "node/serving/router_session.h"
@@ -37,6 +38,7 @@ class QueryLoop final : public cluster::LocalNode {
     QueryStatistics& statistics;
     SearchPool& pool;
     ScanBudget& scan_budget;
+    ConnectedRouters& routers;
     frames::ConnectionOptions connection_options;
     NewerTableCallback on_newer_table;
   };
