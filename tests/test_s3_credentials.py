@@ -1,6 +1,7 @@
 """Each source of S3 credentials. Every endpoint is a mock on loopback."""
 
 import json
+import signal
 import time
 from datetime import UTC, datetime, timedelta
 from urllib.parse import parse_qs
@@ -167,3 +168,33 @@ def test_cluster_reads_a_rotated_file_when_its_key_is_refused(mock_s3, start_clu
     cluster.run_command("blocklist", "add", 7)
     cluster.run_command("rollout", "v2")
     assert cluster.get_status()["active"]["version"] == "v2"
+
+
+def test_processes_exit_while_their_store_requests_hang(mock_s3, start_cluster):
+    store = mock_s3.make_store()
+    store.build_version("v1", make_catalog())
+    segment_key = max(mock_s3.objects, key=lambda key: len(mock_s3.objects[key][0]))
+    cluster = start_cluster(store=store, controllers=1, nodes=1, replicas=1, routers=1)
+    hung_paths = []
+
+    def send_slowly(request):
+        hung_paths.append(request.path)
+        # The chunks are too frequent for the stall timeout.
+        return 503, [b" "] * 300
+
+    mock_s3.intercept_request = lambda request: (
+        request.path.endswith(segment_key)
+        and "Range" not in request.headers
+        and send_slowly(request)
+    )
+    with cluster.start_command("rollout", "v1") as rollout:
+        try:
+            wait_until(lambda: hung_paths, "the node's download")
+        finally:
+            rollout.kill()
+    mock_s3.intercept_request = send_slowly
+    wait_until(lambda: len(set(hung_paths)) > 1, "a request of the controller")
+    processes = [*cluster.controllers, *cluster.nodes]
+    for process in processes:
+        process.send_signal(signal.SIGTERM)
+    wait_until(lambda: not any(process.is_running() for process in processes), "the exits")

@@ -87,6 +87,7 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
     for (Role* role : roles_) role->DrainQueries();
     http_server_->DrainCalls(deadline);
   }
+  store_->BeginShutdown();
   http_server_.reset();
   StopPeerService();
   for (Role* role : roles_) role->StopServing();

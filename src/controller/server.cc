@@ -63,6 +63,7 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
     dependencies.AddProblems(standby_status);
     ExportStatus(admin.DescribeStatus(true).value_or(standby_status));
   } while (SleepFor(kMetricsInterval, stop_token));
+  store->BeginShutdown();
   admin_server->DrainCalls(Clock::now() + kShutdownGracePeriod);
   archive.GetTables().BeginShutdown();
   return absl::OkStatus();

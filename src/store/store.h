@@ -26,6 +26,8 @@ inline constexpr std::string_view kControlPrefix = "control/";
 inline constexpr Duration kDefaultRetryPeriod = std::chrono::seconds(2);
 // For `build` and `gc`, which have minutes of work to lose.
 inline constexpr Duration kBatchRetryPeriod = std::chrono::minutes(1);
+// Lets a write that is in progress finish on a healthy server.
+inline constexpr Duration kShutdownGracePeriod = std::chrono::seconds(2);
 
 // The part of the range beyond the end of the object is ignored.
 struct ByteRange {
@@ -77,6 +79,10 @@ class Store {
   // Frees the space of writes that a killed process left unfinished before `time`. Listings never
   // show those.
   virtual absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point time) = 0;
+
+  // From kShutdownGracePeriod after this call, requests to a server fail with UNAVAILABLE and are
+  // not repeated, so that an outage does not delay the exit of the process.
+  virtual void BeginShutdown() {}
 };
 
 // `uri` is a directory or s3://bucket/prefix. Does no I/O, so it succeeds during a store outage.

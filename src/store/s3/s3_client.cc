@@ -20,6 +20,7 @@ constexpr long kBufferBytes = 512 << 10;
 constexpr size_t kMaxResponseBytes = 16 << 20;
 
 struct Transfer {
+  const S3Client& client;
   CURL* handle;
   const S3Request& request;
   S3Response& response;
@@ -34,12 +35,15 @@ struct Transfer {
 int CheckProgress(void* context, curl_off_t /*download_size*/, curl_off_t downloaded_bytes,
                   curl_off_t /*upload_size*/, curl_off_t uploaded_bytes) {
   Transfer& transfer = *static_cast<Transfer*>(context);
+  if (transfer.client.IsShutDown()) return 1;
   const curl_off_t total_bytes = downloaded_bytes + uploaded_bytes;
   if (std::exchange(transfer.transferred_bytes, total_bytes) != total_bytes) {
     transfer.progress_time = Clock::now();
   }
   return Clock::now() - transfer.progress_time < transfer.stall_timeout ? 0 : 1;
 }
+
+absl::Status MakeShutdownError() { return absl::UnavailableError("the process is stopping"); }
 
 std::string ComputeContentMd5(std::string_view body) {
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
@@ -137,6 +141,7 @@ S3Client::S3Client(S3Config config, std::string bucket, Duration stall_timeout)
 absl::Status S3Client::SendRequest(const S3Request& request, S3Response& response) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     response = {};
+    if (IsShutDown()) return MakeShutdownError();
     const absl::StatusOr<Credentials> credentials = credential_cache_.GetCredentials();
     if (!credentials.ok()) {
       // A missing token file must not look like a missing key.
@@ -157,7 +162,7 @@ absl::Status S3Client::SendSignedRequest(const S3Request& request, const Credent
   CurlHandle handle = AcquireHandle();
   ConfigureHandle(handle.get(), request, credentials);
   const CurlHeaderList headers = CreateHeaderList(ListHeaders(request, credentials));
-  Transfer transfer{handle.get(), request, response, stall_timeout_};
+  Transfer transfer{*this, handle.get(), request, response, stall_timeout_};
   std::array<char, CURL_ERROR_SIZE> error_text{};
   curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, ReceiveBody);
@@ -174,6 +179,7 @@ absl::Status S3Client::SendSignedRequest(const S3Request& request, const Credent
     idle_handles_.push_back(std::move(handle));
   }
   LOCKSTEP_RETURN_IF_ERROR(transfer.consumer_status);
+  if (result == CURLE_ABORTED_BY_CALLBACK && IsShutDown()) return MakeShutdownError();
   const std::string error = result == CURLE_ABORTED_BY_CALLBACK
                                 ? "no byte was transferred for " + FormatDuration(stall_timeout_)
                                 : error_text.data();

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -52,6 +53,10 @@ class S3Client {
   // ALREADY_EXISTS for a failed precondition, and OUT_OF_RANGE for a range beyond the object.
   absl::Status SendRequest(const S3Request& request, S3Response& response);
 
+  // See Store::BeginShutdown.
+  void BeginShutdown() { shutdown_time_ = Clock::now() + kShutdownGracePeriod; }
+  bool IsShutDown() const { return Clock::now() >= shutdown_time_.load(); }
+
  private:
   absl::Status SendSignedRequest(const S3Request& request, const Credentials& credentials,
                                  S3Response& response);
@@ -64,6 +69,7 @@ class S3Client {
   const std::string bucket_;
   const Duration stall_timeout_;
   CredentialCache credential_cache_;
+  std::atomic<TimePoint> shutdown_time_ = TimePoint::max();
 
   absl::Mutex mutex_;
   std::vector<CurlHandle> idle_handles_ ABSL_GUARDED_BY(mutex_);

@@ -35,11 +35,11 @@ constexpr const char* kPreconditionProbeKey = "precondition-probe";
 // Exponential backoff with jitter, for `period` after the first failure.
 class RetrySchedule {
  public:
-  explicit RetrySchedule(Duration period) : period_(period) {}
+  RetrySchedule(const S3Client& client, Duration period) : client_(&client), period_(period) {}
 
   // Returns whether to repeat the request that gave `status`, after sleeping if so.
   bool WaitForRetry(const absl::Status& status) {
-    if (!absl::IsUnavailable(status)) return false;
+    if (!absl::IsUnavailable(status) || client_->IsShutDown()) return false;
     if (!deadline_.has_value()) deadline_ = Clock::now() + period_;
     const Duration delay = backoff_.TakeDelay();
     if (Clock::now() + delay > *deadline_) return false;
@@ -51,6 +51,7 @@ class RetrySchedule {
   }
 
  private:
+  const S3Client* client_;
   Duration period_;
   Backoff backoff_{kFirstRetryDelay, kMaxRetryDelay};
   std::optional<TimePoint> deadline_;
@@ -79,7 +80,7 @@ class S3Store final : public Store {
 
   absl::Status ReadObject(const std::string& key, ByteRange range,
                           const ChunkConsumer& consumer) override {
-    RetrySchedule schedule(retry_period_);
+    RetrySchedule schedule(client_, retry_period_);
     S3Response response;
     std::string etag;
     absl::Status consumer_status;
@@ -101,7 +102,7 @@ class S3Store final : public Store {
       etag = response.etag;
       range.offset += chunk.size();
       if (range.size_bytes != ByteRange().size_bytes) range.size_bytes -= chunk.size();
-      schedule = RetrySchedule(retry_period_);
+      schedule = RetrySchedule(client_, retry_period_);
       return consumer_status = consumer(chunk);
     };
     while (range.size_bytes > 0) {
@@ -142,7 +143,7 @@ class S3Store final : public Store {
       return SendWithRetries({.method = "PUT", .key = prefix_ + key, .body = bytes}).status();
     }
     // A completion that failed, or whose response was lost, may have ended the upload.
-    RetrySchedule schedule(retry_period_);
+    RetrySchedule schedule(client_, retry_period_);
     while (true) {
       absl::Status status = PutMultipartObject(prefix_ + key, bytes);
       if (!schedule.WaitForRetry(status)) return status;
@@ -171,11 +172,13 @@ class S3Store final : public Store {
     return absl::OkStatus();
   }
 
+  void BeginShutdown() override { client_.BeginShutdown(); }
+
  private:
   // With a `root_name`, a response that is not such an XML document is a transient error.
   absl::StatusOr<S3Response> SendWithRetries(const S3Request& request,
                                              const char* root_name = nullptr) {
-    RetrySchedule schedule(retry_period_);
+    RetrySchedule schedule(client_, retry_period_);
     S3Response response;
     while (true) {
       absl::Status status = client_.SendRequest(request, response);
@@ -224,7 +227,7 @@ class S3Store final : public Store {
       is_write_pending = absl::IsUnavailable(status);
       return status;
     };
-    RetrySchedule schedule(retry_period_);
+    RetrySchedule schedule(client_, retry_period_);
     absl::Status status = put_once();
     while (schedule.WaitForRetry(status)) status = put_once();
     if (!is_write_pending || absl::IsAlreadyExists(status)) claim.ReleaseClaim();

@@ -99,6 +99,17 @@ class S3StoreTest : public ::testing::Test {
   std::unique_ptr<Store> store_;
 };
 
+TEST(S3ShutdownTest, EndsTheRetriesForCredentials) {
+  const auto fail = []() -> absl::StatusOr<Credentials> { return absl::UnavailableError("down"); };
+  const auto store = OpenS3Store("s3://bucket", {.config = {"http://127.0.0.1:1", "region", fail},
+                                                 .retry_period = std::chrono::hours(1)})
+                         .value();
+  store->BeginShutdown();
+  EXPECT_THAT(store->PutObject("key", "value", PutMode::kReplace),
+              HasError(StatusCode::kUnavailable, ""));
+  EXPECT_THAT(store->DeleteObject("key"), HasError(StatusCode::kUnavailable, "is stopping"));
+}
+
 TEST_F(S3StoreTest, ResumesAReadOfTheSameObject) {
   Store& store = StartServer(
       {FormatResponse(200, "abc", 3), FormatError(503, "SlowDown"), FormatResponse(206, "def")});
