@@ -24,6 +24,24 @@ acknowledgement of a ping waited behind up to 4 MB in the router's socket and 1 
 now leaves at most 128 KiB unsent in the kernel, and its parts grow beyond 64 KiB only while each is written in 20 ms. A large
 response costs more system calls. `test_ping_overtakes_a_large_response` shows it.
 
-**Open.** A request whose upload takes over 2 s still fails, at 1.5 MB and 5 Mbit/s. The ping then waits in the client's own socket, so the
-router cannot acknowledge it, and a longer timeout would delay every failover.
-`test_stock_client_with_keepalive_completes_a_slow_upload` shows it.
+## Slow uploads, and downloads at 2 Mbit/s
+
+Testers of the router then failed an upload of over 2 s, and a download at 2 Mbit/s. Release 0.2.0 documented no keepalive for stock
+clients, so their calls did not fail this way.
+
+**Causes.** The router granted a window of 16 MiB, so a whole request entered the client's socket before the ping. In the other direction,
+up to 480 KiB still preceded the acknowledgement.
+
+**Fix.** The connection's window starts at 64 KiB, and grows to twice the most data of any 250 ms. Output is written in parts of 32 KiB, with
+16 KiB unsent in the kernel. Uploads pass at 0.8 Mbit/s, and downloads at 1 Mbit/s.
+
+**Failed attempts.** Without `grpc.http2.ping_timeout_ms`, grpcio 1.78 completes every download, but had not left a paused router after
+10 s. Without BDP probes it still failed at 1 Mbit/s.
+
+**Cost.** A connection's first large upload takes a few more round trips. Downloading 36 MB on loopback took 62 to 113 ms, against 44 to
+121 ms, on a busy machine.
+
+**Limit.** No server can acknowledge a ping that the link itself delays beyond the client's timeout. With the 80 KB queue of the tester's
+proxy that happens at 0.5 Mbit/s, and in one of two runs when a link fell from full speed to 1 Mbit/s.
+
+**Tests.** `test_stock_client_with_keepalive_completes_a_slow_upload`, `test_ping_overtakes_a_large_response`.

@@ -14,7 +14,6 @@ import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.search import make_request
 from lockstep.v1 import search_pb2
 from test_go_client import open_stock_channel
@@ -159,10 +158,9 @@ def test_ping_overtakes_a_large_response(cluster):
         time.sleep(0.5)
         connection.sendall(make_http2_frame(ping_type, 0, 0, bytes(8)))
         time.sleep(0.5)
-        assert read_until(ping_type) < 1 << 20
+        assert read_until(ping_type) < 300 << 10
 
 
-@mark_known_issue("keepalive cannot distinguish a slow upload from a hung router")
 def test_stock_client_with_keepalive_completes_a_slow_upload(cluster):
     request = make_request(make_queries(1)[0], k=1, timeout_ms=60_000)
     batch = search_pb2.BatchSearchRequest(requests=[request] * 4000).SerializeToString()
@@ -171,5 +169,4 @@ def test_stock_client_with_keepalive_completes_a_slow_upload(cluster):
         with open_stock_channel([f"127.0.0.1:{proxy.server_address[1]}"]) as channel:
             method = channel.unary_unary("/lockstep.v1.SearchService/BatchSearch")
             call = method.future(batch, timeout=90, wait_for_ready=True)
-            assert call.code() in (grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE), call.details()
-    check_guarantee(call.code() == grpc.StatusCode.OK, call.details())
+            assert call.code() == grpc.StatusCode.OK, call.details()

@@ -14,7 +14,10 @@ namespace {
 
 // Admission control limits the load. The memory budget bounds the open streams too.
 constexpr uint32_t kMaxStreamCount = 20'000;
-constexpr int32_t kWindowBytes = 16 << 20;
+constexpr int32_t kMaxWindowBytes = 16 << 20;
+// A client's ping waits behind the data that the connection's window permits, and keepalive closes
+// the connection if that takes 1 s. The window is therefore twice the most data of one interval.
+constexpr Duration kWindowInterval = std::chrono::milliseconds(250);
 // A client that does not read its responses is not read either.
 constexpr size_t kMaxQueuedFrameCount = 4096;
 // nghttp2 closes a connection that cancels over 33 calls a second, as a hedging client does.
@@ -114,6 +117,7 @@ struct Session::Callbacks {
   static int ReceiveData(nghttp2_session*, uint8_t, int32_t stream_id, const uint8_t* data,
                          size_t size, void* user_data) {
     Session& session = GetSession(user_data);
+    session.GrowWindow(size);
     Stream* stream = session.FindStream(stream_id);
     if (stream == nullptr || !stream->accepts_input) return 0;
     if (const absl::Status status = session.ReceiveData(stream_id, *stream, ToText(data, size));
@@ -173,10 +177,9 @@ Session::Session(std::shared_ptr<const MethodTable> methods, SessionHost& host,
       session_(Callbacks::CreateSession(this), nghttp2_session_del) {
   const std::array<nghttp2_settings_entry, 3> settings = {
       {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxStreamCount},
-       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kWindowBytes},
+       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kMaxWindowBytes},
        {NGHTTP2_SETTINGS_NO_RFC7540_PRIORITIES, 1}}};
   nghttp2_submit_settings(session_.get(), NGHTTP2_FLAG_NONE, settings.data(), settings.size());
-  nghttp2_session_set_local_window_size(session_.get(), NGHTTP2_FLAG_NONE, 0, kWindowBytes);
 }
 
 Session::~Session() {
@@ -198,6 +201,21 @@ absl::Status Session::ReceiveBytes(std::string_view bytes, TimePoint now) {
   }));
   if (nghttp2_session_want_write(session_.get()) != 0 || IsFinished()) host_.ScheduleWrite();
   return absl::OkStatus();
+}
+
+void Session::GrowWindow(size_t received_bytes) {
+  if (receive_time_ >= interval_end_) {
+    interval_end_ = receive_time_ + kWindowInterval;
+    interval_bytes_ = 0;
+  }
+  interval_bytes_ += received_bytes;
+  const auto target_bytes =
+      static_cast<int32_t>(std::min<size_t>(2 * interval_bytes_, kMaxWindowBytes));
+  const int32_t window_bytes = nghttp2_session_get_effective_local_window_size(session_.get());
+  // Each step costs a frame.
+  if (target_bytes > window_bytes + window_bytes / 8) {
+    nghttp2_session_set_local_window_size(session_.get(), NGHTTP2_FLAG_NONE, 0, target_bytes);
+  }
 }
 
 absl::Status Session::TakeOutput(std::string& output, size_t max_bytes) {

@@ -78,6 +78,8 @@ class Session final : public ProtocolSession, public std::enable_shared_from_thi
   absl::Status CallHandler(int32_t stream_id, Stream& stream, EncodedMessage message,
                            std::string* buffer);
   void ReceiveEnd(int32_t stream_id, Stream& stream);
+  // Adapts the connection's flow control window to the rate of the client's uploads.
+  void GrowWindow(size_t received_bytes);
   void RequestWake(TimePoint time);
 
   // The pointer is valid until the next stream opens.
@@ -109,6 +111,9 @@ class Session final : public ProtocolSession, public std::enable_shared_from_thi
   int query_surplus_ = 0;
   bool has_settings_ = false;
   TimePoint receive_time_;
+  // The current interval of GrowWindow, and the data that it has received.
+  TimePoint interval_end_;
+  size_t interval_bytes_ = 0;
   TimePoint wake_time_ = TimePoint::max();
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_;
 };

@@ -19,14 +19,13 @@ constexpr int kMaxReadsPerTurn = 256;
 constexpr Duration kMaxUnproductiveTime = std::chrono::microseconds(500);
 // The measured time includes preemptions of the thread, so the pause is bounded.
 constexpr Duration kMaxReadPause = std::chrono::milliseconds(5);
-// A longer output is written in parts, with a pause in which the event loop does other work.
+// After this much of a long output, a pause lets the event loop do other work.
 constexpr size_t kMaxWriteBytes = 1 << 20;
 constexpr Duration kWritePause = std::chrono::microseconds(250);
 // A ping's acknowledgement follows the output that is unsent, in the kernel and in the current
-// part, and gRPC clients close the connection if it is late. Parts therefore grow only on a fast
-// link.
-constexpr int kMaxUnsentBytes = 128 << 10;
-constexpr Duration kMaxFastWriteTime = std::chrono::milliseconds(20);
+// part, and gRPC clients close the connection if it is late.
+constexpr int kMaxUnsentBytes = 16 << 10;
+constexpr size_t kPartBytes = 32 << 10;
 // Longer than a round trip: the time for the client to learn of a shutdown.
 constexpr Duration kShutdownDelay = std::chrono::milliseconds(250);
 
@@ -137,46 +136,26 @@ void ClientConnection::ScheduleWrite() {
   asio::post(socket_.get_executor(), [self = shared_from_this()] { self->WriteOutput(); });
 }
 
-// When memory is short, the output is written in small parts.
-absl::Status ClientConnection::FillOutput() {
-  output_.clear();
-  LOCKSTEP_RETURN_IF_ERROR(session_->TakeOutput(output_, MemoryReservation::kUnitBytes));
-  if (output_.size() < MemoryReservation::kUnitBytes || output_.size() >= max_part_bytes_ ||
-      !output_memory_.Resize(2 * kMaxWriteBytes).ok()) {
-    return absl::OkStatus();
-  }
-  const absl::Status status = session_->TakeOutput(output_, max_part_bytes_);
-  output_memory_.Shrink(output_.capacity());
-  return status;
-}
-
-void ClientConnection::FreeOutput() {
-  output_.shrink_to_fit();
-  output_memory_.Shrink(0);
-}
-
 void ClientConnection::WriteOutput() {
-  if (!socket_.is_open() || !FillOutput().ok()) return CloseSocket();
+  output_.clear();
+  if (!socket_.is_open() || !session_->TakeOutput(output_, kPartBytes).ok()) return CloseSocket();
   if (is_read_paused_) StartReading();
   if (!output_.empty()) {
     return UseStream([this](auto& stream) {
-      // The default completion condition would write 64 KiB at a time.
       asio::async_write(
           stream, asio::buffer(output_),
-          [](const error_code& error, size_t) { return error ? 0 : 2 * kMaxWriteBytes; },
-          [this, self = shared_from_this(), start_time = Clock::now()](const error_code& error,
-                                                                       size_t byte_count) {
+          [this, self = shared_from_this()](const error_code& error, size_t byte_count) {
             if (error) return CloseSocket();
-            const bool is_fast = Clock::now() - start_time <= kMaxFastWriteTime;
-            max_part_bytes_ = is_fast ? std::min(kMaxWriteBytes, 2 * byte_count) : 0;
-            if (byte_count < kMaxWriteBytes) return WriteOutput();
+            written_bytes_ += byte_count;
+            if (written_bytes_ < kMaxWriteBytes) return WriteOutput();
+            written_bytes_ = 0;
             SetTimer(write_timer_, kWritePause, &ClientConnection::WriteOutput);
           });
     });
   }
+  written_bytes_ = 0;
   if (!session_->IsFinished()) {
     is_writing_ = false;
-    if (output_.capacity() > 2 * MemoryReservation::kUnitBytes) FreeOutput();
     return;
   }
   is_closing_ = true;
@@ -199,7 +178,7 @@ void ClientConnection::RefuseNewCalls() {
 
 void ClientConnection::CheckProgress() {
   if (has_finished_handshake_ && session_->CheckProgress(std::exchange(has_received_, false))) {
-    if (!is_writing_) FreeOutput();
+    if (!is_writing_) output_.shrink_to_fit();
     return SetTimer(lifetime_timer_, kProgressInterval, &ClientConnection::CheckProgress);
   }
   CountDisconnect(DisconnectReason::kStalled);

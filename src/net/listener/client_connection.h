@@ -8,7 +8,6 @@
 #include <optional>
 #include <string>
 
-#include "net/listener/memory_budget.h"
 #include "net/listener/protocol_session.h"
 
 namespace lockstep {
@@ -51,9 +50,7 @@ class ClientConnection final : public std::enable_shared_from_this<ClientConnect
   // Reading then resumes by itself.
   bool ThrottleInput(TimePoint& start_time);
   void HandleReadError(const boost::system::error_code& error);
-  absl::Status FillOutput();
   void WriteOutput();
-  void FreeOutput();
   void CheckProgress();
   void RefuseNewCalls();
   void WakeSession() { session_->HandleTimer(Clock::now()); }
@@ -72,9 +69,8 @@ class ClientConnection final : public std::enable_shared_from_this<ClientConnect
   // Uninitialized, so that an idle connection has no resident pages.
   std::unique_ptr<char[]> input_;  // NOLINT(modernize-avoid-c-arrays)
   std::string output_;
-  MemoryReservation output_memory_;
-  // The size of the next part of a long output, if that exceeds MemoryReservation::kUnitBytes.
-  size_t max_part_bytes_ = 0;
+  // Since the last pause, or since the output was empty.
+  size_t written_bytes_ = 0;
   TimePoint last_query_time_;
   // Spent on input other than valid queries, since the last such query or pause.
   Duration unproductive_time_{};
