@@ -218,6 +218,27 @@ TEST_F(EngineTest, LaterRoundsOfAPartialQueryCountTheEarlierSilenceOfANode) {
   EXPECT_LT(result.latency, 650ms);
 }
 
+TEST_F(EngineTest, PartialQueryAbandonsASilentNodeDespiteALongHedgeDelay) {
+  // Most sub-queries wait, as beside nodes that pause repeatedly.
+  cluster_.transmit_frame = [](NodeIndex node, bool is_reply, TimePoint now) {
+    return now + (is_reply && node % 4 != 0 ? 150ms : 1ms);
+  };
+  for (int count = 0; count < 100; ++count) ASSERT_OK(cluster_.RunSearch(MakeRequest(5)));
+  cluster_.transmit_frame = [](NodeIndex, bool, TimePoint now) { return now + 1ms; };
+  cluster_.AdvanceTime(1s);
+  const std::vector<NodeIndex> paused_nodes = cluster_.ListReplicas(0);
+  for (const NodeIndex node : paused_nodes) cluster_.nodes[node].state = FakeNode::State::kPaused;
+  v1::SearchRequest request = MakeRequest(5);
+  request.set_allow_partial(true);
+  request.set_timeout_ms(200);
+  const CallResult& result = cluster_.WaitForCall(cluster_.StartCall({request}));
+  ASSERT_OK(result.status);
+  EXPECT_THAT(result.batch.responses(0).missing_shards(), testing::Contains(0));
+  for (const uint32_t shard : result.batch.responses(0).missing_shards()) {
+    EXPECT_THAT(cluster_.ListReplicas(shard), testing::IsSubsetOf(paused_nodes));
+  }
+}
+
 TEST_F(EngineTest, RestartsTheWholeBatchOnANewerTable) {
   v1::SearchRequest request = MakeRequest(5);
   request.set_allow_partial(true);
