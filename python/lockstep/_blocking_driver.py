@@ -8,11 +8,15 @@ from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 import grpc
 
 from lockstep._connection import Connection, convert_rpc_error
+from lockstep._fork import FORK_MESSAGE, fork_monitor
 from lockstep._operation import Call, Invoke, Operation, Reply, Result
 
 Parameters = ParamSpec("Parameters")
 Owner = TypeVar("Owner", bound=Connection)
 Entered = TypeVar("Entered", bound="BlockingConnection")
+
+# In a forked process, a call that outlasts its timeout by this much will never finish.
+_MAX_OVERDUE_S = 2
 
 
 class BlockingConnection(Connection):
@@ -32,6 +36,11 @@ class BlockingConnection(Connection):
         if probe is None or probe.done():
             method = self._get_channel(address).unary_unary("/grpc.health.v1.Health/Check")
             self._pending_probes[address] = method.future(b"", wait_for_ready=True)
+
+    def _end_reconnections(self) -> None:
+        """Follows each operation, because a fork during a pending call can crash grpcio."""
+        for probe in list(self._pending_probes.values()):
+            probe.cancel()
 
     def close(self) -> None:
         for channel in self._release_channels():
@@ -74,14 +83,22 @@ def _run_operation(connection: BlockingConnection, operation: Operation[Result])
                 )
                 running_calls[future] = call
                 future.add_done_callback(finished_futures.put)
+            timeout_s = step.timeout_s
+            if timeout_s is None and fork_monitor.has_inherited_grpc:
+                timeout_s = _MAX_OVERDUE_S + max(call.timeout_s for call in running_calls.values())
             try:
-                future = finished_futures.get(timeout=step.timeout_s)
+                future = finished_futures.get(timeout=timeout_s)
                 step_result = _make_reply(connection, running_calls.pop(future), future)
             except queue.Empty:
+                if step.timeout_s is None:
+                    # Closing a channel would wait for the call too.
+                    connection._release_channels()
+                    raise RuntimeError(FORK_MESSAGE) from None
                 step_result = None
     finally:
         for future in running_calls:
             future.cancel()
+        connection._end_reconnections()
 
 
 def make_blocking(

@@ -8,6 +8,7 @@ from typing import Any, ClassVar
 
 import grpc
 
+from lockstep._fork import fork_monitor
 from lockstep.errors import LockstepError, make_error
 
 FilePath = str | os.PathLike[str]
@@ -69,7 +70,9 @@ class Connection:
         self._methods: dict[tuple[str, str], Any] = {}
 
     def _get_channel(self, address: str) -> Any:
+        fork_monitor.check_process()
         if address not in self._channels:
+            fork_monitor.has_opened_channel = True
             if self._tls is None:
                 channel = self._grpc_api.insecure_channel(address, _CHANNEL_OPTIONS)
             else:
@@ -79,6 +82,7 @@ class Connection:
 
     def _get_method(self, address: str, method: str) -> Any:
         """Returns the callable of a unary method, from bytes to bytes."""
+        fork_monitor.check_process()
         if (address, method) not in self._methods:
             self._methods[address, method] = self._get_channel(address).unary_unary(method)
         return self._methods[address, method]
@@ -87,4 +91,5 @@ class Connection:
         channels = list(self._channels.values())
         self._channels.clear()
         self._methods.clear()
+        fork_monitor.streaming_clients.discard(self)
         return channels

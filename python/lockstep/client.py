@@ -15,6 +15,7 @@ from lockstep import _search
 from lockstep._asyncio_driver import AsyncConnection, make_async
 from lockstep._blocking_driver import BlockingConnection, make_blocking
 from lockstep._connection import convert_rpc_error
+from lockstep._fork import fork_monitor
 from lockstep._hedging import FAILOVER_CODES
 from lockstep._operation import Operation
 from lockstep.errors import LockstepError
@@ -140,12 +141,16 @@ class Client(_search.SearchSession, BlockingConnection):
     def _idle_streams(self) -> dict[str, Any]:
         return {}
 
+    def _end_reconnections(self) -> None:
+        """Keeps the probes, because a search can end before a handshake does."""
+
     def _get_method(self, address: str, method: str) -> Any:
         # grpcio starts a polling thread for a non-blocking call unless another call is open on the
         # channel. An idle stream keeps that thread alive (journal/python-client.md).
         stream = self._idle_streams.get(address)
         if stream is None or stream.done():
             self._idle_streams[address] = _open_epoch_stream(self, address)
+            fork_monitor.streaming_clients.add(self)
         return super()._get_method(address, method)
 
 
