@@ -1,7 +1,19 @@
-# A few rows with large norms multiply the cost of `ivf` queries (open)
+# A few rows with large norms multiplied the cost of `ivf` queries
 
-- **Found by:** a rerun of the scripts of the known bugs. It passed on 5e36fdd, so it is a regression.
-- **Symptom:** With 300 of 300,000 rows at ten times the norm, a `dot` query scans 6.0% of the rows in place of 0.355%.
-  Another draw of the same distribution stayed within ten times.
-- **Cause:** Not diagnosed, and no fix was attempted. The full scan of distant queries is the likeliest cause.
-- **Test:** `test_rows_with_large_norms_do_not_multiply_the_cost`, an expected failure.
+Found by a rerun of the scripts of the known bugs. With 300 of 300,000 rows at ten times the norm, a `dot` query scanned 6.0% of the
+rows in place of 0.355%.
+
+**Cause.** Those rows are outliers, and hits of most queries. The model predicts no hit in the outlier cell, so the search counted
+them as [unexplained hits](bug-rebuild-recall-of-small-clusters.md) of its lists, and scanned another round. That also distorted the
+costs that training compares. It chose a prior at 68 cells, although the mean query was only noise, and that prior scans about ten
+times the rows at the final number of cells.
+
+**Fix.** A round's hits exclude those of the outlier cell. A distant query therefore needs no separate round for that cell. Training
+compares a prior whose mean query has a norm below 0.25 once more, at the chosen number of cells. The catalog now scans 0.37%.
+
+**Cost.** Training with such a prior clusters its sample a second time. A stored version keeps its prior, and scans 4.0% in place of
+5.4%, until a full build or `rebuild`.
+
+**What failed.** Excluding the outliers alone did not always avoid the prior: its estimate at 68 cells was between 4% and 25% lower.
+
+**Test.** `test_rows_with_large_norms_do_not_multiply_the_cost` in tests/test_topic_recall.py.

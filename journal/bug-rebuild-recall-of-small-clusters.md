@@ -8,7 +8,7 @@ refreshes, or are sent again unchanged.
 model predicts no hit anywhere, and the search ends. Only an upsert that held enough of the cluster made its rows outliers.
 
 **Fix.** After each round, the search compares that round's hits with the prediction, at four scores from the threshold upwards. If
-they exceed 8 times the prediction by 3 standard deviations, and are more than it may miss, the next round is chosen as if there
+they exceed 8 times the prediction by 3 standard deviations, and are more than two or than it may miss, the next round is chosen as if there
 were no threshold, and scans the best 8 cells whole. That repeats until a round finds no such hits. It needs nothing from the
 build, so it serves stored versions too.
 
@@ -29,9 +29,7 @@ Training searches its sample, so a new build may choose another number of cells.
   row's, and the recall stayed at 0.68 to 0.91.
 - Scanning the best cells whole in every search: 0.88 to 0.98, and ordinary queries cost up to a third more.
 
-**Still open.** Rows that are only a little nearer to each other than the model expects give no clear excess: 200 rows with a
-common offset have 0.71 to 0.97 unless they are outliers. A factor of 3 instead of 8 gives 0.74 to 0.97. A full build would have
-to measure such rows on their own. `test_shifted_rows_of_a_full_build_are_found` is the expected failure.
+Rows with a common offset give no clear excess, and have [their own entry](bug-shifted-rows-of-a-full-build.md).
 
 **Tests.** `test_added_clusters_are_found_after_a_rebuild` and `test_clusters_spread_over_large_upserts_are_found` in
 tests/test_upsert_recall.py.

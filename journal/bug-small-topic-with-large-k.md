@@ -1,15 +1,19 @@
-# Open: queries for a topic with fewer than k items miss the recall
+# Queries for a topic with fewer than k items missed the recall
 
 Found by a tester of the recall. A full build has 200 topics of 500 items and 20 of 15. Queries for the small topics, 0.3% of the
-samples, have a recall of 0.81 to 0.87 at k=100. The build of commit b88edce had 0.974 there, but 0.931 at k=10.
+samples, had a recall of 0.81 to 0.87 at k=100, and as little as 0.15 for one query.
 
-**Cause.** Training chooses 1,248 cells, and the best cell of such a query is as near as that of any other, so it counts as in
-distribution. Its hits after the first 15 lie in the tails of distant cells, as those of a [drifted query](bug-drifted-query-recall.md)
-do. The gates allow 1% of the samples to fail. That b88edce chose other cells is inferred from its scanned rows.
+**Cause.** The router ranks the cells by estimates from the signs of their centroids, and scores only the best 64 or more exactly.
+All hits of these queries after the first 15 lie in far cells, whose scores differ by less than the error of an estimate, so whole
+topics were missing from the ranking. The tolerance, 0.117, had been calibrated on queries whose hits are all in one topic.
 
-**What failed.** The out-of-distribution parameters raise the recall at k=100 only from 0.81 to 0.87.
+**Fix.** If that error exceeds the deviation of the last ranked cell, `CellRanker::VerifyRanking` predicts the hits of the unscored
+cells from it, and scores four times as many cells until they are below 1% of k. Such a query gets the tolerance of a filtered one.
+Its recall is now 0.98 or more at k = 30 to 1,000 on one node. Nothing new is stored, so this serves stored versions too.
 
-**State.** The distance of the cell that completes k rows would identify these queries. Its limit must be calibrated for each k, or
-every query would scan all lists in a catalog whose topics are all smaller than k. The stored calibration has no field for that.
+**Cost.** These queries cost 1.1 to 1.5 times as much on the node, and the router scores up to all cells for them. Ordinary queries
+whose k exceeds their topic cost up to 8% more. Nothing changes where cells are wide, as for `trained` items.
 
-**Test.** `test_topic_with_fewer_than_k_items_meets_the_recall_target` in tests/test_topic_recall.py is an expected failure.
+**What failed.** The out-of-distribution parameters alone gave 0.87, and an exact ranking alone 0.948 to 0.951.
+
+**Test.** `test_topic_with_fewer_than_k_items_meets_the_recall_target` in tests/test_topic_recall.py.

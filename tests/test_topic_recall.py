@@ -109,12 +109,12 @@ def test_sums_of_two_queries_do_not_scan_the_catalog(cluster, base):
     check_guarantee(demoted_count == 0, f"{demoted_count} of 20 searches exceeded the scan budget")
 
 
-@mark_known_issue("P4: calibration does not measure the queries of rare, small topics on their own")
-def test_topic_with_fewer_than_k_items_meets_the_recall_target(cluster, base):
+@pytest.mark.parametrize("k", [30, 100, 300])
+def test_topic_with_fewer_than_k_items_meets_the_recall_target(cluster, base, k):
     activate_version(cluster, base)
     queries = TopicModel(2).draw_groups(base.catalog.vectors[:300:5], 1, 0.1)
-    recall = measure_mean_recall(cluster, base, queries, 100)
-    check_guarantee(recall >= 0.95, f"the recall at k=100 is {recall:.3f}, expected 0.95")
+    recall = measure_mean_recall(cluster, base, queries, k)
+    assert recall >= 0.95, f"the recall is {recall:.3f}, expected 0.95"
 
 
 @pytest.fixture(scope="module")
@@ -153,7 +153,6 @@ def test_small_refresh_of_product_variants_has_few_outliers(measure_refresh_cost
     check_guarantee(row_count < 600, f"a query scans {row_count:.0f} more rows, expected under 600")
 
 
-@mark_known_issue("a few rows with large norms raise the cost of every query under dot")
 def test_rows_with_large_norms_do_not_multiply_the_cost(store):
     random = np.random.default_rng(5)
     projection = np.float32(np.linalg.qr(random.standard_normal((128, 128)))[0][:32])
@@ -174,4 +173,4 @@ def test_rows_with_large_norms_do_not_multiply_the_cost(store):
     ordinary_percent = measure_scanned_percent("ordinary")
     vectors[random.choice(300_000, 300, replace=False)] *= 10
     percent = measure_scanned_percent("scaled")
-    check_guarantee(percent <= 10 * ordinary_percent, f"{percent}% against {ordinary_percent}%")
+    assert percent <= 10 * ordinary_percent

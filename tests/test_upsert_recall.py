@@ -211,7 +211,6 @@ def test_rows_that_a_refresh_shifts_are_found(cluster, activate_base, arrays):
     assert measure_mean_recall(cluster, version, item_ids=range(200)) >= 0.95
 
 
-@mark_known_issue("P4: a full build does not measure a few similar rows on their own")
 def test_shifted_rows_of_a_full_build_are_found(cluster, arrays):
     ids, queries = np.arange(ITEM_COUNT, dtype=np.uint64), arrays["calibration_queries"][:1500]
     catalog = Catalog(
@@ -221,7 +220,28 @@ def test_shifted_rows_of_a_full_build_are_found(cluster, arrays):
     cluster.run_command(
         "rollout", "full", "--force", "--discard-upserts", "--accept-content-change"
     )
-    recall = measure_mean_recall(cluster, version, item_ids=range(200))
+    for k in [K, 30]:
+        assert measure_mean_recall(cluster, version, item_ids=range(200), k=k) >= 0.95
+
+
+@pytest.mark.slow
+@mark_known_issue("P4: a full build does not measure a few similar rows on their own")
+def test_shifted_rows_with_ordinary_norms_are_found(cluster, arrays):
+    vectors, ids = arrays["vectors"].copy(), np.arange(ITEM_COUNT, dtype=np.uint64)
+    mean, offset = vectors.mean(axis=0), np.random.default_rng(2).standard_normal(DIMENSION)
+    rows = vectors[:200] - mean
+    shifted_rows = rows + 0.7 * vectors.std() * offset
+    factors = np.linalg.norm(rows, axis=1) / np.linalg.norm(shifted_rows, axis=1)
+    vectors[:200] = mean + factors[:, None] * shifted_rows
+    catalog = Catalog(vectors, ids, space="scaled", shard_count=SHARD_COUNT)
+    queries = arrays["calibration_queries"][:1500]
+    version = cluster.store.build_version(
+        "scaled", catalog, queries, index="ivf", require_index=True
+    )
+    cluster.run_command(
+        "rollout", "scaled", "--force", "--discard-upserts", "--accept-content-change"
+    )
+    recall = measure_mean_recall(cluster, version, item_ids=range(200), k=100)
     check_guarantee(recall >= 0.95, f"the recall by shifted id is {recall:.3f}, expected 0.95")
 
 

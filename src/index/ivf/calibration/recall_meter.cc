@@ -92,9 +92,9 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
     for (std::string& bytes : plans) {
       SearchQuery& query =
           queries.emplace_back(MakeQuery(query_indexes[first + queries.size()], k));
-      SearchPlan plan =
-          planner.StartQuery(*searched.quantizer, query.vector, parameters,
-                             (searched.depth_factor > 0 ? 1 : kRankingDepthFactor) * hit_count);
+      SearchPlan plan = planner.StartQuery(
+          *searched.quantizer, query.vector, parameters,
+          (searched.depth_factor > 0 ? 1 : kRankingDepthFactor) * hit_count, hit_count);
       if (searched.depth_factor > 0) planner.ChooseLists(searched.depth_factor * hit_count, plan);
       query.plan = bytes = SerializeSearchPlan(plan);
       query.segments = searched.segments;
@@ -147,7 +147,7 @@ std::vector<float> RecallMeter::MeasureDepthFactors(const SearchedSegments& sear
   tbb::parallel_for(size_t{0}, factors.size(), [&](size_t i) {
     if (true_hits_[i].size() < k) return;
     ListPlanner planner;
-    planner.StartQuery(*searched.quantizer, queries_.GetRow(i), parameters, hit_count);
+    planner.StartQuery(*searched.quantizer, queries_.GetRow(i), parameters, hit_count, hit_count);
     factors[i] = planner.PredictHitCount(true_hits_[i][k - 1].score) / hit_count;
   });
   std::ranges::sort(factors);

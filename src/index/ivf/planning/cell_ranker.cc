@@ -20,6 +20,24 @@ constexpr float kNegligibleHitFraction = 0.002F;
 // next of several tight clusters can be as far as the precision of a float allows.
 constexpr int kBucketsPerOctaveLog2 = 5;
 constexpr size_t kBucketCount = 24 << kBucketsPerOctaveLog2;
+// The error of a coarse estimate, per norm of both vectors and over the root of the dimension.
+constexpr float kEstimateError = 0.8F;
+// VerifyRanking allows this part of the hits outside the ranking, or multiplies the scored cells.
+constexpr float kMaxUnrankedHitFraction = 0.01F;
+constexpr size_t kVerificationGrowthFactor = 4;
+
+// Returns the standard deviation of the error of the coarse estimate of `cell`.
+float GetEstimateError(const IvfModel& model, const QueryTerms& query, const CellScores& cell) {
+  // For l2, the terms give the norm of the centroid; see codes.h.
+  const float centroid_factor =
+      model.metric == Metric::kL2
+          ? 2 * std::sqrt(std::max(
+                    query.norm * query.norm + cell.terms.offset - cell.terms.centroid_product,
+                    0.0F))
+          : model.cells[cell.cell].mean;
+  return kEstimateError * query.norm * centroid_factor /
+         std::sqrt(static_cast<float>(model.centroids.dimension));
+}
 
 float PredictHits(InstructionSet instruction_set, const Quantizer& quantizer,
                   std::span<const CellScores> cells, const BandThresholds& bands, float score) {
@@ -86,6 +104,36 @@ void CellRanker::RankCells(const Quantizer& quantizer, const QueryTerms& query, 
   SortCells(cells);
   // Many cells that were not scored are better than the worst of those that were.
   cells.resize(std::min((cells.size() + 1) / kCandidatesPerCell, 2 * count));
+}
+
+bool CellRanker::VerifyRanking(const Quantizer& quantizer, const QueryTerms& query, size_t count,
+                               float hit_count, std::vector<CellScores>& cells) {
+  const IvfModel& model = quantizer.GetModel();
+  const size_t initial_scored_count = scored_cells_.size();
+  while (scored_cells_.size() < model.GetCellCount()) {
+    // The last ranked cell stands for as many unscored ones as are scored.
+    CellScores unscored = cells.back();
+    const float error = GetEstimateError(model, query, unscored);
+    // Cells that are wider than the error have their hits spread evenly, so the scored ones are a
+    // sufficient sample of the others.
+    if (error <= unscored.deviation) break;
+    unscored.deviation = error;
+    const BandThresholds bands(model, query);
+    const float threshold = BisectThreshold(bands, cells, hit_count, [&](float score) {
+      return PredictHits(instruction_set_, quantizer, cells, bands, score);
+    });
+    const float scored_fraction =
+        static_cast<float>(scored_cells_.size()) / static_cast<float>(model.GetCellCount());
+    const float unscored_hit_count =
+        PredictHits(instruction_set_, quantizer, {&unscored, 1}, bands, threshold) *
+        scored_fraction / quantizer.GetCellTable().GetCell(unscored.cell).row_fraction;
+    if (unscored_hit_count <= kMaxUnrankedHitFraction * hit_count) break;
+    RankCells(quantizer, query,
+              kVerificationGrowthFactor * scored_cells_.size() / kCandidatesPerCell, 0, cells);
+  }
+  if (scored_cells_.size() == initial_scored_count) return false;
+  cells.resize(std::min(cells.size(), 2 * count));
+  return true;
 }
 
 void CellRanker::ScoreCells(const Quantizer& quantizer, const QueryTerms& query,

@@ -20,6 +20,10 @@ class CellRanker {
   // out cells that are predicted to have none of the catalog's best that many rows.
   void RankCells(const Quantizer& quantizer, const QueryTerms& query, size_t count, float hit_count,
                  std::vector<CellScores>& cells);
+  // Follows RankCells with the same arguments. Scores more cells while the error of their coarse
+  // estimates may hide some of the catalog's best `hit_count` rows. Returns whether it did.
+  bool VerifyRanking(const Quantizer& quantizer, const QueryTerms& query, size_t count,
+                     float hit_count, std::vector<CellScores>& cells);
 
  private:
   void ScoreCells(const Quantizer& quantizer, const QueryTerms& query,

@@ -76,11 +76,14 @@ class IvfPlanner final : public QueryPlanner {
     };
     const bool opposes_mean_query = OpposesMeanQuery(quantizer_->GetModel().prior, request.vector);
     if (opposes_mean_query && !request.is_item_vector) parameters.miss_tolerance = 0;
-    const float hit_count = HasConditions(request.filter) ? 0 : static_cast<float>(request.k);
+    const auto k = static_cast<float>(request.k);
+    const float hit_count = HasConditions(request.filter) ? 0 : k;
     if (const SplitParameters split = ChooseSplitParameters(request);
         request.node_count > split.min_node_count && parameters.miss_tolerance > 0) {
-      SearchPlan plan = planner.StartQuery(*quantizer_, request.vector, split.search, hit_count);
+      SearchPlan plan = planner.StartQuery(*quantizer_, request.vector, split.search, hit_count, k);
       if (is_in_distribution()) {
+        LimitTolerance(planner, plan.parameters);
+        LimitTolerance(planner, parameters);
         planner.ChooseLists(split.depth_factor * hit_count, plan);
         // For a node that rejects too many rows.
         plan.parameters.miss_tolerance = parameters.miss_tolerance;
@@ -90,7 +93,8 @@ class IvfPlanner final : public QueryPlanner {
       }
     }
     SearchPlan plan = planner.StartQuery(*quantizer_, request.vector, parameters,
-                                         kRankingDepthFactor * hit_count);
+                                         kRankingDepthFactor * hit_count, k);
+    LimitTolerance(planner, plan.parameters);
     if (opposes_mean_query)
       plan.parameters.miss_tolerance *= GetOpposedToleranceFactor(alphas, planner.GetAlpha());
     if (!is_in_distribution()) {
@@ -107,6 +111,14 @@ class IvfPlanner final : public QueryPlanner {
                          calibrated.min_centroid_score);
     }
     return {SerializeSearchPlan(plan)};
+  }
+
+  // Calibration may have measured only queries whose hits are all in a few near cells.
+  void LimitTolerance(const ListPlanner& planner, SearchParameters& parameters) const {
+    if (!planner.HasExtendedRanking()) return;
+    parameters.miss_tolerance =
+        std::min(parameters.miss_tolerance,
+                 kUncalibratedToleranceFactor * parameters_.max_uncalibrated_tolerance);
   }
 
   SplitParameters ChooseSplitParameters(const PlanRequest& request) const {

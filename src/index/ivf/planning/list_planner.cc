@@ -35,14 +35,17 @@ bool IsDistantScore(Metric metric, float score, float reference_score) {
 }
 
 SearchPlan ListPlanner::StartQuery(const Quantizer& quantizer, std::span<const float> vector,
-                                   const SearchParameters& parameters, float hit_count) {
+                                   const SearchParameters& parameters, float hit_count,
+                                   float verified_hit_count) {
   quantizer_ = &quantizer;
   parameters_ = parameters;
   samples_.clear();
   quantizer.GetTransform().TransformQuery(vector, query_);
-  ranker_.RankCells(quantizer, query_,
-                    std::min(parameters.GetRankingSize(), kMaxPlannedRankingSize), hit_count,
-                    cells_);
+  const size_t ranking_size = std::min(parameters.GetRankingSize(), kMaxPlannedRankingSize);
+  ranker_.RankCells(quantizer, query_, ranking_size, hit_count, cells_);
+  has_extended_ranking_ =
+      verified_hit_count > 0 &&
+      ranker_.VerifyRanking(quantizer, query_, ranking_size, verified_hit_count, cells_);
   cells_.resize(std::min(cells_.size(), kMaxPlannedRankingSize));
   parameters_.residual_cosine =
       EstimateResidualCosine(GetInstructionSet(), quantizer, query_, cells_);
@@ -147,6 +150,7 @@ float ListPlanner::PredictScore(float hit_count) {
 }
 
 void ListPlanner::ChooseLists(float hit_count, SearchPlan& plan) {
+  parameters_.miss_tolerance = plan.parameters.miss_tolerance;
   const float threshold = PredictThreshold(hit_count);
   const float density = ChooseDensity(PredictHits(threshold));
   const BandProducts products = bands_.ComputeProducts(threshold);

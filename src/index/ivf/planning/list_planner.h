@@ -21,12 +21,16 @@ bool IsDistantScore(Metric metric, float score, float reference_score);
 class ListPlanner {
  public:
   // Returns the plan with which a node chooses its own lists. The query's hits are among the
-  // catalog's best `hit_count` rows, or 0 if that is unknown. `quantizer` outlives the next calls.
+  // catalog's best `hit_count` rows, or 0 if that is unknown. A positive `verified_hit_count` is
+  // passed to CellRanker::VerifyRanking. `quantizer` outlives the next calls.
   SearchPlan StartQuery(const Quantizer& quantizer, std::span<const float> vector,
-                        const SearchParameters& parameters, float hit_count);
+                        const SearchParameters& parameters, float hit_count,
+                        float verified_hit_count = 0);
 
   // The negative squared distance, or the cosine with what the mean query leaves.
   float GetBestCentroidScore() const;
+  // Some hits are in cells so far from the query that the coarse estimates could not rank them.
+  bool HasExtendedRanking() const { return has_extended_ranking_; }
   float GetAlpha() const { return query_.alpha; }
   // Returns how many rows of the ranked cells are expected to reach `score`.
   float PredictHitCount(float score);
@@ -66,6 +70,7 @@ class ListPlanner {
   QueryTerms query_;
   BandThresholds bands_;
   std::vector<CellScores> cells_;
+  bool has_extended_ranking_ = false;
   // The best of `cells_`, and ever fewer of the others.
   std::vector<CellLists> samples_;
 };

@@ -97,6 +97,8 @@ absl::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantizer& qu
 
 void IvfSearch::StartRounds() {
   progress_ = {.threshold = terms_.ScaleScore(query_.minimum_score)};
+  outlier_ids_.clear();
+  outlier_round_ = work_.round_count + 1;
   outlier_cell_ = CellScores{quantizer_->GetModel().GetOutlierCell()};
   ScoreCentroids(instruction_set_, *quantizer_, terms_, {&*outlier_cell_, 1});
   outlier_cell_->terms.residual_weight *= kOutlierMarginFactor;
@@ -185,21 +187,10 @@ std::optional<SearchResult> IvfSearch::ContinueQuery(uint64_t max_cost) {
 }
 
 void IvfSearch::SelectLists() {
-  if (plan_.is_distant) {
-    // The first round scans only the outlier cell, which identifies that cell's hits.
-    if (outlier_cell_.has_value()) return;
-    if (work_.round_count == 1) {
-      outlier_scores_ = earlier_scores_;
-      // The model predicts none of those hits, and must not be corrected by them.
-      progress_.last_hit_count = 0;
-    }
-  }
   selections_ = selector_.SelectLists(progress_);
-  if (!selections_.empty() || !plan_.is_distant) return;
-  const float threshold = rescorer_.GetThreshold();
-  const size_t outlier_hit_count =
-      std::ranges::count_if(outlier_scores_, [&](float score) { return score >= threshold; });
-  if (2 * outlier_hit_count > rescorer_.GetHits().size()) return;
+  if (!selections_.empty() || !plan_.is_distant || outlier_cell_.has_value()) return;
+  // Most of the hits are in the outlier cell.
+  if (2 * earlier_scores_.size() < rescorer_.GetHits().size()) return;
   plan_.parameters.miss_tolerance = 0;
   selections_ = selector_.SelectLists(progress_);
 }
@@ -312,6 +303,9 @@ SortKey IvfSearch::FindKeyAtRank(size_t rank) {
 
 void IvfSearch::RescoreRows(std::span<const uint32_t> rows) {
   rows_.ResolveRows(rows, references_);
+  for (size_t i = 0; i < rows.size() && work_.round_count <= outlier_round_; ++i) {
+    if (rows_.IsInOutlierCell(rows[i])) outlier_ids_.push_back(references_[i].GetId());
+  }
   rescorer_.RescoreRows(references_);
   rescorer_.SelectBestHits();
   work_.rescored_row_count += references_.size();
@@ -321,8 +315,12 @@ void IvfSearch::RescoreRows(std::span<const uint32_t> rows) {
 void IvfSearch::UpdateProgress() {
   const std::span<const Hit> hits = rescorer_.GetHits();
   const float threshold = rescorer_.GetThreshold();
-  scores_.resize(hits.size());
-  std::ranges::transform(hits, scores_.begin(), &Hit::score);
+  // The model predicts no hit of the outlier cell, and those say nothing about the other lists.
+  std::ranges::sort(outlier_ids_);
+  scores_.clear();
+  for (const Hit& hit : hits) {
+    if (!std::ranges::binary_search(outlier_ids_, hit.id)) scores_.push_back(hit.score);
+  }
   const auto count_last_hits = [&](float min_score) {
     const auto reaches = [&](float score) { return score >= min_score; };
     return static_cast<float>(std::max<ptrdiff_t>(

@@ -45,6 +45,9 @@ constexpr float kMinCorrection = 0.8F;
 // many standard deviations (journal/bug-rebuild-recall-of-small-clusters.md).
 constexpr float kMaxExplainedHitFactor = 8;
 constexpr float kMinExcessDeviationCount = 3;
+// Such hits are a sample of rows that may be in any list, so more than this many count even if a
+// search may miss as many.
+constexpr float kMaxIgnoredHitCount = 2;
 // Further such hits may be in any band of the best cells, so the next round scans this many whole.
 constexpr size_t kWholeCellCount = 8;
 // A filter that leaves less of the predicted hits, for its passing fraction, has removed the best.
@@ -120,10 +123,12 @@ void ListSelector::StartQuery(const Quantizer& quantizer, const QueryTerms& quer
     cells_.resize(plan.best_cells.size());
     for (size_t i = 0; i < cells_.size(); ++i) cells_[i].cell = plan.best_cells[i];
   } else {
-    const float hit_count = required_hit_count_ * quantizer.GetModel().row_count /
-                            unbinned_row_count_ / rows.GetNamedFraction();
+    const float catalog_factor =
+        quantizer.GetModel().row_count / unbinned_row_count_ / rows.GetNamedFraction();
     ranker_.RankCells(quantizer, query, plan.parameters.GetRankingSize(),
-                      rows.HasFilter() ? 0 : 2 * hit_count, cells_);
+                      rows.HasFilter() ? 0 : 2 * required_hit_count_ * catalog_factor, cells_);
+    ranker_.VerifyRanking(quantizer, query, plan.parameters.GetRankingSize(),
+                          limit_ * catalog_factor, cells_);
     residual_cosine_ = EstimateResidualCosine(instruction_set_, quantizer, query, cells_);
   }
   // The planner does not know that a long blocklist acts as a filter.
@@ -259,7 +264,8 @@ bool ListSelector::LacksBestRows(const Prediction& prediction,
 }
 
 bool ListSelector::HasUnexplainedHits(const SearchProgress& progress) {
-  const float allowed_count = plan_->parameters.miss_tolerance * progress.hit_count;
+  const float allowed_count =
+      std::min(plan_->parameters.miss_tolerance * progress.hit_count, kMaxIgnoredHitCount);
   return std::ranges::any_of(progress.levels, [&](const SearchProgress::HitLevel& level) {
     if (level.last_hit_count <= allowed_count) return false;
     const float max_count = kMaxExplainedHitFactor * PredictHits(level.score).last_hit_count;

@@ -16,7 +16,7 @@ namespace lockstep::index {
 struct SearchProgress {
   // No row with a lower score can be a hit; the lowest float until that is known.
   float threshold = 0;
-  // The hits that reach it, and those of them that the last round found.
+  // The hits that reach it, and those of them that the last round found outside the outlier cell.
   float hit_count = 0;
   float last_hit_count = 0;
   // The part of the best rows that the query's exclusions leave.
@@ -95,8 +95,8 @@ class ListSelector {
   bool IsTailLarge(float hit_count) const;
   // Returns whether a filter or exclusions have removed most of the best rows.
   bool LacksBestRows(const Prediction& prediction, const SearchProgress& progress) const;
-  // Returns whether the last round found hits that the model does not explain, and more of them
-  // than a search may miss. Overwrites the bins' probabilities.
+  // Returns whether the last round found hits that the model does not explain.
+  // Overwrites the bins' probabilities.
   bool HasUnexplainedHits(const SearchProgress& progress);
   // Returns the factor by which the unscanned lists are expected to exceed their predicted hits.
   float EstimateCorrection(const Prediction& prediction, const SearchProgress& progress) const;

@@ -25,6 +25,7 @@ constexpr size_t kSampledWordCount = 32;
 
 void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   dimension_ = model.centroids.dimension;
+  outlier_cell_ = model.GetOutlierCell();
   has_conditions_ = HasConditions(query.filter);
   masked_fraction_ = static_cast<float>(query.blocked_ids.size()) / model.row_count;
   masked_ids_ = masked_fraction_ >= kMinMaskedFraction ? query.blocked_id_set : nullptr;
@@ -177,6 +178,12 @@ RowReference RowSet::ResolveRow(const Table& table, uint32_t table_row) const {
   constexpr uint32_t kRowCount = MergedLists::kMaxSegmentRowCount;
   const uint32_t source = table.merged->GetRowSources()[table_row];
   return {segments_[table.first_segment + source / kRowCount], source % kRowCount};
+}
+
+bool RowSet::IsInOutlierCell(uint32_t row) const {
+  const Table& table = FindTable(row);
+  const uint32_t* const offsets = table.lists->FindOffsets(outlier_cell_);
+  return offsets != nullptr && row - table.first_row >= offsets[0];
 }
 
 void RowSet::ResolveRows(std::span<const uint32_t> rows,

@@ -62,6 +62,7 @@ class RowSet {
   // For CodeScanner::RefineRows.
   std::span<const uint8_t* const> GetFineCodePages() const { return page_codes_; }
   void ResolveRows(std::span<const uint32_t> rows, std::vector<RowReference>& references) const;
+  bool IsInOutlierCell(uint32_t row) const;
 
  private:
   RowRange MakeRange(const Table& table, uint32_t begin, uint32_t end, CellTerms cell) const {
@@ -81,6 +82,7 @@ class RowSet {
   uint32_t ClearBlockedRows(const Table& table, uint32_t block, uint32_t row_mask) const;
 
   size_t dimension_ = 0;
+  uint32_t outlier_cell_ = 0;
   // Later elements only keep their memory.
   std::vector<Table> tables_;
   size_t table_count_ = 0;

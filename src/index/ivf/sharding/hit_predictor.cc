@@ -145,6 +145,7 @@ std::string HitPredictor::CompleteRanking(float hit_count, CellRanker& ranker,
     const size_t count = kRankingGrowthFactor * scores.cells.size();
     if (count > kMaxPlannedRankingSize) break;
     ranker.RankCells(*quantizer_, scores.terms, count, 0, scores.cells);
+    ranker.VerifyRanking(*quantizer_, scores.terms, count, hit_count, scores.cells);
     FitCells(scores);
     if (scores.cells.size() <= hits.size()) break;
   }
