@@ -196,3 +196,16 @@ def test_batch_keeps_a_retired_version_with_a_delta_on_a_shared_segment(store, s
             node.inject_faults()
         versions = {answer.version for answer in batch.result()}
     assert versions == {"u1"}
+
+
+def test_rollback_from_an_empty_name_withdraws_nothing(store, cluster):
+    for name in ("v1", "v2"):
+        store.build_version(name, CATALOG)
+        cluster.run_command("rollout", name)
+    assert "is empty" in run_refused_command(cluster, "rollback", "--from", "", "--past-upserts")
+    with (
+        lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file)) as admin,
+        pytest.raises(ValueError, match="is empty"),
+    ):
+        admin.roll_back(from_version="", past_upserts=True)
+    assert get_active_version(cluster) == "v2"

@@ -69,6 +69,8 @@ class FakeRouter:
             context.abort(grpc.StatusCode.UNAVAILABLE, "not active yet")
         if space not in (info.active.space, info.previous.space):
             context.abort(grpc.StatusCode.FAILED_PRECONDITION, "not resident")
+        if len(request.vectors[0].values) > 1:
+            context.abort(grpc.StatusCode.INVALID_ARGUMENT, "wrong dimension")
         return search_pb2.SearchResponse(epoch=info.epoch, space=space).SerializeToString()
 
 
@@ -118,6 +120,28 @@ def test_encoder_leaves_a_space_that_is_no_longer_served(routers, client, next_v
     for router in routers:
         router.set_epoch(2, active="b", **next_version)
     assert client.encode_and_search("", 1, encoders=ENCODERS).space == "b"
+
+
+def raise_connection_error(_query):
+    raise ConnectionError
+
+
+@pytest.mark.parametrize(
+    ("encoder", "error_type"),
+    [
+        (raise_connection_error, ConnectionError),
+        (lambda _: "text", (TypeError, ValueError)),
+        (lambda _: [1.0, 2.0], lockstep.InvalidArgumentError),
+    ],
+    ids=["exception", "no_vector", "wrong_dimension"],
+)
+def test_client_with_a_failing_encoder_follows_the_rollback(routers, client, encoder, error_type):
+    encoders = ENCODERS | {"a": encoder}
+    with pytest.raises(error_type) as failure:
+        client.encode_and_search("", 1, encoders=encoders)
+    for router in routers:
+        router.set_epoch(2, active="b", previous="a")
+    assert client.encode_and_search("", 1, encoders=encoders).space == "b", failure
 
 
 def test_failed_hedge_does_not_end_the_running_attempt(routers):

@@ -312,6 +312,8 @@ def roll_back(
 ) -> Operation[Rollout]:
     """Acts like `lockstep rollback`. With from_version, it refuses unless that one is active."""
     if past_upserts:
+        if from_version == "":
+            raise ValueError("from_version is empty; expected the name of the active version")
         rollout_id = yield from session._send_version_command(
             "RollbackPastUpserts", from_version or "", discard_upserts
         )

@@ -69,6 +69,7 @@ async def _run_operation(connection: Connection, operation: Operation[Result]) -
     finally:
         for rpc in running_calls:
             rpc.cancel()
+        operation.close()
 
 
 def make_async(

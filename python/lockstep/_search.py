@@ -15,7 +15,7 @@ from lockstep._connection import Connection, FilePath
 from lockstep._hedging import SILENCE_FRACTION, ReplyFilter, RouterPool, get_outcome
 from lockstep._messages import Vectors
 from lockstep._operation import Call, Invoke, Operation, Reply, Wait
-from lockstep.errors import LockstepError, make_error
+from lockstep.errors import InvalidArgumentError, LockstepError, make_error
 from lockstep.types import Answer, EpochInfo, GroupLimit, TagFilter
 
 SERVICE = "/lockstep.v1.SearchService/"
@@ -283,7 +283,8 @@ def encode_and_search(
     """Encodes query with the encoder of the active space, else of the previous one, and searches.
 
     encoders maps each space to a function from a query to a vector; AsyncClient also accepts
-    coroutine functions. The client follows an activation as soon as one answer has shown it.
+    coroutine functions. The client follows an activation as soon as one answer has shown it,
+    or an encoder has failed.
     timeout_s covers all calls to routers, and not the time in the encoder.
     """
     if not isinstance(encoders, Mapping):
@@ -315,16 +316,25 @@ def encode_and_search(
             space = cast(str, _choose_space(epoch_info, encoders))
         if space != encoded_space:
             start_time = time.monotonic()
-            vector = yield Invoke(functools.partial(encoders[space], query))
+            try:
+                vector = yield Invoke(functools.partial(encoders[space], query))
+                vectors = _messages.convert_vectors(vector, space, axis_count=1)
+            except BaseException:
+                # A failing encoder gets no answer that could show the rollback of its space.
+                session._epoch_info = None
+                raise
             deadline += time.monotonic() - start_time
             del request.vectors[:]
-            _messages.add_vectors(request, _messages.convert_vectors(vector, space, axis_count=1))
+            _messages.add_vectors(request, vectors)
             encoded_space = space
         request.min_epoch = session.min_epoch
         request.timeout_ms = math.ceil(1000 * get_remaining_s())
         try:
             is_retry = bool(polled_addresses)
             return (yield from session._send_request(request, interrupt_at_refusal, is_retry))
+        except InvalidArgumentError:
+            session._epoch_info = None
+            raise
         except _RefusedSearchError as refusal:
             address = refusal.address
             polled_addresses.add(address)

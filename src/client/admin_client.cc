@@ -212,6 +212,11 @@ absl::StatusOr<uint64_t> AdminClient::AbortRollout(const std::optional<std::stri
 
 absl::StatusOr<uint64_t> AdminClient::StartRollbackPastUpserts(
     const std::optional<std::string>& from_version, bool discards_upserts) {
+  // The request cannot tell an empty name from none, which would skip the guard.
+  if (from_version == "") {
+    return absl::InvalidArgumentError(
+        "the version to withdraw is empty; expected the name of the active version");
+  }
   return SendVersionCommand(&Stub::RollbackPastUpserts, from_version.value_or(""),
                             discards_upserts);
 }
