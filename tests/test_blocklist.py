@@ -166,3 +166,11 @@ def test_entry_blocks_exactly_its_id_in_every_type_of_version(
     assert find_omitted_ids("model-b", strings) == {*strings[1:3], "-5", *bracketed_ids}
     cluster.run_command("rollout", "integers", "--accept-content-change")
     assert find_omitted_ids("model-a", integers) == set(strings[1:3])
+
+
+def test_list_fails_if_its_output_cannot_be_written(cluster):
+    cluster.run_command("blocklist", "add", 7)
+    with open("/dev/full", "w") as output:
+        command = cluster.start_command("blocklist", "list", stdout=output)
+        assert "No space left" in command.communicate(timeout=180)[1]
+    assert command.returncode == 1

@@ -87,7 +87,10 @@ int RunProgram(int argument_count, char** arguments) {
     }
     if (program.get_subcommands().empty()) throw CLI::RequiredError::Subcommand(1);
     const std::string name = program.get_subcommands().front()->get_name();
-    const absl::Status status = runners.at(name)();
+    absl::Status status = runners.at(name)();
+    if (std::fflush(stdout) != 0) {
+      status.Update(absl::ErrnoToStatus(errno, "cannot write to standard output"));
+    }
     if (status.ok()) return EXIT_SUCCESS;
     fmt::print(stderr, "lockstep {}: {}\n", name, status);
     return absl::IsAborted(status) ? EX_TEMPFAIL : EXIT_FAILURE;

@@ -61,10 +61,14 @@ absl::StatusOr<NpyHeader> ParseDictionary(const std::string& dictionary) {
 absl::StatusOr<NpyHeader> ReadNpyHeader(const File& file) {
   const std::string path = file.GetPath().string();
   std::array<unsigned char, 12> preamble{};
-  LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(0, std::as_writable_bytes(std::span(preamble))));
-  if (std::memcmp(preamble.data(), kMagic.data(), kMagic.size()) != 0) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());
+  const auto preamble_bytes = std::as_writable_bytes(std::span(preamble));
+  const size_t magic_size = std::min<uint64_t>(file_size, kMagic.size());
+  LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(0, preamble_bytes.first(magic_size)));
+  if (std::memcmp(preamble.data(), kMagic.data(), magic_size) != 0) {
     return absl::InvalidArgumentError(fmt::format("{} is not a .npy file: wrong magic", path));
   }
+  LOCKSTEP_RETURN_IF_ERROR(file.ReadAt(0, preamble_bytes));
   const unsigned major_version = preamble[6];
   if (major_version < 1 || major_version > 3) {
     return absl::InvalidArgumentError(

@@ -52,6 +52,7 @@ TEST_F(VectorFileTest, RefusesFvecsRowsOfAnotherDimension) {
 
 TEST_F(VectorFileTest, RefusesOtherFormats) {
   EXPECT_THAT(ReadBytesAs("a.npy", "version https://git-lfs"), IsInvalid("not a .npy file"));
+  EXPECT_THAT(ReadBytesAs("a.npy", "7\n8\n"), IsInvalid("not a .npy file"));
   EXPECT_THAT(ReadBytesAs("a.csv", "1,2"), IsInvalid("expected .npy, .fvecs"));
   EXPECT_THAT(ReadBytesAs("a.npy", FormatNpyHeader("|O", std::array<uint64_t, 1>{1})),
               IsInvalid("dtype \"|O\""));
