@@ -10,6 +10,6 @@ omits entries that it cannot `stat`. Arrow verifies checksums only on request.
 every other entry, so that an unreadable one is an error. A skipped directory other than `_temporary` gives a warning.
 Page checksums are verified.
 
-**Cost.** pyarrow 13 instead of 12, and a CRC of each page that has one.
+**Cost.** pyarrow 15 instead of 12, and a CRC of each page that has one.
 
 **Tests.** The last five of `tests/test_python_parquet.py`, from `test_repeated_source_flag_reads_each_source` on.

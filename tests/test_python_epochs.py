@@ -182,3 +182,10 @@ def test_watch_epoch_leaves_a_stale_router(routers, client):
     routers[2].set_epoch(2, active="b")
     thread.join(TIMEOUT_S)
     assert [(change.epoch, change.active.space) for change in received] == [(2, "b")] * 2
+
+
+def test_response_above_64_mib_is_received(routers):
+    """A blocklist of string ids can be that large, and the admin client has the same channels."""
+    routers[0].set_epoch(1, active="a" * (33 << 20))
+    with lockstep.Client([routers[0].address], timeout_s=TIMEOUT_S) as client:
+        assert len(client.get_epoch().active.version) == 33 << 20

@@ -283,6 +283,16 @@ def run_parquet_command(store, *arguments):
     )
 
 
+def test_upsert_without_rows_applies_the_deletions_of_a_config_file(tmp_path, store):
+    source = write_parts(tmp_path / "all", {"id": [1, 2]})
+    parquet.build_version_from_parquet(store.uri, "base", "a", source, binary=BINARY)
+    np.save(tmp_path / "sold.npy", [1])
+    (tmp_path / "job.toml").write_text(f'delete-ids = "{tmp_path}/sold.npy"')
+    flags = ["--upsert", "--base=base", f"--config={tmp_path}/job.toml"]
+    result = run_parquet_command(store, "--source", write_parts(tmp_path / "empty"), *flags)
+    assert "1 deleted" in result.stdout, result.stderr
+
+
 def test_repeated_source_flag_reads_each_source(tmp_path, store):
     source = write_parts(tmp_path / "first", {}, {})
     second_part = (source / "part-1.parquet").rename(tmp_path / "second.parquet")

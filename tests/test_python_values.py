@@ -132,6 +132,7 @@ def test_decimal_string_blocks_an_integer_id(store, start_cluster, item_id):
     with lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file)) as admin:
         admin.roll_out("v1")
         admin.block_ids([str(item_id)])
+        assert admin.list_blocked_ids().tolist() == [item_id % 2**64]
         with pytest.raises(ValueError, match="ids holds string ids"):
             admin.block_ids([str(2**64)])
     assert list(cluster.search(np.ones(1, np.float32), space=SPACE).ids) == [1]

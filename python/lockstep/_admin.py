@@ -353,7 +353,8 @@ def _list_blocklist(session: AdminSession) -> Operation[admin_pb2.ListBlocklistR
 def list_blocked_ids(session: AdminSession) -> Operation[NDArray[np.uint64]]:
     """Returns the blocked integers in ascending order. view(np.int64) gives signed ids."""
     response = yield from _list_blocklist(session)
-    return np.fromiter(response.ids, dtype=np.uint64, count=len(response.ids))
+    decimal_ids = [int(text) % 2**64 for text in response.string_ids if _is_integer_id(text)]
+    return np.unique(np.array([*response.ids, *decimal_ids], dtype=np.uint64))
 
 
 def list_blocked_string_ids(session: AdminSession) -> Operation[list[str]]:

@@ -98,6 +98,7 @@ def _run_operation(connection: BlockingConnection, operation: Operation[Result])
     finally:
         for future in running_calls:
             future.cancel()
+        operation.close()
         connection._end_reconnections()
 
 

@@ -14,7 +14,8 @@ from lockstep.errors import LockstepError, make_error
 FilePath = str | os.PathLike[str]
 
 _CHANNEL_OPTIONS = (
-    ("grpc.max_receive_message_length", 64 << 20),
+    # A blocklist of string ids can have 256 MB.
+    ("grpc.max_receive_message_length", -1),
     ("grpc.enable_http_proxy", 0),
     ("grpc.use_local_subchannel_pool", 1),
     # A restarted server is used again within a second.

@@ -99,7 +99,9 @@ def _convert_columns(
         paths = conversion.paths
         if not parts:
             # The builder needs one input, and this one changes nothing.
-            paths["delete_ids"] = conversion.add_column(writers.write_integers, id_column, ".npy")
+            paths["ids"] = conversion.add_column(writers.write_integers, id_column, ".npy")
+            paths["tags"] = conversion.add_path(".txt", [])
+            paths["tags"].touch()
             conversion.write_files()
             yield conversion
             return
@@ -165,10 +167,6 @@ def build_version_from_parquet(
         source, vector_column, id_column, shard_column, *name_lists, is_upsert=is_upsert
     ) as files:
         inputs: dict[str, Any] = files.paths
-        if build_options.get("delete_ids") is None:
-            build_options.pop("delete_ids", None)
-        else:
-            inputs.pop("delete_ids", None)
         return build_version(
             store,
             version,
@@ -222,8 +220,6 @@ def run_command() -> None:
             flags.attribute_column,
             is_upsert=bool({"--upsert", "--upsert=true"} & {*build_arguments}),
         ) as files:
-            if any(argument.startswith("--delete-ids") for argument in build_arguments):
-                files.paths.pop("delete_ids", None)
             for name, path in files.paths.items():
                 build_arguments.append(f"--{name.replace('_', '-')}={path}")
             build_arguments += [f"--tag-field={field}" for field in files.tag_fields]

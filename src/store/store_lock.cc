@@ -118,7 +118,8 @@ class LockHolder final : public LockedStore {
     for (const ObjectInfo& lock : locks) {
       if (lock_time_ - lock.modification_time > timeout_) {
         LOCKSTEP_RETURN_IF_ERROR(store_.DeleteObject(lock.key));
-      } else if (!lock.key.starts_with(GetRolePrefix(role_))) {
+      } else if (role_ == LockRole::kBuild ? !lock.key.starts_with(GetRolePrefix(role_))
+                                           : lock.key != key_) {
         return absl::AbortedError(
             fmt::format("store {} is in use by {}; the lock of a killed process expires after {}",
                         GetUri(), lock.key, FormatDuration(timeout_)));

@@ -1,5 +1,6 @@
 // Keeps builds and garbage collection apart. Any number of builds may run together, but none while
-// a collector deletes: it could delete a blob that a build has just reused.
+// a collector deletes: it could delete a blob that a build has just reused. Nor may a second
+// collector, which would take the blobs of a name that the first is about to restore for orphans.
 //
 // A process first writes an object below locks/ and then lists the others. Listings are strongly
 // consistent, so of two processes that start together, at least one sees the other. A holder
@@ -29,7 +30,7 @@ class LockedStore : public Store {
   virtual std::string GetLockKey() const = 0;
 };
 
-// A build waits for running collectors. A collector fails with ABORTED if a build is running.
+// A build waits for running collectors. A collector fails with ABORTED if any other holder runs.
 // `store` must outlive the result. All processes must use the same `timeout`.
 absl::StatusOr<std::unique_ptr<LockedStore>> LockStore(Store& store, LockRole role,
                                                        Duration timeout = kDefaultLockTimeout);

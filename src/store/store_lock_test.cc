@@ -25,6 +25,14 @@ TEST(StoreLockTest, BuildsShareTheStoreAndExcludeCollectors) {
   EXPECT_THAT(store->ListObjects("locks/").value(), ::testing::IsEmpty());
 }
 
+TEST(StoreLockTest, CollectorExcludesAnotherCollector) {
+  const TestStore store;
+  const auto collector = LockStore(*store, LockRole::kCollector);
+  ASSERT_OK(collector);
+  EXPECT_THAT(LockStore(*store, LockRole::kCollector),
+              HasError(StatusCode::kAborted, "in use by locks/gc-"));
+}
+
 TEST(StoreLockTest, BuildWaitsForACollector) {
   const TestStore store;
   auto collector = LockStore(*store, LockRole::kCollector).value();
