@@ -8,3 +8,6 @@
 - **Fix:** A member that is a string or a number stands for its value. Arrow tags are converted to lists, and a null row
   has no tags.
 - **Test:** the `enum` and `arrow_tags` tests of `tests/test_python_build.py`.
+
+A tester of the clients found the same fault in the column names of `build_version_from_parquet`, which gave the tags
+`Column.COLOR=red`. They are converted too (`test_enum_members_name_columns_by_their_values`).

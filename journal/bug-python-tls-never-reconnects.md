@@ -5,6 +5,7 @@
   10 s. `AdminClient` had it too, and so did 0.2.0. The asyncio clients did not.
 - **Cause:** Calls fail at once on a broken channel, so no thread polled it. gRPC's backup poller takes one step of a
   handshake every 5 s, and the server closes a connection that takes 15 s.
-- **Fix:** After `UNAVAILABLE`, the client keeps a health check with `wait_for_ready` pending on that channel.
+- **Fix:** After `UNAVAILABLE`, the client keeps a health check with `wait_for_ready` pending on that channel. A
+  tester of the clients then found the same silence in `watch_epoch`, whose failed stream now starts that check too.
 - **Cost:** One pending call and grpcio's polling thread for each unreachable server.
 - **Test:** `tests/test_python_reconnection.py`.

@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import enum
 import json
 import os
 import subprocess
@@ -271,6 +272,15 @@ def test_upsert_without_rows_equals_its_base(store, tmp_path, ids):
         store.uri, "v4", "a", empty_source, delete_ids=ids[:1], **options
     )
     assert "0 added, 0 replaced, 1 deleted" in summary
+
+
+def test_enum_members_name_columns_by_their_values(store, tmp_path):
+    source = write_parts(tmp_path / "all", {"color": ["red", "blue"], "price": [1.5, 2.5]})
+    names = enum.Enum("Column", {"COLOR": "color", "PRICE": "price"}, type=str)
+    options = {"prefixed_tag_columns": [names.COLOR], "attribute_columns": names.PRICE}
+    parquet.build_version_from_parquet(store.uri, "v1", "a", source, binary=BINARY, **options)
+    manifest = (store.path / "versions/v1.json").read_text()
+    assert "Column." not in manifest and '"price"' in manifest
 
 
 def run_parquet_command(store, *arguments):

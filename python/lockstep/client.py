@@ -37,16 +37,16 @@ class _EpochWatch:
     def __init__(self, session: _search.SearchSession) -> None:
         self._session = session
         self._addresses = itertools.cycle(session._addresses)
-        self._address = ""
+        self.address = ""
         self._channel: Any = None
         self._stream_epoch = -1
         self._latest: EpochInfo | None = None
 
     def open_next_stream(self) -> Any:
-        self._address = next(self._addresses)
-        self._channel = self._session._get_channel(self._address)
+        self.address = next(self._addresses)
+        self._channel = self._session._get_channel(self.address)
         self._stream_epoch = -1
-        return _open_epoch_stream(self._session, self._address)
+        return _open_epoch_stream(self._session, self.address)
 
     def parse_change(self, payload: bytes) -> EpochInfo | None:
         """Returns None for a repetition, and for an epoch below the client's min_epoch."""
@@ -75,8 +75,8 @@ class _EpochWatch:
         return self._stream_epoch < self._session.min_epoch
 
     def raise_if_permanent(self, rpc_error: Any) -> None:
-        error = convert_rpc_error(self._address, rpc_error)
-        is_closed = self._session._channels.get(self._address) is not self._channel
+        error = convert_rpc_error(self.address, rpc_error)
+        is_closed = self._session._channels.get(self.address) is not self._channel
         if error.code not in FAILOVER_CODES or is_closed:
             raise error from None
 
@@ -136,6 +136,7 @@ class Client(_search.SearchSession, BlockingConnection):
             yield watch.parse_change(event)
         if event is not None:
             watch.raise_if_permanent(event)
+            self._start_reconnection(watch.address)
 
     @functools.cached_property
     def _idle_streams(self) -> dict[str, Any]:

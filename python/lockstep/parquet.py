@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from lockstep import _parquet_columns as writers
+from lockstep._arrays import convert_enum_member
 from lockstep._connection import FilePath
 from lockstep._parquet_parts import Part, list_parts, locate_row
 from lockstep.build import build_version, run_build
@@ -76,7 +77,7 @@ class _Conversion:
 
 
 def _list_names(columns: str | Sequence[str] | None) -> list[str]:
-    return [columns] if isinstance(columns, str) else list(columns or [])
+    return list(map(convert_enum_member, [columns] if isinstance(columns, str) else columns or []))
 
 
 @contextlib.contextmanager
