@@ -4,14 +4,18 @@ import os
 import shutil
 import time
 
+import lockstep
 import pytest
 from harness import wait_until
 from harness.backups import ControlStateBackup
+from harness.binary import BINARY
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import (
     BUSY_EXIT_STATUS,
     CATALOG,
     is_item_returned,
     restart_processes,
+    run_until_not_busy,
 )
 
 pytestmark = pytest.mark.slow
@@ -231,3 +235,55 @@ def test_restart_before_the_merge_keeps_a_large_lost_list(start_serving_cluster,
     holder.terminate()
     restart_processes([holder, *cluster.controllers])
     wait_until(lambda: list_blocked_ids(cluster) == {"1", "3", *lost_ids}, "the merged list")
+
+
+@pytest.mark.parametrize(
+    ("id_prefix", "lost_action", "has_lost_term"),
+    [
+        ("S", "add", False),
+        ("S", "add", True),
+        ("", "remove", False),
+        pytest.param("", "remove", True, marks=mark_known_issue("it looks like a later removal")),
+    ],
+)
+def test_nodes_filter_for_a_router_that_was_paused_through_a_restore(
+    store, start_cluster, tmp_path, id_prefix, lost_action, has_lost_term
+):
+    ids = [f"{id_prefix}{row}" if id_prefix else row for row in range(len(CATALOG.ids))]
+    lockstep.build_version(store.uri, "v1", CATALOG.space, CATALOG.vectors, ids=ids, binary=BINARY)
+    lockstep.build_version(
+        store.uri, "u1", base="v1", upsert=True, delete_ids=ids[6:7], binary=BINARY
+    )
+    cluster = start_cluster(routers=2)
+    first, late = cluster.routers
+    (controller,) = cluster.controllers
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    cluster.run_command("blocklist", "add", ids[1])
+    backup = ControlStateBackup(cluster, tmp_path)
+    cluster.nodes[0].pause()
+    shutil.copytree(cluster.nodes[0].data_directory, tmp_path / "stale-disk")
+    cluster.nodes[0].resume()
+    if has_lost_term:
+        controller.restart()
+    # With its higher epoch, the late router adopts no table of the restored cluster.
+    cluster.run_command("rollout", "u1")
+    cluster.run_command("blocklist", lost_action, ids[2 if lost_action == "add" else 1])
+    late.pause()
+    backup.restore_state(spared_processes=[late])
+    for process in [*cluster.nodes, first]:
+        process.erase_data()
+    shutil.copytree(tmp_path / "stale-disk", cluster.nodes[0].data_directory)
+    restart_processes([*cluster.etcd_members, controller, *cluster.nodes, first])
+    wait_until(lambda: cluster.try_search(CATALOG.vectors[3], 10, first), "an answer")
+    run_until_not_busy(cluster, "blocklist", "add", ids[3])
+    controller.kill()
+    late.resume()
+
+    def search_late_router():
+        request = {"vectors": [{"space": CATALOG.space, "values": CATALOG.vectors[3].tolist()}]}
+        response = late.request_http("POST", "/v1/search", json=request | {"k": 10})
+        check_guarantee(f'"{ids[3]}"' not in response.text, "the blocked item is returned")
+        return response.ok
+
+    for _ in range(20):
+        wait_until(search_late_router, "an answer of the late router")

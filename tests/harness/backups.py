@@ -19,10 +19,11 @@ class ControlStateBackup:
         temporary_files = shutil.ignore_patterns("*write-probe*", ".*")
         shutil.copytree(cluster.store.path, self._store_path, ignore=temporary_files)
 
-    def restore_state(self):
-        """Kills every process, and restores etcd and the store."""
+    def restore_state(self, spared_processes=()):
+        """Kills every other process, and restores etcd and the store."""
         for process in self._cluster.processes.values():
-            process.kill()
+            if process not in spared_processes:
+                process.kill()
         (etcd,) = self._cluster.etcd_members
         etcd.erase_data()
         restore_etcd_member(etcd, self._snapshot_path)

@@ -64,7 +64,22 @@ bool Blocklist::BlocksStringId(std::string_view string_id) const {
 
 const Blocklist& Blocklist::SelectForQuery(const internal::SubQuery& query) const {
   static const Blocklist kEmpty;
-  return query.blocklist_removal_count() > record_.removal_count() ? kEmpty : *this;
+  if (query.blocklist_removal_count() <= record_.removal_count()) return *this;
+  // The router's changes after the end of a term were lost in a restore.
+  const bool is_lost = std::ranges::any_of(record_.history().terms(), [&](const auto& term) {
+    return term.id() == query.blocklist_term_id() && term.id() != GetLastTermId(record_) &&
+           term.last_sequence() < query.blocklist_sequence();
+  });
+  return is_lost ? *this : kEmpty;
+}
+
+bool Blocklist::IsLoadedByRouter(const internal::SubQuery& query) const {
+  return query.blocklist_sequence() >= record_.sequence() &&
+         (query.blocklist_term_id() == 0 || query.blocklist_term_id() == GetLastTermId(record_));
+}
+
+uint64_t GetLastTermId(const internal::BlocklistRecord& record) {
+  return record.history().terms().empty() ? 0 : record.history().terms().rbegin()->id();
 }
 
 std::optional<uint64_t> ParseDecimalId(std::string_view text) {

@@ -61,6 +61,8 @@ class Blocklist {
   // Returns the list that a node with this one applies to `query`. That is the empty list if the
   // router has loaded a removal that this one lacks: the router then filters with its newer list.
   const Blocklist& SelectForQuery(const internal::SubQuery& query) const;
+  // Returns whether the router of `query` is known to have this list or a later one.
+  bool IsLoadedByRouter(const internal::SubQuery& query) const;
 
  private:
   internal::BlocklistRecord record_;
@@ -78,6 +80,9 @@ using BlocklistPointer = std::shared_ptr<const Blocklist>;
 std::optional<uint64_t> ParseDecimalId(std::string_view text);
 // Adds to the removals of `request` the other entries that block the same ids.
 void ExpandRemovals(v1::UpdateBlocklistRequest& request);
+
+// Returns the id of the term of the latest change, or 0 without a history.
+uint64_t GetLastTermId(const internal::BlocklistRecord& record);
 
 internal::BlocklistRecord GetBlocklistRecord(const internal::RoutingTable& table);
 void SetBlocklistRecord(const internal::BlocklistRecord& record, internal::RoutingTable& table);

@@ -109,6 +109,25 @@ TEST(BlocklistSelectionTest, NodeAppliesItsListUnlessTheRouterHasLoadedALaterRem
   }
 }
 
+TEST(BlocklistSelectionTest, NodeDistinguishesALostListFromALaterOne) {
+  constexpr uint64_t kTermBeforeRestore = 7;
+  constexpr uint64_t kTermAfterRestore = 8;
+  constexpr uint64_t kNextTerm = 9;
+  internal::BlocklistRecord record;
+  record.set_sequence(2);
+  RecordBlocklistChange(kTermBeforeRestore, 1, *record.mutable_history());
+  RecordBlocklistChange(kTermAfterRestore, 2, *record.mutable_history());
+  const Blocklist list({{5}}, record);
+  for (const uint64_t term_id : {kTermBeforeRestore, kTermAfterRestore, kNextTerm}) {
+    internal::SubQuery query;
+    query.set_blocklist_sequence(3);
+    query.set_blocklist_removal_count(1);
+    query.set_blocklist_term_id(term_id);
+    EXPECT_EQ(list.IsLoadedByRouter(query), term_id == kTermAfterRestore);
+    EXPECT_EQ(list.SelectForQuery(query).GetIds().empty(), term_id != kTermBeforeRestore);
+  }
+}
+
 TEST(BlocklistFollowerTest, RetriesUntilTheBlobExists) {
   const store::TestStore store;
   const std::vector<uint64_t> ids = {3, uint64_t{1} << 60};

@@ -161,9 +161,9 @@ void FillFetchedValues(const SearchTask& task, internal::SubReply& reply) {
 // In a first pass only routers omit blocked string ids, and one without a lease may lack the node's
 // list.
 void FillBlockedIds(const SearchTask& task, internal::SubReply& reply) {
-  const cluster::Blocklist& blocklist = *task.catalog->blocklist;
+  const cluster::Blocklist& blocklist = task.catalog->blocklist->SelectForQuery(task.query);
   if (task.version->loaded->manifest.columns().id_type() != v1::ID_TYPE_STRING ||
-      task.query.blocklist_sequence() >= blocklist.GetRecord().sequence()) {
+      !blocklist.MayBlockStringIds() || blocklist.IsLoadedByRouter(task.query)) {
     return;
   }
   std::string_view records = reply.hit_values();

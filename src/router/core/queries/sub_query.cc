@@ -105,6 +105,7 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   const internal::BlocklistRecord& record = task.GetBlocklistRoutes().blocklist->GetRecord();
   message.set_blocklist_removal_count(record.removal_count());
   message.set_blocklist_sequence(record.sequence());
+  message.set_blocklist_term_id(cluster::GetLastTermId(record));
   AppendValues(*message.mutable_vector(), task.vector);
   const std::string& plan = attempt.round == 0 && !query.plan.first_round_bytes.empty()
                                 ? query.plan.first_round_bytes

@@ -1,0 +1,20 @@
+# After a restore, nodes took a router's lost blocklist for their own
+
+**Found by** a tester of the operator's tools. A router with a lost upsert was paused through a restore of etcd and the
+store. A takedown exited with 0 on the nodes' confirmation. Resumed without a leader, the router returned that string id in 46
+of 50 answers. After a lost removal, integer ids leaked too.
+
+**Cause.** A node left the filtering to a router whose list had an equal or higher sequence number or removal count. A
+restore repeats those numbers.
+
+**Fix.** A sub-query also names the term of its list's latest change. A node checks string ids unless that is its own last
+term, and ignores a removal that lies beyond the end of that term in its own history.
+
+**Cost.** 10 bytes per sub-query while there is a blocklist. Until a node has a new leader's first change, a blocked string
+id among its hits costs a second round.
+
+**Limit.** A lost removal of a leader that was elected after the backup looks like one of a new leader, which the node must
+honour. That router still gets unfiltered hits until a leader has merged the lists, which is a known issue.
+
+**Tests.** `test_nodes_filter_for_a_router_that_was_paused_through_a_restore` in `tests/test_lost_takedowns.py`, and
+`BlocklistSelectionTest.NodeDistinguishesALostListFromALaterOne`.
