@@ -8,12 +8,13 @@ them as [unexplained hits](bug-rebuild-recall-of-small-clusters.md) of its lists
 costs that training compares. It chose a prior at 68 cells, although the mean query was only noise, and that prior scans about ten
 times the rows at the final number of cells.
 
-**Fix.** A round's hits exclude those of the outlier cell. A distant query therefore needs no separate round for that cell. Training
-compares a prior whose mean query has a norm below 0.25 once more, at the chosen number of cells. The catalog now scans 0.37%.
+**Fix.** A round's hits exclude those of the outlier cell. A distant query therefore needs no separate round for that cell.
+The catalog now scans 0.37%.
 
-**Cost.** Training with such a prior clusters its sample a second time. A stored version keeps its prior, and scans 4.0% in place of
+**Cost.** A stored version keeps its prior, and scans 4.0% in place of
 5.4%, until a full build or `rebuild`.
 
-**What failed.** Excluding the outliers alone did not always avoid the prior: its estimate at 68 cells was between 4% and 25% lower.
+**What failed.** Training also compared a weak prior once more, at the chosen number of cells. None of twelve such catalogs reached
+that code, four of them with a weak mean query, so it was removed.
 
 **Test.** `test_rows_with_large_norms_do_not_multiply_the_cost` in tests/test_topic_recall.py.
