@@ -3,7 +3,6 @@
 import datetime
 import enum
 import json
-import types
 from dataclasses import replace
 
 import lockstep
@@ -135,9 +134,12 @@ def test_enum_members_give_the_segments_of_their_values(store, values):
 
 
 class NullableFloatColumn(list):
-    """Converts to objects, as a column of pandas 1.5 with the dtype Float32 does."""
+    """Converts to objects, as a nullable, categorical or sparse column of pandas 1.5 does."""
 
-    dtype = types.SimpleNamespace(numpy_dtype=np.dtype(np.float32))
+    dtype = "Float32"
+
+    def dropna(self):
+        return [np.float32(value) for value in self if value is not None]
 
     def __array__(self, dtype=None, copy=None):
         return np.array([value and float(np.float32(value)) for value in self], object)
@@ -146,8 +148,13 @@ class NullableFloatColumn(list):
         return np.array([na_value if value is None else value for value in self], dtype)
 
 
-@pytest.mark.parametrize("column", [[np.float32(19.99), None], NullableFloatColumn([19.99, None])])
-def test_float32_attribute_keeps_its_type_in_any_container(store, column):
+@pytest.mark.parametrize("container", ["numpy_scalars", "arrow_scalars", "pandas"])
+def test_float32_attribute_keeps_its_type_in_any_container(store, container):
+    column = (
+        NullableFloatColumn([19.99, None]) if container == "pandas" else [np.float32(19.99), None]
+    )
+    if container == "arrow_scalars":
+        column = list(pytest.importorskip("pyarrow").array(column, "float32"))
     for name, values in {"array": np.float32([19.99, np.nan]), "column": column}.items():
         lockstep.build_version(
             store.uri, name, "model-a", CATALOG.vectors[:2], attributes={"a": values}, **OPTIONS

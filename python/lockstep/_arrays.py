@@ -79,7 +79,8 @@ def convert_scalar(value: Any) -> Any:
     if isinstance(value, np.timedelta64):
         raise TypeError(f"{value!r} is a duration; expected a number in a unit of your choice")
     if hasattr(value, "as_py"):
-        value = value.as_py()
+        is_float32 = str(value.type) == "float" and value.is_valid
+        value = np.float32(value.as_py()) if is_float32 else value.as_py()
     # NaN and NaT differ from themselves. With pandas.NA, the comparison gives no boolean.
     if not isinstance(is_equal := value == value, bool | np.bool_) or not is_equal:
         return None

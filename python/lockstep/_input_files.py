@@ -97,10 +97,11 @@ def _convert_attribute(values: Any) -> Any:
     if hasattr(getattr(values, "type", None), "index_type"):
         # A chunked Arrow dictionary would give NumPy one of its values in place of a null.
         values = values.cast(values.type.value_type)
-    element_type = getattr(getattr(values, "dtype", None), "numpy_dtype", None)
-    if element_type is not None and element_type.kind == "f":
-        # A nullable column of pandas may give NumPy objects, which have lost their type.
-        return values.to_numpy(dtype=element_type, na_value=np.nan)
+    if hasattr(values, "dropna") and not isinstance(values.dtype, np.dtype):
+        # An extension array of pandas may give NumPy wider floats than its elements.
+        present = getattr(values, "array", values).dropna()
+        if len(present) > 0 and isinstance(present[0], np.float16 | np.float32):
+            return values.to_numpy(dtype=type(present[0]), na_value=np.nan)
     array = np.asanyarray(values)
     if array.dtype.kind == "f":
         # pandas, polars and Arrow turn integers into floats if one is missing.
