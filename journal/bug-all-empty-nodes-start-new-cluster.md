@@ -11,7 +11,7 @@ activation, and names the others.
 
 **Cost.** To start anew on the same addresses and store, pass one of those flags or delete the old tables.
 
-**Later.** A [refusal or a copy](bug-second-cluster-resumes-running-one.md) has replaced the resumption.
+**Later.** Without a blocklist flag, a [refusal](bug-second-cluster-resumes-running-one.md) has replaced the resumption.
 
 **Tests.** `test_loss_of_every_disk_keeps_the_upserts` and `test_refusal_recommends_the_later_of_two_lost_clusters` in
 `tests/test_emptied_etcd.py`.

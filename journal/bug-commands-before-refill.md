@@ -24,6 +24,6 @@ when a node joins. A smaller new cluster on the same hosts or etcd endpoints nee
 cluster with other endpoints and other processes cannot be told from a second one. The command line's `rollout` sends no
 `expected_epoch` of 0, so that it survives the resumption.
 
-**Later.** A [refusal or a copy](bug-second-cluster-resumes-running-one.md) has replaced the resumption.
+**Later.** Without a blocklist flag, a [refusal](bug-second-cluster-resumes-running-one.md) has replaced the resumption.
 
 **Tests.** `tests/test_emptied_etcd.py`, and `test_takedown_before_the_refill_of_etcd` in `tests/test_new_cluster.py`.

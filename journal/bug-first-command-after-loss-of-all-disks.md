@@ -8,10 +8,13 @@ blocklist, nor does `rollout --dry-run` resume any. `rollback` and Python's `rol
 send the epoch that they read before the resumption, 0, as `expected_epoch`.
 
 **Fix.** The check for a lost cluster precedes the validation, also of a dry run, and no client sends an `expected_epoch`
-of 0. So every command has the same outcome: it succeeds on a copy, or is refused with the flags to choose from. Without a
+of 0. So every command has the same outcome: it resumes the cluster, or is refused with the flags to choose from. Without a
 flag that refusal is now intended, because [the resumption damaged stopped clusters](bug-second-cluster-resumes-running-one.md).
 
-**Cost.** One more listing of `control/` for each rollout before the first activation. A dry run can create the copy.
+The store's table usually predates the routers' confirmation of its epoch, so on a saturated machine `rollback` still
+exited with 75. The first command after a resumption now waits up to 10 s for that confirmation.
+
+**Cost.** One more listing of `control/` for each rollout before the first activation. A dry run can resume the cluster.
 
 **Tests.** `test_first_command_after_the_loss_of_most_disks_succeeds` and `test_loss_of_every_disk_keeps_the_upserts` in
 `tests/test_emptied_etcd.py`.

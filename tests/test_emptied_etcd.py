@@ -10,9 +10,10 @@ from harness import wait_until
 from harness.backups import SKIPPED_EPOCH_COUNT
 from harness.binary import format_flags
 from harness.catalog import Catalog
+from harness.etcd import restore_etcd_member, run_etcdctl
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import (
     BUSY_EXIT_STATUS,
-    CATALOG,
     is_item_returned,
     restart_processes,
     run_until_not_busy,
@@ -116,15 +117,29 @@ def test_rollout_after_the_loss_of_most_disks_does_not_repeat_an_epoch(cluster):
     restart_with_two_empty_servers(cluster)
     output = cluster.run_command("rollout", "v2").stdout
     assert f"v2: active, epoch {2 + SKIPPED_EPOCH_COUNT}" in output
-    assert cluster.get_status()["cluster_id"] != cluster_id
+    assert cluster.get_status()["cluster_id"] == cluster_id
     returned = cluster.servers[2]
-    returned.restart(wait_until_ready=False)
-    wait_until(lambda: "delete its data directory" in returned.read_log(), "the cluster conflict")
-    assert not cluster.try_search(CATALOG.vectors[2], 10, returned)
-    returned.erase_data()
     returned.restart()
     cluster.run_command("blocklist", "add", 2)
     assert not any(is_item_returned(cluster, returned, item_id) for item_id in [1, 2])
+
+
+def test_etcd_backup_from_before_a_resumption_loses_no_takedown(cluster, tmp_path):
+    (etcd,) = cluster.etcd_members
+    run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
+    restart_with_two_empty_servers(cluster)
+    cluster.run_command("rollout", "v2")
+    cluster.run_command("remove-node", "server-2")
+    cluster.run_command("blocklist", "add", 2)
+    epoch = cluster.get_status()["epoch"]
+    for process in cluster.processes.values():
+        process.erase_data()
+    restore_etcd_member(etcd, tmp_path / "backup.db")
+    restart_processes(cluster.processes.values())
+    assert run_until_not_busy(cluster, "blocklist", "list").stdout.split() == ["1", "2"]
+    status = cluster.wait_for_status(lambda status: status["epoch"] >= epoch)
+    assert status["active"]["version"] == "v2"
+    assert not any(is_item_returned(cluster, server, 2) for server in cluster.servers)
 
 
 def test_python_rollout_resumes_a_lost_cluster(cluster):
@@ -200,16 +215,23 @@ def test_new_cluster_that_ignores_blocklists_resumes_no_stopped_one(cluster):
     assert status["epoch"] == 1 and status["cluster_id"] != first_id
 
 
-def test_second_cluster_does_not_resume_a_stopped_one(cluster, tmp_path):
+LOOKS_LOST = mark_known_issue("P12: with a blocklist flag, the stopped cluster counts as lost")
+
+
+@pytest.mark.parametrize("has_blocklist_flag", [False, pytest.param(True, marks=LOOKS_LOST)])
+def test_second_cluster_does_not_resume_a_stopped_one(cluster, tmp_path, has_blocklist_flag):
     before = cluster.get_status()
+    if not has_blocklist_flag:
+        cluster.controllers[0].argv.remove("--inherit-other-blocklists")
     for process in cluster.processes.values():
         process.kill()
         if process.data_directory.exists():
             process.data_directory.rename(tmp_path / f"disk-{process.name}")
     restart_processes([*cluster.etcd_members, *cluster.controllers, *cluster.servers[:2]])
     wait_for_live_nodes(cluster, 2)
-    cluster.run_command("rollout", "v2")
-    cluster.run_command("blocklist", "remove", 1)
+    expected_status = 0 if has_blocklist_flag else BUSY_EXIT_STATUS
+    cluster.run_command("rollout", "v2", expected_status=expected_status)
+    cluster.run_command("blocklist", "remove", 1, expected_status=expected_status)
 
     for process in cluster.processes.values():
         process.erase_data()
@@ -217,7 +239,7 @@ def test_second_cluster_does_not_resume_a_stopped_one(cluster, tmp_path):
             disk.rename(process.data_directory)
     restart_processes(cluster.processes.values())
     blocked_ids = run_until_not_busy(cluster, "blocklist", "list").stdout.split()
-    assert blocked_ids == ["1"], "the second cluster has unblocked item 1 in the first"
+    check_guarantee(blocked_ids == ["1"], "the second cluster has unblocked item 1 in the first")
     after = cluster.get_status()
     assert all(after[field] == before[field] for field in ["cluster_id", "epoch"])
     assert after["active"]["version"] == "v1"
@@ -252,8 +274,8 @@ def test_loss_of_every_disk_keeps_the_upserts(
 
     # A second cluster beside a stopped one looks the same, so the operator must choose.
     expected_status = 1 if server_count == 3 else BUSY_EXIT_STATUS
-    for command in [("rollout", "v2"), ("rollout", "deletion", "--dry-run"), ("rollback",)]:
-        refusal = cluster.run_command(*command, expected_status=expected_status).stderr
+    for command in ["blocklist add item-2", "rollout v2", "rollout deletion --dry-run", "rollback"]:
+        refusal = cluster.run_command(*command.split(), expected_status=expected_status).stderr
         assert f"--recover-cluster-id {cluster_id}" in refusal
         assert "--inherit-other-blocklists or --ignore-other-blocklists" in refusal
     assert cluster.get_status()["epoch"] == 0

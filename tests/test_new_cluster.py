@@ -5,9 +5,8 @@ import shutil
 import pytest
 from harness import Store, make_catalog, make_queries, wait_until
 from harness.backups import SKIPPED_EPOCH_COUNT
-from harness.recovery import (
-    start_cluster_with_takedown,
-)
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.recovery import restart_processes, run_until_not_busy, start_cluster_with_takedown
 
 
 @pytest.fixture
@@ -23,8 +22,8 @@ def restart_as_new_cluster(cluster):
     for process in cluster.processes.values():
         process.erase_data()
     cluster.controllers[0].argv.remove("--inherit-other-blocklists")
-    for process in cluster.processes.values():
-        process.restart(wait_until_ready=False)
+    restart_processes(cluster.etcd_members + cluster.servers)
+    cluster.controllers[0].restart("--ignore-other-blocklists")
     cluster.wait_for_status(lambda status: len(status["nodes"]) == 3)
 
 
@@ -38,6 +37,21 @@ def test_takedown_before_the_recovery_from_the_store(cluster, store):
     assert list_blocked_ids(cluster) == [1, 2, 4]
     assert cluster.get_status()["cluster_id"] == cluster_id
     cluster.run_command("gc", f"--store={store.uri}")
+
+
+@pytest.mark.slow
+@mark_known_issue("P12: only etcd links a new cluster to the recovery that replaces it")
+def test_takedown_of_a_new_cluster_survives_a_recovery_in_another_etcd(cluster):
+    cluster_id = cluster.get_status()["cluster_id"]
+    restart_as_new_cluster(cluster)
+    cluster.run_command("blocklist", "add", 2)
+    for process in cluster.processes.values():
+        process.erase_data()
+    cluster.controllers[0].argv.append(f"--recover-cluster-id={cluster_id}")
+    restart_processes(cluster.processes.values())
+    blocked_ids = run_until_not_busy(cluster, "blocklist", "list").stdout.split()
+    assert "1" in blocked_ids
+    check_guarantee("2" in blocked_ids, "item 2 is no longer blocked")
 
 
 @pytest.mark.parametrize("is_renamed", [False, True])

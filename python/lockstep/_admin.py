@@ -112,7 +112,7 @@ class AdminSession(Connection):
 
     def _make_header_at_current_epoch(self) -> Operation[admin_pb2.CommandHeader]:
         header = _make_header()
-        # At epoch 0, the command may make the leader copy a cluster that etcd has lost.
+        # At epoch 0, the command may make the leader resume a cluster that etcd has lost.
         if epoch := (yield from get_status(self, omit_replicas=True)).epoch:
             header.expected_epoch = epoch
         return header

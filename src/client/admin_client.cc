@@ -157,7 +157,7 @@ absl::StatusOr<v1::ClusterStatus> AdminClient::GetStatus(bool omit_replicas) {
 absl::StatusOr<v1::CommandHeader> AdminClient::MakeHeaderAtCurrentEpoch() {
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status, GetStatus(/*omit_replicas=*/true));
   v1::CommandHeader header = MakeHeader();
-  // At epoch 0, the command may make the leader copy a cluster that etcd has lost.
+  // At epoch 0, the command may make the leader resume a cluster that etcd has lost.
   if (status.epoch() > 0) header.set_expected_epoch(status.epoch());
   return header;
 }

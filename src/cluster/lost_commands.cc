@@ -55,6 +55,19 @@ void RecordDrainCommand(const std::string& node, bool draining, int64_t wall_tim
   InsertDrainCommand(command, state);
 }
 
+bool HasRecordedDrain(const ControllerState& state, const std::string& node) {
+  for (const DrainCommand& command : state.drain_commands() | std::views::reverse) {
+    if (command.node() == node) return command.draining();
+  }
+  return false;
+}
+
+void CancelRecordedDrains(const std::string& node, ControllerState& state) {
+  for (DrainCommand& command : *state.mutable_drain_commands()) {
+    if (command.node() == node) command.set_draining(false);
+  }
+}
+
 TablePointer ReplayDrainCommands(const TablePointer& table, const internal::RoutingTable& other) {
   if (GetClusterIdentity(*table) != GetClusterIdentity(other)) return table;
   std::shared_ptr<internal::RoutingTable> merged;

@@ -13,6 +13,14 @@ namespace lockstep::cluster {
 void RecordDrainCommand(const std::string& node, bool draining, int64_t wall_time_ms,
                         internal::ControllerState& state);
 
+// Returns whether the latest recorded command for `node` is a `drain-node`. A replay can record it
+// before the node has joined the table.
+bool HasRecordedDrain(const internal::ControllerState& state, const std::string& node);
+
+// Keeps a removed `node` from draining if it joins again. Its commands stay recorded, because they
+// would otherwise count as lost.
+void CancelRecordedDrains(const std::string& node, internal::ControllerState& state);
+
 // Returns `table`, or a copy with the drain commands of `other` that it lacks. The latest command
 // for each node decides. After a replay in both directions, `command_count` differs only by the
 // other commands.

@@ -271,6 +271,7 @@ absl::StatusOr<uint64_t> RemoveNode(TableUpdate& update, const std::string& name
         fmt::format("node {} is live; drain it and stop it before removing it", name));
   }
   update.table.mutable_nodes()->erase(node);
+  cluster::CancelRecordedDrains(name, update.GetMutableState());
   return 0;
 }
 

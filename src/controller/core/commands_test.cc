@@ -1,5 +1,6 @@
 #include "controller/core/commands.h"
 
+#include "cluster/lost_commands.h"
 #include "common/testing/assertions.h"
 #include "controller/testing/rollout_fixture.h"
 
@@ -67,6 +68,27 @@ TEST_F(CommandsTest, RemovalOfARouterWithALeaseNamesTheCause) {
   EXPECT_THAT(
       cluster_.ApplyCommand([](TableUpdate& update) { return RemoveNode(update, "router-0"); }),
       HasError(StatusCode::kFailedPrecondition, "router router-0 holds a lease"));
+}
+
+TEST(DrainCommandTest, AJoiningNodeDrainsAfterAReplayedDrainButNotAfterItsRemoval) {
+  TestCluster cluster(4);
+  cluster.RunUntilStable();
+  ASSERT_OK(cluster.ApplyCommand([](TableUpdate& update) -> absl::StatusOr<uint64_t> {
+    cluster::RecordDrainCommand("node-4", true, update.wall_time_ms, update.GetMutableState());
+    return 0;
+  }));
+  cluster.AddNode(0);
+  cluster.RunUntilStable();
+  ASSERT_EQ(cluster.GetTable().nodes_size(), 5);
+  EXPECT_TRUE(cluster.GetTable().nodes(4).draining());
+
+  cluster.GetNode(4).live = false;
+  cluster.RunUntilStable();
+  ASSERT_OK(cluster.ApplyCommand([](TableUpdate& update) { return RemoveNode(update, "node-4"); }));
+  cluster.GetNode(4).live = true;
+  cluster.RunUntilStable();
+  ASSERT_EQ(cluster.GetTable().nodes_size(), 5);
+  EXPECT_FALSE(cluster.GetTable().nodes(4).draining());
 }
 
 TEST_F(CommandsTest, RefusesARollbackToTheActiveVersion) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/lost_commands.h"
 #include "controller/core/failure_domains.h"
 #include "controller/core/versions.h"
 
@@ -52,7 +53,10 @@ void UpdateNodes(TableUpdate& update) {
   std::set<std::string> known_names;
   for (const internal::NodeEntry& node : nodes) known_names.insert(node.name());
   for (const auto& [name, report] : update.reports.nodes) {
-    if (!known_names.contains(name) && !report->stopping()) nodes.Add()->set_name(name);
+    if (known_names.contains(name) || report->stopping()) continue;
+    internal::NodeEntry& node = *nodes.Add();
+    node.set_name(name);
+    node.set_draining(cluster::HasRecordedDrain(update.table.controller(), name));
   }
   std::sort(nodes.pointer_begin(), nodes.pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });

@@ -84,7 +84,7 @@ absl::Status Archive::MergeReplacedCluster(const std::string& cluster_id) {
 }
 
 absl::Status Archive::UpdateBlocklist(const v1::UpdateBlocklistRequest& request) {
-  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckNoLostCluster(/*is_blocklist_update=*/true));
+  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckNoLostCluster());
   const TaskMutexLock lock(&update_mutex_);
   // A replacement is the remedy for a lost list.
   const absl::Status status = PrepareBlocklist();
@@ -116,7 +116,7 @@ absl::StatusOr<v1::ListReferencesResponse> Archive::ListReferences() {
 
 absl::Status Archive::CheckOtherBlocklists() {
   // A rollout must not be validated against a cluster that stands in for a lost one.
-  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckNoLostCluster(/*is_blocklist_update=*/false));
+  LOCKSTEP_RETURN_IF_ERROR(tables_.CheckNoLostCluster());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   const internal::RoutingTable& table = *state->snapshot.table;
   if (table.epoch() > 0 || options_.inherits_other_blocklists ||

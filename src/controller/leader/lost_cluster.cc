@@ -3,10 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <ranges>
-#include <tuple>
 
 #include "absl/strings/str_split.h"
-#include "cluster/blocklist/blocklist.h"
 #include "cluster/blocklist/record_log.h"
 #include "controller/core/membership.h"
 #include "controller/leader/blocklist_archive.h"
@@ -99,8 +97,8 @@ std::optional<LostCluster> CompareCluster(internal::RoutingTable other,
                                     : absl::StatusCode::kFailedPrecondition;
   return LostCluster{.table = std::move(other),
                      .has_missing_nodes = !missing_names.empty(),
-                     .must_be_copied = is_declared_new && shares_process && other_origin &&
-                                       registered_count > missing_names.size(),
+                     .is_resumable = is_declared_new && shares_process && other_origin &&
+                                     registered_count > missing_names.size(),
                      .refusal = is_predecessor ? absl::Status(code, description) : absl::OkStatus(),
                      .description = std::move(description)};
 }
@@ -131,11 +129,10 @@ absl::StatusOr<std::optional<LostCluster>> FindLostCluster(
   }
   if (candidates.empty()) return std::nullopt;
   std::ranges::sort(candidates, std::greater(), [](const LostCluster& lost) {
-    // A copy has the activations of its original, and a higher epoch.
-    return std::tuple(!lost.refusal.ok(), GetActivationTime(lost), lost.table.epoch());
+    return std::pair(!lost.refusal.ok(), GetActivationTime(lost));
   });
   LostCluster& latest = candidates.front();
-  if (predecessor_count > 1) latest.must_be_copied = false;
+  if (predecessor_count > 1) latest.is_resumable = false;
   for (const LostCluster& earlier : candidates | std::views::drop(1)) {
     if (earlier.refusal.ok()) break;
     latest.has_missing_nodes |= earlier.has_missing_nodes;
@@ -145,19 +142,6 @@ absl::StatusOr<std::optional<LostCluster>> FindLostCluster(
     latest.refusal = absl::Status(latest.refusal.code(), latest.description);
   }
   return std::move(latest);
-}
-
-absl::StatusOr<internal::RoutingTable> CopyClusterTable(store::Store& store,
-                                                        internal::RoutingTable table,
-                                                        const std::string& cluster_id) {
-  internal::BlocklistRecord record;
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(
-      cluster::RecordLog::OpenBlocklistLog(store, table.cluster_id()).ReadLatest(record)));
-  if (record.sequence() > table.controller().blocklist_sequence()) {
-    cluster::SetBlocklistRecord(record, table);
-  }
-  table.set_cluster_id(cluster_id);
-  return table;
 }
 
 absl::Status SaveClusterOrigin(store::Store& store, const std::string& cluster_id,

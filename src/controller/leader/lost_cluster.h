@@ -29,8 +29,8 @@ struct LostCluster {
   bool has_missing_nodes = false;
   // The options declare a new cluster, but may be left from the creation of this one: it is the
   // only cluster that has used this etcd or these hosts, and most of its nodes have registered with
-  // empty disks. So the new cluster starts from a copy; see CopyClusterTable.
-  bool must_be_copied = false;
+  // empty disks. So the leader continues from `table`.
+  bool is_resumable = false;
   // The result of a command if the missing nodes stay away. OK if the two clusters share neither an
   // etcd endpoint nor a process.
   absl::Status refusal;
@@ -44,12 +44,6 @@ struct LostCluster {
 absl::StatusOr<std::optional<LostCluster>> FindLostCluster(
     store::Store& store, const Snapshot& snapshot, const ClusterOrigin& origin,
     const std::set<std::string>& running_cluster_ids);
-
-// Returns `table` with its latest blocklist, under the id `cluster_id`. The cluster of `table` may
-// be a stopped one with equal names and addresses, so nothing may be written under its own id.
-absl::StatusOr<internal::RoutingTable> CopyClusterTable(store::Store& store,
-                                                        internal::RoutingTable table,
-                                                        const std::string& cluster_id);
 
 // Records in the store which etcd holds the cluster `cluster_id`, for FindLostCluster.
 absl::Status SaveClusterOrigin(store::Store& store, const std::string& cluster_id,

@@ -109,7 +109,7 @@ absl::Status TableArchive::CheckStoreOwnership() {
   return SaveTable(table);
 }
 
-absl::Status TableArchive::CheckNoLostCluster(bool is_blocklist_update) {
+absl::Status TableArchive::CheckNoLostCluster() {
   LOCKSTEP_ASSIGN_OR_RETURN(LeaderStatePointer state, leader_.GetState());
   if (MustContinueCluster(*state)) LOCKSTEP_RETURN_IF_ERROR(GetRecoveredState().status());
   const TimePoint deadline = state->term_start_time + TableRecovery::kPeerTimeout;
@@ -118,8 +118,7 @@ absl::Status TableArchive::CheckNoLostCluster(bool is_blocklist_update) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         std::optional<LostCluster> lost,
         FindLostCluster(store_, state->snapshot, origin_, probe_.ListRunningClusters()));
-    // A later recovery replays the update, and no process is left that could ignore it.
-    if (!lost || (is_blocklist_update && !lost->has_missing_nodes)) return absl::OkStatus();
+    if (!lost) return has_resumed_cluster_.exchange(false) ? WaitForActivation() : absl::OkStatus();
     if (!lost->refusal.ok()) {
       const auto check_shutdown = [&] {
         return is_shutting_down_ ? absl::UnavailableError("the leader is stopping")
@@ -133,14 +132,9 @@ absl::Status TableArchive::CheckNoLostCluster(bool is_blocklist_update) {
         continue;
       }
     }
-    if (lost->must_be_copied) {
-      LOCKSTEP_ASSIGN_OR_RETURN(
-          internal::RoutingTable copy,
-          CopyClusterTable(store_, lost->table,
-                           fmt::format("{:016x}", scheduler_.DrawRandomBits())));
-      spdlog::warn("creating cluster {} as a copy of cluster {}", copy.cluster_id(),
-                   lost->table.cluster_id());
-      LOCKSTEP_RETURN_IF_ERROR(OfferClusterTable(*state, std::move(copy)));
+    if (lost->is_resumable) {
+      has_resumed_cluster_ = true;
+      LOCKSTEP_RETURN_IF_ERROR(OfferClusterTable(*state, std::move(lost->table)));
       return absl::UnavailableError(lost->description);
     }
     if (scheduler_.GetTime() >= deadline) return lost->refusal;
@@ -156,6 +150,17 @@ absl::Status TableArchive::CheckNoLostCluster(bool is_blocklist_update) {
   }
 }
 
+absl::Status TableArchive::WaitForActivation() const {
+  const auto is_unconfirmed = [](const v1::Rollout& rollout) {
+    return rollout.epoch() > 0 && rollout.phase() == v1::ROLLOUT_PHASE_STAGED;
+  };
+  const auto is_finished = [&](const LeaderState& state) {
+    return is_shutting_down_ ||
+           std::ranges::none_of(state.snapshot.table->controller().rollouts(), is_unconfirmed);
+  };
+  return leader_.WaitForState(TableRecovery::kPeerTimeout, is_finished).status();
+}
+
 absl::StatusOr<uint64_t> TableArchive::RunCommand(const v1::CommandHeader& header,
                                                   const CommandFunction& command) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
@@ -166,7 +171,7 @@ absl::StatusOr<uint64_t> TableArchive::RunCommand(const v1::CommandHeader& heade
 
 absl::StatusOr<uint64_t> TableArchive::ApplyCommand(const v1::CommandHeader& header,
                                                     const CommandFunction& command) {
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster(/*is_blocklist_update=*/false));
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoLostCluster());
   if (const auto rollout_id = receipts_.FindRolloutId(header.request_id())) return *rollout_id;
   return leader_.RunCommand(header, [&](TableUpdate& update) {
     RecordCommand(header.request_id(), update.GetMutableState());

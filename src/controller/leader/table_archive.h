@@ -31,9 +31,9 @@ class TableArchive {
   // or none, so that another cluster can make the same check.
   absl::Status CheckStoreOwnership();
   // Precedes each command. Fails if the cluster only stands in for one that etcd has lost, and
-  // may replace it with a copy of that one; see LostCluster. Blocks for up to
-  // TableRecovery::kPeerTimeout, in which the missing nodes may register, and for a LivenessProbe.
-  absl::Status CheckNoLostCluster(bool is_blocklist_update);
+  // resumes that one if it can; see LostCluster. Blocks for up to TableRecovery::kPeerTimeout, in
+  // which the missing nodes may register, and for a LivenessProbe.
+  absl::Status CheckNoLostCluster();
 
   // ApplyCommand, and then WaitForCommands.
   absl::StatusOr<uint64_t> RunCommand(const v1::CommandHeader& header,
@@ -80,6 +80,9 @@ class TableArchive {
   absl::Status OfferClusterTable(const LeaderState& state, internal::RoutingTable table);
   bool WaitUntilSaved(const LeaderState& state, uint64_t epoch, uint64_t command_count,
                       Duration timeout) const;
+  // The store's table is saved before the routers confirm its epoch, so a resumed cluster is busy
+  // until they have done so again. Succeeds after TableRecovery::kPeerTimeout too.
+  absl::Status WaitForActivation() const;
   Progress GetProgress() const;
   void SetProgress(Progress progress);
 
@@ -90,6 +93,7 @@ class TableArchive {
   const ClusterOrigin origin_;
   LivenessProbe probe_{store_, scheduler_};
   std::atomic<bool> is_shutting_down_ = false;
+  std::atomic<bool> has_resumed_cluster_ = false;
   // Ends the effect of `recovered_cluster_id_`.
   std::atomic<bool> has_seen_epoch_ = false;
 

@@ -104,7 +104,7 @@ void TableRecovery::RecordStoredTable(StoredTable stored) {
   Evidence& evidence = clusters_[stored.cluster_id];
   evidence.store_status = stored.status;
   evidence.is_successor |= stored.is_successor;
-  // The store has no table yet under the identity of a continued or copied cluster.
+  // The store has no table yet under the identity of a continued cluster.
   evidence.has_stored_table |= stored.table.number() > 0;
   evidence.highest_number = std::max(evidence.highest_number, stored.min_table_number);
   if (stored.table.number() > 0) {
