@@ -1,4 +1,4 @@
-# A misspelt `--tag-field` was accepted in silence
+# A misspelt `--tag-field` was accepted in silence (open for upserts)
 
 **Found by** a tester of upserts. An upsert with `--tag-field stok` and no tags reported a replaced item, which kept
 `stock=yes`. The version also recorded `stok`, so later upserts of new ids needed that field.
@@ -9,11 +9,17 @@
 items have a tag. It does not record that field. An error would refuse ordinary jobs with the same input: a new Parquet
 column without a value yet, or the removal of a tag that no item has.
 
-A warning left the misspelt removal without effect. A full build also recorded the name, so that an upsert of `*` erased the
-tags `stock=`. Both now fail if no tag has the field, and some tag has an unlisted name that differs only in case or by one
-edit.
+A full build also recorded the name, so that an upsert of `*` erased the tags `stock=`. It now fails if no tag has the field,
+and some tag has an unlisted name that differs only in case or by one edit. A tester of builds found that refreshes and the
+workers of a split build lacked that check. They have it too, except for the fields of a refresh's base.
 
-**Cost.** For such a field, the tags of those layers are read once more. The time was not measured. A right field without tags
-needs the similar one to be listed too. A name with two typing errors is still only a warning.
+**Cost.** For such a field, an upsert reads the tags of those layers once more. The time was not measured. In other builds, a
+right field without tags in the input needs the similar one to be listed too, by every worker. Two typing errors pass.
 
-**Tests.** `test_misspelt_field_is_refused`, `test_unknown_field_is_reported_and_not_recorded` and `test_field_of_the_base_or_the_input_is_not_reported`.
+**Open.** The misspelt removal in an upsert removes nothing. The same check in upserts refused a new, empty `category3` beside
+`category1`, as that tester found. Each remedy erased tags: an upsert replaces every field that it lists, and all tags if it
+lists none. The two jobs have the same input, so that check was undone.
+
+**Tests.** `test_misspelt_field_is_refused`, `test_empty_field_with_a_similar_name_is_accepted`,
+`test_unknown_field_is_reported_and_not_recorded` and `test_field_of_the_base_or_the_input_is_not_reported`.
+`test_upsert_with_a_misspelt_field_is_refused` is an expected failure.

@@ -255,6 +255,17 @@ def test_one_sampled_row_of_another_model_is_refused(store, layout, has_ids):
     assert layout == "hash" or "ivf cannot beat exact" in result.stderr
 
 
+def test_whole_catalog_without_any_ids_is_compared_with_its_sample(store):
+    catalog = replace(CATALOG, ids=None, shards=None)
+    vectors = CATALOG.vectors.copy()
+    vectors[-3:] = OTHER_MODEL.vectors[-3:]
+    run_prepare(store, catalog)
+    run_worker(store, replace(catalog, vectors=vectors), "0-5")
+    assert "3 of its 6000 sampled vectors" in run_publish(store, 1).stderr
+    run_worker(store, catalog, "0-5")
+    run_publish(store)
+
+
 def test_repeated_publish_renews_the_age_of_the_version(store):
     run_prepare(store)
     run_worker(store, CATALOG, "0-5")

@@ -2,8 +2,10 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from harness import make_catalog, run_lockstep
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import run_upsert
 
 ITEM_COUNT = 300
@@ -75,18 +77,37 @@ def test_unknown_field_is_reported_and_not_recorded(store, base_fields):
     run_upsert(store, "v4", "v3", space=CATALOG.space, tags=[[]], tag_field=FIELDS, **new_item)
 
 
-@pytest.mark.parametrize("base_fields", [FIELDS, []])
 @pytest.mark.parametrize("field", ["stok", "stocks", "stick", "sotck", "STOCK"])
-def test_misspelt_field_is_refused(store, base_fields, field):
-    store.build_version("v1", CATALOG, tag_field=base_fields)
-    flags = {"ids": CATALOG.ids[:1], "tags": [[]]}
-    for result in [
-        run_upsert(store, "v2", "v1", 1, tag_field=field, **flags),
-        store.run_build("v2", CATALOG, tag_field=field, expected_status=1),
+def test_misspelt_field_is_refused(store, field):
+    store.build_version("base", CATALOG)
+    sample = CATALOG.select_rows(np.arange(100))
+    store.run_build("split", sample, step="prepare", shards=6, total_items=ITEM_COUNT)
+    for name, flags in [
+        ("full", {}),
+        ("refresh", {"base": "base", "refresh_shards": "0-5"}),
+        ("split", {"step": "shards", "only_shards": "0-5"}),
     ]:
+        result = store.run_build(name, CATALOG, tag_field=field, expected_status=1, **flags)
         assert "correct it to --tag-field stock" in result.stderr
-    run_upsert(store, "v2", "v1", tag_field=[field, "stock"], **flags)
-    store.run_build("v3", CATALOG, tag_field=[field, "stock"])
+        store.run_build(name, CATALOG, tag_field=[field, "stock"], **flags)
+
+
+def test_empty_field_with_a_similar_name_is_accepted(store):
+    catalog = replace(CATALOG, tags=[["category1=bags"]] * ITEM_COUNT)
+    store.build_version("v1", catalog, tag_field="category1")
+    run_upsert(store, "v2", "v1", ids=CATALOG.ids[:1], tags=[[]], tag_field="category2")
+    # A refresh must list a field of its base, also if its own rows have only a similar one.
+    store.build_version("v3", CATALOG, tag_field="category")
+    store.run_build("v4", catalog, base="v3", refresh_shards="0-5", tag_field="category")
+
+
+@mark_known_issue("the same input is an upsert of a new field without values")
+def test_upsert_with_a_misspelt_field_is_refused(store):
+    store.build_version("v1", CATALOG, tag_field=FIELDS)
+    flags = {"ids": CATALOG.ids[:1], "tags": [[]], "tag_field": "stok"}
+    result = run_upsert(store, "v2", "v1", expected_status=None, **flags)
+    assert "--tag-field stok" in result.stderr
+    check_guarantee(result.returncode == 1, "the upsert succeeds and removes no tag")
 
 
 @pytest.mark.parametrize("base_fields", [FIELDS, []])

@@ -152,12 +152,13 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       const manifest::StoredManifest& base,
                                                       const std::vector<uint32_t>& shards,
                                                       bool trust_space) {
-  LOCKSTEP_RETURN_IF_ERROR(CheckRefreshTagFields(store, base.manifest, options.version.tag_fields));
   if (base.manifest.refreshes_by_hash())
     return BuildHashedRefresh(store, options, base, shards, trust_space);
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckRefreshTagFields(store, base.manifest, input, options.version.tag_fields));
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::RowLocations base_locations,
                             LocateInputRows(store, base.manifest, input));
   LOCKSTEP_RETURN_IF_ERROR(CheckEmptyAttributes(store, base.manifest, input));

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "builder/row_metadata.h"
+#include "builder/tag_field_spelling.h"
 #include "manifest/cell_shards.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
@@ -140,6 +141,7 @@ absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput&
 }
 
 absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest& base,
+                                   const BuildInput& input,
                                    std::span<const std::string> tag_fields) {
   if (tag_fields.empty()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, manifest::ReadSamples(store, base));
@@ -150,7 +152,8 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
         fmt::format("base \"{}\" has --tag-field {}, which the refreshed items would lose",
                     base.name(), field));
   }
-  return absl::OkStatus();
+  const std::vector base_fields(samples.tag_fields().begin(), samples.tag_fields().end());
+  return CheckTagFieldSpelling(input, tag_fields, base_fields);
 }
 
 absl::Status CheckEmptyAttributes(store::Store& store, const internal::Manifest& base,
@@ -192,8 +195,7 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
   // All items of a shard of cells may really change, but they then lose their similarities.
   std::vector<manifest::VectorPair> pooled_pairs;
   for (uint32_t shard = 0; shard < shard_pairs.size(); ++shard) {
-    if (shard_pairs[shard].size() >= min_pair_count &&
-        manifest::IsFromAnotherModel(shard_pairs[shard])) {
+    if (manifest::IsFromAnotherModel(shard_pairs[shard])) {
       LOCKSTEP_RETURN_IF_ERROR(manifest::CheckPooledPairs(store, base, refresh, shard_pairs[shard],
                                                           fmt::format("shard {}", shard)));
     }

@@ -16,8 +16,9 @@ namespace lockstep::builder {
 absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput& input,
                                std::span<const uint32_t> shards);
 
-// Fails if `tag_fields` is not empty, and lacks a named one of `base`.
+// Fails if `tag_fields` is not empty, and lacks a named one of `base` or adds a misspelt one.
 absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest& base,
+                                   const BuildInput& input,
                                    std::span<const std::string> tag_fields);
 
 // Fails if `input`, of a refresh or an upsert, has numbers for a string attribute without any value

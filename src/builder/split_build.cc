@@ -14,6 +14,7 @@
 #include "builder/sample_overlap.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
+#include "builder/tag_field_spelling.h"
 #include "builder/version_calibration.h"
 #include "common/digest.h"
 #include "common/parallel.h"
@@ -135,15 +136,14 @@ absl::StatusOr<manifest::VectorsById> ReadInputSample(store::Store& store,
   return vectors;
 }
 
-// Returns the vectors of the plan's sample if workers with or without ids cannot find them by id.
+// Returns the vectors of the plan's sample if --step prepare had no ids.
 absl::StatusOr<internal::Fingerprint> ReadSampleWithoutIds(store::Store& store,
-                                                           const LoadedPlan& plan,
-                                                           bool workers_have_ids) {
+                                                           const LoadedPlan& plan) {
   if (!plan.input.has_sample() || plan.input.has_ids()) return internal::Fingerprint();
   LOCKSTEP_ASSIGN_OR_RETURN(
       const internal::Fingerprint sample,
       manifest::ReadFingerprintBlob(store, plan.input.sample(), plan.builder.manifest.dimension()));
-  return workers_have_ids || sample.ids().empty() ? sample.hits() : internal::Fingerprint();
+  return sample.hits();
 }
 
 // `shard_pairs` is as in manifest::CheckVectorPairs.
@@ -329,8 +329,7 @@ absl::Status CheckSampleIsSubset(store::Store& store, const LoadedPlan& plan,
                                  const ShardIds& shard_ids) {
   if (inputs.empty()) return absl::OkStatus();
   const internal::Manifest& manifest = plan.builder.manifest;
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
-                            ReadSampleWithoutIds(store, plan, inputs.begin()->second.has_ids()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample, ReadSampleWithoutIds(store, plan));
   SampleIndexes missing = IndexSample(sample, manifest.dimension());
   std::map<std::string, std::vector<uint32_t>> shards_by_digest;
   for (const auto& [shard, input] : inputs)
@@ -501,8 +500,7 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                             ParseShardList(shard_list, manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, manifest));
   const index::Metric metric = manifest::GetSchema(manifest).metric;
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
-                            ReadSampleWithoutIds(store, plan, !input.files.ids.empty()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample, ReadSampleWithoutIds(store, plan));
   LOCKSTEP_ASSIGN_OR_RETURN(const SampleMatches matches,
                             SampleMatches::Find(input, metric, sample));
   LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input, matches, trust_space));
@@ -515,9 +513,10 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(internal::StepInput description,
                             DescribeInput(store, options, input, metric, sampled_rows));
   AddTagFields(options.version.tag_fields, plan.builder.samples);
-  const auto& fields = plan.builder.samples.tag_fields();
-  if (HasTagOutsideFields(input, std::vector(fields.begin(), fields.end())))
-    description.add_tag_fields(std::string(kOtherTagsField));
+  const std::vector fields(plan.builder.samples.tag_fields().begin(),
+                           plan.builder.samples.tag_fields().end());
+  LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(input, fields));
+  if (HasTagOutsideFields(input, fields)) description.add_tag_fields(std::string(kOtherTagsField));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, shards, options.memory_limit_bytes, plan.builder));
   // The parts of an abandoned attempt are never published, but would replace those of the next.

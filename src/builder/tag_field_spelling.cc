@@ -1,6 +1,7 @@
 #include "builder/tag_field_spelling.h"
 
 #include <algorithm>
+#include <string_view>
 
 #include "absl/strings/ascii.h"
 #include "builder/row_metadata.h"
@@ -22,10 +23,9 @@ bool AreSimilarNames(std::string_view left, std::string_view right) {
          (left.size() == 2 && std::ranges::is_permutation(left, right));
 }
 
-}  // namespace
-
-absl::Status CheckTagFieldSpelling(std::string_view field, std::string_view tag,
-                                   std::span<const std::string> listed_fields) {
+// No tag has `field`.
+absl::Status CheckUnusedField(std::string_view field, std::string_view tag,
+                              std::span<const std::string> listed_fields) {
   const std::string_view name = tag.substr(0, tag.find('='));
   if (name == tag || !AreSimilarNames(field, name) || std::ranges::count(listed_fields, name) > 0)
     return absl::OkStatus();
@@ -35,13 +35,17 @@ absl::Status CheckTagFieldSpelling(std::string_view field, std::string_view tag,
                   field, tag, name));
 }
 
-absl::Status CheckTagFieldSpelling(const BuildInput& input, std::span<const std::string> fields) {
+}  // namespace
+
+absl::Status CheckTagFieldSpelling(const BuildInput& input, std::span<const std::string> fields,
+                                   std::span<const std::string> base_fields) {
   if (!input.tags.has_value()) return absl::OkStatus();
   for (const std::string& field : fields) {
+    if (std::ranges::count(base_fields, field) > 0) continue;
     const auto is_of_field = [&](std::string_view tag) { return IsTagOfField(tag, field); };
     if (HasNoPrefix(field) || std::ranges::any_of(input.tags->names, is_of_field)) continue;
     for (const std::string& tag : input.tags->names)
-      LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(field, tag, fields));
+      LOCKSTEP_RETURN_IF_ERROR(CheckUnusedField(field, tag, fields));
   }
   return absl::OkStatus();
 }

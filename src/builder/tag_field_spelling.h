@@ -4,20 +4,16 @@
 
 #include <span>
 #include <string>
-#include <string_view>
 
 #include "builder/input/build_input.h"
 #include "common/status.h"
 
 namespace lockstep::builder {
 
-// Call only for a `field` that no tag has. Fails if `tag` is NAME=VALUE, `listed_fields` lacks
-// NAME, and NAME differs from `field` only in case, or by one added, removed, replaced or
-// transposed byte.
-absl::Status CheckTagFieldSpelling(std::string_view field, std::string_view tag,
-                                   std::span<const std::string> listed_fields);
-
-// Applies that check to the tags of `input`, for each of `fields` that none of them has.
-absl::Status CheckTagFieldSpelling(const BuildInput& input, std::span<const std::string> fields);
+// Fails if no tag of `input` has one of `fields` that `base_fields` lacks, and a tag NAME=VALUE has
+// an unlisted NAME that differs from it only in case, or by one added, removed, replaced or
+// transposed byte. Not for upserts, in which the advice to list NAME would erase its tags.
+absl::Status CheckTagFieldSpelling(const BuildInput& input, std::span<const std::string> fields,
+                                   std::span<const std::string> base_fields = {});
 
 }  // namespace lockstep::builder

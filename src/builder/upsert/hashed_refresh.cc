@@ -50,6 +50,8 @@ absl::StatusOr<manifest::StoredManifest> BuildHashedRefresh(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckRefreshTagFields(store, base.manifest, input, options.version.tag_fields));
   LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base.manifest, input, shards));
   LOCKSTEP_ASSIGN_OR_RETURN(IdList removed, ListRemovedIds(store, base.manifest, shards, input));
   const std::vector<std::vector<uint32_t>> default_shard_rows = input.shard_rows;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <atomic>
 
-#include "builder/tag_field_spelling.h"
 #include "manifest/manifest.h"
 #include "manifest/stored_shard.h"
 
@@ -30,21 +29,6 @@ absl::StatusOr<bool> HasStoredTag(store::Store& store, const internal::Manifest&
   return has_tag.load();
 }
 
-// Requires that no tag of `changes` or of their layers has `field`.
-absl::Status CheckUnusedField(store::Store& store, const internal::Manifest& base,
-                              const ChangeSet& changes, std::string_view field) {
-  const std::vector<std::string>& fields = changes.tag_fields.replaced;
-  const auto visit_layer = [&](manifest::StoredShard& shard, size_t layer,
-                               std::span<const uint32_t> /*rows*/) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, shard.LoadMetadata(layer));
-    const index::TagIndex& tags = segment->GetTags();
-    for (size_t tag = 0; tag < tags.GetTagCount(); ++tag)
-      LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(field, tags.GetName(tag), fields));
-    return absl::OkStatus();
-  };
-  return manifest::VisitLayers(store, base, changes.rows.base_locations, visit_layer);
-}
-
 }  // namespace
 
 absl::Status DropUnusedTagFields(store::Store& store, const internal::Manifest& base,
@@ -63,7 +47,6 @@ absl::Status DropUnusedTagFields(store::Store& store, const internal::Manifest& 
     LOCKSTEP_ASSIGN_OR_RETURN(const bool has_tag,
                               HasStoredTag(store, base, changes.rows.base_locations, field));
     if (has_tag) continue;
-    LOCKSTEP_RETURN_IF_ERROR(CheckUnusedField(store, base, changes, field));
     spdlog::warn(
         "--tag-field {0} replaces nothing: base \"{1}\" was not built with it, and neither the "
         "input "

@@ -11,8 +11,7 @@ namespace lockstep::builder {
 
 // Warns of each replaced field that `base` does not record, and of which neither the input nor a
 // stored layer of its ids has a tag. Removes it from `builder`, because later builds need every
-// recorded field. A new column may have no value yet, so it fails only if those layers
-// have tags of a similar name.
+// recorded field. It is no error, because a new column may have no value yet.
 absl::Status DropUnusedTagFields(store::Store& store, const internal::Manifest& base,
                                  const ChangeSet& changes, ManifestBuilder& builder);
 
