@@ -27,7 +27,7 @@ Refused upserts in percent, before / after, at dimension 128, of 40 runs of the 
 **Cost.** The last row: a model that keeps only half of the weak similarities is halfway to such an edit. The ratio was
 chosen on these inputs. With 0.5, that row fell to 68 and 55; with a third, more right upserts were refused.
 
-**Other dimensions.** The limit of 0.2 suits dimension 128 only, so the check now also tries one that scales with the
+**Other dimensions.** The limit of 0.2 suits dimension 128 only, so the check also tried one that scales with the
 standard deviation of a random cosine. In percent, before / after, of 100 simulated upserts per cell:
 
 | Right upsert with 3 common variants | 20 rows | 28 | 40 | 100 |
@@ -36,7 +36,8 @@ standard deviation of a random cosine. In percent, before / after, of 100 simula
 | Dimension 768, 120% noise | 99 / 88 | 100 / 32 | 100 / 19 | 100 / 0 |
 | Dimension 32 | 0 / 0 | 0 / 0 | 56 / 1 | 28 / 10 |
 
-No cell of the simulated other models lost more than one refusal.
+That was undone. A tester of builds found that it accepted 18 of 120 upserts of 50 rows from a retrained model of dimension 48,
+against 6 before, and a few more at other dimensions. A mixed version is worse than a refusal.
 
 **Not used.** The fit of the new vectors to the base's covariance shows nothing in an isotropic catalog, and would accept a
 model that is rotated within the same subspace. Unchanged rows do not prove the model of a partly overwritten file.
@@ -55,5 +56,5 @@ rows, release b88edce refused none of these edits, but only because it judged no
 That was worse: a refusal publishes nothing, and `--trust-space` overrides it.
 
 **Tests.** `test_edit_of_products_and_their_common_variants_is_accepted` and
-`test_edit_of_common_variants_is_accepted_at_other_dimensions`.
-`test_edit_of_few_products_and_many_common_variants_is_accepted` is an expected failure.
+`test_retrained_model_of_categories_and_brands_is_refused`. `test_edit_of_few_products_and_many_common_variants_is_accepted` and
+`test_edit_of_common_variants_is_accepted_at_other_dimensions` are expected failures.

@@ -1,13 +1,12 @@
-# Lost fingerprints of cells made a right version look like another model
+# Lost fingerprints of cells made a right version look like another model (open)
 
 **Found by** a review of the fix for [a lost fingerprint](bug-lost-fingerprint-skips-space-check.md). The store kept only the
 fingerprints of one category's cells. A version in which that category had changed was refused, with no override.
 
 **Cause.** The remaining cells were judged as a random sample of the catalog.
 
-**Fix.** The items of the lost cells count as unchanged, unless the remaining pairs keep their similarities as another model
-does. The version then needs `--accept-content-change`, like any that cannot be compared.
+**Failed attempt.** The items of the lost cells counted as unchanged, unless the remaining pairs kept their similarities as
+another model does. A tester of builds then activated a whole catalog of a second model with `--accept-content-change`. That is
+worse than a refusal, so the change was undone.
 
-**Cost.** With that flag, unrelated vectors pass if the cells that show them are under half of the catalog.
-
-**Test.** `test_lost_fingerprints_do_not_make_a_changed_category_another_space`.
+**Test.** `test_lost_fingerprints_do_not_make_a_changed_category_another_space` is an expected failure.

@@ -19,8 +19,7 @@ LACKS_EVIDENCE = mark_known_issue("P10: such rows could be new or edited items o
     "ids",
     [
         pytest.param(CATALOG.ids[:100] + 10**6, id="new_ids", marks=LACKS_EVIDENCE),
-        pytest.param(CATALOG.ids[:4], id="4_replaced_ids", marks=LACKS_EVIDENCE),
-        pytest.param(CATALOG.ids[:8], id="8_replaced_ids"),
+        pytest.param(CATALOG.ids[:8], id="8_replaced_ids", marks=LACKS_EVIDENCE),
         pytest.param(CATALOG.ids[:20], id="20_replaced_ids"),
     ],
 )

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 
 #include "manifest/answer_check.h"
 #include "manifest/cell_shards.h"
@@ -249,26 +248,29 @@ class ContentComparison {
   // The value is 1 minus Cohen's kappa: 0 if the sampled ids keep their frequent tags, and 1 if
   // they keep only as many as a random permutation of the tag file would.
   void CompareTagsOfIds(bool has_same_space) {
-    // By the NAME of NAME=VALUE, which is empty for other tags.
-    std::map<std::string, std::vector<std::string>> tags_by_field;
-    for (const auto& [name, tag] : candidate_.tags) {
-      const size_t separator = name.find('=');
-      tags_by_field[name.substr(0, separator == std::string::npos ? 0 : separator)].push_back(name);
-    }
+    // A new model may assign its own tags, such as cluster numbers.
+    if (!has_same_space && DoTagsFollowVectors(candidate_)) return;
+    const auto count_common = [&](const auto& ids, const auto& other_ids) {
+      return static_cast<double>(std::ranges::count_if(ids, [&](const uint64_t id) {
+        return other_ids.contains(id) && active_.sampled_vectors.contains(id) &&
+               candidate_.sampled_vectors.contains(id);
+      }));
+    };
     const auto common_count = std::ranges::count_if(
         active_.sampled_vectors,
         [&](const auto& entry) { return candidate_.sampled_vectors.contains(entry.first); });
     double lost_count = 0;
     double lost_count_by_chance = 0;
-    for (const auto& [field, tag_names] : tags_by_field) {
-      const MovedTags moved = CountMovedTags(tag_names, common_count);
-      // A new model may assign its own tags, such as cluster numbers.
-      if (!has_same_space && moved.count > kMaxTagDisagreement * moved.count_by_chance &&
-          DoTagsFollowVectors(candidate_, tag_names)) {
+    for (const auto& [name, tag] : active_.tags) {
+      if (std::min(GetTagShare(active_, name), GetTagShare(candidate_, name)) <
+          kMinCheckedTagShare) {
         continue;
       }
-      lost_count += moved.count;
-      lost_count_by_chance += moved.count_by_chance;
+      const auto& candidate_ids = candidate_.tags.at(name).sampled_ids;
+      const double before = count_common(tag.sampled_ids, tag.sampled_ids);
+      const double after = count_common(candidate_ids, candidate_ids);
+      lost_count += std::min(before, after) - count_common(tag.sampled_ids, candidate_ids);
+      lost_count_by_chance += std::min(before, after) - ComputeShare(before * after, common_count);
     }
     if (lost_count_by_chance < kMinSampleCount) return;
     AddCheck(
@@ -316,12 +318,6 @@ class ContentComparison {
     }
   };
 
-  // Of sampled ids, and of the same ids after a shuffle of the tag file.
-  struct MovedTags {
-    double count = 0;
-    double count_by_chance = 0;
-  };
-
   // The share of the items that have a tag or an attribute.
   struct ShareChange {
     std::string name;
@@ -335,31 +331,6 @@ class ContentComparison {
     const auto entry = profile.tags.find(name);
     return entry == profile.tags.end() ? 0
                                        : ComputeShare(entry->second.item_count, profile.item_count);
-  }
-
-  // Counts those of `tag_names` that are frequent in both versions, whose samples have
-  // `common_count` common ids.
-  MovedTags CountMovedTags(std::span<const std::string> tag_names, double common_count) const {
-    const auto count_common = [&](const auto& ids, const auto& other_ids) {
-      return static_cast<double>(std::ranges::count_if(ids, [&](const uint64_t id) {
-        return other_ids.contains(id) && active_.sampled_vectors.contains(id) &&
-               candidate_.sampled_vectors.contains(id);
-      }));
-    };
-    MovedTags moved;
-    for (const std::string& name : tag_names) {
-      if (std::min(GetTagShare(active_, name), GetTagShare(candidate_, name)) <
-          kMinCheckedTagShare) {
-        continue;
-      }
-      const auto& active_ids = active_.tags.at(name).sampled_ids;
-      const auto& candidate_ids = candidate_.tags.at(name).sampled_ids;
-      const double before = count_common(active_ids, active_ids);
-      const double after = count_common(candidate_ids, candidate_ids);
-      moved.count += std::min(before, after) - count_common(active_ids, candidate_ids);
-      moved.count_by_chance += std::min(before, after) - ComputeShare(before * after, common_count);
-    }
-    return moved;
   }
 
   // Like MeasureCatalogSpread, without a read.

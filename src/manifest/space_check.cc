@@ -7,7 +7,6 @@
 #include "manifest/cell_shards.h"
 #include "manifest/id_hash.h"
 #include "manifest/manifest.h"
-#include "manifest/vector_comparison.h"
 
 namespace lockstep::manifest {
 namespace {
@@ -26,16 +25,13 @@ Eigen::VectorXd ConvertVector(const std::vector<float>& values, bool normalize) 
   return vector;
 }
 
-// `values[i]` belongs to `pairs[i]`, and a further value 0 has `zero_weight`. Returns the upper
-// median, if there are two.
-double ComputeWeightedMedian(std::span<const double> values, std::span<const VectorPair> pairs,
-                             double zero_weight = 0) {
+// `values[i]` belongs to `pairs[i]`. Returns the upper median, if there are two.
+double ComputeWeightedMedian(std::span<const double> values, std::span<const VectorPair> pairs) {
   std::vector<size_t> order(values.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [&](size_t index) { return values[index]; });
-  double remaining_weight = -zero_weight / 2;
+  double remaining_weight = 0;
   for (const VectorPair& pair : pairs) remaining_weight += pair.weight / 2;
-  if (remaining_weight < 0) return 0;
   for (const size_t index : order) {
     remaining_weight -= pairs[index].weight;
     if (remaining_weight < 0) return values[index];
@@ -90,23 +86,6 @@ absl::StatusOr<Displacements> MeasureCatalogSpread(store::Store& store,
   return MeasureDisplacements(pairs, normalize);
 }
 
-// The cells whose fingerprints remain may hold only items that really changed, so the
-// `lost_row_count` items of the others count as unchanged, unless the pairs show another model.
-absl::Status CheckRemainingCells(store::Store& store, const internal::Manifest& reference,
-                                 const internal::Manifest& candidate,
-                                 std::vector<std::vector<VectorPair>> shard_pairs,
-                                 uint64_t lost_row_count) {
-  std::vector<VectorPair> pairs;
-  for (std::vector<VectorPair>& shard : shard_pairs)
-    std::ranges::move(shard, std::back_inserter(pairs));
-  if (pairs.size() < kMinPairCount) return absl::OkStatus();
-  SortPairs(pairs);
-  const bool normalize = GetSchema(candidate).metric == index::Metric::kCosine;
-  const bool is_other_model = CountPairsFromAnotherModel(pairs, normalize) > 0;
-  return CheckPooledPairs(store, reference, candidate, std::move(pairs),
-                          "the shards that have fingerprints", is_other_model ? 0 : lost_row_count);
-}
-
 }  // namespace
 
 void Displacements::WidenSpread(const Displacements& catalog) {
@@ -159,15 +138,14 @@ absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
 
 absl::Status CheckPooledPairs(store::Store& store, const internal::Manifest& reference,
                               const internal::Manifest& candidate, std::vector<VectorPair> pairs,
-                              std::string_view location, uint64_t unmoved_count) {
+                              std::string_view location) {
   const bool normalize = GetSchema(reference).metric == index::Metric::kCosine ||
                          GetSchema(candidate).metric == index::Metric::kCosine;
   SortPairs(pairs);
   // A cosine similarity would not do: it is near 1 for any two vectors of a model whose embeddings
   // share a large mean.
   Displacements displacements = MeasureDisplacements(pairs, normalize);
-  const double distance =
-      ComputeWeightedMedian(displacements.distances, pairs, static_cast<double>(unmoved_count));
+  const double distance = ComputeWeightedMedian(displacements.distances, pairs);
   if (distance <= kMaxDisplacementRatio * displacements.spread) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const Displacements catalog,
                             MeasureCatalogSpread(store, reference, normalize));
@@ -218,12 +196,10 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
         fmt::format("its dimension is {}, not {}", candidate.dimension(), reference.dimension()));
   }
   absl::Status loss;
-  uint64_t lost_row_count = 0;
   absl::flat_hash_map<uint64_t, VectorPair> reference_rows;
   for (const uint32_t shard : ListComparedShards(reference, candidate)) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
                               ReadFingerprintOrEmpty(store, reference, shard, loss));
-    if (fingerprint.ids().empty()) lost_row_count += GetLiveRowCount(reference.segments(shard));
     for (int row = 0; row < fingerprint.ids_size(); ++row) {
       reference_rows[fingerprint.ids(row)] = {
           .reference = CopyVector(fingerprint, row, reference.dimension()),
@@ -248,11 +224,6 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
       pair.candidate = CopyVector(fingerprint, row, candidate.dimension());
       pair.weight = std::max(pair.weight, GetSampleWeight(candidate.segments(shard), fingerprint));
     }
-  }
-  if (!loss.ok() && (is_pooled || HasCellShards(reference))) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        CheckRemainingCells(store, reference, candidate, std::move(shard_pairs), lost_row_count));
-    return loss;
   }
   const size_t min_pooled_count = sampled_all_rows && loss.ok() ? 1 : kMinPairCount;
   LOCKSTEP_RETURN_IF_ERROR(

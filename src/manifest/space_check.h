@@ -65,11 +65,11 @@ absl::StatusOr<VectorsById> ReadFingerprints(store::Store& store,
                                              const internal::Manifest& manifest,
                                              std::span<const uint32_t> shards);
 
-// Judges `pairs`, which is not empty, as one sample of the items of `location`. `unmoved_count`
-// further items count as unchanged. Fails with FAILED_PRECONDITION.
+// Judges `pairs`, which is not empty, as one sample of the items of `location`. Fails with
+// FAILED_PRECONDITION.
 absl::Status CheckPooledPairs(store::Store& store, const internal::Manifest& reference,
                               const internal::Manifest& candidate, std::vector<VectorPair> pairs,
-                              std::string_view location, uint64_t unmoved_count = 0);
+                              std::string_view location);
 
 // `shard_pairs` is indexed by shard. Judges each shard that has kMinPairCount pairs, and the other
 // shards together if they have `min_pooled_count`. Not for shards of cells, one of which may hold

@@ -30,18 +30,12 @@ constexpr double kMinSignificance = 5;
 constexpr float kMaxIndependentCosine = 0.3F;
 // Two contrasts with a lower cosine share no variant.
 constexpr float kMaxWeakCosine = 0.2F;
-// That limit in standard deviations of the cosine of random vectors of dimension 128.
-constexpr double kMaxWeakCosineDeviation = 2.26;
 // Of the regression slopes of the weak similarities and of all: the least ratio for another model,
 // and the standard errors by which they differ for an edit.
 constexpr double kMinWeakSlopeRatio = 0.4;
 constexpr double kMinSlopeSignificance = 3;
 // Their 6 cosines estimate the standard error.
 constexpr size_t kMinWeakContrastCount = 4;
-// The least squared difference of two cosines, so that equal rounding errors are no evidence.
-constexpr double kMinSquaredCosineError = 1e-5;
-// The median of the square of a standard normal variable.
-constexpr double kMedianSquaredNormal = 0.455;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
@@ -73,16 +67,6 @@ Eigen::MatrixXf ComputeCosines(Eigen::MatrixXf vectors) {
   for (auto column : vectors.colwise()) column.normalize();
   Eigen::MatrixXf cosines = vectors.transpose() * vectors;
   cosines.diagonal().setZero();
-  return cosines;
-}
-
-// Returns the cosine of each two of the vectors of `side`, once.
-Eigen::ArrayXf ListCosines(std::span<const VectorPair> pairs,
-                           std::vector<float> VectorPair::* side) {
-  const Eigen::MatrixXf matrix = ComputeCosines(NormalizeVectors(pairs, side));
-  Eigen::ArrayXf cosines(matrix.cols() * (matrix.cols() - 1) / 2);
-  for (Eigen::Index column = 1; column < matrix.cols(); ++column)
-    cosines.segment(column * (column - 1) / 2, column) = matrix.col(column).head(column);
   return cosines;
 }
 
@@ -228,7 +212,7 @@ Regression RegressCosines(const Eigen::MatrixXf& reference, const Eigen::MatrixX
 // Edited products whose common variants change too keep the strong similarities between the
 // contrasts of those variants, and lose the weak ones. Another model keeps both alike. False if
 // there are too few weak ones to tell, as for vectors of a low rank.
-bool LosesWeakSimilarities(std::span<const VectorPair> contrasts, double max_weak_cosine) {
+bool LosesWeakSimilarities(std::span<const VectorPair> contrasts) {
   if (contrasts.empty()) return false;
   const Eigen::MatrixXf reference =
       ComputeCosines(NormalizeVectors(contrasts, &VectorPair::reference));
@@ -238,7 +222,7 @@ bool LosesWeakSimilarities(std::span<const VectorPair> contrasts, double max_wea
   Eigen::VectorXf max_cosines = Eigen::VectorXf::Zero(reference.rows());
   std::vector<Eigen::Index> selected;
   for (Eigen::Index index = reference.cols() - 1; index >= 0; --index) {
-    if (max_cosines[index] > max_weak_cosine) continue;
+    if (max_cosines[index] > kMaxWeakCosine) continue;
     selected.push_back(index);
     max_cosines = max_cosines.cwiseMax(reference.col(index).cwiseAbs());
   }
@@ -250,19 +234,8 @@ bool LosesWeakSimilarities(std::span<const VectorPair> contrasts, double max_wea
          weak.slope + (kMinSlopeSignificance * weak.standard_error) < slope;
 }
 
-// The variants of a product stay alike when it is edited. Only another model also keeps the
-// similarities between such groups, or those within them.
-bool KeepsIndependentSimilarities(std::span<const VectorPair> pairs) {
-  std::vector<VectorPair> contrasts = ComputeClusterContrasts(pairs);
-  // The second limit suits vectors that fill their dimensions, and the first also others.
-  const double deviation = 1 / std::sqrt(pairs.front().reference.size());
-  if (LosesWeakSimilarities(contrasts, kMaxWeakCosine) ||
-      LosesWeakSimilarities(contrasts, kMaxWeakCosineDeviation * deviation)) {
-    return false;
-  }
-  // This also drops most evidence for vectors of a low rank, so a larger sample keeps all.
-  if (pairs.size() < kMinCorrelatedPairCount)
-    contrasts = DropParallelContrasts(std::move(contrasts));
+// Returns whether `contrasts` keep their similarities clearly better than their coordinates.
+bool AreContrastsRotated(std::span<const VectorPair> contrasts) {
   if (contrasts.size() < 2) return false;
   const auto count = static_cast<double>(contrasts.size());
   const Correlations correlations = MeasureCorrelations(contrasts);
@@ -272,29 +245,28 @@ bool KeepsIndependentSimilarities(std::span<const VectorPair> pairs) {
          correlations.similarities > unrotated + kMinCorrelationGap;
 }
 
-// Few items have too few similarities for a significant correlation of their signs. But an edit
-// draws the cosines between their contrasts anew, with a variance of at least 1 / dimension, and
-// only another model repeats them more precisely than that.
-bool RepeatsContrastCosines(std::span<const VectorPair> pairs) {
-  const std::vector<VectorPair> contrasts = DropParallelContrasts(ComputeClusterContrasts(pairs));
-  if (contrasts.size() < 2) return false;
-  const Eigen::MatrixXf reference = NormalizeVectors(contrasts, &VectorPair::reference);
-  const Eigen::MatrixXf candidate = NormalizeVectors(contrasts, &VectorPair::candidate);
-  if (std::abs(Correlate(reference, candidate)) >= kMaxCoordinateCorrelation) return false;
-  const Eigen::ArrayXf old_cosines = ListCosines(contrasts, &VectorPair::reference);
-  const double squared_error =
-      kMinSquaredCosineError +
-      (ListCosines(contrasts, &VectorPair::candidate) - old_cosines).square().mean();
-  // Most contrasts of sparse vectors are more nearly orthogonal than random vectors are.
-  Eigen::ArrayXf squares = old_cosines.square();
-  std::ranges::sort(std::span(squares.data(), squares.size()));
-  const double edit_variance = std::min(1.0 / static_cast<double>(reference.rows()),
-                                        squares[squares.size() / 2] / kMedianSquaredNormal);
-  if (squared_error >= edit_variance) return false;
-  // The Chernoff bound of the chi-squared distribution.
-  const double ratio = squared_error / (2 * edit_variance);
-  return static_cast<double>(squares.size()) * (ratio - 1 - std::log(ratio)) >
-         kMinSignificance * kMinSignificance;
+// The variants of a product stay alike when it is edited. Only another model also keeps the
+// similarities between such groups, or those within them.
+bool KeepsIndependentSimilarities(std::span<const VectorPair> pairs) {
+  std::vector<VectorPair> contrasts = ComputeClusterContrasts(pairs);
+  if (LosesWeakSimilarities(contrasts)) return false;
+  // This also drops most evidence for vectors of a low rank, so a larger sample keeps all.
+  if (pairs.size() < kMinCorrelatedPairCount)
+    contrasts = DropParallelContrasts(std::move(contrasts));
+  // The last contrasts are between large clusters. They have the least noise, and the contrasts
+  // within the clusters of a large sample outnumber them.
+  return AreContrastsRotated(contrasts) ||
+         (contrasts.size() > kMinCorrelatedPairCount &&
+          AreContrastsRotated(std::span(contrasts).last(kMinCorrelatedPairCount)));
+}
+
+// Returns whether the nonzero values of `vector` are equal, and so few that two random vectors of
+// its kind are expected to share less than one.
+bool IsSparseBinaryVector(std::span<const float> vector) {
+  const Eigen::ArrayXd values = ConvertVector(vector);
+  const Eigen::Index nonzero_count = (values != 0).count();
+  return nonzero_count * nonzero_count < values.size() &&
+         (values == 0 || values == values.maxCoeff()).all();
 }
 
 // Unrelated vectors with one dominant direction exceed a correlation c with a probability of about
@@ -338,8 +310,12 @@ std::optional<double> EstimateUnrelatedShare(std::span<const VectorPair> pairs) 
 
 bool IsFromAnotherModel(std::span<const VectorPair> pairs) {
   if (pairs.size() < kMinRotationPairCount) return false;
-  if (pairs.size() < kMinCorrelatedPairCount && RepeatsContrastCosines(pairs)) return true;
-  if (pairs.size() < kMinPairCount) return false;
+  // Such vectors have a few possible cosines, which an edit repeats as exactly as a model does.
+  const auto is_sparse_binary = [](const VectorPair& pair) {
+    return IsSparseBinaryVector(pair.reference) && IsSparseBinaryVector(pair.candidate);
+  };
+  if (pairs.size() < kMinCorrelatedPairCount && std::ranges::all_of(pairs, is_sparse_binary))
+    return false;
   const Correlations all = MeasureCorrelations(pairs);
   if (all.coordinates < kMaxCoordinateCorrelation &&
       all.similarities > ComputeMinSimilarityCorrelation(pairs.size()) &&
@@ -368,7 +344,7 @@ size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normal
   return 0;
 }
 
-bool DoTagsFollowVectors(const ContentProfile& profile, std::span<const std::string> tag_names) {
+bool DoTagsFollowVectors(const ContentProfile& profile) {
   const VectorsById& vectors = profile.sampled_vectors;
   if (vectors.empty()) return false;
   const auto item_count = static_cast<double>(vectors.size());
@@ -376,10 +352,10 @@ bool DoTagsFollowVectors(const ContentProfile& profile, std::span<const std::str
   for (const auto& [id, vector] : vectors) mean += ConvertVector(vector).normalized() / item_count;
   double observed = 0;
   double expected = 0;
-  for (const std::string& name : tag_names) {
+  for (const auto& [name, tag] : profile.tags) {
     Eigen::VectorXd sum = Eigen::VectorXd::Zero(mean.size());
     double member_count = 0;
-    for (const uint64_t id : profile.tags.at(name).sampled_ids) {
+    for (const uint64_t id : tag.sampled_ids) {
       const auto entry = vectors.find(id);
       if (entry == vectors.end()) continue;
       sum += ConvertVector(entry->second).normalized() - mean;

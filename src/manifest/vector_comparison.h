@@ -6,7 +6,6 @@
 #include <cstddef>
 #include <optional>
 #include <span>
-#include <string>
 
 #include "manifest/content_profile.h"
 #include "manifest/space_check.h"
@@ -14,7 +13,7 @@
 namespace lockstep::manifest {
 
 // The fewest pairs that IsFromAnotherModel judges.
-inline constexpr size_t kMinRotationPairCount = 5;
+inline constexpr size_t kMinRotationPairCount = kMinPairCount;
 
 // Returns whether a pair of one space keeps its direction while its norm changes over 4 times.
 bool IsScaledPair(const VectorPair& pair);
@@ -34,8 +33,8 @@ bool IsFromAnotherModel(std::span<const VectorPair> pairs);
 // another model, or 0. `normalize` is as in MeasureDisplacements.
 size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normalize);
 
-// Returns whether the vectors of items with the same one of the frequent tags `tag_names` are more
-// alike than chance explains, as they are if a model assigns the tags.
-bool DoTagsFollowVectors(const ContentProfile& profile, std::span<const std::string> tag_names);
+// Returns whether the vectors of items with the same frequent tag are more alike than chance
+// explains, as they are if a model assigns the tags.
+bool DoTagsFollowVectors(const ContentProfile& profile);
 
 }  // namespace lockstep::manifest

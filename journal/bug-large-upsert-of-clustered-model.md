@@ -1,0 +1,23 @@
+# A large upsert from a second model of a clustered catalog became active (partly open)
+
+**Found by** a tester of builds. Two models shared 20 topics and half of the variance within them. An upsert of 40 rows from the
+second was refused, but one of 4,000 became active, and 0 of 20 of its items were found. Split builds had the same fault.
+
+**Cause.** In a large sample, most contrasts are within a topic, where the models agree too little. They outnumbered the
+contrasts between topics.
+
+**Fix.** The last 32 contrasts, which are between the largest clusters, are also judged alone. Refused of 10 simulated upserts
+of 400 rows at dimension 128, before / after, where each item's own part is 0.2:
+
+| Noise of each model | 5 topics | 20 | 100 |
+|---|---|---|---|
+| 0.2 | 0 / 10 | 0 / 10 | 10 / 10 |
+| 0.4 | 0 / 0 | 0 / 10 | 0 / 10 |
+
+**Cost.** Of 960 simulated right upserts of 48 to 400 rows, one more was refused.
+
+**Open.** Models that share little but a few topics pass. Five topics with new centres are nearly an edit of five products with
+many variants. A gap that shrinks with the number of contrasts refused 8 of 10 of those upserts, but also 21 more right ones.
+
+**Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused`.
+`test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused` is an expected failure.
