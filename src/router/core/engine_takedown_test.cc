@@ -263,5 +263,16 @@ TEST(EngineTakedownTest, UnidentifiedNodeAtTheAddressOfAMissingOneDelaysNoQuery)
   EXPECT_TRUE(cluster.table_fetches.empty());
 }
 
+TEST(EngineTakedownTest, FetchesTheTableOfAnUnidentifiedMissingNodeIfAllOthersAreDown) {
+  FakeCluster cluster;
+  cluster.table.mutable_nodes(0)->set_suspect(true);
+  cluster.PublishTable();
+  cluster.nodes[0].table_number = cluster.table.number() + 1;
+  for (NodeIndex node = 1; node < cluster.nodes.size(); ++node) cluster.KillNode(node);
+  cluster.AdvanceTime(5s);
+  EXPECT_FALSE(cluster.RunSearch(MakeRequest(5)).ok());
+  EXPECT_THAT(cluster.table_fetches, ::testing::Contains(0));
+}
+
 }  // namespace
 }  // namespace lockstep::router

@@ -60,10 +60,17 @@ void NodeMonitor::RecordFrame(NodeIndex node, const internal::ReplyFrame& frame,
   // A process that names no cluster may have taken the address of a missing node. The router could
   // never adopt the table of another cluster.
   const bool may_be_foreign =
-      frame.cluster_hash() == 0 && routes_->nodes[node].suspect &&
-      !std::ranges::all_of(routes_->table->nodes(), &internal::NodeEntry::suspect);
+      frame.cluster_hash() == 0 && routes_->nodes[node].suspect && MayReachLiveNode();
   state.table_number = may_be_foreign ? 0 : frame.table_number();
   if (state.table_number >= nodes_[newest_node_].table_number) newest_node_ = node;
+}
+
+bool NodeMonitor::MayReachLiveNode() const {
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (!routes_->nodes[node].suspect && nodes_[node].reachability != Reachability::kDown)
+      return true;
+  }
+  return false;
 }
 
 void NodeMonitor::RecordDisconnect(NodeIndex node, TimePoint now) {

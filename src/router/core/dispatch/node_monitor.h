@@ -102,6 +102,8 @@ class NodeMonitor {
   bool IsListed(NodeIndex node) const { return !routes_->nodes[node].query_address.empty(); }
 
  private:
+  // Returns whether a node that the table lists as live is not known to be down.
+  bool MayReachLiveNode() const;
   void SetReachability(NodeIndex node, Reachability reachability, TimePoint now);
   void ScheduleCheck(TimePoint now);
 
