@@ -19,5 +19,17 @@ of 400 rows at dimension 128, before / after, where each item's own part is 0.2:
 **Open.** Models that share little but a few topics pass. Five topics with new centres are nearly an edit of five products with
 many variants. A gap that shrinks with the number of contrasts refused 8 of 10 of those upserts, but also 21 more right ones.
 
+The tester also retrained ALS (dimension 64, 30 topics) on interactions of which a share was common. With half in common, an
+upsert of 800 rows still becomes active, which release 0.2.0 refused. Refused of 10 simulated upserts:
+
+| Common interactions | 48 rows | 100 | 256 |
+|---|---|---|---|
+| 30% | 0 | 0 | 1 |
+| 50% | 0 | 1 | 7 |
+| 80% | 3 | 10 | 10 |
+
+Comparing 512 rows in place of 256 refused no more of them. Judging the last 32 and 64 contrasts by their signs alone refused 11
+more of these 90, and 15 more right edits of common variants.
+
 **Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused`.
 `test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused` is an expected failure.
