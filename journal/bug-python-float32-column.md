@@ -5,8 +5,8 @@
 
 **Cause.** Only a NumPy array kept its float type, to which the nodes round a bound. Other containers were declared `float64`.
 
-**Fix.** Both containers become arrays of their element type. So do categorical and sparse columns and Arrow's scalars,
-which a tester of that fix found.
+**Fix.** Both containers become arrays of their element type. So do sparse columns and Arrow's scalars,
+which a tester of that fix found. pandas 1.5 itself widens a categorical column to float64.
 
 **Cost.** Such a list now widens exactly, as an array does, in an upsert whose base stores `float64`; it was read as its
 shortest decimal. The changelog has the step.

@@ -134,7 +134,7 @@ def test_enum_members_give_the_segments_of_their_values(store, values):
 
 
 class NullableFloatColumn(list):
-    """Converts to objects, as a nullable, categorical or sparse column of pandas 1.5 does."""
+    """Converts to objects, as a nullable or sparse column of pandas 1.5 does."""
 
     dtype = "Float32"
 
