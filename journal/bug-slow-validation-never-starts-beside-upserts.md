@@ -7,7 +7,8 @@ always ended with "expected_epoch is 4, but the cluster is at epoch 7".
 second validation, and not those of the first minute.
 
 **Fix.** A full rollout, a refresh or a catch-up accepts any `expected_epoch` since the last full activation. Its validation
-compares it with those upserts. An upsert of the active version still needs the exact epoch.
+compares it with those upserts. An upsert of the active version still needs the exact epoch. So does a rollout with
+`discard_upserts`: a tester of the first fix showed that it discarded an upsert that its caller had not seen.
 
 **Cost.** `expected_epoch` no longer makes such a call fail after upserts.
 

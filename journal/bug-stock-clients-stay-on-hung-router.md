@@ -38,7 +38,8 @@ up to 480 KiB still preceded the acknowledgement.
 **Failed attempts.** Without `grpc.http2.ping_timeout_ms`, grpcio 1.78 completes every download, but had not left a paused router after
 10 s. Without BDP probes it still failed at 1 Mbit/s.
 
-**Cost.** A connection's first large upload takes a few more round trips. Downloading 36 MB on loopback took 62 to 113 ms, against 44 to
+**Cost.** A connection's window doubles once per round trip. Through a proxy with a round trip of 260 ms and no TCP slow start, a tester's
+first three batches of 1.5 MB took over 2 s, 1.2 s and 0.55 s, against 0.33 s each. Downloading 36 MB on loopback took 62 to 113 ms, against 44 to
 121 ms, on a busy machine.
 
 **Limit.** No server can acknowledge a ping that the link itself delays beyond the client's timeout. With the 80 KB queue of the tester's

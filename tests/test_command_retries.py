@@ -44,10 +44,10 @@ def is_record_write(request):
 
 
 def test_retry_of_a_full_rollout_tolerates_only_upserts_since_its_epoch(store, start_cluster):
-    def start_rollout(version, epoch):
+    def start_rollout(version, epoch, **options):
         header = {"request_id": f"{version}-{epoch}", "expected_epoch": epoch}
         request = admin_pb2.StartRolloutRequest(
-            header=header, version=version, options={"hold": True}
+            header=header, version=version, options={"hold": True} | options
         )
         call_admin_service(cluster, "StartRollout", request)
 
@@ -62,6 +62,8 @@ def test_retry_of_a_full_rollout_tolerates_only_upserts_since_its_epoch(store, s
     for version, epoch in [("v3", 1), ("v3", 4), ("u2", 2)]:
         with pytest.raises(grpc.RpcError, match=f"expected_epoch is {epoch}"):
             start_rollout(version, epoch)
+    with pytest.raises(grpc.RpcError, match="expected_epoch is 2"):
+        start_rollout("v3", 2, discard_upserts=True)
     for version in ["v3", "catch-up"]:
         start_rollout(version, 2)
     assert cluster.get_status()["next"]["version"] == "catch-up"

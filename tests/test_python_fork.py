@@ -4,9 +4,11 @@ import os
 import subprocess
 import sys
 
+import pytest
 from harness import make_catalog
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.servers import reserve_address
+from lockstep._fork import ForkMonitor
 
 ADMIN_PROGRAM = """
 import contextlib, sys, threading
@@ -48,6 +50,18 @@ def run_program(program, address):
 def test_idle_admin_client_has_no_thread_in_grpc():
     with reserve_address() as address:
         assert run_program(ADMIN_PROGRAM, address) == "1"
+
+
+def test_child_may_call_if_grpcio_has_its_fork_support(monkeypatch):
+    monitor = ForkMonitor()
+    monitor.streaming_clients.add(monitor)
+    monkeypatch.setenv("GRPC_ENABLE_FORK_SUPPORT", "1")
+    monitor.record_fork()
+    monitor.check_process()
+    monkeypatch.setenv("GRPC_ENABLE_FORK_SUPPORT", "0")
+    monitor.record_fork()
+    with pytest.raises(RuntimeError, match="forkserver"):
+        monitor.check_process()
 
 
 @mark_known_issue("grpcio does not work in a process that was forked after its use")

@@ -23,7 +23,9 @@ class ForkMonitor:
 
     def record_fork(self) -> None:
         self.has_inherited_grpc = self.has_opened_channel
-        self._has_inherited_calls |= bool(self.streaming_clients)
+        # With this setting, grpcio 1.51 ends the inherited calls, and the child's own succeed.
+        if os.environ.get("GRPC_ENABLE_FORK_SUPPORT", "").lower() not in ("1", "true"):
+            self._has_inherited_calls |= bool(self.streaming_clients)
 
     def check_process(self) -> None:
         """Raises RuntimeError if any call would fail, and could crash the parent."""

@@ -389,10 +389,11 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
   v1::CommandHeader header = request.header();
   LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
     // A client repeats a call that has timed out with the same header, so the upserts may also
-    // precede this validation.
-    const uint64_t first_epoch = UsesUpsertSlots(update, candidate.version)
-                                     ? candidate.checked_epoch
-                                     : update.table.epoch() - update.table.upsert_count();
+    // precede this validation. With discard_upserts, only the epoch protects them.
+    const uint64_t first_epoch =
+        UsesUpsertSlots(update, candidate.version) || request.options().discard_upserts()
+            ? candidate.checked_epoch
+            : update.table.epoch() - update.table.upsert_count();
     const uint64_t epoch = header.expected_epoch();
     if (epoch == candidate.checked_epoch ||
         (epoch >= first_epoch && epoch < candidate.checked_epoch))
