@@ -301,6 +301,10 @@ def test_upsert_without_rows_applies_the_deletions_of_a_config_file(tmp_path, st
     flags = ["--upsert", "--base=base", f"--config={tmp_path}/job.toml"]
     result = run_parquet_command(store, "--source", write_parts(tmp_path / "empty"), *flags)
     assert "1 deleted" in result.stdout, result.stderr
+    # The version must not have gained a field that new items would need.
+    options = {"base": "v1", "upsert": True, "binary": BINARY}
+    source = write_parts(tmp_path / "new", {"id": [3, 4]})
+    assert "2 added" in parquet.build_version_from_parquet(store.uri, "v2", "a", source, **options)
 
 
 def test_repeated_source_flag_reads_each_source(tmp_path, store):

@@ -183,7 +183,8 @@ absl::Status ApplyChanges(store::Store& store, const BuildOptions& options,
   if (!upsert.trust_space) LOCKSTEP_RETURN_IF_ERROR(CheckSpace(store, base, changes));
   ChooseMerges(base, upsert, changes);
   LOCKSTEP_RETURN_IF_ERROR(SelectOutlierIds(store, builder, options.memory_limit_bytes, changes));
-  if (changes.input.tags.has_value()) builder.manifest.set_has_tags(true);
+  if (changes.input.tags.has_value() && !changes.input.ids.empty())
+    builder.manifest.set_has_tags(true);
   AddOtherTagsField(changes.input, builder.samples);
   return UpdateShards(store, changes, options.memory_limit_bytes, builder);
 }

@@ -126,22 +126,10 @@ TimePoint Dispatcher::GetAbandonTime(const Query& query, NodeIndex node) const {
   if (query.partial_time == TimePoint::max() || ping_time == TimePoint::max()) {
     return TimePoint::max();
   }
-  // The inverse of GetPingTime.
-  const Duration delay = GetPingDelay((query.task.deadline - ping_time) / 3);
-  const TimePoint silence_start = ping_time - delay;
-  return std::max({query.partial_time, ping_time + delay,
+  // A node is pinged when a sub-query has waited for the hedge delay.
+  const TimePoint silence_start = ping_time - GetHedgeDelay();
+  return std::max({query.partial_time, ping_time + GetHedgeDelay(),
                    silence_start + (query.task.deadline - silence_start) / 2});
-}
-
-TimePoint Dispatcher::GetPingTime(const Query& query, const Attempt& attempt) const {
-  const NodeState& state = monitor_.GetState(attempt.node);
-  if (query.partial_time == TimePoint::max() || state.ping_time != TimePoint::max() ||
-      !monitor_.IsListed(attempt.node)) {
-    return TimePoint::max();
-  }
-  const TimePoint silence_start = std::max(attempt.send_time, state.last_frame_time);
-  const Duration delay = GetPingDelay((query.task.deadline - silence_start) / 4);
-  return delay < GetHedgeDelay() ? silence_start + delay : TimePoint::max();
 }
 
 const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex leaf,

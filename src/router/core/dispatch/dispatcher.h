@@ -61,20 +61,12 @@ class Dispatcher {
   // Returns when a query with allow_partial stops waiting for `node` if that stays silent: halfway
   // from the start of its silence to the deadline, in whichever round. Otherwise TimePoint::max().
   TimePoint GetAbandonTime(const Query& query, NodeIndex node) const;
-  // Returns when a query with allow_partial pings the node of `attempt`, which is in flight, if the
-  // hedge delay would leave no time to abandon it. Otherwise TimePoint::max().
-  TimePoint GetPingTime(const Query& query, const Attempt& attempt) const;
   // For a sub-query that crosses the network.
   Duration GetHedgeDelay() const { return remote_delay_.GetDelay(); }
 
  private:
   HedgeDelay& SelectHedgeDelay(NodeIndex node) {
     return node == monitor_.GetLocalNode() ? local_delay_ : remote_delay_;
-  }
-  // Returns how long a query with allow_partial waits before a ping, and for its answer: the hedge
-  // delay, or `limit` if that is lower and enough for a running node.
-  Duration GetPingDelay(Duration limit) const {
-    return std::min(GetHedgeDelay(), std::max(limit, remote_delay_.GetPingLatency()));
   }
   const ReplicaChoice& ChooseReplicas(const Query& query, AttemptIndex leaf, TimePoint now);
   // Returns the number of shards sent.

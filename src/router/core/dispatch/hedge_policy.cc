@@ -54,7 +54,6 @@ void HedgeDelay::RecordLatency(Duration latency, Duration network_time, TimePoin
 
   tail_delay_ =
       std::max(kMinDelay, std::min(ComputeTailDelay(), FindQuantile(0.5) * kMaxMedianRatio));
-  ping_latency_ = std::max(kMinDelay, 2 * FindQuantile(0.1));
   const double elapsed_seconds = ToSeconds(now - std::exchange(update_time_, now));
   const auto decay = static_cast<float>(
       std::min(std::max(std::exp2(-elapsed_seconds), kMinKeptWeight / total_weight_), kMaxDecay));

@@ -12,9 +12,6 @@ namespace lockstep::router {
 class HedgeDelay {
  public:
   Duration GetDelay() const;
-  // The time within which a running node answers a ping. Unlike the delay, it stays low while most
-  // sub-queries wait for paused nodes.
-  Duration GetPingLatency() const { return ping_latency_; }
 
   // `network_time` is the part of `latency` that was not spent in the node.
   void RecordLatency(Duration latency, Duration network_time, TimePoint now);
@@ -31,7 +28,6 @@ class HedgeDelay {
   uint64_t sample_count_ = 0;
   TimePoint update_time_;
   Duration tail_delay_ = std::chrono::milliseconds(10);
-  Duration ping_latency_ = tail_delay_;
   // Moving averages over the last few dozen sub-queries.
   Duration mean_network_time_{};
   Duration mean_node_time_ = std::chrono::milliseconds(1);

@@ -99,9 +99,9 @@ class NodeMonitor {
   bool IsReachable(const VersionRoutes& version) const;
   // Changes with the reachability of any node.
   uint64_t GetRevision() const { return revision_; }
-  bool IsListed(NodeIndex node) const { return !routes_->nodes[node].query_address.empty(); }
 
  private:
+  bool IsListed(NodeIndex node) const { return !routes_->nodes[node].query_address.empty(); }
   // Returns whether a node that the table lists as live is not known to be down.
   bool MayReachLiveNode() const;
   void SetReachability(NodeIndex node, Reachability reachability, TimePoint now);

@@ -130,7 +130,6 @@ void RoundRunner::HandleTimer(Query& query, TimePoint now) {
   for (AttemptIndex index = 0; index < attempt_count && now < query.task.deadline; ++index) {
     Attempt& attempt = query.attempts[index];
     if (attempt.state != State::kInFlight) continue;
-    if (now >= dispatcher_.GetPingTime(query, attempt)) monitor_.PingNode(attempt.node, now);
     if (now >= dispatcher_.GetAbandonTime(query, attempt.node)) {
       dispatcher_.CancelAttempt(attempt, now);
       // Later rounds do not wait for these replicas again.
@@ -187,8 +186,7 @@ void RoundRunner::SetTimer(Query& query) {
     const Attempt& attempt = query.attempts[index];
     if (attempt.IsOpenLeaf()) time = std::min(time, attempt.check_time);
     if (attempt.state == State::kInFlight) {
-      time = std::min({time, dispatcher_.GetPingTime(query, attempt),
-                       dispatcher_.GetAbandonTime(query, attempt.node)});
+      time = std::min(time, dispatcher_.GetAbandonTime(query, attempt.node));
     }
   }
   if (time >= query.wake_time) return;
