@@ -104,7 +104,9 @@ class CommandHeader(google.protobuf.message.Message):
     """Required: up to 128 bytes, unique to this command and the same in each retry."""
 
     expected_epoch: builtins.int
-    """If set, the command fails with ABORTED unless the cluster is at this epoch."""
+    """If set, the command fails with ABORTED in another epoch. A full rollout tolerates upserts, unless
+    it has discard_upserts.
+    """
 
     def __init__(self,
         *,
