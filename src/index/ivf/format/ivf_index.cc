@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 #include <numeric>
 
 #include "index/kernels/score.h"
@@ -17,43 +16,13 @@ constexpr size_t kBatchRowCount = 128;
 constexpr double kUntrainedOutlierFraction = 0.004;
 constexpr size_t kMaxOutlierGrowthFactor = 4;
 constexpr float kMaxRatioReductionFactor = 1.2F;
-// A prior predicts the scores of a band from the quartiles of its norms, so a row is an outlier if
-// its norm is this many interquartile ranges above the upper one.
-constexpr float kMaxNormExcess = 1;
-// Relative to the upper quartile, for a band whose norms are all equal.
-constexpr float kMinNormRange = 0.01F;
-// That rule fills the outlier cell only up to this many rows, or this fraction, of the catalog.
-// Calibration samples more such rows than the fraction.
-constexpr float kMaxNormOutlierCount = 1000;
-constexpr float kMaxNormOutlierFraction = 0.01F;
 
 struct Assignment {
   uint32_t cell;
   uint32_t band;
   // The norm of the row's residual, relative to that of its cell.
   float ratio;
-  // In the unit of kMaxNormExcess; infinite for a known outlier, which counts towards the limits.
-  float norm_excess = std::numeric_limits<float>::infinity();
 };
-
-float GetNormExcess(const Prior& prior, uint32_t band, float norm) {
-  const float high_norm = prior.high_norms[band];
-  if (prior.mean_query.empty() || high_norm <= 0) return 0;
-  return (norm - high_norm) /
-         std::max(high_norm - prior.low_norms[band], kMinNormRange * high_norm);
-}
-
-// Returns the Assignment::norm_excess above which a row of one segment is an outlier.
-float ChooseNormExcessLimit(const IvfModel& model, std::span<const Assignment> assignments) {
-  if (assignments.empty()) return kMaxNormExcess;
-  std::vector<float> excesses(assignments.size());
-  std::ranges::transform(assignments, excesses.begin(), &Assignment::norm_excess);
-  const float fraction = std::min(kMaxNormOutlierFraction, kMaxNormOutlierCount / model.row_count);
-  const auto limit =
-      excesses.begin() + static_cast<ptrdiff_t>(fraction * static_cast<float>(excesses.size()));
-  std::ranges::nth_element(excesses, limit, std::greater());
-  return std::max(*limit, kMaxNormExcess);
-}
 
 // Returns the residual ratio above which a row of one segment is an outlier. Many ratios above the
 // model's limit show a population that training did not see, and part of it lies below that limit.
@@ -98,9 +67,8 @@ void AssignRows(const SegmentInput& input, std::span<const uint32_t> rows,
   std::vector<float> centroid(dimension);
   for (size_t i = 0; i < rows.size(); ++i) {
     const float priority = model.prior.GetPriority(terms[i].norm, terms[i].bias);
-    const uint32_t band = model.bands.FindBand(priority);
     if (cells[i] == model.GetOutlierCell()) {
-      assignments[rows[i]] = {.cell = cells[i], .band = band, .ratio = 0};
+      assignments[rows[i]] = {.cell = cells[i], .band = model.bands.FindBand(priority), .ratio = 0};
       continue;
     }
     const std::span<float> residual(&points[i * dimension], dimension);
@@ -108,10 +76,9 @@ void AssignRows(const SegmentInput& input, std::span<const uint32_t> rows,
     SubtractCentroid(model.metric, centroid, residual);
     assignments[rows[i]] = {
         .cell = priority > model.max_priority ? model.GetOutlierCell() : cells[i],
-        .band = band,
+        .band = model.bands.FindBand(priority),
         .ratio = static_cast<float>(ComputeNorm(residual)) /
-                 std::max(model.cells[cells[i]].residual_norm, 1e-30F),
-        .norm_excess = GetNormExcess(model.prior, band, terms[i].norm)};
+                 std::max(model.cells[cells[i]].residual_norm, 1e-30F)};
   }
 }
 
@@ -131,10 +98,8 @@ std::vector<uint32_t> FindListKeys(const SegmentInput& input) {
   });
   const IvfModel& model = input.quantizer->GetModel();
   const float ratio_limit = ChooseRatioLimit(model, assignments);
-  const float excess_limit = ChooseNormExcessLimit(model, assignments);
   std::ranges::transform(assignments, keys.begin(), [&](const Assignment& row) {
-    const bool is_outlier = row.ratio > ratio_limit || row.norm_excess > excess_limit;
-    return GetListKey(is_outlier ? model.GetOutlierCell() : row.cell, row.band);
+    return GetListKey(row.ratio > ratio_limit ? model.GetOutlierCell() : row.cell, row.band);
   });
   return keys;
 }
