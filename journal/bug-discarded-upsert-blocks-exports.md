@@ -6,14 +6,14 @@ with the right price was rejected for 7 days.
 **Cause.** The log stayed in force. The export had the value that the upsert replaced, and the rollback target had a third
 one, which looks like a newer value.
 
-**Fix.** While the active version derives from the target of that rollback, the log applies only to the items that the active
-version's upserts changed too. The next full build restores it for all items.
+**Open.** A failed attempt applied that log only to the items that the active version's upserts changed too, until the next
+full build. A tester of the upsert guards showed that it lost data: a log has no write of an equal value and no row of a
+refresh, so a stale export undid a change that had been repeated in either way. The rollback of a refresh also brought the
+refusal back. The attempt was undone, because a loss is worse than a refusal.
 
 **Rejected.** Dropping the log would accept a stale export after the upsert has been repeated on the target, or after a newer
-export has included it.
+export has included it. A fix needs the values that the upsert set, which the log lacks.
 
-**Cost.** One field in the table, and one more read of the active version's log. The refusal remains for an item that
-the target's upserts changed, because a log does not tell a repeated change from another.
-
-**Tests.** `test_export_is_accepted_after_a_discarding_rollback` and `test_rolled_back_upsert_is_protected_once_an_export_has_it`
+**Tests.** `test_export_is_accepted_after_a_discarding_rollback` (expected to fail),
+`test_rolled_back_upsert_is_protected_once_it_is_repeated` and `test_rolled_back_upsert_is_protected_once_an_export_has_it`
 in `tests/test_catch_up_rollback.py`.

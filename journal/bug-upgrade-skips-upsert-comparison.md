@@ -14,7 +14,13 @@ that would be refused only for the upserts of the activated version first compar
 has a recomputed attribute, because 0.2.0 does not record withdrawals. A full rollout that is staging during the upgrade is
 held if there are upserts, and needs `activate`.
 
-**Limit.** The leader checkpoint shows new rollouts and activations only. It does not show that a 0.2.0 leader, elected
-between two new ones, repeated `rollout --hold` for a version that was already held.
+**Two more holds.** A tester of the upsert guards showed losses after a 0.2.0 leader, elected between two new ones, had repeated
+`rollout --hold`, and after its `--hold --discard-upserts`, which also covered later upserts. The leader checkpoint now
+has `included_upserts`, which shows the repetition, and the new leader clears that flag, so `activate` needs it again.
 
-**Tests.** Those with `previous_leader` in `tests/test_catch_up_rollback.py`.
+**Open.** The log that 0.2.0 replaced last counts as withdrawn for 7 days, so the rollback of a later catch-up gets no
+tolerance for recomputed values of its items. The table shows neither the upserts that 0.2.0 withdrew nor what its sampled
+comparison missed. No fix was tried.
+
+**Tests.** Those with `previous_leader` in `tests/test_catch_up_rollback.py`, and
+`test_exact_catch_up_of_a_previously_upserted_item_rolls_back` (expected to fail).

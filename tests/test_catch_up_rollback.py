@@ -2,11 +2,11 @@
 
 from dataclasses import replace
 
-import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY, skip_outside_ci
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import apply_upsert, build_upsert
 from test_lost_upserts import (
     CATALOG,
@@ -33,6 +33,13 @@ def require_previous_binary():
 def run_commands(cluster, *commands):
     for command in commands:
         cluster.run_command(*command.split())
+
+
+def try_command(cluster, *arguments):
+    """Returns whether the command succeeds. Only the upsert guard may refuse it."""
+    result = cluster.run_command(*arguments, expected_status=None)
+    assert result.returncode == 0 or "--discard-upserts" in result.stderr, result.stderr
+    return result.returncode == 0
 
 
 @pytest.mark.parametrize("has_string_ids", [False, True])
@@ -182,6 +189,12 @@ def test_version_that_a_previous_leader_held_is_compared_again(store, start_clus
     run_commands(cluster, "rollout v1", "rollout u1", "rollout v2 --hold")
     restart_controller(cluster, BINARY)
     assert "1 of 5000 deleted" in run_refused_command(cluster, "activate", "v2")
+    for commands in [["rollout v2 --hold"], ["abort", "rollout v2 --hold --discard-upserts"]]:
+        restart_controller(cluster, PREVIOUS_BINARY)
+        run_commands(cluster, *commands)
+        restart_controller(cluster, BINARY)
+        assert "1 of 5000 deleted" in run_refused_command(cluster, "activate", "v2")
+    cluster.run_command("activate", "v2", "--discard-upserts")
 
 
 def test_catch_up_that_a_previous_leader_held_is_protected(previous_cluster):
@@ -202,9 +215,14 @@ def test_catch_up_that_a_previous_leader_activated_is_protected(previous_cluster
 @pytest.mark.parametrize("space", [CATALOG.space, "model-b"])
 def test_exact_catch_up_that_a_previous_leader_activated_rolls_back(store, start_cluster, space):
     with use_previous_binary():
-        build_upsert(store, "u1", store.build_version("v1", CATALOG), NO_ROWS, [7])
+        # More rows than the sample has.
+        rows = CATALOG.select_rows(np.arange(100, 300))
+        rows = replace(rows, vectors=1.5 * rows.vectors)
+        build_upsert(store, "u1", store.build_version("v1", CATALOG), rows, [7])
         base = store.build_version("v2", replace(CATALOG, space=space))
-        build_upsert(store, "c1", base, NO_ROWS, [7])
+        if space != CATALOG.space:
+            rows = replace(rows, space=space, vectors=1.2 * rows.vectors)
+        build_upsert(store, "c1", base, rows, [7])
         cluster = start_cluster()
     run_commands(cluster, "rollout v1", "rollout u1")
     activate_catch_up(cluster, "v2", "c1")
@@ -233,25 +251,27 @@ def test_exact_catch_up_rolls_back_after_a_withdrawal_during_its_hold(
         assert get_active_version(cluster) == "u1"
 
 
+@mark_known_issue("a discarded log is compared with later versions")
 def test_export_is_accepted_after_a_discarding_rollback(store, start_cluster):
-    for name, price, count in [("v1", 99, ITEM_COUNT - 1), ("v2", 100, ITEM_COUNT)]:
-        options = make_fields(count, price=price)
-        build_version(store, name, "a", CATALOG.vectors[:count], shard_count=2, **options)
-    options = make_fields(1, price=0) | {"upsert": True, "ids": [5]}
-    build_version(store, "u1", base="v2", delete_ids=[ITEM_COUNT - 1], **options)
-    shards = lockstep.get_default_shards(CATALOG.ids, 2)
-    rows = np.flatnonzero(shards[:-1] != shards[5])
-    fields = make_fields(len(rows), price=99) | {"refresh_shards": [1 - int(shards[5])]}
-    build_version(store, "r1", "a", CATALOG.vectors[rows], ids=rows, base="v1", **fields)
-    build_version(store, "repeated", base="r1", **options)
+    for name, price in [("v1", 99), ("v2", 100), ("v3", 100)]:
+        build_version(store, name, "a", CATALOG.vectors, **make_fields(ITEM_COUNT, price=price))
+    build_version(store, "u1", base="v2", upsert=True, ids=[5], **make_fields(1, price=0))
     cluster = start_cluster()
     run_commands(cluster, "rollout v1", "rollout v2", "rollout u1")
     cluster.run_command("rollback", "--past-upserts", "--discard-upserts")
-    run_commands(cluster, "rollout v2 --dry-run", "rollout r1", "rollout v2 --dry-run")
-    # Only the log of u1 shows that the price in v2 is older than the repeated change.
-    cluster.run_command("rollout", "repeated")
+    check_guarantee(try_command(cluster, "rollout", "v3"), "v3 was rejected")
+
+
+@pytest.mark.parametrize("target_price", [80, 99])
+def test_rolled_back_upsert_is_protected_once_it_is_repeated(store, start_cluster, target_price):
+    for name, price in [("v1", target_price), ("v2", 100)]:
+        build_version(store, name, "a", CATALOG.vectors, **make_fields(ITEM_COUNT, price=price))
+    for name, base in [("u1", "v2"), ("repeated", "v1")]:
+        build_version(store, name, base=base, upsert=True, ids=[5], **make_fields(1, price=80))
+    cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout v2", "rollout u1")
+    run_commands(cluster, "rollback --past-upserts --discard-upserts", "rollout repeated")
     assert "1 of 1 replaced" in run_refused_command(cluster, "rollout", "v2")
-    run_commands(cluster, "rollback --from=repeated", "rollout v2")
 
 
 def test_rolled_back_upsert_is_protected_once_an_export_has_it(store, start_cluster):
@@ -262,3 +282,22 @@ def test_rolled_back_upsert_is_protected_once_an_export_has_it(store, start_clus
     run_commands(cluster, "rollout v1", "rollout v2", "rollout u1")
     run_commands(cluster, "rollback --past-upserts --discard-upserts", "rollout v3")
     run_refused_command(cluster, "rollout", "v2")
+
+
+@mark_known_issue("the log that release 0.2.0 replaced last counts as withdrawn")
+@pytest.mark.usefixtures("require_previous_binary")
+def test_exact_catch_up_of_a_previously_upserted_item_rolls_back(store, start_cluster):
+    with use_previous_binary():
+        # Each build encodes the catalog again, and each upsert changes item 5.
+        for seed, (base, name) in enumerate([("v1", "u1"), ("v2", "u2"), ("v3", "c1")]):
+            noise = np.random.default_rng(seed).normal(0, 0.05, CATALOG.vectors.shape)
+            catalog = replace(CATALOG, vectors=(CATALOG.vectors + noise).astype(np.float32))
+            row = catalog.select_rows([5])
+            row = replace(row, vectors=np.float32(1.2) * row.vectors)
+            build_upsert(store, name, store.build_version(base, catalog), row)
+        cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout u1", "rollout v2")
+    restart_controller(cluster, BINARY)
+    cluster.run_command("rollout", "u2")
+    activate_catch_up(cluster, "v3", "c1")
+    check_guarantee(try_command(cluster, "rollback"), "the rollback to u2 was refused")

@@ -5,6 +5,8 @@ import hashlib
 import math
 import os
 import re
+import resource
+import signal
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -309,6 +311,70 @@ def test_previous_upsert_without_its_base_blocks_exports_unless_its_sample_is_co
     cluster.run_command("rollout", "current", "--dry-run", expected_status=expected_status)
     run_lockstep("rebuild", f"--store={store.uri}", "--from=u2", "--version=rebuilt")
     cluster.run_command("rollout", "rebuilt")
+    for name, item_id in [("next", 1001), ("last", 1002)]:
+        store.build_version(name, apply_upsert(upsert.catalog, catalog.select_rows([]), [item_id]))
+    cluster.run_command("rollout", "next", "--dry-run", expected_status=expected_status)
+    cluster.run_command("rollout", "next", "--discard-upserts")
+    cluster.run_command("rollout", "last")
+
+
+def build_previous_deletions(store):
+    """Returns upsert u1 of release 0.2.0, whose sample lacks the deletion of item 4998."""
+    catalog = make_catalog(30_000, DIMENSION, shard_count=SHARD_COUNT)
+    changes = (catalog.select_rows([]), catalog.ids[:5000])
+    with use_previous_binary():
+        base = store.build_version("v1", catalog)
+        upsert = build_upsert(store, "u1", base, *changes, max_merged_shards=SHARD_COUNT)
+        store.build_version("stale", apply_upsert(upsert.catalog, catalog.select_rows([4998])))
+    return upsert
+
+
+def test_upserts_that_a_previous_leader_replaced_stay_protected(store, start_cluster):
+    upsert = build_previous_deletions(store)
+    with use_previous_binary():
+        store.build_version("v2", upsert.catalog)
+        cluster = start_cluster()
+    cluster.run_command("rollout", "u1", "--force")
+    cluster.run_command("rollout", "v2")
+    restart_controller(cluster, BINARY)
+    assert "1 of 5000 deleted" in cluster.run_command("rollout", "stale", expected_status=1).stderr
+
+
+def test_derived_log_survives_gc_and_later_previous_upserts(store, start_cluster):
+    version = build_previous_deletions(store)
+    rows = version.catalog.select_rows(np.arange(20))
+    cluster = start_cluster()
+    cluster.run_command("rollout", "u1", "--force")
+    # u9 and u10 have one sample, and gc visits the older one last.
+    for changes in [{"u9": [], "u10": []}, {"u11": [9000]}]:
+        for name, deleted_ids in changes.items():
+            with use_previous_binary():
+                version = build_upsert(store, name, version, rows, deleted_ids)
+            cluster.run_command("rollout", name)
+        cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s", "--keep=stale")
+        assert not (store.path / "versions/v1.json").exists()
+        store.build_version(f"export-{version.name}", version.catalog)
+        cluster.run_command("rollout", f"export-{version.name}", "--dry-run")
+        error = cluster.run_command("rollout", "stale", "--dry-run", expected_status=1).stderr
+        assert re.search(r" [12] of 500[01] deleted", error)
+
+
+def limit_file_size():
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))
+
+
+def test_gc_keeps_the_bases_of_a_log_that_it_cannot_derive(store, start_cluster):
+    build_previous_deletions(store)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "u1", "--force")
+    # As in a full store, no log can be written.
+    gc_command = ["gc", f"--store={store.uri}", "--min-age=0s", "--retry-period=1s"]
+    cluster.run_command(*gc_command, preexec_fn=limit_file_size)
+    assert not (store.path / "versions/stale.json").exists()
+    assert (store.path / "versions/v1.json").exists()
+    cluster.run_command(*gc_command)
+    assert not (store.path / "versions/v1.json").exists()
 
 
 @pytest.mark.parametrize("merged_shard_count", [0, SHARD_COUNT])

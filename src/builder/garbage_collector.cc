@@ -90,6 +90,32 @@ absl::StatusOr<std::set<std::string>> ListKeptKeys(store::Store& store,
   return keys;
 }
 
+// The log of upserts of release 0.2.0 can be derived only while their bases exist. Adds those bases
+// to `kept_keys` if the derivation fails, as it does in a full store.
+absl::Status DeriveSampledLogs(store::Store& store, std::set<std::string>& kept_keys) {
+  std::set<std::string> base_keys;
+  const auto read_manifest = [&](const std::string& key) -> absl::StatusOr<internal::Manifest> {
+    const auto bytes = store::ReadWholeObject(store, key, manifest::kMaxManifestBytes);
+    if (absl::IsNotFound(bytes.status())) return internal::Manifest();
+    LOCKSTEP_RETURN_IF_ERROR(bytes.status());
+    absl::StatusOr<internal::Manifest> manifest = manifest::ParseManifest(*bytes);
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(manifest.status(), key));
+    return manifest;
+  };
+  for (const std::string& key : kept_keys) {
+    LOCKSTEP_ASSIGN_OR_RETURN(internal::Manifest version, read_manifest(key));
+    const absl::Status status = manifest::DeriveLogIfSampled(store, version);
+    if (status.ok() || absl::IsDataLoss(status)) continue;
+    while (version.upsert_history().has_sample() && !version.base_name().empty()) {
+      const std::string base_key = manifest::GetVersionKey(version.base_name());
+      if (!base_keys.insert(base_key).second) break;
+      LOCKSTEP_ASSIGN_OR_RETURN(version, read_manifest(base_key));
+    }
+  }
+  kept_keys.merge(base_keys);
+  return absl::OkStatus();
+}
+
 absl::Status PlanVersions(store::LockedStore& store, const std::set<std::string>& kept_keys,
                           const CollectionOptions& options, CollectionPlan& plan) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto objects,
@@ -106,11 +132,6 @@ absl::Status PlanVersions(store::LockedStore& store, const std::set<std::string>
     std::set<std::string>& digests = kept ? plan.kept_digests : plan.released_digests;
     digests.insert(ComputeDigest(bytes));
     if (const auto& history = manifest->upsert_history(); history.has_sample()) {
-      // The log of upserts of release 0.2.0 can be derived only while their bases exist.
-      if (kept_keys.contains(object.key) && !options.dry_run) {
-        const absl::Status status = manifest::DeriveLogIfSampled(store, *manifest);
-        if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
-      }
       const auto log_blobs = manifest::ListLogBlobs(store, history.sample());
       if (!absl::IsDataLoss(log_blobs.status())) LOCKSTEP_RETURN_IF_ERROR(log_blobs.status());
       if (log_blobs.ok()) AddDigests(*log_blobs, digests);
@@ -208,7 +229,8 @@ absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
   if (!options.ignore_other_clusters) {
     LOCKSTEP_RETURN_IF_ERROR(CheckOnlyCluster(store, references.cluster_id));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto kept_keys, ListKeptKeys(store, references, options));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto kept_keys, ListKeptKeys(store, references, options));
+  if (!options.dry_run) LOCKSTEP_RETURN_IF_ERROR(DeriveSampledLogs(store, kept_keys));
   CollectionPlan plan{.kept_digests = references.blob_digests};
   LOCKSTEP_RETURN_IF_ERROR(PlanVersions(store, kept_keys, options, plan));
   // No process holds the lock between the steps of a split build.

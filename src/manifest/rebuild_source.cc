@@ -48,6 +48,11 @@ absl::StatusOr<internal::RebuildSource> ResolveRebuildSource(store::Store& store
   return source;
 }
 
+absl::StatusOr<bool> IsRebuild(store::Store& store, const internal::Manifest& version) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto source, ReadRebuildSource(store, version));
+  return source.has_value();
+}
+
 absl::StatusOr<uint64_t> CheckRebuildSource(store::Store& store,
                                             const internal::Manifest& candidate,
                                             const std::string& active_name,

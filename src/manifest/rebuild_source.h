@@ -12,6 +12,9 @@ namespace lockstep::manifest {
 absl::StatusOr<internal::RebuildSource> ResolveRebuildSource(store::Store& store,
                                                              const StoredManifest& version);
 
+// Returns whether `rebuild` wrote `version`.
+absl::StatusOr<bool> IsRebuild(store::Store& store, const internal::Manifest& version);
+
 // Fails with FAILED_PRECONDITION if `candidate` is a rebuild, unless the active version has the
 // items of its source or derives from them by upserts alone, which CheckIncludesUpserts covers.
 // Returns the UpsertHistory.upsert_count of that source, and 0 for another candidate.

@@ -250,7 +250,13 @@ struct DerivedLog {
   internal::UpsertHistory history;
   // Oldest first.
   std::vector<internal::BlobReference> parts;
+  // The GetHistoryId of each history whose changes `parts` have. Several can have one sample.
+  std::set<std::string> history_ids;
 };
+
+std::string GetHistoryId(const internal::UpsertHistory& history) {
+  return ComputeDigest(history.SerializeAsString());
+}
 
 // Returns an empty log if the object or one of its blobs is missing or corrupt.
 absl::StatusOr<DerivedLog> ReadDerivedLog(store::Store& store,
@@ -264,6 +270,11 @@ absl::StatusOr<DerivedLog> ReadDerivedLog(store::Store& store,
       return absl::DataLossError("the object is not an upsert history");
     LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog head, ReadLog(store, log.history.sample()));
     log.parts.assign(head.parts().begin(), head.parts().end());
+    internal::UpsertHistory last_history = log.history;
+    *last_history.mutable_sample() = sampled_log;
+    log.history_ids.insert(GetHistoryId(last_history));
+    for (const UpsertLog::OldValues& values : head.old_values())
+      log.history_ids.insert(values.field());
     const auto verify_part = [&](size_t index) {
       return store::StreamBlob(store, log.parts[index],
                                [](std::string_view /*chunk*/) { return absl::OkStatus(); });
@@ -332,7 +343,21 @@ absl::StatusOr<std::vector<internal::BlobReference>> WriteDerivedParts(
                               store::PutBlob(store, std::exchange(part, {}).SerializeAsString()));
     return absl::OkStatus();
   };
+  std::vector<internal::BlobReference> base_parts;
   const auto log_range = [&](const UpsertRange& range) -> absl::Status {
+    if (!base_parts.empty()) return absl::OkStatus();
+    // The predecessors of a base with a derived log may have been deleted.
+    if (const internal::UpsertHistory& base = range.base.upsert_history();
+        base.has_sample() && range.base.name() != range.upserted.name()) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const DerivedLog cached, ReadDerivedLog(store, base.sample()));
+      if (cached.history_ids.contains(GetHistoryId(base))) {
+        base_parts = {base.sample()};
+        base_parts.insert(base_parts.end(), cached.parts.begin(), cached.parts.end());
+        covered.set_added_count(covered.added_count() + base.added_count());
+        covered.set_replaced_count(covered.replaced_count() + base.replaced_count());
+        covered.set_deleted_count(covered.deleted_count() + base.deleted_count());
+      }
+    }
     const absl::StatusOr<UpsertChanges> changes = DeriveChanges(store, range);
     UpsertLog log;
     const absl::Status status = changes.ok()
@@ -354,6 +379,7 @@ absl::StatusOr<std::vector<internal::BlobReference>> WriteDerivedParts(
                               store::PutBlob(store, SerializeIncompleteMarker()));
   }
   std::ranges::reverse(parts);
+  parts.insert(parts.begin(), base_parts.begin(), base_parts.end());
   return parts;
 }
 
@@ -363,13 +389,22 @@ absl::StatusOr<std::vector<internal::BlobReference>> DeriveLog(store::Store& sto
                                                                const internal::Manifest& version) {
   internal::UpsertHistory history = version.upsert_history();
   const std::string key = GetDerivedHistoryKey(history.sample());
-  LOCKSTEP_ASSIGN_OR_RETURN(const DerivedLog cached, ReadDerivedLog(store, history.sample()));
-  *history.mutable_sample() = cached.history.sample();
-  // Different upserts can have one sample.
-  if (history.SerializeAsString() == cached.history.SerializeAsString()) return cached.parts;
-  LOCKSTEP_ASSIGN_OR_RETURN(auto parts, WriteDerivedParts(store, version));
+  const std::string history_id = GetHistoryId(history);
+  LOCKSTEP_ASSIGN_OR_RETURN(DerivedLog cached, ReadDerivedLog(store, history.sample()));
+  if (cached.history_ids.contains(history_id)) return cached.parts;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto new_parts, WriteDerivedParts(store, version));
+  // Meanwhile gc may have derived the log, and deleted bases that `new_parts` needed.
+  LOCKSTEP_ASSIGN_OR_RETURN(cached, ReadDerivedLog(store, history.sample()));
+  if (cached.history_ids.contains(history_id)) return cached.parts;
+  // The entry keeps the parts of other histories with this sample, whose bases may be gone.
+  std::vector<internal::BlobReference> parts = std::move(cached.parts);
+  std::erase_if(parts, [&](const internal::BlobReference& part) {
+    return std::ranges::count(new_parts, part.digest(), &internal::BlobReference::digest) > 0;
+  });
+  parts.insert(parts.end(), new_parts.begin(), new_parts.end());
   UpsertLog head;
   head.mutable_parts()->Assign(parts.begin(), parts.end());
+  for (const std::string& id : cached.history_ids) head.add_old_values()->set_field(id);
   LOCKSTEP_ASSIGN_OR_RETURN(*history.mutable_sample(),
                             store::PutBlob(store, head.SerializeAsString()));
   LOCKSTEP_RETURN_IF_ERROR(
@@ -525,7 +560,6 @@ struct RecomputedValues {
 absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
                               const internal::Manifest& active, const internal::Manifest& candidate,
                               const LastVectors& last_vectors, const RecomputedValues* recomputed,
-                              const absl::flat_hash_set<uint64_t>* selected_ids,
                               LostChanges& lost) {
   const bool requires_equal_values = recomputed != nullptr;
   LoggedItems items;
@@ -545,11 +579,7 @@ absl::Status CountLostChanges(store::Store& store, const UpsertLog& log,
   // An item counts once per kind, and is lost once.
   std::vector<uint8_t> compared_kinds(items.rows.size());
   std::vector<bool> is_lost(items.rows.size());
-  std::vector<bool> is_selected(items.rows.size());
-  for (const auto& [item, row] : items.rows)
-    is_selected[row] = selected_ids == nullptr || selected_ids->contains(item.first);
   const auto count_change = [&](ChangeKind kind, uint32_t row, bool is_undone) {
-    if (!is_selected[row]) return;
     lost.compared_counts[kind] += (compared_kinds[row] >> kind & 1) ^ 1;
     compared_kinds[row] |= 1 << kind;
     if (!is_undone || is_lost[row]) return;
@@ -647,13 +677,11 @@ absl::StatusOr<UpsertLog> ReadBatch(
   return batch;
 }
 
-// With `selected_ids`, which are as in ItemKey, no change of another item is lost.
 absl::Status CompareLoggedChanges(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
                                   const internal::Manifest& candidate,
-                                  const RecomputedValues* recomputed,
-                                  const absl::flat_hash_set<uint64_t>* selected_ids = nullptr) {
+                                  const RecomputedValues* recomputed) {
   std::vector<std::vector<std::pair<internal::BlobReference, bool>>> batches;
   std::set<std::string> listed_digests;
   uint64_t batch_bytes = kMaxBatchBytes;
@@ -674,8 +702,8 @@ absl::Status CompareLoggedChanges(store::Store& store,
     LOCKSTEP_ASSIGN_OR_RETURN(const UpsertLog batch, ReadBatch(store, blobs));
     if (active.space() != candidate.space()) CollectLastVectors(batch, last_vectors);
     LostChanges lost;
-    LOCKSTEP_RETURN_IF_ERROR(CountLostChanges(store, batch, active, candidate, last_vectors,
-                                              recomputed, selected_ids, lost));
+    LOCKSTEP_RETURN_IF_ERROR(
+        CountLostChanges(store, batch, active, candidate, last_vectors, recomputed, lost));
     if (std::ranges::max(lost.lost_counts) == 0) continue;
     const auto format_count = [&](ChangeKind kind) {
       return fmt::format("{} of {}", lost.lost_counts[kind], lost.compared_counts[kind]);
@@ -845,49 +873,30 @@ absl::Status DeriveLogIfSampled(store::Store& store, const internal::Manifest& v
   return IsSampledLog(head) ? DeriveLog(store, version).status() : absl::OkStatus();
 }
 
-absl::Status CheckLogIsComplete(store::Store& store, const internal::Manifest& version) {
-  if (!version.upsert_history().has_sample()) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs,
-                            ListLogBlobs(store, version.upsert_history().sample()));
+absl::Status CheckLogIsComplete(store::Store& store, const internal::BlobReference& log) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListLogBlobs(store, log));
   const std::string marker_digest = ComputeDigest(SerializeIncompleteMarker());
   if (std::ranges::count(blobs, marker_digest, &internal::BlobReference::digest) == 0)
     return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "no logged change would be undone, but release 0.2.0 logged only a sample of the upserts of "
-      "version {}, and their bases have been deleted; use --discard-upserts if the export was "
-      "taken after those upserts",
-      version.name()));
+  return absl::FailedPreconditionError(
+      "no logged change would be undone, but release 0.2.0 logged only a sample of its upserts, "
+      "and their bases have been deleted; use --discard-upserts if the export was taken after "
+      "those upserts");
 }
 
 absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
-                                  const internal::Manifest& candidate,
-                                  const std::string& rolled_back_digest) {
+                                  const internal::Manifest& candidate) {
   LOCKSTEP_RETURN_IF_ERROR(DeriveLogIfSampled(store, active));
-  const internal::BlobReference& active_log = active.upsert_history().sample();
-  std::vector<internal::UpsertLogEntry> other_logs;
-  const internal::UpsertLogEntry* rolled_back_log = nullptr;
-  for (const internal::UpsertLogEntry& log : logs) {
-    if (log.blob().digest() == rolled_back_digest && rolled_back_digest != active_log.digest()) {
-      rolled_back_log = &log;
-    } else {
-      other_logs.push_back(log);
-    }
-  }
-  LOCKSTEP_RETURN_IF_ERROR(
-      CompareLoggedChanges(store, other_logs, active, candidate, /*recomputed=*/nullptr));
-  if (rolled_back_log == nullptr || !active.upsert_history().has_sample()) return absl::OkStatus();
-  // An upsert that repeats an undone change logs the value of the rollback target as the old one.
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto changed_ids, ListChangedIds(store, {&active_log, 1}));
-  return CompareLoggedChanges(store, {rolled_back_log, 1}, active, candidate,
-                              /*recomputed=*/nullptr, &changed_ids);
+  return CompareLoggedChanges(store, logs, active, candidate, /*recomputed=*/nullptr);
 }
 
 absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest& version,
                                    const internal::Manifest& other, bool has_log_in_space,
                                    std::span<const internal::BlobReference> withdrawn_logs) {
   LOCKSTEP_RETURN_IF_ERROR(DeriveLogIfSampled(store, version));
+  LOCKSTEP_RETURN_IF_ERROR(DeriveLogIfSampled(store, other));
   LOCKSTEP_ASSIGN_OR_RETURN(
       const RecomputedValues recomputed,
       FindRecomputedValues(store, version, other, has_log_in_space, withdrawn_logs));
@@ -895,7 +904,7 @@ absl::Status CheckHasUpsertResults(store::Store& store, const internal::Manifest
   *log.mutable_blob() = version.upsert_history().sample();
   log.set_space(other.space());
   LOCKSTEP_RETURN_IF_ERROR(CompareLoggedChanges(store, {&log, 1}, version, other, &recomputed));
-  return CheckLogIsComplete(store, version);
+  return CheckLogIsComplete(store, log.blob());
 }
 
 std::string DescribeUpsertsSince(const internal::UpsertHistory& earlier,

@@ -43,20 +43,17 @@ absl::StatusOr<std::vector<internal::BlobReference>> ListLogBlobs(
 // deltas show, if release 0.2.0 logged only a sample of them.
 absl::Status DeriveLogIfSampled(store::Store& store, const internal::Manifest& version);
 
-// Fails with FAILED_PRECONDITION if DeriveLogIfSampled could not find all changes of `version`.
-absl::Status CheckLogIsComplete(store::Store& store, const internal::Manifest& version);
+// Fails with FAILED_PRECONDITION if DeriveLogIfSampled could not find all changes of `log`.
+absl::Status CheckLogIsComplete(store::Store& store, const internal::BlobReference& log);
 
 // Fails with FAILED_PRECONDITION and the figures if `candidate` has a value that an upsert of
 // `logs` replaced and that `active` does not have. Fails with DATA_LOSS if a blob is corrupt, and
 // other errors are transient. Reads the id lists and row digests of the shards that the two do not
 // share, and their tags where those of a changed item differ.
-//
-// The log `rolled_back_digest` applies only to the items that the upserts of `active` changed too.
 absl::Status CheckIncludesUpserts(store::Store& store,
                                   std::span<const internal::UpsertLogEntry> logs,
                                   const internal::Manifest& active,
-                                  const internal::Manifest& candidate,
-                                  const std::string& rolled_back_digest = "");
+                                  const internal::Manifest& candidate);
 
 // Like CheckIncludesUpserts for the log of `version`, but `other` must have the value of `version`
 // in each changed field: a third value does not count as newer. A replaced vector differs from

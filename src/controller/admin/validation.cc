@@ -103,6 +103,16 @@ absl::Status GetTransientError(const absl::Status& status) {
   return MapStoreError(status);
 }
 
+// If release 0.2.0 replaced that version, no comparison has derived its log.
+absl::Status DeriveLogOfRollbackTarget(store::Store& store, const internal::RoutingTable& table) {
+  const internal::VersionEntry& target = table.controller().rollback_target().version();
+  if (!target.upsert_history().has_sample()) return absl::OkStatus();
+  const auto manifest = manifest::ReadManifestBlob(store, target.manifest());
+  const absl::Status status =
+      manifest.ok() ? manifest::DeriveLogIfSampled(store, *manifest) : manifest.status();
+  return absl::IsDataLoss(status) ? absl::OkStatus() : status;
+}
+
 absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& table,
                           const internal::VersionEntry& version,
                           std::span<const internal::UpsertLogEntry> logs) {
@@ -116,14 +126,20 @@ absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& tab
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest reference,
                             manifest::ReadManifestBlob(store, active.manifest()));
-  LOCKSTEP_RETURN_IF_ERROR(manifest::CheckIncludesUpserts(
-      store, logs, reference, candidate, table.controller().rolled_back_log_digest()));
-  absl::Status completeness = manifest::CheckLogIsComplete(store, reference);
+  LOCKSTEP_RETURN_IF_ERROR(DeriveLogOfRollbackTarget(store, table));
+  LOCKSTEP_RETURN_IF_ERROR(manifest::CheckIncludesUpserts(store, logs, reference, candidate));
+  absl::Status completeness;
+  for (const internal::UpsertLogEntry& log : logs) {
+    if (completeness.ok() && !IsDiscardedLog(table, log))
+      completeness = manifest::CheckLogIsComplete(store, log.blob());
+  }
   if (!absl::IsFailedPrecondition(completeness)) return completeness;
   // A rebuild of the active version has the changes that no log shows.
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_rebuild, manifest::IsRebuild(store, candidate));
   const auto source_upsert_count =
       manifest::CheckRebuildSource(store, candidate, active.name(), active.manifest());
-  return source_upsert_count.value_or(0) == active.upsert_history().upsert_count()
+  return is_rebuild && source_upsert_count.ok() &&
+                 *source_upsert_count == active.upsert_history().upsert_count()
              ? absl::OkStatus()
              : completeness;
 }
@@ -167,6 +183,15 @@ UpsertComparison CompareWithUpserts(store::Store& store, const internal::Routing
       return IsDiscardedLog(table, log);
     };
     if (std::erase_if(logs, is_discarded) > 0) status = CheckUpserts(store, table, version, logs);
+  }
+  // Discarding accepts the unknown changes of an incomplete log, but a refresh only in its shards.
+  if (absl::IsFailedPrecondition(status) && version.base_manifest_digest().empty()) {
+    for (const internal::UpsertLogEntry& log : logs) {
+      if (log.end_time_ms() != 0 &&
+          absl::IsFailedPrecondition(manifest::CheckLogIsComplete(store, log.blob()))) {
+        lost_log_digests.push_back(log.blob().digest());
+      }
+    }
   }
   if (absl::IsDataLoss(status)) {
     status = absl::FailedPreconditionError(

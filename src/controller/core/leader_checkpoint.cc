@@ -42,10 +42,16 @@ void ClearSampledComparisons(TableUpdate& update) {
   const bool has_new_activation =
       !state.history().empty() && state.history().rbegin()->epoch() > checkpoint.epoch();
   for (const bool upsert : {false, true}) {
-    const v1::Rollout* rollout = FindPendingRollout(update, upsert);
-    if (rollout == nullptr ||
-        (rollout->id() <= checkpoint.last_rollout_id() && !has_new_activation))
+    v1::Rollout* rollout = FindPendingRollout(update, upsert);
+    if (rollout == nullptr) continue;
+    const bool is_held = rollout->options().hold() && !rollout->rollback();
+    const bool has_new_comparison = !upsert && is_held && state.has_included_upserts() &&
+                                    state.included_upserts().SerializeAsString() !=
+                                        checkpoint.included_upserts().SerializeAsString();
+    if (rollout->id() <= checkpoint.last_rollout_id() && !has_new_activation && !has_new_comparison)
       continue;
+    // It did not record which upserts were active when `discard_upserts` was passed.
+    if (is_held) rollout->mutable_options()->clear_discard_upserts();
     if (upsert) {
       update.GetMutableState().clear_upsert_included_upserts();
     } else {
@@ -74,7 +80,6 @@ void ReplayFullActivation(TableUpdate& update) {
   internal::ControllerState& state = update.GetMutableState();
   const internal::VersionEntry& replaced = state.rollback_target().version();
   const internal::VersionEntry& active = update.table.active();
-  state.clear_rolled_back_log_digest();
   if (replaced.upsert_history().has_sample()) {
     AddLog(replaced, activation->time_ms(), *state.mutable_earlier_upsert_logs());
     // That leader did not record whether the activation discarded these upserts.
@@ -113,6 +118,9 @@ void WriteLeaderCheckpoint(TableUpdate& update) {
   internal::LeaderCheckpoint& checkpoint = *update.GetMutableState().mutable_leader_checkpoint();
   checkpoint.set_epoch(update.table.epoch());
   checkpoint.set_last_rollout_id(rollouts.rbegin()->id());
+  checkpoint.clear_included_upserts();
+  if (update.GetState().has_included_upserts())
+    *checkpoint.mutable_included_upserts() = update.GetState().included_upserts();
   checkpoint.clear_pending_rollout_ids();
   for (const v1::Rollout& rollout : rollouts) {
     if (!HasEnded(rollout) && rollout.epoch() == 0)

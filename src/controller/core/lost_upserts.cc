@@ -114,14 +114,6 @@ void RetainUpsertLog(TableUpdate& update, const v1::Rollout& rollout,
     // A rollback undoes only what followed its target. Another version may lack any logged change.
     WithdrawLogs(update, rollout.rollback() ? active_log_count : kMaxUpsertLogCount);
   }
-  // The target may have most changes of a log that a full rollout has replaced before.
-  if (const std::string& digest = active.upsert_history().sample().digest();
-      rollout.rollback() && state.rollback_target().has_included_upserts() &&
-      !HasEarlierLog(state, digest)) {
-    state.set_rolled_back_log_digest(digest);
-  } else if (!is_built_on_active) {
-    state.clear_rolled_back_log_digest();
-  }
   // A refresh and its upserts continue the log of its base, so they need no entry.
   if (is_built_on_active && version.upsert_history().has_sample()) return;
   const auto logs = TrimLogs(ListUpsertLogs(update.table), update.wall_time_ms);
