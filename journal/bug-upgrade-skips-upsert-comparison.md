@@ -20,7 +20,8 @@ has `included_upserts`, which shows the repetition, and the new leader clears th
 
 **Open.** The log that 0.2.0 replaced last counts as withdrawn for 7 days, so the rollback of a later catch-up gets no
 tolerance for recomputed values of its items. The table shows neither the upserts that 0.2.0 withdrew nor what its sampled
-comparison missed. No fix was tried.
+comparison missed. For the same reason, a rollback from that activation cannot be reversed by another. The comparison before
+a refusal has no deadline, and waited 40 s for a silent store. No fix of these was tried.
 
 **Tests.** Those with `previous_leader` in `tests/test_catch_up_rollback.py`, and
-`test_exact_catch_up_of_a_previously_upserted_item_rolls_back` (expected to fail).
+the last three of that file, which are expected to fail.

@@ -1,10 +1,12 @@
 """The rollback of a catch-up needs --discard-upserts if its target lacks one of the changes."""
 
+import contextlib
+import os
 from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import make_catalog
+from harness import make_catalog, wait_until
 from harness.binary import BINARY, skip_outside_ci
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import apply_upsert, build_upsert
@@ -301,3 +303,45 @@ def test_exact_catch_up_of_a_previously_upserted_item_rolls_back(store, start_cl
     cluster.run_command("rollout", "u2")
     activate_catch_up(cluster, "v3", "c1")
     check_guarantee(try_command(cluster, "rollback"), "the rollback to u2 was refused")
+
+
+@mark_known_issue("the last full activation by release 0.2.0 counts as discarding")
+@pytest.mark.usefixtures("require_previous_binary")
+def test_rollback_of_a_previous_activation_can_be_reversed(store, start_cluster):
+    with use_previous_binary():
+        upsert = build_upsert(store, "u1", store.build_version("v1", CATALOG), NO_ROWS, [7])
+        store.build_version("v2", upsert.catalog)
+        cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout u1", "rollout v2")
+    restart_controller(cluster, BINARY)
+    cluster.run_command("rollback")
+    check_guarantee(try_command(cluster, "rollback", "--from=u1"), "the return to v2 was refused")
+
+
+@mark_known_issue("a rollback repeats the comparison with its target before it is refused")
+def test_refusal_of_a_rollback_does_not_wait_for_the_store(store, start_cluster):
+    store.build_version("v1", CATALOG)
+    base = store.build_version("v2", replace(CATALOG, space="model-b"))
+    build_upsert(store, "c1", base, NO_ROWS, [8])
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    activate_catch_up(cluster, "v2", "c1")
+    manifest = (store.path / "versions/v1.json").read_bytes()
+    [path] = [path for path in store.path.glob("blobs/*") if path.read_bytes() == manifest]
+    # A read of this blob blocks until a writer opens it.
+    path.unlink()
+    os.mkfifo(path)
+    rollback = cluster.start_command("rollback")
+    descriptors = []
+
+    def is_blocked_or_finished():
+        with contextlib.suppress(OSError):
+            descriptors.append(os.open(path, os.O_WRONLY | os.O_NONBLOCK))
+        return descriptors or rollback.poll() is not None
+
+    wait_until(is_blocked_or_finished, "a read of the manifest or the end of the rollback")
+    path.unlink()
+    for descriptor in descriptors:
+        os.close(descriptor)
+    assert "--discard-upserts" in rollback.communicate(timeout=120)[1]
+    check_guarantee(not descriptors, "the refusal waited for the store")
