@@ -1,4 +1,4 @@
-# A large upsert from a second model of a clustered catalog became active (partly open)
+# A large upsert from a second model of a clustered catalog became active
 
 **Found by** a tester of builds. Two models shared 20 topics and half of the variance within them. An upsert of 40 rows from the
 second was refused, but one of 4,000 became active, and 0 of 20 of its items were found. Split builds had the same fault.
@@ -16,11 +16,11 @@ of 400 rows at dimension 128, before / after, where each item's own part is 0.2:
 
 **Cost.** Of 960 simulated right upserts of 48 to 400 rows, one more was refused.
 
-**Open.** Models that share little but a few topics pass. Five topics with new centres are nearly an edit of five products with
+**Models that share little but a few topics** still passed. Five topics with new centres are nearly an edit of five products with
 many variants. A gap that shrinks with the number of contrasts refused 8 of 10 of those upserts, but also 21 more right ones.
 
 The tester also retrained ALS (dimension 64, 30 topics) on interactions of which a share was common. With half in common, an
-upsert of 800 rows still becomes active, which release 0.2.0 refused. Refused of 10 simulated upserts:
+upsert of 800 rows still became active, which release 0.2.0 refused. Refused of 10 simulated upserts:
 
 | Common interactions | 48 rows | 100 | 256 |
 |---|---|---|---|
@@ -31,5 +31,11 @@ upsert of 800 rows still becomes active, which release 0.2.0 refused. Refused of
 Comparing 512 rows in place of 256 refused no more of them. Judging the last 32 and 64 contrasts by their signs alone refused 11
 more of these 90, and 15 more right edits of common variants.
 
-**Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused`.
-`test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused` is an expected failure.
+**Second fix.** The base's unchanged rows tell the two apart. An edited item is as near to them as before, and one from another
+model is not. An upsert is therefore also refused if it meets the rule of 0.2.0 (32 rows that keep their similarities and lose their
+coordinates), and 90% of its rows are farther from their nearest unchanged row than before. The tester's ALS upserts of 40 to 800
+rows are refused. It reads nothing more. A right edit that moves whole groups out of their topics needs `--trust-space`, as in 0.2.0.
+Split builds have only the first fix.
+
+**Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused` and
+`test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused`.

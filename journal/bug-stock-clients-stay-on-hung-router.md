@@ -32,13 +32,14 @@ clients, so their calls did not fail this way.
 **Causes.** The router granted a window of 16 MiB, so a whole request entered the client's socket before the ping. In the other direction,
 up to 480 KiB still preceded the acknowledgement.
 
-**Fix.** The connection's window starts at 64 KiB, and grows to twice the most data of any 250 ms. Output is written in parts of 32 KiB, with
+**Fix.** The connection's window starts at 64 KiB, and grows to 2.5 times the most data of any 250 ms. Output is written in parts of 32 KiB, with
 16 KiB unsent in the kernel. Uploads pass at 0.8 Mbit/s, and downloads at 1 Mbit/s.
 
 **Failed attempts.** Without `grpc.http2.ping_timeout_ms`, grpcio 1.78 completes every download, but had not left a paused router after
 10 s. Without BDP probes it still failed at 1 Mbit/s.
 
-**Cost.** A connection's window doubles once per round trip. Through a proxy with a round trip of 260 ms and no TCP slow start, a tester's
+**Cost.** A connection's window grows once per round trip. With a factor of 2 it stopped growing at round trips from 250 ms on, because
+nghttp2 returns credit at half of the window. Through a proxy with a round trip of 260 ms and no TCP slow start, a tester's
 first three batches of 1.5 MB took over 2 s, 1.2 s and 0.55 s, against 0.33 s each. Downloading 36 MB on loopback took 62 to 113 ms, against 44 to
 121 ms, on a busy machine.
 

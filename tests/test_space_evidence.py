@@ -160,10 +160,10 @@ def test_large_upsert_from_a_model_with_the_same_topics_is_refused(store, topic_
         assert "is in another space" in result.stderr
 
 
-@mark_known_issue("an edit of a few products with many variants gives nearly the same file")
 def test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused(store):
-    for result in upsert_second_model(store, 5, 0.4):
-        check_guarantee(result.returncode == 1, "the version mixes two models")
+    # The last upsert replaces every row, so its version has only one model.
+    for result in upsert_second_model(store, 5, 0.4)[:-1]:
+        assert "is in another space" in result.stderr
 
 
 def draw_common_variants(seed, product_count, variant_count, noise, dimension=DIMENSION):

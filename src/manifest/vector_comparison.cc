@@ -37,6 +37,9 @@ constexpr double kMinSlopeSignificance = 3;
 // Their 6 cosines estimate the standard error.
 constexpr size_t kMinWeakContrastCount = 4;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
+constexpr size_t kMaxNeighbourCount = 4096;
+// Of the pairs, those that are farther from their nearest neighbour than before: a half for edits.
+constexpr double kMinDisplacedShare = 0.9;
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
 
@@ -342,6 +345,28 @@ size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normal
     if (IsFromAnotherModel(sample)) return sample.size();
   }
   return 0;
+}
+
+bool LeaveTheirNeighbours(std::span<const VectorPair> pairs, const VectorsById& unchanged) {
+  if (pairs.size() < kMinCorrelatedPairCount || unchanged.empty()) return false;
+  pairs = pairs.first(std::min(pairs.size(), kMaxRotationPairCount));
+  const Correlations all = MeasureCorrelations(pairs);
+  if (all.coordinates >= kMaxCoordinateCorrelation || all.similarities <= kMinSimilarityCorrelation)
+    return false;
+  std::vector<VectorPair> others;
+  for (const auto& [id, vector] : unchanged) others.push_back({.reference = vector, .id = id});
+  SortPairs(others);
+  others.resize(std::min(others.size(), kMaxNeighbourCount));
+  const Eigen::MatrixXf neighbours = NormalizeVectors(others, &VectorPair::reference);
+  const auto compute_nearest_cosines =
+      [&](std::vector<float> VectorPair::* side) -> Eigen::ArrayXf {
+    return (NormalizeVectors(pairs, side).transpose() * neighbours).rowwise().maxCoeff();
+  };
+  const Eigen::Index displaced_count = (compute_nearest_cosines(&VectorPair::candidate) <
+                                        compute_nearest_cosines(&VectorPair::reference))
+                                           .count();
+  return static_cast<double>(displaced_count) >=
+         kMinDisplacedShare * static_cast<double>(pairs.size());
 }
 
 bool DoTagsFollowVectors(const ContentProfile& profile) {

@@ -33,6 +33,10 @@ bool IsFromAnotherModel(std::span<const VectorPair> pairs);
 // another model, or 0. `normalize` is as in MeasureDisplacements.
 size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normalize);
 
+// Another model that shares only its topics resembles an edit of products with their variants.
+// But it takes nearly all `pairs` away from the `unchanged` items, among which an edit stays.
+bool LeaveTheirNeighbours(std::span<const VectorPair> pairs, const VectorsById& unchanged);
+
 // Returns whether the vectors of items with the same frequent tag are more alike than chance
 // explains, as they are if a model assigns the tags.
 bool DoTagsFollowVectors(const ContentProfile& profile);

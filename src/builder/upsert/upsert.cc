@@ -75,9 +75,10 @@ absl::Status ExtendFingerprints(store::Store& store, const internal::Manifest& b
 }
 
 // Returns a sample of the replaced rows with their old and new vectors, in random order. A row
-// may leave the shard that has its id.
+// may leave the shard that has its id. Adds a sample of their shards' other rows to `unchanged`.
 absl::StatusOr<std::vector<manifest::VectorPair>> CollectSampledPairs(
-    store::Store& store, const internal::Manifest& base, const ChangeSet& changes) {
+    store::Store& store, const internal::Manifest& base, const ChangeSet& changes,
+    manifest::VectorsById& unchanged) {
   const BuildInput& input = changes.input;
   std::vector<std::vector<uint32_t>> base_shard_rows(base.segments_size());
   for (uint32_t row = 0; row < input.ids.size(); ++row) {
@@ -101,7 +102,9 @@ absl::StatusOr<std::vector<manifest::VectorPair>> CollectSampledPairs(
       if (found == fingerprints[shard].end()) continue;
       rows.push_back(row);
       pairs.push_back({.reference = std::move(found->second), .id = input.ids[row]});
+      fingerprints[shard].erase(found);
     }
+    unchanged.merge(fingerprints[shard]);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values,
                             ReadVectors(input, manifest::GetSchema(base).metric, rows));
@@ -116,9 +119,12 @@ absl::StatusOr<std::vector<manifest::VectorPair>> CollectSampledPairs(
 absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
                         const ChangeSet& changes) {
   if (changes.input.vectors == nullptr) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto pairs, CollectSampledPairs(store, base, changes));
-  const size_t pair_count = manifest::CountPairsFromAnotherModel(
+  manifest::VectorsById unchanged;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto pairs, CollectSampledPairs(store, base, changes, unchanged));
+  size_t pair_count = manifest::CountPairsFromAnotherModel(
       pairs, /*normalize=*/manifest::GetSchema(base).metric == index::Metric::kCosine);
+  if (pair_count == 0 && manifest::LeaveTheirNeighbours(pairs, unchanged))
+    pair_count = pairs.size();
   if (pair_count == 0) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "{} is in another space than base \"{}\" (space \"{}\"): {} sampled items are as similar "

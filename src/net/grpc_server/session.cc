@@ -16,7 +16,9 @@ namespace {
 constexpr uint32_t kMaxStreamCount = 20'000;
 constexpr int32_t kMaxWindowBytes = 16 << 20;
 // A client's ping waits behind the data that the connection's window permits, and keepalive closes
-// the connection if that takes 1 s. The window is therefore twice the most data of one interval.
+// the connection if that takes 1 s. The window is therefore 2.5 times the most data of one
+// interval. Credit returns at half of the window, so twice would not grow with one round trip per
+// interval.
 constexpr Duration kWindowInterval = std::chrono::milliseconds(250);
 // A client that does not read its responses is not read either.
 constexpr size_t kMaxQueuedFrameCount = 4096;
@@ -210,7 +212,7 @@ void Session::GrowWindow(size_t received_bytes) {
   }
   interval_bytes_ += received_bytes;
   const auto target_bytes =
-      static_cast<int32_t>(std::min<size_t>(2 * interval_bytes_, kMaxWindowBytes));
+      static_cast<int32_t>(std::min<size_t>(5 * interval_bytes_ / 2, kMaxWindowBytes));
   const int32_t window_bytes = nghttp2_session_get_effective_local_window_size(session_.get());
   // Each step costs a frame.
   if (target_bytes > window_bytes + window_bytes / 8) {
