@@ -96,6 +96,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A blocked item hid its whole group](bug-blocked-hit-hides-group.md)
 - [Three small faults of the builder](bug-builder-small-refusals.md)
 - [Calibration ignored the memory limit](bug-calibration-memory.md)
+- [`capacity` needed more hosts for a lower rate (N2)](bug-capacity-not-monotonic.md)
 - [Clients took the epoch of a router that was cut off](bug-client-stale-epoch.md)
 - [A step of the wall clock freed the previous version](bug-clock-step-ends-retention.md)
 - [New clusters in a few percent of an upsert escaped its measurement](bug-clusters-in-large-upsert-missed.md)
@@ -108,12 +109,19 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A rollout at 40% load shed queries (O2)](bug-cutover-sheds-queries.md)
 - [Damaged versions became active (L3)](bug-damaged-versions-pass.md)
 - [A server with the disk of an earlier cluster served that cluster (W12)](bug-data-directory-of-another-cluster.md)
+- [Logs of 0.2.0 upserts were derived too late, or replaced by incomplete ones](bug-derived-logs-missed-or-replaced.md)
+- [An upsert that a rollback discarded got right exports rejected](bug-discarded-upsert-blocks-exports.md)
+- [The documents contradicted each other and the programs (N5)](bug-documents-contradict-programs.md)
+- [`drain-node` waited without an explanation](bug-drain-waits-without-explanation.md)
 - [A drained node made every upsert and rollout fail](bug-drained-node-blocks-rollouts.md)
 - [Queries far from all samples missed the recall](bug-drifted-query-recall.md)
 - [A host of a finished drill overwrote the original cluster](bug-drill-host-overwrites-cluster.md)
 - [A recovered cluster on the same store shared its blocklist with the original](bug-drill-shares-blocklist.md)
 - [`rollout --dry-run` passed a version that could not be compared](bug-dry-run-passes-uncompared-version.md)
+- [A takedown before `--recover-cluster-id` was lost if etcd was emptied again](bug-early-takedown-lost-with-etcd.md)
 - [An edit of products and their common variants was refused as another model (partly open)](bug-edit-of-common-variants-refused.md)
+- [Right edits of one-hot vectors were refused as another model](bug-edit-of-one-hot-vectors-refused.md)
+- [An upsert from Parquet without rows dropped the deletions of a config file](bug-empty-parquet-upsert-drops-deletions.md)
 - [`encode_and_search` kept a withdrawn space, and Python duplicated calls under overload](bug-encode-and-search-retries.md)
 - [The skip of epochs discarded an acknowledged upsert](bug-epoch-skip-discards-upsert.md)
 - [`lockstep etcd` never formed a cluster if a member restarted at the wrong moment](bug-etcd-bootstrap-deadlock.md)
@@ -122,9 +130,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Replacing an etcd host under a new name lost the quorum (O4)](bug-etcd-new-name-loses-quorum.md)
 - [Refilling or restoring etcd lost commands (L13)](bug-etcd-recovery-loses-commands.md)
 - [A failed hedge ended the running attempt of `encode_and_search`](bug-failed-hedge-ends-encoded-search.md)
+- [`encode_and_search` never saw the rollback of a version whose encoder failed](bug-failing-encoder-misses-rollback.md)
 - [Long batches, many blocked strings and item queries failed needlessly](bug-failures-on-healthy-cluster.md)
 - [Fetches of attributes failed on nodes of an earlier release (P8)](bug-fetch-from-earlier-release.md)
-- [The first command after the loss of every disk can be refused (open)](bug-first-command-after-loss-of-all-disks.md)
+- [The first command after the loss of every disk can be refused](bug-first-command-after-loss-of-all-disks.md)
 - [Processes of release 0.1.0 were not refused (W13)](bug-first-release-not-refused.md)
 - [A node of another cluster stopped every router that restarted](bug-foreign-node-stops-routers.md)
 - [`status` missed a full store](bug-full-store-not-reported.md)
@@ -139,8 +148,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`--inherit-other-blocklists` inherited nothing after a takedown (L15)](bug-inheritance-skipped-after-takedown.md)
 - [An upsert of one tag field gave another field two values](bug-kept-tag-field-gets-two-values.md)
 - [A killed `gc` left the active version without its name](bug-killed-gc-loses-name.md)
-- [A few rows with large norms multiply the cost of `ivf` queries (open)](bug-large-norms-multiply-cost.md)
+- [A few rows with large norms multiplied the cost of `ivf` queries](bug-large-norms-multiply-cost.md)
 - [One large reply stalled a router's other queries](bug-large-reply-stalls-loops.md)
+- [A large upsert from a second model of a clustered catalog became active](bug-large-upsert-of-clustered-model.md)
+- [After a skip of epochs, a late router never delivered its upsert](bug-late-router-never-registers.md)
 - [A healthy node of another cluster at a dead node's address stopped routers](bug-live-foreign-node-stops-routers.md)
 - [The live recall counted blocked string ids from 2^63 on](bug-live-recall-counts-blocked-numbers.md)
 - [Live recall stopped on a busy host](bug-live-recall-on-busy-host.md)
@@ -148,8 +159,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A query with over 4 MiB of excluded string ids timed out](bug-long-exclusion-list-timed-out.md)
 - [A stream of long non-ASCII tags delayed other clients (P11)](bug-long-tags-delay-others.md)
 - [One lost fingerprint turned off the space check of all shards](bug-lost-fingerprint-skips-space-check.md)
+- [Lost fingerprints of cells made a right version look like another model (open)](bug-lost-fingerprints-on-cells-refuse-right-version.md)
 - [A node deleted the only copy of a lost blocklist](bug-lost-list-deleted-from-cache.md)
-- [One lost part of a withdrawn upsert's log blocks `gc` (open)](bug-lost-log-part-blocks-gc.md)
+- [After a restore, nodes took a router's lost blocklist for their own](bug-lost-list-has-equal-sequence.md)
+- [One lost part of a withdrawn upsert's log blocked `gc`](bug-lost-log-part-blocks-gc.md)
 - [An export undid an upsert of one tag field](bug-lost-tag-field.md)
 - [After a restore of the store, every later full rollout was rejected](bug-lost-upsert-log-blocks-rollouts.md)
 - [A stale export undid upserts that were not in the sample (L1)](bug-lost-upserts-sampled.md)
@@ -157,10 +170,11 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A rollback from a lost full version was refused for lack of memory](bug-lost-version-fills-memory.md)
 - [Merged lists were larger than a node counted](bug-merged-lists-exceed-estimate.md)
 - [An upsert without vectors took rows out of the outlier cell](bug-metadata-upsert-drops-outliers.md)
-- [A misspelt `--tag-field` was accepted in silence](bug-misspelt-tag-field.md)
+- [A misspelt `--tag-field` was accepted in silence (open for upserts)](bug-misspelt-tag-field.md)
 - [Processes of the previous release missed tags and takedowns (W13)](bug-mixed-releases.md)
 - [Near duplicates in the outlier cell missed the recall](bug-near-duplicates-in-the-outlier-cell.md)
 - [Nothing was repaired while a version was held](bug-no-repair-while-held.md)
+- [A node exceeded the limit that it had just lowered (O11)](bug-node-exceeds-lowered-limit.md)
 - [A rolling restart while the store hung left the routers unready](bug-node-ready-before-verification.md)
 - [A node with failed replicas was ready](bug-node-ready-with-failed-replicas.md)
 - [A takedown was confirmed by the replacement of a node that a router still used](bug-node-replaced-before-lease-ends.md)
@@ -171,17 +185,25 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Another model's vectors entered a version of cells](bug-other-model-on-cells.md)
 - [A small upsert from another model passed on a clustered catalog](bug-other-model-on-clustered-catalog.md)
 - [A refresh from another model passed in a shard with small norms](bug-other-model-with-small-norms.md)
+- [Two overlapping `gc` runs deleted the blobs of the active version](bug-overlapping-gc.md)
 - [Upserts published a manifest that nothing could read](bug-oversized-manifest.md)
 - [`lockstep-parquet` dropped input and exited 0](bug-parquet-dropped-input.md)
 - [A Parquet upsert of one tag column erased the others (L2)](bug-parquet-upsert-erases-tags.md)
 - [A partial answer omitted the shards of a healthy node](bug-partial-answer-omits-healthy-node.md)
+- [Partial queries time out beside nodes that pause repeatedly (open)](bug-partial-query-outlasts-timeout.md)
 - [A peak during a hold or a failure made the capacity seem ten times higher](bug-peak-without-cpu-time.md)
-- [Upserts of release 0.2.0 were protected only by a sample (partly open)](bug-previous-release-upserts-sampled.md)
+- [Upserts of release 0.2.0 were protected only by a sample](bug-previous-release-upserts-sampled.md)
 - [The previous version was freed while a client used it](bug-previous-version-freed-in-use.md)
+- [Four documented conditions raised no alert](bug-problems-raise-no-alert.md)
+- [`publish` ignored `--trust-space`](bug-publish-ignores-trust-space.md)
+- [Python could not list every blocked id](bug-python-blocklist-listing.md)
 - [Python dropped the builder's warnings, and Parquet refused `_SUCCESS`](bug-python-build-messages.md)
 - [The Python package with the previous release's binary stored ids in quotes](bug-python-build-with-previous-binary.md)
+- [Python published a date as a version name of microseconds](bug-python-date-as-version-name.md)
 - [Python stored the names of enum members as attribute values](bug-python-enum-values.md)
 - [A `TagFilter` from an iterator stopped filtering](bug-python-filter-iterator.md)
+- [Python stored some float32 columns as float64](bug-python-float32-column.md)
+- [Forked Python workers hung, or crashed their parent](bug-python-fork.md)
 - [Python refused to block the decimal string of a negative or large id](bug-python-refuses-decimal-ids.md)
 - [Python's `roll_out` raised `BusyError` when it made the leader resume a lost cluster](bug-python-rollout-busy-on-resumption.md)
 - [A blocking Python client with TLS did not reconnect after all its servers were down](bug-python-tls-never-reconnects.md)
@@ -191,6 +213,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Searches within small clusters missed their recall](bug-rebuild-recall-of-small-clusters.md)
 - [A rebuild undid a later refresh](bug-rebuild-undoes-refresh.md)
 - [Shards of cells missed the recall at a small k on many nodes](bug-recall-on-many-nodes.md)
+- [One recomputed tag field exempted all tags from the content gate (open)](bug-recomputed-tag-field-exempts-others.md)
 - [A recovered cluster stopped after a later loss of etcd](bug-recovered-cluster-loses-etcd.md)
 - [A recovery drill took over the running cluster (L16)](bug-recovery-drill-takes-over-cluster.md)
 - [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
@@ -200,6 +223,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
 - [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
 - [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
+- [A repeated `publish` did not renew the age of its version](bug-repeated-publish-keeps-age.md)
 - [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
 - [`blocklist replace` unblocked a readable list](bug-replace-ignores-readable-list.md)
 - [A batch named a later request, and `l2` refused tiny queries](bug-request-errors.md)
@@ -207,10 +231,11 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An upsert rejected a held rebuild that was still resident](bug-resident-rebuild-rejected.md)
 - [The test of resources over 400 cutovers failed without a leak](bug-resource-test-measured-caches.md)
 - [A restarted server answered from its old epoch (W4)](bug-restarted-server-old-epoch.md)
+- [A restore lost the drain of a node that had joined after the backup](bug-restore-loses-drain-of-joined-node.md)
 - [A restore of etcd undid `remove-node` of a router](bug-restore-returns-removed-router.md)
 - [A restore of etcd and the store erased a takedown that the servers held](bug-restore-reuses-blocklist-sequence.md)
 - [A restore without the store served blocked items (W2)](bug-restore-serves-old-blocklist.md)
-- [An epoch repeats if etcd is restored after the empty servers have started (open)](bug-restore-under-empty-servers-repeats-epoch.md)
+- [An epoch repeats if etcd is restored after the empty servers have started](bug-restore-under-empty-servers-repeats-epoch.md)
 - [Servers with new disks answered from the epoch of an etcd snapshot](bug-restored-epoch-served.md)
 - [A retried command acted twice (L7)](bug-retried-command-acts-twice.md)
 - [The documented upsert job failed when it was retried](bug-retried-upsert-job.md)
@@ -223,11 +248,15 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A return to a version forgot its upserts and its predecessor](bug-rollback-after-return.md)
 - [A rollback undid changes that only a catch-up had](bug-rollback-drops-catch-up.md)
 - [A rollback dropped an upsert that had been withdrawn and restored](bug-rollback-drops-restored-upsert.md)
+- [`rollback --from "" --past-upserts` withdrew whatever was active](bug-rollback-from-empty-name.md)
 - [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
 - [The rollback guards misjudged returns](bug-rollback-guards-after-return.md)
 - [The rollback of a version with an exact catch-up was refused](bug-rollback-refused-after-exact-catch-up.md)
+- [The rollback of an exact catch-up was refused if the build encoded its items again](bug-rollback-refused-after-reencoding.md)
+- [The rollback of an exact catch-up was refused after a withdrawal during its hold](bug-rollback-refused-after-withdrawal.md)
 - [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
 - [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
+- [Nothing refused a rollout that could not carry the peak with one node down (O9)](bug-rollout-ignores-peak.md)
 - [A router kept every node name that it had seen](bug-router-node-list-grows.md)
 - [A router was ready before it could answer (O20)](bug-router-ready-too-early.md)
 - [Routers were unready after a rollback from a lost refresh](bug-routers-unready-for-lost-version.md)
@@ -236,25 +265,31 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A second cluster took the identity of a running one](bug-second-cluster-resumes-running-one.md)
 - [A second skip of epochs discarded acknowledged upserts](bug-second-epoch-skip-discards-upsert.md)
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
+- [Open: searches by the ids of shifted rows miss the recall](bug-shifted-rows-of-a-full-build.md)
 - [3.5 MB of attributes took 21 fetches](bug-short-attributes-take-many-fetches.md)
+- [A validation of over 60 s never started its rollout beside upserts](bug-slow-validation-never-starts-beside-upserts.md)
 - [A rollout could never start on a slow store](bug-slow-validation-never-starts.md)
-- [Open: queries for a topic with fewer than k items miss the recall](bug-small-topic-with-large-k.md)
+- [Four small faults of the command line](bug-small-command-line-faults.md)
+- [Queries for a topic with fewer than k items missed the recall](bug-small-topic-with-large-k.md)
 - [A small upsert from another model passed under the base's space name](bug-small-upsert-from-other-model.md)
 - [A small upsert with a false space name passed (partly open)](bug-small-upsert-with-false-space.md)
 - [A smaller `up` after a crash blocked takedowns](bug-smaller-resume-after-crash.md)
 - [A split build of an earlier release failed after all of its shards](bug-split-build-across-upgrade.md)
 - [A split build mixed inputs](bug-split-build-mixed-inputs.md)
+- [`publish` skipped the sample if no step had ids](bug-split-build-without-ids-skips-sample.md)
 - [The worker of a small shard was refused with the right model](bug-split-worker-of-small-shard-refused.md)
-- [A worker's partly overwritten file mixed two models (partly open)](bug-split-worker-with-partly-stale-file.md)
+- [A worker's partly overwritten file mixed two models](bug-split-worker-with-partly-stale-file.md)
 - [A split build accepted another model from the worker of a small shard](bug-split-worker-with-small-shard.md)
 - [Workers with disjoint rows mixed two models](bug-split-workers-with-disjoint-rows.md)
 - [A staged rebuild brought back a withdrawn upsert](bug-staged-rebuild-undoes-rollback.md)
 - [A staged rollback target answered with an epoch](bug-staged-rollback-target-has-epoch.md)
 - [A starting server told a recovering leader that it had no table](bug-starting-server-answers-empty-table.md)
 - [`status` omitted a stopped router of 0.2.0 that failed takedowns](bug-status-hides-router-of-previous-release.md)
+- [The status page hid a dead router and a rejected version (N1)](bug-status-page-hides-faults.md)
 - [Stock gRPC clients never left a hung router (O5)](bug-stock-clients-stay-on-hung-router.md)
 - [Stock gRPC clients never left an unready router (O5)](bug-stock-clients-stay-on-unready-router.md)
 - [A repeated build did not sync its version's directory](bug-store-directory-sync.md)
+- [A controller did not exit while its store hung](bug-store-outage-delays-exit.md)
 - [After a restore of the store, no version could be rolled out (O17)](bug-store-restore-blocks-rollouts.md)
 - [A takedown of many similar string ids failed a running batch](bug-string-takedown-fails-batch.md)
 - [A failed save was never retried, and a hung one kept a server stale (W11)](bug-table-save-not-retried.md)
@@ -269,6 +304,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A series of takedowns kept a large batch from being answered](bug-takedowns-starve-batches.md)
 - [A truncated refresh of cells became active](bug-truncated-refresh-of-cells.md)
 - [Unblocking one id exposed another (W2)](bug-unblock-exposes-other-item.md)
+- [`blocklist remove` returned before the item was back (W7)](bug-unblock-returns-early.md)
 - [Large replies closed connections and exceeded the router's memory](bug-unbounded-replies.md)
 - [An active version that no node could load blocked its own rollback](bug-unloadable-version-blocks-rollback.md)
 - [An unreachable process with a newer table stopped the leader (O7)](bug-unreachable-process-blocks-leader.md)
@@ -278,6 +314,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`up` forgot `--etcd-binary`](bug-up-forgets-etcd-binary.md)
 - [A resumed `up` overwrote its saved settings](bug-up-resume-overwrites-settings.md)
 - [Upserts lost their protection across the upgrade from 0.2.0](bug-upgrade-drops-guards.md)
+- [A new leader trusted the upsert checks of release 0.2.0](bug-upgrade-skips-upsert-comparison.md)
 - [An upsert stored other attribute values than it was given](bug-upsert-changes-attribute-values.md)
 - [An upsert wrote the previous model's vectors into a new space (W1)](bug-upsert-from-previous-model.md)
 - [Release 0.2.0 read a new upsert log as empty](bug-upsert-log-across-releases.md)
@@ -291,3 +328,4 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Frequent upserts kept an unused previous version](bug-upserts-keep-previous-version.md)
 - [Values changed silently, and ordinary input was refused (W5, O12)](bug-values-change-silently.md)
 - [Values changed their type in refreshes and upserts](bug-values-change-type.md)
+- [A discarded upsert log expired early](bug-withdrawn-log-expires-early.md)

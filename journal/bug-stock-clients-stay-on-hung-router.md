@@ -39,11 +39,13 @@ up to 480 KiB still preceded the acknowledgement.
 10 s. Without BDP probes it still failed at 1 Mbit/s.
 
 **Cost.** A connection's window grows once per round trip. With a factor of 2 it stopped growing at round trips from 250 ms on, because
-nghttp2 returns credit at half of the window. Through a proxy with a round trip of 260 ms and no TCP slow start, a tester's
-first three batches of 1.5 MB took over 2 s, 1.2 s and 0.55 s, against 0.33 s each. Downloading 36 MB on loopback took 62 to 113 ms, against 44 to
+nghttp2 returns credit at half of the window. Through a proxy with a round trip of 300 ms and no TCP slow start, the first
+batch of 1.5 MB takes 1.9 s against 0.33 s. At 3 MB/s of single queries, 1,504 time out in a connection's first 2 s, and none later; before
+this fix none did. Downloading 36 MB on loopback took 62 to 113 ms, against 44 to
 121 ms, on a busy machine.
 
 **Limit.** No server can acknowledge a ping that the link itself delays beyond the client's timeout. With the 80 KB queue of the tester's
 proxy that happens at 0.5 Mbit/s, and in one of two runs when a link fell from full speed to 1 Mbit/s.
 
-**Tests.** `test_stock_client_with_keepalive_completes_a_slow_upload`, `test_ping_overtakes_a_large_response`.
+**Tests.** `test_stock_client_with_keepalive_completes_a_slow_upload`, `test_ping_overtakes_a_large_response`,
+`SessionTest.WindowGrowsWithALongRoundTrip`.

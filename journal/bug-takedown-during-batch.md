@@ -69,3 +69,8 @@ and sends. If it never does, one dead router fails every takedown. Even that is 
 confirmed can stay in the network for any time, and the client sees the same bytes at the same moment in both cases. Only a client that
 asks again after it has received a response could tell, and its own pause after that has the same effect. Such a call began before the
 command ended.
+
+**Open.** A tester of that fix cut the unknown router's nodes off from etcd, and restarted its only node during a short pause. No report
+then names the router, and the item is returned. Waiting for every missing node would fail each takedown beside one dead node, which
+[the entry on takedowns](takedowns.md) rejects. `test_unknown_router_of_nodes_without_a_lease_fails_a_takedown` is an expected failure.
+With a node down, takedowns also exit with 75 for about 30 s after `remove-node` of a silent router, until its connections end.

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import make_catalog, make_queries, wait_until
 from harness.disruptive_clients import send_http
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.process import list_threads
 from harness.servers import reserve_address
 
@@ -70,6 +71,21 @@ def test_unknown_router_omits_the_item_after_a_short_pause(cluster):
     with run_router_without_etcd(cluster) as router:
         cluster.run_command("remove-node", router.name)
         assert not any(is_item_returned_after_pause(cluster, router) for _ in range(2))
+
+
+@mark_known_issue("P12: only a node with a lease reports the routers that are connected to it")
+def test_unknown_router_of_nodes_without_a_lease_fails_a_takedown(cluster):
+    (node,) = cluster.nodes
+    with run_router_without_etcd(cluster) as router, reserve_address() as etcd_address:
+        cluster.run_command("remove-node", router.name)
+        node.terminate()
+        node.argv = [flag for flag in node.argv if not flag.startswith("--etcd-endpoints=")]
+        node.restart(f"--etcd-endpoints={etcd_address}")
+        cluster.wait_for_status(lambda status: not status["nodes"][0]["live"])
+        best_id = wait_until(lambda: cluster.try_search(QUERY, 1, router), "an answer").ids[0]
+        result = cluster.run_command("blocklist", "add", best_id, expected_status=None)
+        answer = cluster.search(QUERY, 1, router, timeout_ms=60_000)
+        check_guarantee(result.returncode != 0 or best_id not in answer.ids, "the item is returned")
 
 
 @pytest.mark.slow

@@ -124,6 +124,28 @@ TEST_F(SessionTest, RefusesAMessageByItsPrefix) {
   EXPECT_EQ(budget_.GetUsedBytes(), 0);
 }
 
+TEST_F(SessionTest, WindowGrowsWithALongRoundTrip) {
+  const std::string prefix("\0\0\x20\0\0", kMessagePrefixBytes);
+  StartCall({{":path", "/query"}}, prefix, false);
+  const std::string frame = MakeHttp2Frame(NGHTTP2_DATA, 0, stream_id_, std::string(1024, 'x'));
+  size_t credit_bytes = 60 << 10;
+  for (int round = 0; round < 7; ++round) {
+    for (size_t count = credit_bytes / 1024; count > 0; --count, credit_bytes -= 1024) {
+      ASSERT_OK(session_->ReceiveBytes(frame, TimePoint() + round * 300ms));
+      std::string output;
+      ASSERT_OK(session_->TakeOutput(output, SIZE_MAX));
+      for (std::string_view rest = output; !rest.empty();) {
+        const auto* update = reinterpret_cast<const uint8_t*>(rest.data());
+        if (update[3] == NGHTTP2_WINDOW_UPDATE && update[8] == 0) {
+          credit_bytes += update[10] << 16 | update[11] << 8 | update[12];
+        }
+        rest.remove_prefix(9 + (update[1] << 8 | update[2]));
+      }
+    }
+  }
+  EXPECT_GT(credit_bytes, 512 << 10);
+}
+
 TEST_F(SessionTest, UnreadResponsesAreBoundedAndCloseTheConnection) {
   v1::SearchResponse response;
   response.mutable_ids()->Resize(100'000, 0);
