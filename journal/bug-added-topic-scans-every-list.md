@@ -6,11 +6,11 @@ Found by a tester of the recall. After an upsert or a refresh added 20 topics to
 **Cause.** The [rule for distant queries](bug-drifted-query-recall.md) set the tolerance to 0 from the distance to the trained cells
 alone. The hits of these queries are in the outlier cell.
 
-**Fix.** The router only marks the plan as distant, with the value 2 in the byte for an out-of-distribution query. A node
-searches with the out-of-distribution parameters, and then scans all other lists unless the outlier cell has
+**Fix.** The router only marks the plan as distant, with the value 2 in the byte for an out-of-distribution query. A node scans the
+outlier cell first, searches with the out-of-distribution parameters, and then scans all other lists unless the outlier cell has
 most of its hits. On 400,000 items in hashed shards, such a query now costs 0.6 to 1.2 times an ordinary one, at a recall of 0.997.
 
-**Cost.** A distant query takes one more round. A drifted query whose hits are mostly outliers gets no full scan.
+**Cost.** A distant query takes up to two more rounds. A drifted query whose hits are mostly outliers gets no full scan.
 
 **Still open.**
 

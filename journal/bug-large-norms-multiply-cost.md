@@ -8,13 +8,17 @@ them as [unexplained hits](bug-rebuild-recall-of-small-clusters.md) of its lists
 costs that training compares. It chose a prior at 68 cells, although the mean query was only noise, and that prior scans about ten
 times the rows at the final number of cells.
 
-**Fix.** A round's hits exclude those of the outlier cell. A distant query therefore needs no separate round for that cell.
-The catalog now scans 0.37%.
+**Fix.** The searches of training's cost estimate exclude the outlier cell from a round's hits (`SearchPlan::ignores_outlier_hits`).
+Calibration and nodes still count them.
 
-**Cost.** A stored version keeps its prior, and scans 4.0% in place of
-5.4%, until a full build or `rebuild`.
+**Cost.** Queries still scan the extra round. A stored version keeps its prior until a full build or `rebuild`.
 
 **What failed.** Training also compared a weak prior once more, at the chosen number of cells. None of twelve such catalogs reached
 that code, four of them with a weak mean query, so it was removed.
 
-**Test.** `test_rows_with_large_norms_do_not_multiply_the_cost` in tests/test_topic_recall.py.
+Excluding those hits in every search lost recall, as a tester of the recall found before any release. If an upsert extends a group of
+similar rows, its outliers raise the threshold, and are the only evidence of the group's rows in lists. Searches by their ids had 0.74
+at k=100 in place of 1.000.
+
+**Tests.** `test_rows_with_large_norms_do_not_multiply_the_cost` in tests/test_topic_recall.py, and
+`test_group_in_both_the_outlier_cell_and_lists_is_found` in tests/test_upsert_recall.py.

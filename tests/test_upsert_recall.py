@@ -226,6 +226,28 @@ def test_shifted_rows_of_a_full_build_are_found(cluster, arrays):
 
 
 @pytest.mark.slow
+def test_group_in_both_the_outlier_cell_and_lists_is_found(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, replicas=1)
+    flags = [f"--items={ITEM_COUNT + 1000}", f"--dimension={DIMENSION}", "--query-count=300"]
+    run_lockstep("generate", f"--output={tmp_path}", "--distribution=trained", "--seed=5", *flags)
+    vectors = np.load(tmp_path / "vectors.npy").astype(np.float32)
+    factors = vectors.std() * np.array([0.55, 0.8, 1.1, 1.5, 2.2])[:, None]
+    offsets = np.float32(factors * np.random.default_rng(4).standard_normal((5, DIMENSION)))
+    vectors[:500] += np.repeat(offsets, 100, axis=0)
+    added_vectors = vectors[ITEM_COUNT:] + np.repeat(offsets, 200, axis=0)
+    ids = np.arange(ITEM_COUNT, dtype=np.uint64)
+    queries = np.load(tmp_path / "calibration_queries.npy")[:1500]
+    catalog = Catalog(vectors[:ITEM_COUNT], ids, space="groups", shard_count=SHARD_COUNT)
+    base = cluster.store.build_version("groups", catalog, queries, index="ivf", require_index=True)
+    cluster.run_command(
+        "rollout", "groups", "--force", "--discard-upserts", "--accept-content-change"
+    )
+    version = add_rows(cluster, "extended-groups", base, added_vectors)
+    item_ids = range(ITEM_COUNT + 400, ITEM_COUNT + 500)
+    assert measure_mean_recall(cluster, version, item_ids=item_ids, k=100) >= 0.95
+
+
+@pytest.mark.slow
 def test_topic_with_large_norms_is_found_in_shards_of_cells(cluster, arrays):
     vectors, random = arrays["vectors"][:60_000].copy(), np.random.default_rng(5)
     directions = vectors - vectors.mean(axis=0)

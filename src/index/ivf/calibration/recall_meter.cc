@@ -96,6 +96,7 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
           *searched.quantizer, query.vector, parameters,
           (searched.depth_factor > 0 ? 1 : kRankingDepthFactor) * hit_count, hit_count);
       if (searched.depth_factor > 0) planner.ChooseLists(searched.depth_factor * hit_count, plan);
+      plan.ignores_outlier_hits = searched.ignores_outlier_hits;
       query.plan = bytes = SerializeSearchPlan(plan);
       query.segments = searched.segments;
       query.merged_lists = searched.merged_lists;

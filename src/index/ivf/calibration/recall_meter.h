@@ -24,6 +24,8 @@ struct SearchedSegments {
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
   // If positive, the plans have chosen lists; see SplitParameters.
   float depth_factor = 0;
+  // See SearchPlan::ignores_outlier_hits.
+  bool ignores_outlier_hits = false;
 };
 
 // Means per query.

@@ -11,6 +11,13 @@ namespace {
 
 // Replaces the value 1 of the byte for SearchPlan::is_out_of_distribution.
 constexpr uint8_t kDistantQueryCode = 2;
+// That for SearchPlan::ignores_outlier_hits, which no router sends.
+constexpr uint8_t kCostEstimateCode = 3;
+
+uint8_t GetDistributionCode(const SearchPlan& plan) {
+  if (plan.ignores_outlier_hits) return kCostEstimateCode;
+  return plan.is_distant ? kDistantQueryCode : uint8_t{plan.is_out_of_distribution};
+}
 
 // The second flag of a plan.
 enum class CellUse : uint8_t { kFirstRanking, kCompleteRanking, kChosenLists };
@@ -65,7 +72,7 @@ float SearchParameters::GetTolerance(float scanned_row_count, float row_count,
 std::string SerializeSearchPlan(const SearchPlan& plan) {
   std::string bytes;
   AppendValue(bytes, plan.parameters);
-  AppendValue(bytes, plan.is_distant ? kDistantQueryCode : uint8_t{plan.is_out_of_distribution});
+  AppendValue(bytes, GetDistributionCode(plan));
   const CellUse ranking_use =
       plan.is_ranking_complete ? CellUse::kCompleteRanking : CellUse::kFirstRanking;
   AppendValue(bytes, plan.planned_cells.empty() ? ranking_use : CellUse::kChosenLists);
@@ -86,7 +93,8 @@ absl::Status ParseSearchPlan(std::string_view bytes, uint32_t cell_count, Search
       AreCellsValid(plan.planned_cells, cell_count) &&
       ReadArray(rest, rest.size() / sizeof(uint16_t), cells) && rest.empty() &&
       AreCellsValid(cells, cell_count)) {
-    plan.is_out_of_distribution = distribution_code != 0;
+    plan.ignores_outlier_hits = distribution_code == kCostEstimateCode;
+    plan.is_out_of_distribution = distribution_code != 0 && !plan.ignores_outlier_hits;
     plan.is_distant = distribution_code == kDistantQueryCode;
     plan.is_ranking_complete = use == CellUse::kCompleteRanking;
     return absl::OkStatus();

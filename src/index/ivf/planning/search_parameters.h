@@ -60,6 +60,9 @@ struct SearchPlan {
   bool is_ranking_complete = false;
   // If the router has chosen the lists, these replace `best_cells`. In ascending order of cell.
   std::vector<PlannedCell> planned_cells;
+  // Hits in the outlier cell do not extend the search, although they may be the only evidence of
+  // similar rows in the lists. Only for cost estimates, and never with `is_out_of_distribution`.
+  bool ignores_outlier_hits = false;
 };
 
 // A longer ranking would multiply the size of every sub-query.

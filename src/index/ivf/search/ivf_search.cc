@@ -187,10 +187,21 @@ std::optional<SearchResult> IvfSearch::ContinueQuery(uint64_t max_cost) {
 }
 
 void IvfSearch::SelectLists() {
+  if (plan_.is_distant) {
+    // The first round scans only the outlier cell, which identifies that cell's hits.
+    if (outlier_cell_.has_value()) return;
+    if (work_.round_count == 1) {
+      outlier_scores_ = earlier_scores_;
+      // The model predicts none of those hits, and must not be corrected by them.
+      progress_.last_hit_count = 0;
+    }
+  }
   selections_ = selector_.SelectLists(progress_);
-  if (!selections_.empty() || !plan_.is_distant || outlier_cell_.has_value()) return;
-  // Most of the hits are in the outlier cell.
-  if (2 * earlier_scores_.size() < rescorer_.GetHits().size()) return;
+  if (!selections_.empty() || !plan_.is_distant) return;
+  const float threshold = rescorer_.GetThreshold();
+  const size_t outlier_hit_count =
+      std::ranges::count_if(outlier_scores_, [&](float score) { return score >= threshold; });
+  if (2 * outlier_hit_count > rescorer_.GetHits().size()) return;
   plan_.parameters.miss_tolerance = 0;
   selections_ = selector_.SelectLists(progress_);
 }
@@ -303,8 +314,10 @@ SortKey IvfSearch::FindKeyAtRank(size_t rank) {
 
 void IvfSearch::RescoreRows(std::span<const uint32_t> rows) {
   rows_.ResolveRows(rows, references_);
-  for (size_t i = 0; i < rows.size() && work_.round_count <= outlier_round_; ++i) {
-    if (rows_.IsInOutlierCell(rows[i])) outlier_ids_.push_back(references_[i].GetId());
+  if (plan_.ignores_outlier_hits && work_.round_count <= outlier_round_) {
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (rows_.IsInOutlierCell(rows[i])) outlier_ids_.push_back(references_[i].GetId());
+    }
   }
   rescorer_.RescoreRows(references_);
   rescorer_.SelectBestHits();
@@ -315,7 +328,6 @@ void IvfSearch::RescoreRows(std::span<const uint32_t> rows) {
 void IvfSearch::UpdateProgress() {
   const std::span<const Hit> hits = rescorer_.GetHits();
   const float threshold = rescorer_.GetThreshold();
-  // The model predicts no hit of the outlier cell, and those say nothing about the other lists.
   std::ranges::sort(outlier_ids_);
   scores_.clear();
   for (const Hit& hit : hits) {

@@ -92,10 +92,13 @@ class IvfSearch {
   SortKey min_refined_key_ = 0;
   // SearchResult::round_count while the candidates of the outlier cell are rescored.
   uint32_t outlier_round_ = 0;
-  // The ids of the rescored rows of the outlier cell; ascending after UpdateProgress.
+  // With SearchPlan::ignores_outlier_hits: the ids of that cell's rescored rows. Ascending after
+  // UpdateProgress.
   std::vector<uint64_t> outlier_ids_;
   // The scores of the other hits before the last round.
   std::vector<float> earlier_scores_;
+  // For a distant query: those after the round that scans the outlier cell.
+  std::vector<float> outlier_scores_;
 
   std::vector<float> scores_;
   std::vector<const uint32_t*> planned_offsets_;

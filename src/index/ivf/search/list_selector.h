@@ -16,7 +16,7 @@ namespace lockstep::index {
 struct SearchProgress {
   // No row with a lower score can be a hit; the lowest float until that is known.
   float threshold = 0;
-  // The hits that reach it, and those of them that the last round found outside the outlier cell.
+  // The hits that reach it, and those of them that the last round found.
   float hit_count = 0;
   float last_hit_count = 0;
   // The part of the best rows that the query's exclusions leave.

@@ -47,7 +47,12 @@ CostEstimate CostEstimator::EstimateCost(const Quantizer& quantizer) {
   const std::unique_ptr<Segment> segment = Segment::Open(bytes.GetBytes()).value();
   const Segment* const segments[] = {segment.get()};
   const auto merged_lists = MergedLists::MergeAll(segments, &quantizer).value();
-  const SearchedSegments searched = {&quantizer, segments, merged_lists};
+  // A round for hits in the outlier cell scans whole cells, and would dominate the comparison of
+  // models that have few cells.
+  const SearchedSegments searched = {.quantizer = &quantizer,
+                                     .segments = segments,
+                                     .merged_lists = merged_lists,
+                                     .ignores_outlier_hits = true};
   if (!meter_.HasTrueHits()) meter_.FindTrueHits(searched, k_, GetThoroughParameters());
   const ParameterFit fit =
       FitParametersAndSpread(meter_, searched, k_, RecallGates::ForMean(kRecall), QuerySubset::kAll,
