@@ -8,7 +8,7 @@ refreshes, or are sent again unchanged.
 model predicts no hit anywhere, and the search ends. Only an upsert that held enough of the cluster made its rows outliers.
 
 **Fix.** After each round, the search compares that round's hits with the prediction, at four scores from the threshold upwards. If
-they exceed 8 times the prediction by 3 standard deviations, and are more than two or than it may miss, the next round is chosen as if there
+they exceed 8 times the prediction by 3 standard deviations, and are more than it may miss, the next round is chosen as if there
 were no threshold, and scans the best 8 cells whole. That repeats until a round finds no such hits. It needs nothing from the
 build, so it serves stored versions too.
 

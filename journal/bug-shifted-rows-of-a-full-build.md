@@ -7,9 +7,6 @@ recall of 0.78, and with a larger offset on 400,000 items as little as 0.34.
 priority, so they lie in all cells and bands, and score far above the prediction for each other. Most searches meet too few of them
 to see [unexplained hits](bug-rebuild-recall-of-small-clusters.md).
 
-**Partial fix.** More than two unexplained hits always extend a search, which gives 0.81 at k=10. It adds 2% to 8% of work at k=100 to
-1,000 on 1M `easy` items, and up to 15% on 400,000 of which 600 are shifted.
-
 **What failed.**
 
 - Rows whose norm was one interquartile range above the upper quartile of their band became outliers, up to 1% of each segment. That
@@ -19,6 +16,8 @@ to see [unexplained hits](bug-rebuild-recall-of-small-clusters.md).
   Another attempt must decide per row, or give calibration the stored cells.
 - That rule also missed shifted rows whose norms stay ordinary (0.89 at k=100 on three nodes). A build would have to measure searches
   by the id of every row.
+- Extending every search with more than two unexplained hits gave only 0.81 at k=10, and was undone: with 30 long rows among the
+  outliers, a query scanned 9.4% of a catalog, against 2.6% without unusual rows.
 - The Mahalanobis distance separates only about half of the rows.
 
 **Tests.** In tests/test_upsert_recall.py, `test_shifted_rows_of_a_full_build_are_found` and

@@ -45,9 +45,6 @@ constexpr float kMinCorrection = 0.8F;
 // many standard deviations (journal/bug-rebuild-recall-of-small-clusters.md).
 constexpr float kMaxExplainedHitFactor = 8;
 constexpr float kMinExcessDeviationCount = 3;
-// Such hits are a sample of rows that may be in any list, so more than this many count even if a
-// search may miss as many.
-constexpr float kMaxIgnoredHitCount = 2;
 // Further such hits may be in any band of the best cells, so the next round scans this many whole.
 constexpr size_t kWholeCellCount = 8;
 // A filter that leaves less of the predicted hits, for its passing fraction, has removed the best.
@@ -264,8 +261,7 @@ bool ListSelector::LacksBestRows(const Prediction& prediction,
 }
 
 bool ListSelector::HasUnexplainedHits(const SearchProgress& progress) {
-  const float allowed_count =
-      std::min(plan_->parameters.miss_tolerance * progress.hit_count, kMaxIgnoredHitCount);
+  const float allowed_count = plan_->parameters.miss_tolerance * progress.hit_count;
   return std::ranges::any_of(progress.levels, [&](const SearchProgress::HitLevel& level) {
     if (level.last_hit_count <= allowed_count) return false;
     const float max_count = kMaxExplainedHitFactor * PredictHits(level.score).last_hit_count;

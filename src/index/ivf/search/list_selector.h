@@ -95,8 +95,8 @@ class ListSelector {
   bool IsTailLarge(float hit_count) const;
   // Returns whether a filter or exclusions have removed most of the best rows.
   bool LacksBestRows(const Prediction& prediction, const SearchProgress& progress) const;
-  // Returns whether the last round found hits that the model does not explain.
-  // Overwrites the bins' probabilities.
+  // Returns whether the last round found hits that the model does not explain, and more of them
+  // than a search may miss. Overwrites the bins' probabilities.
   bool HasUnexplainedHits(const SearchProgress& progress);
   // Returns the factor by which the unscanned lists are expected to exceed their predicted hits.
   float EstimateCorrection(const Prediction& prediction, const SearchProgress& progress) const;
