@@ -188,8 +188,8 @@ double HitPredictor::PredictThreshold(const QueryScores& scores, float hit_count
   return quantizer_->GetModel().metric == Metric::kCosine ? std::min(threshold, 1.0) : threshold;
 }
 
-void HitPredictor::PredictHits(const QueryScores& scores, double threshold,
-                               std::vector<float>& hit_counts) const {
+float HitPredictor::PredictHits(const QueryScores& scores, double threshold,
+                                std::vector<float>& hit_counts) const {
   const float scaled = scores.terms.ScaleScore(threshold);
   std::vector<float> hits(scores.cells.size());
   PredictCellHits(scores, scaled, hits);
@@ -203,6 +203,7 @@ void HitPredictor::PredictHits(const QueryScores& scores, double threshold,
     if (scores.outlier_scores[shard] >= scaled || std::isnan(hit_counts[shard]))
       hit_counts[shard] = kInfinity;
   }
+  return std::reduce(hits.begin(), hits.end()) + unranked_hits;
 }
 
 }  // namespace lockstep::index

@@ -54,9 +54,9 @@ class HitPredictor {
 
   // Sets one value per shard: the expected hits of all cells of which it has a row, so that a few
   // rows outside their cell's main shard are not neglected. Infinite if its outliers may reach
-  // `threshold`.
-  void PredictHits(const QueryScores& scores, double threshold,
-                   std::vector<float>& hit_counts) const;
+  // `threshold`. Returns the expected hits of all cells.
+  float PredictHits(const QueryScores& scores, double threshold,
+                    std::vector<float>& hit_counts) const;
 
  private:
   struct Outlier {

@@ -21,6 +21,9 @@ constexpr float kMinimumScoreDepth = 8;
 // The same where the ranking is complete, which makes the prediction more accurate.
 constexpr float kCompleteRankingDepth = 3;
 
+// The model does not describe a query's hits if it predicts less than this fraction of them.
+constexpr float kMinPredictedHitFraction = 0.001F;
+
 float GetMaxMissedHitCount(const Query& query) {
   return kSkippedMissShare / (1 - kSkippedMissShare) * query.cell_scores.miss_tolerance *
          static_cast<float>(query.GetK());
@@ -62,14 +65,17 @@ bool ShardSkipper::ReopenShards(Query& query, std::span<const index::Hit> hits,
                                 bool has_missing_shards) {
   if (!query.skipped_attempt.has_value()) return false;
   const AttemptIndex skipped = *query.skipped_attempt;
-  if (hits.size() < query.GetK()) {
+  const index::HitPredictor& predictor = *query.task.version->prepared->hit_predictor;
+  // Hits that the model does not describe may be in any shard. A node needs the search without a
+  // minimum score, at which it would predict no hit either.
+  if (hits.size() < query.GetK() ||
+      predictor.PredictHits(query.cell_scores, hits.back().score, hit_counts_) <
+          kMinPredictedHitFraction * static_cast<float>(query.GetK())) {
     query.attempts.ReopenAttempt(skipped, kNoMinimumScore);
     query.skipped_attempt.reset();
     return true;
   }
   const float threshold = hits.back().score;
-  query.task.version->prepared->hit_predictor->PredictHits(query.cell_scores, threshold,
-                                                           hit_counts_);
   const std::span<const uint32_t> shards = query.attempts.GetShards(skipped);
   double skipped_count = 0;
   double searched_count = 0;

@@ -1,0 +1,19 @@
+# The router skipped shards of cells that held long rows
+
+Found by a tester of the recall. 100,000 `trained` items with heavy-tailed norms are in 48 shards of cells. Searches by ordinary ids had
+a recall of 0.83 at k=10, and 0.86 at k=100. Hashed shards had 0.99 or more.
+
+**Cause.** The hits are long rows that the model underestimates. At the real k-th score it predicted about 1e-8 hits in all shards
+together, so the router's check accepted any skipped shard. Calibration skips none.
+
+**Fix.** If the model predicts less than a thousandth of the k hits, the router searches the skipped shards without a minimum score.
+It needs nothing from the build, so it serves stored versions too.
+
+**Cost.** Such a query takes a second round, and needs every shard. That includes queries whose hits are all outliers.
+
+**What failed.**
+
+- Searching those shards with the k-th score as the minimum changed nothing at k up to 100: a node predicts no hit there either.
+- A limit of 2% of the hits gave a second round to 47% of the ordinary queries at k=1 on `easy` items, in place of 3%.
+
+**Test.** `test_heavy_tailed_norms_are_found_in_shards_of_cells` in tests/test_upsert_recall.py.
