@@ -9,12 +9,13 @@ costs that training compares. It chose a prior at 68 cells, although the mean qu
 times the rows at the final number of cells.
 
 **Fix.** The searches of training's cost estimate exclude the outlier cell from a round's hits (`SearchPlan::ignores_outlier_hits`).
-Calibration and nodes still count them.
+Calibration and nodes still count them. Training compares a prior whose mean query has a norm below 0.25 once more, at the chosen
+number of cells.
 
-**Cost.** Queries still scan the extra round. A stored version keeps its prior until a full build or `rebuild`.
+**Cost.** Queries still scan the extra round. Training with such a prior clusters its sample a second time. A stored version keeps
+its prior until a full build or `rebuild`.
 
-**What failed.** Training also compared a weak prior once more, at the chosen number of cells. None of twelve such catalogs reached
-that code, four of them with a weak mean query, so it was removed.
+**What failed.** Without the second comparison, training still chose a model that scans 6.0%.
 
 Excluding those hits in every search lost recall, as a tester of the recall found before any release. If an upsert extends a group of
 similar rows, its outliers raise the threshold, and are the only evidence of the group's rows in lists. Searches by their ids had 0.74

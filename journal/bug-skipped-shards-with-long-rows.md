@@ -7,9 +7,11 @@ a recall of 0.83 at k=10, and 0.86 at k=100. Hashed shards had 0.99 or more.
 together, so the router's check accepted any skipped shard. Calibration skips none.
 
 **Fix.** If the model predicts less than a thousandth of the k hits, the router searches the skipped shards without a minimum score.
-It needs nothing from the build, so it serves stored versions too.
+It needs nothing from the build, so it serves stored versions too. The mean recall is 1.000 at k=10, 0.996 at k=100, and 0.963 at
+k=300, where the first percentile stays at 0.79.
 
-**Cost.** Such a query takes a second round, and needs every shard. That includes queries whose hits are all outliers.
+**Cost.** Such a query takes a second round, and needs every shard. That includes queries whose hits are all outliers. On 40,000
+`easy` items, 17% of the vector queries take one at k=1 in place of 3%, and 7% at k=10 in place of 4%.
 
 **What failed.**
 

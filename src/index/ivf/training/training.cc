@@ -24,6 +24,8 @@ constexpr size_t kMinMeasuredPointCount = 200'000;
 // A prior must lower the cost by this factor. Cells that do not depend on the sample queries serve
 // others better, and a small gain at the first cell count says little about the last.
 constexpr double kMinPriorGain = 0.9;
+// A prior whose mean query has a lower norm must also gain that much at the chosen cell count.
+constexpr double kMinDecisiveMeanQueryNorm = 0.25;
 // A candidate with more cells must lower the cost by this factor.
 constexpr double kMinGain = 0.98;
 // One that lowers the scanned rows by the first factor may raise the cost by the second, or by any
@@ -63,6 +65,7 @@ class Partitioning {
     });
   }
 
+  const Prior& GetPrior() const { return sample_.prior; }
   const KMeans& GetCells() const { return kmeans_; }
   void RestoreCells(const KMeans& kmeans) { kmeans_ = kmeans; }
 
@@ -99,7 +102,10 @@ class Trainer {
     const double root = std::sqrt(static_cast<double>(input_.total_row_count));
     cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 8), 1, max_cell_count_);
     ChooseMetric();
-    if (!input_.cell_count.has_value()) ChooseCellCount();
+    if (!input_.cell_count.has_value()) {
+      ChooseCellCount();
+      RecheckPrior();
+    }
     IvfModel model = partitioning_->RefineCells();
     spdlog::info("chose {} cells {} a prior", model.GetCellCount(),
                  model.prior.mean_query.empty() ? "without" : "with");
@@ -113,20 +119,39 @@ class Trainer {
     return estimator_.EstimateCost(Quantizer(std::move(model)));
   }
 
+  std::unique_ptr<Partitioning> CreatePartitioning(bool has_prior) const {
+    return std::make_unique<Partitioning>(
+        PrepareSample(input_.schema, input_.rows, GetQueries(), input_.total_row_count, has_prior),
+        input_.uses_query_metric.value_or(has_prior));
+  }
+
   void ChooseMetric() {
     for (const bool has_prior : {false, true}) {
       if (input_.schema.metric == Metric::kL2 ? has_prior : input_.has_prior == !has_prior)
         continue;
-      auto partitioning =
-          std::make_unique<Partitioning>(PrepareSample(input_.schema, input_.rows, GetQueries(),
-                                                       input_.total_row_count, has_prior),
-                                         input_.uses_query_metric.value_or(has_prior));
+      auto partitioning = CreatePartitioning(has_prior);
       const CostEstimate cost = EstimateCost(partitioning->GrowCells(cell_count_));
       if (partitioning_ != nullptr && cost.nanoseconds > kMinPriorGain * cost_.nanoseconds)
         continue;
       partitioning_ = std::move(partitioning);
       cost_ = cost;
     }
+  }
+
+  // A weak prior widens the predictions of all lists. That gains while each cell has many clusters,
+  // and loses once they have their own.
+  void RecheckPrior() {
+    const std::vector<float>& mean_query = partitioning_->GetPrior().mean_query;
+    if (input_.has_prior.has_value() || mean_query.empty() ||
+        ComputeNorm(mean_query) >= kMinDecisiveMeanQueryNorm) {
+      return;
+    }
+    auto partitioning = CreatePartitioning(/*has_prior=*/false);
+    const CostEstimate cost = EstimateCost(partitioning->GrowCells(cell_count_));
+    if (cost_.nanoseconds <= kMinPriorGain * cost.nanoseconds) return;
+    partitioning_ = std::move(partitioning);
+    cost_ = cost;
+    ChooseCellCount();
   }
 
   bool ScansManyRows(const CostEstimate& cost) const {
@@ -138,6 +163,7 @@ class Trainer {
   // continues as long as the rows fall.
   void ChooseCellCount() {
     KMeans best_cells = partitioning_->GetCells();
+    size_t best_cell_count = cell_count_;
     double min_nanoseconds = cost_.nanoseconds;
     CostEstimate last = cost_;
     for (int failure_count = 0; failure_count < 2 && 3 * cell_count_ <= 2 * max_cell_count_;) {
@@ -150,6 +176,7 @@ class Trainer {
       if (cost.nanoseconds < kMinGain * min_nanoseconds ||
           (is_affordable && cost.scanned_row_count < kMinRowGain * cost_.scanned_row_count)) {
         best_cells = partitioning_->GetCells();
+        best_cell_count = cell_count_;
         cost_ = cost;
       } else if (cost.scanned_row_count > kMinRowGain * last.scanned_row_count &&
                  !ScansManyRows(cost)) {
@@ -159,6 +186,7 @@ class Trainer {
       last = cost;
     }
     partitioning_->RestoreCells(best_cells);
+    cell_count_ = best_cell_count;
   }
 
   const TrainingInput& input_;
