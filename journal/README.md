@@ -8,6 +8,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Architecture](architecture.md)
 - [The baseline against the current version](baseline.md)
 - [Measurements of release 0.2.0](measurements-0.2.0.md)
+- [The bugs of release 0.2.0, by id](bugs-by-id.md)
 - [The cost of the correctness fixes](cost-of-fixes.md)
 - [Peak hour on separate machines](peak-hour.md)
 - [Comparing with Faiss and Redis](peer-comparison.md)
@@ -267,6 +268,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
 - [Open: searches by the ids of shifted rows miss the recall](bug-shifted-rows-of-a-full-build.md)
 - [3.5 MB of attributes took 21 fetches](bug-short-attributes-take-many-fetches.md)
+- [The router skipped shards of cells that held long rows](bug-skipped-shards-with-long-rows.md)
 - [A validation of over 60 s never started its rollout beside upserts](bug-slow-validation-never-starts-beside-upserts.md)
 - [A rollout could never start on a slow store](bug-slow-validation-never-starts.md)
 - [Four small faults of the command line](bug-small-command-line-faults.md)

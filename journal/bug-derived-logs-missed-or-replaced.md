@@ -16,7 +16,8 @@
 still need `--discard-upserts` if the log is incomplete.
 
 **Limit.** If the `gc` of 0.2.0 has deleted the bases of the version that 0.2.0 replaced last, only its sample and its remaining
-deltas are compared.
+deltas are compared. The other changes are stored nowhere, and refusing every export for them would stop each such upgrade. It is an
+expected failure.
 
 **Tests.** In `tests/test_upgrade.py`: `test_upserts_that_a_previous_leader_replaced_stay_protected`,
 `test_derived_log_survives_gc_and_later_previous_upserts`, `test_gc_keeps_the_bases_of_a_log_that_it_cannot_derive` and

@@ -10,3 +10,6 @@ cutover fails it, with a growth of 5.3 MB. A [reviewer](fault-audit.md) who did 
 threads.
 
 **Test.** `test_resources_are_flat_over_cutovers` in `tests/test_node_resources.py`.
+
+**Under load.** Twenty runs on c8d2eca shared 8 cores, and ten passed. In the other ten a process aborted or a command hung within the same
+minute, in which the machine had reached its limit of 32,768 threads. No run exceeded a bound.

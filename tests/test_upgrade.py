@@ -25,6 +25,7 @@ from harness import (
     search_by_brute_force,
 )
 from harness.binary import BINARY, skip_outside_ci
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import apply_upsert, build_upsert, draw_changes, read_manifest
 
 PREVIOUS_BINARY = Path(
@@ -329,15 +330,22 @@ def build_previous_deletions(store):
     return upsert
 
 
-def test_upserts_that_a_previous_leader_replaced_stay_protected(store, start_cluster):
+@pytest.mark.parametrize(
+    "has_base", [True, pytest.param(False, marks=mark_known_issue("0.2.0 logged only a sample"))]
+)
+def test_upserts_that_a_previous_leader_replaced_stay_protected(store, start_cluster, has_base):
     upsert = build_previous_deletions(store)
     with use_previous_binary():
         store.build_version("v2", upsert.catalog)
         cluster = start_cluster()
     cluster.run_command("rollout", "u1", "--force")
     cluster.run_command("rollout", "v2")
+    if not has_base:
+        (store.path / "versions/v1.json").unlink()
     restart_controller(cluster, BINARY)
-    assert "1 of 5000 deleted" in cluster.run_command("rollout", "stale", expected_status=1).stderr
+    result = cluster.run_command("rollout", "stale", expected_status=None)
+    check_guarantee(result.returncode != 0, "a deleted item has returned")
+    assert result.returncode == 1 and "1 of 5000 deleted" in result.stderr
 
 
 def test_derived_log_survives_gc_and_later_previous_upserts(store, start_cluster):

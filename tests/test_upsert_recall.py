@@ -248,18 +248,32 @@ def test_group_in_both_the_outlier_cell_and_lists_is_found(start_cluster, tmp_pa
 
 
 @pytest.mark.slow
-def test_heavy_tailed_norms_are_found_in_shards_of_cells(cluster, arrays):
+@pytest.mark.parametrize(
+    "gate",
+    [
+        "mean",
+        pytest.param("percentile", marks=mark_known_issue("P4: a skipped shard has long rows")),
+    ],
+)
+def test_heavy_tailed_norms_are_found_in_shards_of_cells(cluster, arrays, gate):
     exponents = np.random.default_rng(4).standard_t(4, (ITEM_COUNT, 1)).clip(-12, 12)
     vectors = arrays["vectors"] * np.float32(np.exp(0.2 * exponents))
     catalog = Catalog(vectors, np.arange(ITEM_COUNT, dtype=np.uint64), space="tail", shard_count=48)
     queries = arrays["calibration_queries"][:1500]
     flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
-    version = cluster.store.build_version("tail", catalog, queries, **flags)
+    version = cluster.store.build_version(f"tail-{gate}", catalog, queries, **flags)
     cluster.run_command(
-        "rollout", "tail", "--force", "--discard-upserts", "--accept-content-change"
+        "rollout", version.name, "--force", "--discard-upserts", "--accept-content-change"
     )
-    recall = min(measure_mean_recall(cluster, version, item_ids=range(150), k=k) for k in [K, 100])
-    assert recall >= 0.95
+    if gate == "mean":
+        for k in [K, 100]:
+            assert measure_mean_recall(cluster, version, item_ids=range(150), k=k) >= 0.95
+    else:
+        recalls = [
+            measure_mean_recall(cluster, version, item_ids=[row], k=200) for row in range(300)
+        ]
+        percentile = np.quantile(recalls, 0.01)
+        check_guarantee(percentile >= 0.8, f"the first percentile is {percentile:.2f}")
 
 
 @pytest.mark.slow
