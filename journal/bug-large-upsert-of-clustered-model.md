@@ -33,9 +33,9 @@ more of these 90, and 15 more right edits of common variants.
 
 **Second fix.** The base's unchanged rows tell the two apart. An edited item is as near to them as before, and one from another
 model is not. An upsert is therefore also refused if it meets the rule of 0.2.0 (32 rows that keep their similarities and lose their
-coordinates), and 90% of its rows are farther from their nearest unchanged row than before. The tester's ALS upserts of 40 to 800
-rows are refused. It reads nothing more. A right edit that moves whole groups out of their topics needs `--trust-space`, as in 0.2.0.
-Split builds have only the first fix.
+coordinates), 90% of its rows are farther from their nearest unchanged row than before, and 80% of the unchanged rows from their
+nearest changed one. Without the last condition, a tester had up to 45% of right edits of a few products refused. The ALS upserts of 100
+to 800 rows are refused; that of 40 passes, as in 0.2.0. It reads nothing more. Split builds have only the first fix.
 
-**Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused` and
-`test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused`.
+**Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused`,
+`test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused` and `test_edit_of_some_variants_of_a_few_products_is_accepted`.

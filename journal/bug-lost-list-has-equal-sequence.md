@@ -8,12 +8,13 @@ of 50 answers. After a lost removal, integer ids leaked too.
 restore repeats those numbers.
 
 **Fix.** A sub-query also names the term of its list's latest change. A node checks string ids unless that is its own last
-term, and ignores a removal that lies beyond the end of that term in its own history.
+term, and ignores a removal that lies beyond the end of that term in its own history, or that has no higher sequence
+number. A tester of the fix found that string ids leaked without that last condition.
 
 **Cost.** 10 bytes per sub-query while there is a blocklist. Until a node has a new leader's first change, a blocked string
 id among its hits costs a second round.
 
-**Limit.** A lost removal of a leader that was elected after the backup looks like one of a new leader, which the node must
+**Limit.** A lost removal of a leader that was elected after the backup, with a higher sequence number, looks like one of a new leader, which the node must
 honour. That router still gets unfiltered hits until a leader has merged the lists, which is a known issue.
 
 **Tests.** `test_nodes_filter_for_a_router_that_was_paused_through_a_restore` in `tests/test_lost_takedowns.py`, and

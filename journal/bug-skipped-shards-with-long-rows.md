@@ -10,7 +10,9 @@ together, so the router's check accepted any skipped shard. Calibration skips no
 It needs nothing from the build, so it serves stored versions too. The mean recall is 1.000 at k=10, 0.996 at k=100, and 0.963 at
 k=300, where the first percentile stays at 0.79.
 
-**Cost.** Such a query takes a second round, and needs every shard. That includes queries whose hits are all outliers. On 40,000
+**Cost.** Such a query takes a second round, and needs every shard. That includes queries whose hits are all outliers, or close
+matches. A tester of the fix measured 4 times the CPU for those, and 94% of them failed beside a lost shard, against 13%. The rule
+therefore applies only to `dot` with unequal norms, where that cost is a known issue. On 40,000
 `easy` items, 17% of the vector queries take one at k=1 in place of 3%, and 7% at k=10 in place of 4%.
 
 **What failed.**
@@ -20,4 +22,5 @@ k=300, where the first percentile stays at 0.79.
 
 **Open.** The mean meets its target, but the first percentile is 0.76 at k=200, against 0.8. That case of the test is an expected failure.
 
-**Test.** `test_heavy_tailed_norms_are_found_in_shards_of_cells` in tests/test_upsert_recall.py.
+**Test.** `test_heavy_tailed_norms_are_found_in_shards_of_cells` and `test_close_matches_reopen_no_shard_of_cells` in
+tests/test_upsert_recall.py.

@@ -238,16 +238,19 @@ def test_restart_before_the_merge_keeps_a_large_lost_list(start_serving_cluster,
 
 
 @pytest.mark.parametrize(
-    ("id_prefix", "lost_action", "has_lost_term"),
+    ("id_prefix", "lost_actions", "has_lost_term"),
     [
-        ("S", "add", False),
-        ("S", "add", True),
-        ("", "remove", False),
-        pytest.param("", "remove", True, marks=mark_known_issue("it looks like a later removal")),
+        ("S", ["add"], False),
+        ("S", ["add", "add"], True),
+        ("", ["add", "remove"], False),
+        ("S", ["remove"], True),
+        pytest.param(
+            "", ["add", "remove"], True, marks=mark_known_issue("it looks like a later removal")
+        ),
     ],
 )
 def test_nodes_filter_for_a_router_that_was_paused_through_a_restore(
-    store, start_cluster, tmp_path, id_prefix, lost_action, has_lost_term
+    store, start_cluster, tmp_path, id_prefix, lost_actions, has_lost_term
 ):
     ids = [f"{id_prefix}{row}" if id_prefix else row for row in range(len(CATALOG.ids))]
     lockstep.build_version(store.uri, "v1", CATALOG.space, CATALOG.vectors, ids=ids, binary=BINARY)
@@ -267,7 +270,8 @@ def test_nodes_filter_for_a_router_that_was_paused_through_a_restore(
         controller.restart()
     # With its higher epoch, the late router adopts no table of the restored cluster.
     cluster.run_command("rollout", "u1")
-    cluster.run_command("blocklist", lost_action, ids[2 if lost_action == "add" else 1])
+    for index, action in enumerate(lost_actions):
+        cluster.run_command("blocklist", action, ids[10 + index if action == "add" else 1])
     late.pause()
     backup.restore_state(spared_processes=[late])
     for process in [*cluster.nodes, first]:

@@ -166,6 +166,23 @@ def test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused(store):
         assert "is in another space" in result.stderr
 
 
+def test_edit_of_some_variants_of_a_few_products_is_accepted(store):
+    random = np.random.default_rng(0)
+    topics = np.repeat(random.standard_normal((20, 1, DIMENSION)), 5, axis=0)
+
+    def draw_variants():
+        products = topics + 0.6 * random.standard_normal(topics.shape)
+        return np.float32(products + 0.2 * random.standard_normal((len(topics), 20, DIMENSION)))
+
+    catalog = replace(make_catalog(2000, 1), vectors=draw_variants().reshape(-1, DIMENSION))
+    store.build_version("base", catalog)
+    for topic in range(20):
+        products = slice(5 * topic, 5 * topic + 4)
+        flags = {"space": catalog.space, "ids": catalog.ids.reshape(-1, 20)[products, :10].ravel()}
+        vectors = draw_variants()[products, :10].reshape(-1, DIMENSION)
+        run_upsert(store, f"edit-{topic}", "base", vectors=vectors, **flags)
+
+
 def draw_common_variants(seed, product_count, variant_count, noise, dimension=DIMENSION):
     """Returns each product with each variant, which is an offset that all products share."""
     random = np.random.default_rng(seed)

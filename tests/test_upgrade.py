@@ -294,8 +294,9 @@ def test_every_deletion_of_a_previous_upsert_stays_protected(
 
 
 @pytest.mark.parametrize(("row_count", "expected_status"), [(10, 0), (200, 1)])
+@pytest.mark.parametrize("is_held", [False, True])
 def test_previous_upsert_without_its_base_blocks_exports_unless_its_sample_is_complete(
-    store, start_cluster, row_count, expected_status
+    store, start_cluster, row_count, expected_status, is_held
 ):
     catalog = make_catalog(3000, shard_count=SHARD_COUNT)
     rows = catalog.select_rows(np.arange(row_count))
@@ -315,7 +316,9 @@ def test_previous_upsert_without_its_base_blocks_exports_unless_its_sample_is_co
     for name, item_id in [("next", 1001), ("last", 1002)]:
         store.build_version(name, apply_upsert(upsert.catalog, catalog.select_rows([]), [item_id]))
     cluster.run_command("rollout", "next", "--dry-run", expected_status=expected_status)
-    cluster.run_command("rollout", "next", "--discard-upserts")
+    if is_held:
+        cluster.run_command("rollout", "next", "--hold")
+    cluster.run_command("activate" if is_held else "rollout", "next", "--discard-upserts")
     cluster.run_command("rollout", "last")
 
 

@@ -277,6 +277,36 @@ def test_heavy_tailed_norms_are_found_in_shards_of_cells(cluster, arrays, gate):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(
+    ("metric", "max_norm"),
+    [
+        ("cosine", 1),
+        ("dot", 1),
+        pytest.param("dot", 1.25, marks=mark_known_issue("a close match looks like a long row")),
+    ],
+)
+def test_close_matches_reopen_no_shard_of_cells(cluster, metric, max_norm):
+    random = np.random.default_rng(0)
+    topics = random.standard_normal((100, DIMENSION))
+    vectors = random.choice(topics, 32_000) + 0.5 * random.standard_normal((32_000, DIMENSION))
+    vectors = np.float32(vectors / np.linalg.norm(vectors, axis=1)[:, None])
+    vectors[100:] *= np.float32(random.uniform(1, max_norm, (len(vectors) - 100, 1)))
+    vectors[:100] *= max_norm
+    name = f"close-{metric}-{max_norm}"
+    ids = np.arange(30_000, dtype=np.uint64)
+    catalog = Catalog(vectors[:30_000], ids, space=name, metric=metric, shard_count=48)
+    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
+    cluster.store.build_version(name, catalog, vectors[30_000:], **flags)
+    cluster.run_command("rollout", name, "--force", "--discard-upserts", "--accept-content-change")
+    server = cluster.routers[0]
+    reopened_count = server.get_metric("lockstep_router_reopened_rounds_total")
+    for row in range(100):
+        assert cluster.search(vectors[row], 1, space=name).ids == [row]
+    reopened_count = server.get_metric("lockstep_router_reopened_rounds_total") - reopened_count
+    check_guarantee(reopened_count <= 20, f"{reopened_count} of 100 queries took a second round")
+
+
+@pytest.mark.slow
 def test_topic_with_large_norms_is_found_in_shards_of_cells(cluster, arrays):
     vectors, random = arrays["vectors"][:60_000].copy(), np.random.default_rng(5)
     directions = vectors - vectors.mean(axis=0)

@@ -38,8 +38,10 @@ constexpr double kMinSlopeSignificance = 3;
 constexpr size_t kMinWeakContrastCount = 4;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 constexpr size_t kMaxNeighbourCount = 4096;
-// Of the pairs, those that are farther from their nearest neighbour than before: a half for edits.
+// Of the changed items and of the unchanged ones, those that are farther from the nearest item of
+// the other kind than before. An edit affects few of the unchanged ones, which gives about a half.
 constexpr double kMinDisplacedShare = 0.9;
+constexpr double kMinUnchangedDisplacedShare = 0.8;
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
 
@@ -358,15 +360,14 @@ bool LeaveTheirNeighbours(std::span<const VectorPair> pairs, const VectorsById& 
   SortPairs(others);
   others.resize(std::min(others.size(), kMaxNeighbourCount));
   const Eigen::MatrixXf neighbours = NormalizeVectors(others, &VectorPair::reference);
-  const auto compute_nearest_cosines =
-      [&](std::vector<float> VectorPair::* side) -> Eigen::ArrayXf {
-    return (NormalizeVectors(pairs, side).transpose() * neighbours).rowwise().maxCoeff();
-  };
-  const Eigen::Index displaced_count = (compute_nearest_cosines(&VectorPair::candidate) <
-                                        compute_nearest_cosines(&VectorPair::reference))
-                                           .count();
-  return static_cast<double>(displaced_count) >=
-         kMinDisplacedShare * static_cast<double>(pairs.size());
+  const Eigen::ArrayXXf before =
+      neighbours.transpose() * NormalizeVectors(pairs, &VectorPair::reference);
+  const Eigen::ArrayXXf after =
+      neighbours.transpose() * NormalizeVectors(pairs, &VectorPair::candidate);
+  return (after.colwise().maxCoeff() < before.colwise().maxCoeff()).cast<double>().mean() >=
+             kMinDisplacedShare &&
+         (after.rowwise().maxCoeff() < before.rowwise().maxCoeff()).cast<double>().mean() >=
+             kMinUnchangedDisplacedShare;
 }
 
 bool DoTagsFollowVectors(const ContentProfile& profile) {

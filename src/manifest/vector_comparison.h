@@ -34,7 +34,7 @@ bool IsFromAnotherModel(std::span<const VectorPair> pairs);
 size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normalize);
 
 // Another model that shares only its topics resembles an edit of products with their variants.
-// But it takes nearly all `pairs` away from the `unchanged` items, among which an edit stays.
+// But it takes nearly all `pairs` away from most of the `unchanged` items, which an edit does not.
 bool LeaveTheirNeighbours(std::span<const VectorPair> pairs, const VectorsById& unchanged);
 
 // Returns whether the vectors of items with the same frequent tag are more alike than chance

@@ -65,6 +65,9 @@ bool Blocklist::BlocksStringId(std::string_view string_id) const {
 const Blocklist& Blocklist::SelectForQuery(const internal::SubQuery& query) const {
   static const Blocklist kEmpty;
   if (query.blocklist_removal_count() <= record_.removal_count()) return *this;
+  // A later list has a higher sequence number; only a router of an earlier release sends none.
+  if (query.blocklist_sequence() > 0 && query.blocklist_sequence() <= record_.sequence())
+    return *this;
   // The router's changes after the end of a term were lost in a restore.
   const bool is_lost = std::ranges::any_of(record_.history().terms(), [&](const auto& term) {
     return term.id() == query.blocklist_term_id() && term.id() != GetLastTermId(record_) &&

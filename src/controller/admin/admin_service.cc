@@ -341,7 +341,10 @@ absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
     if (rollout.epoch() != 0 || HasEnded(rollout)) continue;
     const bool is_named = request.version().empty() || request.version() == rollout.version();
     if (is_named && (named == nullptr || named->upsert())) named = &rollout;
-    if (is_named && !request.discard_upserts() && !MayReplaceUpserts(table, rollout)) {
+    // With discard_upserts, the comparison only finds the earlier logs that are lost or incomplete.
+    const bool needs_comparison =
+        !request.discard_upserts() || !table.controller().earlier_upsert_logs().empty();
+    if (is_named && needs_comparison && !MayReplaceUpserts(table, rollout)) {
       comparison = CompareWithUpserts(store_, table, GetTargetVersion(table, rollout.upsert()));
     }
   }

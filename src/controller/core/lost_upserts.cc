@@ -195,7 +195,11 @@ absl::Status ReleaseUpsertHold(TableUpdate& update, uint64_t rollout_id,
   const auto rollout = std::ranges::find(rollouts, rollout_id, &v1::Rollout::id);
   if (rollout == rollouts.end() || rollout->epoch() != 0) return absl::OkStatus();
   rollout->clear_reason();
-  if (discards_upserts) rollout->mutable_options()->set_discard_upserts(true);
+  if (discards_upserts) {
+    rollout->mutable_options()->set_discard_upserts(true);
+    for (const std::string& digest : comparison.lost_log_digests)
+      AddDiscardedLog(digest, update.GetMutableState());
+  }
   if (MayReplaceUpserts(update.table, *rollout) ||
       !IsComparisonOf(comparison, update.table, *rollout)) {
     return absl::OkStatus();

@@ -188,6 +188,18 @@ double HitPredictor::PredictThreshold(const QueryScores& scores, float hit_count
   return quantizer_->GetModel().metric == Metric::kCosine ? std::min(threshold, 1.0) : threshold;
 }
 
+bool HitPredictor::HasUnequalNorms() const {
+  constexpr float kMaxEqualNormRatio = 1.1F;
+  const IvfModel& model = quantizer_->GetModel();
+  if (model.metric != Metric::kDot) return false;
+  if (model.prior.mean_query.empty()) {
+    return model.max_priority > kOutlierPriorityRatio * kMaxEqualNormRatio *
+                                    std::ranges::min(model.bands.typical_priorities);
+  }
+  return std::ranges::max(model.prior.high_norms) >
+         kMaxEqualNormRatio * std::ranges::min(model.prior.low_norms);
+}
+
 float HitPredictor::PredictHits(const QueryScores& scores, double threshold,
                                 std::vector<float>& hit_counts) const {
   const float scaled = scores.terms.ScaleScore(threshold);

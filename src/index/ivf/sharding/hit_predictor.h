@@ -58,6 +58,9 @@ class HitPredictor {
   float PredictHits(const QueryScores& scores, double threshold,
                     std::vector<float>& hit_counts) const;
 
+  // Returns whether a row can be a hit by its norm alone, and so lie in any cell.
+  bool HasUnequalNorms() const;
+
  private:
   struct Outlier {
     uint32_t shard = 0;

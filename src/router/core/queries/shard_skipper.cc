@@ -66,11 +66,12 @@ bool ShardSkipper::ReopenShards(Query& query, std::span<const index::Hit> hits,
   if (!query.skipped_attempt.has_value()) return false;
   const AttemptIndex skipped = *query.skipped_attempt;
   const index::HitPredictor& predictor = *query.task.version->prepared->hit_predictor;
-  // Hits that the model does not describe may be in any shard. A node needs the search without a
-  // minimum score, at which it would predict no hit either.
+  // Hits that the model does not describe may be long rows, in any shard. A node needs the search
+  // without a minimum score, at which it would predict no hit either.
   if (hits.size() < query.GetK() ||
-      predictor.PredictHits(query.cell_scores, hits.back().score, hit_counts_) <
-          kMinPredictedHitFraction * static_cast<float>(query.GetK())) {
+      (predictor.PredictHits(query.cell_scores, hits.back().score, hit_counts_) <
+           kMinPredictedHitFraction * static_cast<float>(query.GetK()) &&
+       predictor.HasUnequalNorms())) {
     query.attempts.ReopenAttempt(skipped, kNoMinimumScore);
     query.skipped_attempt.reset();
     return true;
