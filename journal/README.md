@@ -158,6 +158,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Live recall stopped on a busy host](bug-live-recall-on-busy-host.md)
 - [`gc` left its lock after a short outage of the store](bug-lock-remains-after-outage.md)
 - [A query with over 4 MiB of excluded string ids timed out](bug-long-exclusion-list-timed-out.md)
+- [Searches by id miss the recall once the longest rows are removed (open)](bug-long-rows-below-the-outlier-limit.md)
 - [A stream of long non-ASCII tags delayed other clients (P11)](bug-long-tags-delay-others.md)
 - [One lost fingerprint turned off the space check of all shards](bug-lost-fingerprint-skips-space-check.md)
 - [Lost fingerprints of cells made a right version look like another model (open)](bug-lost-fingerprints-on-cells-refuse-right-version.md)
@@ -210,6 +211,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A blocking Python client with TLS did not reconnect after all its servers were down](bug-python-tls-never-reconnects.md)
 - [Python raised undocumented errors for malformed arguments](bug-python-undocumented-errors.md)
 - [Python took keys, masks and sets for values](bug-python-wrong-containers.md)
+- [Vector queries next to stored rows miss the recall under `dot` (open)](bug-queries-next-to-stored-rows.md)
 - [A rebuild changed the index or the vector type](bug-rebuild-changes-index.md)
 - [Searches within small clusters missed their recall](bug-rebuild-recall-of-small-clusters.md)
 - [A rebuild undid a later refresh](bug-rebuild-undoes-refresh.md)
@@ -224,6 +226,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
 - [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
 - [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
+- [A node that a 0.2.0 leader removed joins again as draining (open)](bug-removed-node-rejoins-draining.md)
 - [A repeated `publish` did not renew the age of its version](bug-repeated-publish-keeps-age.md)
 - [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
 - [`blocklist replace` unblocked a readable list](bug-replace-ignores-readable-list.md)

@@ -11,10 +11,11 @@ column without a value yet, or the removal of a tag that no item has.
 
 A full build also recorded the name, so that an upsert of `*` erased the tags `stock=`. It now fails if no tag has the field,
 and some tag has an unlisted name that differs only in case or by one edit. A tester of builds found that refreshes and the
-workers of a split build lacked that check. They have it too, except for the fields of a refresh's base.
+workers of a split build lacked that check. They have it too, except for the fields of a refresh's base, and for a worker with a
+part of the catalog, which another tester had refused for `stock_dk` beside `stock_de`.
 
 **Cost.** For such a field, an upsert reads the tags of those layers once more. The time was not measured. In other builds, a
-right field without tags in the input needs the similar one to be listed too, by every worker. Two typing errors pass.
+right field without tags in the input needs the similar one to be listed too. Two typing errors pass.
 
 **Open.** The misspelt removal in an upsert removes nothing. The same check in upserts refused a new, empty `category3` beside
 `category1`, as that tester found. Each remedy erased tags: an upsert replaces every field that it lists, and all tags if it

@@ -155,7 +155,8 @@ def test_recomputed_tag_field_leaves_the_other_fields_checked(store, start_clust
     cluster.run_command("rollout", "v1")
     cluster.run_command("rollout", "right", "--dry-run")
     result = cluster.run_command("rollout", "shuffled", "--dry-run", expected_status=None)
-    check_guarantee("reassigned_tags is " in result.stderr, "shuffled tags pass the gate")
+    check_guarantee(result.returncode != 0, "shuffled tags pass the gate")
+    assert "reassigned_tags is " in result.stderr
 
 
 def test_catalog_with_clusters_and_spread_norms(store, start_cluster):

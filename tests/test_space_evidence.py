@@ -223,7 +223,8 @@ def test_edit_of_common_variants_is_accepted_at_other_dimensions(store, shape):
     for seed in range(1, 6):
         edited = draw_common_variants(seed, *shape)
         result = run_upsert(store, f"edit-{seed}", "base", None, vectors=edited, **flags)
-        check_guarantee(result.returncode == 0, result.stderr)
+        check_guarantee("is in another space" not in result.stderr, result.stderr)
+        assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("shape", SHAPES_AT_OTHER_DIMENSIONS)

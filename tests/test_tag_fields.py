@@ -92,6 +92,13 @@ def test_misspelt_field_is_refused(store, field):
         store.run_build(name, CATALOG, tag_field=[field, "stock"], **flags)
 
 
+def test_worker_whose_part_has_only_a_similar_field_is_accepted(store):
+    catalog = replace(CATALOG, tags=[["stock_de=1"]] * ITEM_COUNT)
+    store.run_build("split", catalog, step="prepare", shards=6, total_items=ITEM_COUNT)
+    part = catalog.select_rows(np.flatnonzero(catalog.shards == 0))
+    store.run_build("split", part, step="shards", only_shards="0", tag_field="stock_dk")
+
+
 def test_empty_field_with_a_similar_name_is_accepted(store):
     catalog = replace(CATALOG, tags=[["category1=bags"]] * ITEM_COUNT)
     store.build_version("v1", catalog, tag_field="category1")

@@ -294,9 +294,9 @@ def test_every_deletion_of_a_previous_upsert_stays_protected(
 
 
 @pytest.mark.parametrize(("row_count", "expected_status"), [(10, 0), (200, 1)])
-@pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.parametrize("discarder", ["rollout", "activate", "catch-up"])
 def test_previous_upsert_without_its_base_blocks_exports_unless_its_sample_is_complete(
-    store, start_cluster, row_count, expected_status, is_held
+    store, start_cluster, row_count, expected_status, discarder
 ):
     catalog = make_catalog(3000, shard_count=SHARD_COUNT)
     rows = catalog.select_rows(np.arange(row_count))
@@ -316,9 +316,14 @@ def test_previous_upsert_without_its_base_blocks_exports_unless_its_sample_is_co
     for name, item_id in [("next", 1001), ("last", 1002)]:
         store.build_version(name, apply_upsert(upsert.catalog, catalog.select_rows([]), [item_id]))
     cluster.run_command("rollout", "next", "--dry-run", expected_status=expected_status)
-    if is_held:
+    if discarder != "rollout":
         cluster.run_command("rollout", "next", "--hold")
-    cluster.run_command("activate" if is_held else "rollout", "next", "--discard-upserts")
+    if discarder == "catch-up":
+        build_upsert(store, "catch-up", store.versions["next"], catalog.select_rows([]), [1002])
+        cluster.run_command("rollout", "catch-up", "--hold", "--discard-upserts")
+        cluster.run_command("activate", "catch-up")
+    else:
+        cluster.run_command(discarder, "next", "--discard-upserts")
     cluster.run_command("rollout", "last")
 
 
@@ -570,6 +575,22 @@ def restart_controller(cluster, binary):
     controller.terminate()
     controller.argv[0] = str(binary)
     controller.restart()
+
+
+@mark_known_issue("0.2.0 keeps the recorded drain of a node that it removes")
+def test_node_that_a_previous_leader_removed_joins_without_its_drain(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[2]
+    cluster.run_command("drain-node", node.name)
+    restart_controller(cluster, PREVIOUS_BINARY)
+    node.terminate()
+    cluster.wait_for_status(lambda status: not status["nodes"][2]["live"])
+    cluster.run_command("remove-node", node.name)
+    restart_controller(cluster, BINARY)
+    node.erase_data()
+    node.restart()
+    status = cluster.wait_for_status(lambda status: len(status["nodes"]) == 3)
+    check_guarantee(not status["nodes"][2]["draining"], "the new node is draining")
 
 
 def test_rollback_is_refused_after_a_previous_leader_rejected_a_version(store, start_cluster):

@@ -307,6 +307,28 @@ def test_close_matches_reopen_no_shard_of_cells(cluster, metric, max_norm):
 
 
 @pytest.mark.slow
+@mark_known_issue("P4: calibration's searches by id have their hits among the outliers")
+def test_heavy_tailed_norms_are_found_once_the_longest_rows_are_excluded(cluster, arrays):
+    exponents = np.random.default_rng(8).standard_t(4, (60_000, 1)).clip(-8, 8)
+    vectors = arrays["vectors"][:60_000] * np.float32(np.exp(0.3 * exponents))
+    catalog = Catalog(vectors, np.arange(60_000, dtype=np.uint64), space="long", shard_count=48)
+    queries = arrays["calibration_queries"][:1000]
+    cluster.store.build_version("long", catalog, queries, index="ivf", require_index=True)
+    cluster.run_command(
+        "rollout", "long", "--force", "--discard-upserts", "--accept-content-change"
+    )
+    excluded_ids = np.argsort(-np.linalg.norm(vectors, axis=1))[:100].tolist()
+    found_count = 0
+    for item_id in range(5, 60_000, 300):
+        scores = vectors @ vectors[item_id]
+        scores[[item_id, *excluded_ids]] = -np.inf
+        answer = cluster.search(k=K, item_id=item_id, exclude_ids=excluded_ids)
+        found_count += len(set(np.argsort(scores)[-K:].tolist()) & set(answer.ids))
+    recall = found_count / (200 * K)
+    check_guarantee(recall >= 0.95, f"the recall by id is {recall:.3f}, expected 0.95")
+
+
+@pytest.mark.slow
 def test_topic_with_large_norms_is_found_in_shards_of_cells(cluster, arrays):
     vectors, random = arrays["vectors"][:60_000].copy(), np.random.default_rng(5)
     directions = vectors - vectors.mean(axis=0)

@@ -515,7 +515,9 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   AddTagFields(options.version.tag_fields, plan.builder.samples);
   const std::vector fields(plan.builder.samples.tag_fields().begin(),
                            plan.builder.samples.tag_fields().end());
-  LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(input, fields));
+  // A part of the catalog may lack the tags of a field.
+  if (input.ids.size() >= plan.total_row_count)
+    LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(input, fields));
   if (HasTagOutsideFields(input, fields)) description.add_tag_fields(std::string(kOtherTagsField));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, shards, options.memory_limit_bytes, plan.builder));

@@ -185,7 +185,9 @@ UpsertComparison CompareWithUpserts(store::Store& store, const internal::Routing
     if (std::erase_if(logs, is_discarded) > 0) status = CheckUpserts(store, table, version, logs);
   }
   // Discarding accepts the unknown changes of an incomplete log, but a refresh only in its shards.
-  if (absl::IsFailedPrecondition(status) && version.base_manifest_digest().empty()) {
+  const bool is_catch_up = version.base_manifest_digest() == table.next().manifest().digest();
+  if (absl::IsFailedPrecondition(status) &&
+      (is_catch_up ? table.next() : version).base_manifest_digest().empty()) {
     for (const internal::UpsertLogEntry& log : logs) {
       if (log.end_time_ms() != 0 &&
           absl::IsFailedPrecondition(manifest::CheckLogIsComplete(store, log.blob()))) {
