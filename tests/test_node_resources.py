@@ -22,6 +22,8 @@ ALLOCATOR_SETTINGS = {"MALLOC_CONF": "tcache:false,dirty_decay_ms:0"}
 ALLOWED_STEADY_GROWTH_BYTES = 2_000_000
 # The name of an admin call's thread, which the workers that it starts inherit.
 CALL_THREAD_NAME = "grpc-call"
+# gRPC adds such a thread whenever the others are delayed, up to two per core, and ends none.
+GRPC_EXECUTOR_THREAD_NAME = "default-executo"
 # Allows 3 workers, which is within the allowed growth of the thread count.
 CONTROLLER_CORE_COUNT = 4
 # etcd keeps up to 10 s of history.
@@ -87,7 +89,9 @@ def measure_resources(cluster):
     for process in cluster.nodes + cluster.routers + cluster.controllers:
         status = Path(f"/proc/{process.pid}/status").read_text()
         figures["resident_bytes", process.name] = int(re.search(r"VmRSS:\s+(\d+)", status)[1]) << 10
-        figures["threads", process.name] = len(list_threads(process.pid))
+        executor_threads = list_threads(process.pid, GRPC_EXECUTOR_THREAD_NAME)
+        assert len(executor_threads) <= 2 * os.cpu_count()
+        figures["threads", process.name] = len(list_threads(process.pid) - executor_threads)
         figures["descriptors", process.name] = len(os.listdir(f"/proc/{process.pid}/fd"))
         figures["disk_bytes", process.name] = sum(
             get_file_sizes(process.data_directory / "blobs").values()
