@@ -15,6 +15,6 @@ threads.
 minute, in which the machine had reached its limit of 32,768 threads. No run exceeded a bound.
 
 Of ten further runs on loaded cores, two failed because one node had gained 9 and 11 threads, most of them in the first half. In 30 nodes
-that were then watched by thread name for four minutes, only gRPC's own pools grew: its executor to 6 threads, and its timers and pollers by
-at most 2. The executor grows when its threads are delayed, up to two per core, and never shrinks. The test now holds it to that limit, and all
+that were then watched by thread name for five minutes, only gRPC's own pools grew: its executor to 7 threads, and its timers and pollers by
+at most 3. The executor grows when its threads are delayed, up to two per core, and never shrinks. The test now holds it to that limit, and all
 other threads to the same 8 as before. The failed runs recorded no names, so that cause is likely, not proven.
