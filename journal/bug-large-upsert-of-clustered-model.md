@@ -37,5 +37,8 @@ coordinates), 90% of its rows are farther from their nearest unchanged row than 
 nearest changed one. Without the last condition, a tester had up to 45% of right edits of a few products refused. The ALS upserts of 100
 to 800 rows are refused; that of 40 passes, as in 0.2.0. It reads nothing more. Split builds have only the first fix.
 
+**Open.** That last condition lets 600 to 1,200 rows of such a model pass if they cover at most half of the topics, as another tester
+showed. `test_some_topics_from_a_model_that_shares_only_its_topics_are_refused` is an expected failure.
+
 **Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused`,
 `test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused` and `test_edit_of_some_variants_of_a_few_products_is_accepted`.

@@ -166,6 +166,20 @@ def test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused(store):
         assert "is in another space" in result.stderr
 
 
+@mark_known_issue("an edit that moves whole groups to new topics gives nearly the same file")
+def test_some_topics_from_a_model_that_shares_only_its_topics_are_refused(store):
+    random = np.random.default_rng(0)
+    latent = np.repeat(random.standard_normal((20, DIMENSION)), 100, axis=0)
+    first, second = (latent + 0.4 * random.standard_normal((2, *latent.shape))).astype("f4")
+    catalog = replace(make_catalog(len(latent), 1), vectors=first)
+    store.build_version("base", catalog)
+    rows = np.arange(0, 400, 2)
+    flags = {"space": catalog.space, "ids": catalog.ids[rows], "vectors": second[rows] @ ROTATION}
+    result = run_upsert(store, "other", "base", None, **flags)
+    check_guarantee(result.returncode != 0, "the version mixes two models")
+    assert "is in another space" in result.stderr
+
+
 def test_edit_of_some_variants_of_a_few_products_is_accepted(store):
     random = np.random.default_rng(0)
     topics = np.repeat(random.standard_normal((20, 1, DIMENSION)), 5, axis=0)

@@ -177,7 +177,9 @@ def test_rows_with_large_norms_do_not_multiply_the_cost(store):
 
 
 @mark_known_issue("P4: calibration has no vector query that is next to a stored row")
-def test_queries_next_to_product_variants_meet_the_recall_target(cluster):
+def test_queries_next_to_product_variants_meet_the_recall_target(start_cluster):
+    # The module's cluster has other vectors in this space.
+    cluster = start_cluster(servers=1, replicas=1)
     model = TopicModel(3, deviation=0.5)
     products = model.draw_rows(200)
     vectors = np.vstack([model.draw_groups(products, 12, 0.1), model.draw_rows(57_600)])
