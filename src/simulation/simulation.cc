@@ -49,7 +49,12 @@ absl::Status CompleteRollout(SimulatedCluster& cluster, Operator& user) {
 // Undoes what the random commands left pending. The rollout in progress must resume by itself.
 absl::Status ReturnToSteadyState(SimulatedCluster& cluster, Operator& user) {
   cluster.scheduler.RunUntil([] { return false; }, 10s);
+  // Each command writes a table that every node copies. This many overflow the log of drain
+  // commands.
+  constexpr int kMaxRedundantUndrainCount = 100;
+  int redundant_count = 0;
   for (const auto& [name, node] : cluster.nodes) {
+    if (!user.HasSentDrain(name) && ++redundant_count > kMaxRedundantUndrainCount) continue;
     const auto undrain = [name](controller::TableUpdate& update) {
       return controller::SetNodeDraining(update, name, false);
     };

@@ -118,6 +118,7 @@ void Operator::RunRandomCommand() {
   options.set_hold(scheduler.DrawChance(0.2));
   options.set_retain_ms(scheduler.DrawIndex(10'000));
   const auto set_draining = [&](bool draining) {
+    if (draining) drained_nodes_.insert(node);
     return RunCommand(fmt::format("set draining={} on {}", draining, node),
                       [=](controller::TableUpdate& update) {
                         return controller::SetNodeDraining(update, node, draining);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "simulation/simulated_cluster.h"
@@ -48,6 +49,8 @@ class Operator {
   // Returns the number of deleted blobs.
   absl::StatusOr<uint64_t> CollectGarbage();
   void RunRandomCommand();
+  // Returns whether a drain command was sent for `node`, whatever its response.
+  bool HasSentDrain(const std::string& node) const { return drained_nodes_.contains(node); }
 
  private:
   controller::Candidate DrawVersion();
@@ -57,6 +60,7 @@ class Operator {
   SimulatedCluster& cluster_;
   uint64_t version_count_ = 0;
   uint64_t request_count_ = 0;
+  std::set<std::string> drained_nodes_;
 };
 
 }  // namespace lockstep::simulation
