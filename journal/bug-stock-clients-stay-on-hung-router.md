@@ -32,20 +32,17 @@ clients, so their calls did not fail this way.
 **Causes.** The router granted a window of 16 MiB, so a whole request entered the client's socket before the ping. In the other direction,
 up to 480 KiB still preceded the acknowledgement.
 
-**Fix.** The connection's window starts at 64 KiB, and grows to 2.5 times the most data of any 250 ms. Output is written in parts of 32 KiB, with
+**Fix.** The connection's window starts at 64 KiB, and grows to twice the most data of any 250 ms. Output is written in parts of 32 KiB, with
 16 KiB unsent in the kernel. Uploads pass at 0.8 Mbit/s, and downloads at 1 Mbit/s.
 
 **Failed attempts.** Without `grpc.http2.ping_timeout_ms`, grpcio 1.78 completes every download, but had not left a paused router after
 10 s. Without BDP probes it still failed at 1 Mbit/s.
 
-**Cost.** A connection's window grows once per round trip. With a factor of 2 it stopped growing at round trips from 250 ms on, because
-nghttp2 returns credit at half of the window. Through a proxy with a round trip of 300 ms and no TCP slow start, the first
-batch of 1.5 MB takes 1.9 s against 0.33 s. At 3 MB/s of single queries, 1,504 time out in a connection's first 2 s, and none later; before
-this fix none did. Downloading 36 MB on loopback took 62 to 113 ms, against 44 to
-121 ms, on a busy machine.
+**Cost.** A new connection's window [needs some round trips to grow](bug-window-starts-slowly.md). Downloading 36 MB on loopback took 62 to
+113 ms, against 44 to 121 ms, on a busy machine.
 
 **Limit.** No server can acknowledge a ping that the link itself delays beyond the client's timeout. With the 80 KB queue of the tester's
 proxy that happens at 0.5 Mbit/s, and in one of two runs when a link fell from full speed to 1 Mbit/s.
 
 **Tests.** `test_stock_client_with_keepalive_completes_a_slow_upload`, `test_ping_overtakes_a_large_response`,
-`SessionTest.WindowGrowsWithALongRoundTrip`.
+`SessionWindowTest.WindowOfASlowLinkHoldsLessThanOneSecondOfData`.

@@ -16,10 +16,12 @@ namespace {
 constexpr uint32_t kMaxStreamCount = 20'000;
 constexpr int32_t kMaxWindowBytes = 16 << 20;
 // A client's ping waits behind the data that the connection's window permits, and keepalive closes
-// the connection if that takes 1 s. The window is therefore 2.5 times the most data of one
-// interval. Credit returns at half of the window, so twice would not grow with one round trip per
-// interval.
+// the connection if that takes 1 s. The window is therefore twice the most data of one interval.
 constexpr Duration kWindowInterval = std::chrono::milliseconds(250);
+// With a long round trip, an interval receives one window, at its start. The data of its first
+// fifth is therefore extrapolated, except for a burst, which a slow link's rate limiter may pass.
+constexpr int kExtrapolationFactor = 5;
+constexpr size_t kMaxBurstBytes = 64 << 10;
 // A client that does not read its responses is not read either.
 constexpr size_t kMaxQueuedFrameCount = 4096;
 // nghttp2 closes a connection that cancels over 33 calls a second, as a hedging client does.
@@ -211,12 +213,20 @@ void Session::GrowWindow(size_t received_bytes) {
     interval_bytes_ = 0;
   }
   interval_bytes_ += received_bytes;
-  const auto target_bytes =
-      static_cast<int32_t>(std::min<size_t>(5 * interval_bytes_ / 2, kMaxWindowBytes));
-  const int32_t window_bytes = nghttp2_session_get_effective_local_window_size(session_.get());
-  // Each step costs a frame.
-  if (target_bytes > window_bytes + window_bytes / 8) {
-    nghttp2_session_set_local_window_size(session_.get(), NGHTTP2_FLAG_NONE, 0, target_bytes);
+  size_t estimated_bytes = interval_bytes_;
+  if (interval_bytes_ > kMaxBurstBytes &&
+      receive_time_ < interval_end_ - kWindowInterval + kWindowInterval / kExtrapolationFactor) {
+    estimated_bytes = kMaxBurstBytes + kExtrapolationFactor * (interval_bytes_ - kMaxBurstBytes);
+  }
+  const int32_t window_bytes =
+      std::max(nghttp2_session_get_effective_local_window_size(session_.get()),
+               static_cast<int32_t>(std::min<size_t>(2 * estimated_bytes, kMaxWindowBytes)));
+  // nghttp2 alone returns credit only at half of the window, which can stop the growth. An
+  // increment beyond the consumed bytes enlarges the window. Each one costs a frame.
+  const int32_t increment_bytes =
+      window_bytes - nghttp2_session_get_local_window_size(session_.get());
+  if (increment_bytes > window_bytes / 16) {
+    nghttp2_submit_window_update(session_.get(), NGHTTP2_FLAG_NONE, 0, increment_bytes);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "net/grpc_server/session.h"
 
+#include <gtest/gtest-spi.h>
 #include <nghttp2/nghttp2.h>
 
 #include "common/testing/assertions.h"
@@ -124,26 +125,73 @@ TEST_F(SessionTest, RefusesAMessageByItsPrefix) {
   EXPECT_EQ(budget_.GetUsedBytes(), 0);
 }
 
-TEST_F(SessionTest, WindowGrowsWithALongRoundTrip) {
-  const std::string prefix("\0\0\x20\0\0", kMessagePrefixBytes);
-  StartCall({{":path", "/query"}}, prefix, false);
-  const std::string frame = MakeHttp2Frame(NGHTTP2_DATA, 0, stream_id_, std::string(1024, 'x'));
-  size_t credit_bytes = 60 << 10;
-  for (int round = 0; round < 7; ++round) {
-    for (size_t count = credit_bytes / 1024; count > 0; --count, credit_bytes -= 1024) {
-      ASSERT_OK(session_->ReceiveBytes(frame, TimePoint() + round * 300ms));
-      std::string output;
-      ASSERT_OK(session_->TakeOutput(output, SIZE_MAX));
-      for (std::string_view rest = output; !rest.empty();) {
-        const auto* update = reinterpret_cast<const uint8_t*>(rest.data());
-        if (update[3] == NGHTTP2_WINDOW_UPDATE && update[8] == 0) {
-          credit_bytes += update[10] << 16 | update[11] << 8 | update[12];
-        }
-        rest.remove_prefix(9 + (update[1] << 8 | update[2]));
+class SessionWindowTest : public SessionTest {
+ protected:
+  static constexpr size_t kFrameBytes = 1024;
+
+  SessionWindowTest() {
+    const std::string prefix("\0\0\x20\0\0", kMessagePrefixBytes);
+    stream_id_ = 1;
+    ReceiveInput(MakeCallHeaders(stream_id_, {{":path", "/query"}}) +
+                     MakeHttp2Frame(NGHTTP2_DATA, 0, stream_id_, prefix),
+                 {});
+    credit_bytes_ -= prefix.size();
+  }
+
+  void ReceiveInput(const std::string& input, Duration time) {
+    ASSERT_OK(session_->ReceiveBytes(input, TimePoint() + time));
+    std::string output;
+    ASSERT_OK(session_->TakeOutput(output, SIZE_MAX));
+    for (std::string_view rest = output; !rest.empty();) {
+      const auto* frame = reinterpret_cast<const uint8_t*>(rest.data());
+      if (frame[3] == NGHTTP2_WINDOW_UPDATE && frame[8] == 0) {
+        credit_bytes_ += frame[10] << 16 | frame[11] << 8 | frame[12];
       }
+      rest.remove_prefix(9 + (frame[1] << 8 | frame[2]));
     }
   }
-  EXPECT_GT(credit_bytes, 512 << 10);
+
+  // Sends `size_bytes`, rounded down to whole frames, which all arrive at `time`.
+  void SendData(size_t size_bytes, Duration time) {
+    for (size_t count = size_bytes / kFrameBytes; count > 0; --count) {
+      ASSERT_GE(credit_bytes_, kFrameBytes);
+      credit_bytes_ -= kFrameBytes;
+      ReceiveInput(MakeHttp2Frame(NGHTTP2_DATA, 0, stream_id_, std::string(kFrameBytes, 'x')),
+                   time);
+    }
+  }
+
+  // What the connection's window permits the client to send.
+  size_t credit_bytes_ = NGHTTP2_INITIAL_CONNECTION_WINDOW_SIZE;
+};
+
+TEST_F(SessionWindowTest, WindowGrowsWithinTwoLongRoundTrips) {
+  for (int round = 1; round <= 2; ++round) SendData(credit_bytes_, round * 300ms);
+  EXPECT_GT(credit_bytes_, 512 << 10);
+}
+
+TEST_F(SessionWindowTest, WindowGrowsWithALongRoundTripAndALimitedRate) {
+  for (int round = 1; round <= 5; ++round) {
+    const size_t part_bytes = credit_bytes_ / 4;
+    for (int part = 0; part < 4; ++part) SendData(part_bytes, round * 300ms + part * 60ms);
+  }
+  EXPECT_GT(credit_bytes_, 512 << 10);
+}
+
+TEST_F(SessionWindowTest, WindowOfASlowLinkHoldsLessThanOneSecondOfData) {
+  constexpr size_t kFramesPerSecond = 200;
+  // A rate limiter passes a burst first.
+  SendData(32 << 10, 1s);
+  for (size_t index = 0; index < 5 * kFramesPerSecond; ++index) {
+    SendData(kFrameBytes, 1s + index * Duration(1s) / kFramesPerSecond);
+    ASSERT_LT(credit_bytes_, kFramesPerSecond * kFrameBytes);
+  }
+  EXPECT_GT(credit_bytes_, NGHTTP2_INITIAL_CONNECTION_WINDOW_SIZE);
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST_F(SessionWindowTest, NewConnectionAcceptsALargeUploadInOneRoundTrip) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(credit_bytes_, 1 << 20), "credit_bytes_");
 }
 
 TEST_F(SessionTest, UnreadResponsesAreBoundedAndCloseTheConnection) {
