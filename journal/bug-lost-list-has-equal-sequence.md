@@ -14,8 +14,13 @@ number. A tester of the fix found that string ids leaked without that last condi
 **Cost.** 10 bytes per sub-query while there is a blocklist. Until a node has a new leader's first change, a blocked string
 id among its hits costs a second round.
 
-**Limit.** A lost removal of a leader that was elected after the backup, with a higher sequence number, looks like one of a new leader, which the node must
-honour. That router still gets unfiltered hits until a leader has merged the lists, which is a known issue.
+**A lost leader.** A lost removal of a leader that was elected after the backup, with a higher sequence number, looked like one of
+a new leader, which the node must honour. Term ids were random. They now hold the wall time, and exceed every such id in the history, so
+a list that derives from the node's never has an earlier term, whatever the clocks show. A node applies its own list for a router with
+an earlier term. The field keeps its type, and earlier releases compare it only for equality.
+
+**Open.** The lost term is not recognized if an earlier release drew its id, or if the clock of the leader after the restore is behind
+that term's first change. Only the router's whole history could tell then, which would add up to 1 KB to each sub-query.
 
 **Tests.** `test_nodes_filter_for_a_router_that_was_paused_through_a_restore` in `tests/test_lost_takedowns.py`, and
-`BlocklistSelectionTest.NodeDistinguishesALostListFromALaterOne`.
+`BlocklistSelectionTest`. Its `NodeRecognizesALostTermOfAnEarlierRelease` is an expected failure.

@@ -9,7 +9,6 @@ import pytest
 from harness import wait_until
 from harness.backups import ControlStateBackup
 from harness.binary import BINARY
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import (
     BUSY_EXIT_STATUS,
     CATALOG,
@@ -244,9 +243,8 @@ def test_restart_before_the_merge_keeps_a_large_lost_list(start_serving_cluster,
         ("S", ["add", "add"], True),
         ("", ["add", "remove"], False),
         ("S", ["remove"], True),
-        pytest.param(
-            "", ["add", "remove"], True, marks=mark_known_issue("it looks like a later removal")
-        ),
+        ("", ["add", "remove"], True),
+        ("S", ["add", "remove"], True),
     ],
 )
 def test_nodes_filter_for_a_router_that_was_paused_through_a_restore(
@@ -286,7 +284,7 @@ def test_nodes_filter_for_a_router_that_was_paused_through_a_restore(
     def search_late_router():
         request = {"vectors": [{"space": CATALOG.space, "values": CATALOG.vectors[3].tolist()}]}
         response = late.request_http("POST", "/v1/search", json=request | {"k": 10})
-        check_guarantee(f'"{ids[3]}"' not in response.text, "the blocked item is returned")
+        assert f'"{ids[3]}"' not in response.text
         return response.ok
 
     for _ in range(20):

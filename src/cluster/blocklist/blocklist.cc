@@ -3,6 +3,7 @@
 #include <bit>
 #include <charconv>
 
+#include "cluster/blocklist/lost_takedowns.h"
 #include "common/digest.h"
 #include "index/columns/string_ids.h"
 #include "store/store.h"
@@ -68,6 +69,8 @@ const Blocklist& Blocklist::SelectForQuery(const internal::SubQuery& query) cons
   // A later list has a higher sequence number; only a router of an earlier release sends none.
   if (query.blocklist_sequence() > 0 && query.blocklist_sequence() <= record_.sequence())
     return *this;
+  // A list that derives from this one has no earlier term.
+  if (IsEarlierTerm(query.blocklist_term_id(), GetLastTermId(record_))) return *this;
   // The router's changes after the end of a term were lost in a restore.
   const bool is_lost = std::ranges::any_of(record_.history().terms(), [&](const auto& term) {
     return term.id() == query.blocklist_term_id() && term.id() != GetLastTermId(record_) &&

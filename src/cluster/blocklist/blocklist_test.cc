@@ -1,5 +1,7 @@
 #include "cluster/blocklist/blocklist.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <random>
 #include <set>
@@ -126,6 +128,45 @@ TEST(BlocklistSelectionTest, NodeDistinguishesALostListFromALaterOne) {
     EXPECT_EQ(list.IsLoadedByRouter(query), term_id == kTermAfterRestore);
     EXPECT_EQ(list.SelectForQuery(query).GetIds().empty(), term_id != kTermBeforeRestore);
   }
+}
+
+TEST(BlocklistSelectionTest, NodeDistinguishesALostTermFromALaterOne) {
+  constexpr int64_t kBackupTimeMs = 1'800'000'000'000;
+  internal::BlocklistRecord record;
+  internal::BlocklistHistory& history = *record.mutable_history();
+  RecordBlocklistChange(/*term_id=*/UINT64_MAX, 1, history);
+  RecordBlocklistChange(MakeTermId(history, kBackupTimeMs, 0), 2, history);
+  const uint64_t lost_id = MakeTermId(history, kBackupTimeMs + 1000, UINT64_MAX);
+  RecordBlocklistChange(MakeTermId(history, kBackupTimeMs + 2000, 0), 3, history);
+  record.set_sequence(3);
+  const Blocklist list({{5}}, record);
+  const auto applies_list = [&](uint64_t term_id) {
+    internal::SubQuery query;
+    query.set_blocklist_sequence(4);
+    query.set_blocklist_removal_count(1);
+    query.set_blocklist_term_id(term_id);
+    return !list.SelectForQuery(query).GetIds().empty();
+  };
+  EXPECT_TRUE(applies_list(lost_id));
+  EXPECT_FALSE(applies_list(GetLastTermId(record)));
+  // The next leader may have any clock, or an earlier release.
+  for (const int64_t time_ms : {int64_t{0}, kBackupTimeMs, kBackupTimeMs + 3000}) {
+    EXPECT_FALSE(applies_list(MakeTermId(history, time_ms, 0)));
+  }
+  EXPECT_FALSE(applies_list(/*term_id=*/1));
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST(BlocklistSelectionTest, NodeRecognizesALostTermOfAnEarlierRelease) {
+  internal::BlocklistRecord record;
+  record.set_sequence(1);
+  RecordBlocklistChange(MakeTermId(record.history(), 0, 0), 1, *record.mutable_history());
+  const Blocklist list({{5}}, record);
+  internal::SubQuery query;
+  query.set_blocklist_sequence(2);
+  query.set_blocklist_removal_count(1);
+  query.set_blocklist_term_id(7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list.SelectForQuery(query).GetIds().size(), 1), "GetIds");
 }
 
 TEST(BlocklistFollowerTest, RetriesUntilTheBlobExists) {

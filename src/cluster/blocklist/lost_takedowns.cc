@@ -7,6 +7,13 @@ using Term = internal::BlocklistHistory::Term;
 
 // Bounds the routing table.
 constexpr int kMaxTermCount = 64;
+// An ordered term id is this 10-bit prefix, plus the wall time in 1/4096 ms, plus a random offset.
+constexpr uint64_t kOrderedIdPrefix = uint64_t{0x2A5} << 54;
+constexpr int kSubMillisecondBitCount = 12;
+// 256 ms. It separates the ids of two terms that continue one history with slow clocks.
+constexpr uint64_t kMaxRandomOffset = 1 << 20;
+
+bool IsOrderedId(uint64_t term_id) { return term_id >> 54 == kOrderedIdPrefix >> 54; }
 
 // Moves the term `term_id` to the end, or adds it there.
 void AppendTerm(uint64_t term_id, uint64_t last_sequence, internal::BlocklistHistory& history) {
@@ -22,6 +29,19 @@ void AppendTerm(uint64_t term_id, uint64_t last_sequence, internal::BlocklistHis
 }
 
 }  // namespace
+
+uint64_t MakeTermId(const internal::BlocklistHistory& history, int64_t wall_time_ms,
+                    uint64_t random_bits) {
+  uint64_t id = kOrderedIdPrefix + (static_cast<uint64_t>(wall_time_ms) << kSubMillisecondBitCount);
+  for (const Term& term : history.terms()) {
+    if (IsOrderedId(term.id())) id = std::max(id, term.id() + 1);
+  }
+  return id + random_bits % kMaxRandomOffset;
+}
+
+bool IsEarlierTerm(uint64_t term_id, uint64_t other_id) {
+  return IsOrderedId(term_id) && IsOrderedId(other_id) && term_id < other_id;
+}
 
 bool LacksLatestChange(const internal::BlocklistHistory& current,
                        const internal::BlocklistHistory& held) {

@@ -11,6 +11,14 @@ namespace lockstep::cluster {
 // A report must fit in one value of etcd. The remaining entries follow once these are merged.
 inline constexpr size_t kMaxLostTakedownBytes = 256 << 10;
 
+// Returns the id of a term that continues `history`. It follows the terms of `history` whatever
+// `wall_time_ms` is, and other terms in the order of their times.
+uint64_t MakeTermId(const internal::BlocklistHistory& history, int64_t wall_time_ms,
+                    uint64_t random_bits);
+// Returns whether `term_id` precedes `other_id`. False if either is an unordered id, which earlier
+// releases drew at random.
+bool IsEarlierTerm(uint64_t term_id, uint64_t other_id);
+
 // Adds the change `sequence`, which the term `term_id` has made, as the latest one.
 void RecordBlocklistChange(uint64_t term_id, uint64_t sequence,
                            internal::BlocklistHistory& history);

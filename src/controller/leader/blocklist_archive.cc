@@ -290,7 +290,9 @@ absl::StatusOr<BlocklistArchive::ListPointer> BlocklistArchive::WriteList(
   encoded.record.set_sequence(previous.record.sequence() + 1);
   encoded.record.set_removal_count(previous.record.removal_count() + (removes_entries ? 1 : 0));
   if (std::exchange(written_term_, state.term) != state.term) {
-    term_id_ = leader_.GetScheduler().DrawRandomBits();
+    TaskScheduler& scheduler = leader_.GetScheduler();
+    term_id_ = cluster::MakeTermId(previous.record.history(), scheduler.GetWallTimeMs(),
+                                   scheduler.DrawRandomBits());
   }
   *encoded.record.mutable_history() = previous.record.history();
   cluster::RecordBlocklistChange(term_id_, encoded.record.sequence(),
