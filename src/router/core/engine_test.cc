@@ -220,22 +220,42 @@ TEST_F(EngineTest, LaterRoundsOfAPartialQueryCountTheEarlierSilenceOfANode) {
   EXPECT_LT(result.latency, 650ms);
 }
 
-// An expected failure; see "Known issues" in README.md.
-TEST_F(EngineTest, PartialQueryAbandonsASilentNodeDespiteALongHedgeDelay) {
+// Raises the hedge delay to 150 ms, pauses the replicas of shard 0, and runs a partial query.
+const CallResult& RunPartialQueryWithALongHedgeDelay(FakeCluster& cluster, uint32_t timeout_ms) {
   // Most sub-queries wait, as beside nodes that pause repeatedly.
-  cluster_.transmit_frame = [](NodeIndex node, bool is_reply, TimePoint now) {
+  cluster.transmit_frame = [](NodeIndex node, bool is_reply, TimePoint now) {
     return now + (is_reply && node % 4 != 0 ? 150ms : 1ms);
   };
-  for (int count = 0; count < 100; ++count) ASSERT_OK(cluster_.RunSearch(MakeRequest(5)));
-  cluster_.transmit_frame = [](NodeIndex, bool, TimePoint now) { return now + 1ms; };
-  cluster_.AdvanceTime(1s);
-  const std::vector<NodeIndex> paused_nodes = cluster_.ListReplicas(0);
-  for (const NodeIndex node : paused_nodes) cluster_.nodes[node].state = FakeNode::State::kPaused;
+  for (int count = 0; count < 100; ++count) EXPECT_OK(cluster.RunSearch(MakeRequest(5)));
+  cluster.transmit_frame = [](NodeIndex, bool, TimePoint now) { return now + 1ms; };
+  cluster.AdvanceTime(1s);
+  for (const NodeIndex node : cluster.ListReplicas(0)) {
+    cluster.nodes[node].state = FakeNode::State::kPaused;
+  }
   v1::SearchRequest request = MakeRequest(5);
   request.set_allow_partial(true);
-  request.set_timeout_ms(200);
-  const CallResult& result = cluster_.WaitForCall(cluster_.StartCall({request}));
+  request.set_timeout_ms(timeout_ms);
+  return cluster.WaitForCall(cluster.StartCall({request}));
+}
+
+// Expects that `result` lacks shard 0, and no shard with a replica on another node.
+void ExpectOnlyPausedShardsMissing(FakeCluster& cluster, const CallResult& result) {
+  ASSERT_OK(result.status);
+  EXPECT_THAT(result.batch.responses(0).missing_shards(), testing::Contains(0));
+  for (const uint32_t shard : result.batch.responses(0).missing_shards()) {
+    EXPECT_THAT(cluster.ListReplicas(shard), testing::IsSubsetOf(cluster.ListReplicas(0)));
+  }
+}
+
+TEST_F(EngineTest, PartialQueryOmitsOnlyPausedShardsAfterALongHedgeDelay) {
+  ExpectOnlyPausedShardsMissing(cluster_, RunPartialQueryWithALongHedgeDelay(cluster_, 800));
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST_F(EngineTest, PartialQueryAbandonsASilentNodeDespiteALongHedgeDelay) {
+  const CallResult& result = RunPartialQueryWithALongHedgeDelay(cluster_, 200);
   EXPECT_NONFATAL_FAILURE(EXPECT_OK(result.status), "DEADLINE_EXCEEDED");
+  if (result.status.ok()) ExpectOnlyPausedShardsMissing(cluster_, result);
 }
 
 TEST_F(EngineTest, RestartsTheWholeBatchOnANewerTable) {
