@@ -70,7 +70,40 @@ confirmed can stay in the network for any time, and the client sees the same byt
 asks again after it has received a response could tell, and its own pause after that has the same effect. Such a call began before the
 command ended.
 
-**Open.** A tester of that fix cut the unknown router's nodes off from etcd, and restarted its only node during a short pause. No report
-then names the router, and the item is returned. Waiting for every missing node would fail each takedown beside one dead node, which
-[the entry on takedowns](takedowns.md) rejects. `test_unknown_router_of_nodes_without_a_lease_fails_a_takedown` is an expected failure.
-With a node down, takedowns also exit with 75 for about 30 s after `remove-node` of a silent router, until its connections end.
+## An unknown router whose node has just restarted
+
+A tester of the nodes' reports paused an unknown router for 0.5 s, and restarted its only node in the pause. No report named the router,
+so the takedown exited at once, and the running call returned the item.
+
+**Fix.** The leader records when it last saw a node lose its report or restart. A takedown ends no sooner than 3 s after that, when the
+replies of the previous process have expired.
+
+**Cost.** A takedown in those 3 s waits for their rest. A new leader does not know of a restart before its term.
+
+**Test.** `test_unknown_router_omits_the_item_after_a_restart_of_its_node`.
+
+## Open: an unknown router whose nodes have no lease
+
+The same tester cut the unknown router's nodes off from etcd. No report then names the router, and new queries return the item.
+
+No fix exists while a takedown succeeds beside a dead node, and a router without etcd answers from any nodes that have its shards. Compare
+two runs. In one, a node has died, and no unknown router exists. In the other, that node is cut off, together with a router that started
+afterwards. The leader receives the same messages in both, so it exits with 0 in both. That router, in turn, receives the same messages
+as in a third run without any takedown, where it must answer with the item.
+
+Giving up the first condition fails each takedown beside one dead node, which [the entry on takedowns](takedowns.md) rejects. The second
+could yield to quorums: a takedown would need most nodes, and so would each answer of a router that its table does not list. That fails
+queries during an outage of etcd and misses a router that has not learned of its removal, so it was not built.
+
+**Test.** `test_unknown_router_of_nodes_without_a_lease_fails_a_takedown` is an expected failure.
+
+## Open: a removed router that is silent
+
+The same tester found that, with a node down, takedowns exit with 75 after `remove-node` of a silent router, until the nodes close its
+connections after 30 s of silence.
+
+That router may only be paused, and the node only cut off. If it resumes and reaches that node alone, it returns the item. Ignoring
+removed routers, or closing their connections sooner, would confirm more takedowns in that state, so the wait stays. The command's
+message now names it.
+
+**Test.** `test_removed_silent_router_does_not_fail_a_takedown_beside_a_dead_node` is an expected failure.

@@ -37,8 +37,11 @@ def run_router_without_etcd(cluster):
         yield router
 
 
-def is_item_returned_after_pause(cluster, router):
-    """Blocks the best item while the router is paused and a node's reply with it is on its way."""
+def is_item_returned_after_pause(cluster, router, stop_node=None):
+    """Blocks the best item while the router is paused and a node's reply with it is on its way.
+
+    stop_node, if any, is called with the node before the takedown.
+    """
     (node,) = cluster.nodes
     node.inject_faults()
     best_id = cluster.search(QUERY, 1, router, timeout_ms=60_000).ids[0]
@@ -55,6 +58,8 @@ def is_item_returned_after_pause(cluster, router):
         try:
             # The node sends its reply before it learns of the takedown.
             time.sleep(0.5)
+            if stop_node:
+                stop_node(node)
             cluster.run_command("blocklist", "add", best_id)
             was_running = not search.done()
         finally:
@@ -67,10 +72,39 @@ def test_router_without_a_lease_omits_the_item_after_a_short_pause(cluster):
         assert not any(is_item_returned_after_pause(cluster, router) for _ in range(2))
 
 
+@pytest.mark.slow
 def test_unknown_router_omits_the_item_after_a_short_pause(cluster):
     with run_router_without_etcd(cluster) as router:
         cluster.run_command("remove-node", router.name)
-        assert not any(is_item_returned_after_pause(cluster, router) for _ in range(2))
+        # An attempt shows nothing if a busy machine extends its pause to 2 s.
+        assert not any(is_item_returned_after_pause(cluster, router) for _ in range(30))
+
+
+def test_unknown_router_omits_the_item_after_a_restart_of_its_node(cluster):
+    with run_router_without_etcd(cluster) as router:
+        cluster.run_command("remove-node", router.name)
+        assert not is_item_returned_after_pause(cluster, router, lambda node: node.restart())
+
+
+@pytest.mark.slow
+@mark_known_issue("nodes report a silent router until its connections time out")
+def test_removed_silent_router_does_not_fail_a_takedown_beside_a_dead_node(store, start_cluster):
+    store.build_version("v1", CATALOG)
+    cluster = start_cluster(nodes=3, replicas=2, routers=2)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    router = cluster.routers[1]
+    cluster.nodes[0].kill()
+    cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 2)
+    cluster.search(QUERY, 1, router, timeout_ms=60_000)
+    router.pause()
+    try:
+        cluster.wait_for_status(lambda status: len(status["routers"]) == 1)
+        cluster.run_command("remove-node", router.name)
+        result = cluster.run_command("blocklist", "add", 1, expected_status=None)
+    finally:
+        router.resume()
+    assert result.returncode == 0 or "a removed router counts until" in result.stderr
+    check_guarantee(result.returncode == 0, result.stderr)
 
 
 @mark_known_issue("P12: only a node with a lease reports the routers that are connected to it")

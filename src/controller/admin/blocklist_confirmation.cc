@@ -41,7 +41,11 @@ absl::StatusOr<v1::UpdateBlocklistResponse> WaitForBlocklistConfirmation(
 
   const auto have_routers_confirmed = [&](const LeaderState& state) {
     confirmations.RecordSnapshot(state.snapshot);
-    return !confirmations.ReliesOnNodes();
+    // No report names the routers that hold replies of a node's previous process.
+    const bool may_have_unnamed_router =
+        confirmations.AddsIds() && state.node_departure_time &&
+        state.snapshot.now < *state.node_departure_time + cluster::kMaxBlocklistLag;
+    return !confirmations.ReliesOnNodes() && !may_have_unnamed_router;
   };
   LOCKSTEP_RETURN_IF_ERROR(
       leader.WaitForState(cluster::kMaxBlocklistLag, have_routers_confirmed).status());

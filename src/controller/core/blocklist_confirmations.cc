@@ -144,7 +144,8 @@ std::string BlocklistConfirmations::DescribeUnconfirmed() const {
     if (!nodes_.empty() || !IsCoveredByNodes(router)) router_names.push_back(router.name());
   }
   // KnownRouter has no peer address, so these may be the same routers.
-  if (router_names.empty()) {
+  const bool names_addresses = router_names.empty();
+  if (names_addresses) {
     for (const std::string& address : unconfirmed_addresses_) {
       router_names.push_back("with the peer address " + address);
     }
@@ -153,9 +154,10 @@ std::string BlocklistConfirmations::DescribeUnconfirmed() const {
   return fmt::format(
       "the change is saved, and every router with a lease applies it, but routers {}{}{} have not "
       "confirmed it and may still return the items; restart or reconnect them, or run `remove-node "
-      "NAME` for one that has stopped for good, and repeat the command",
+      "NAME` for one that has stopped for good, and repeat the command{}",
       FormatNames(router_names), nodes_.empty() ? "" : " and nodes ",
-      FormatNames(std::vector<std::string>(node_names.begin(), node_names.end())));
+      FormatNames(std::vector<std::string>(node_names.begin(), node_names.end())),
+      names_addresses ? "; a removed router counts until it has been silent for about 30 s" : "");
 }
 
 }  // namespace lockstep::controller

@@ -24,6 +24,7 @@ class BlocklistConfirmations {
 
   // Returns whether the routers with a lease apply the change, and no other returns an added id.
   bool IsComplete() const;
+  bool AddsIds() const { return adds_ids_; }
   // Returns whether the change adds ids, and a router that the table or a node names has not
   // confirmed it.
   bool ReliesOnNodes() const {

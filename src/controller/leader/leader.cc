@@ -302,8 +302,17 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
         step.view, {{cluster::kTableCopyKey, cluster::EncodeTable(*step.view.table).copy}}));
     term_->copy_time.reset();
   }
+  const auto has_departed = [&nodes = step.snapshot.reports.nodes](const auto& entry) {
+    const auto node = nodes.find(entry.first);
+    return node == nodes.end() || node->second->incarnation() != entry.second->incarnation();
+  };
+  if (std::ranges::any_of(term_->node_reports, has_departed)) {
+    term_->node_departure_time = step.snapshot.now;
+  }
+  term_->node_reports = step.snapshot.reports.nodes;
   PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
-                                             std::move(decision.progress), term_->start_time));
+                                             std::move(decision.progress), term_->start_time,
+                                             term_->node_departure_time));
   for (const std::string& router : decision.expired_routers) {
     spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);
     GetCounter("lockstep_controller_revoked_leases_total", "Router leases revoked.").Increment();

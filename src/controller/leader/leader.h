@@ -20,6 +20,8 @@ struct LeaderState {
   Snapshot snapshot;
   Progress progress;
   TimePoint term_start_time;
+  // When this term last saw a node lose its report or restart.
+  std::optional<TimePoint> node_departure_time;
   // Set in an unverified state: what the TableRecovery of this term waits for.
   std::string recovery_wait;
   bool is_recovery_overdue = false;
@@ -97,6 +99,9 @@ class Leader {
     int64_t written_revision = 0;
     // Set while the copy of the table is behind: when to write it.
     std::optional<TimePoint> copy_time;
+    // Of the last decision.
+    decltype(Reports::nodes) node_reports;
+    std::optional<TimePoint> node_departure_time;
   };
   struct Step {
     EtcdView view;
