@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 from harness import Store
 from harness.catalog import Catalog
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import read_manifest, run_upsert
 from lockstep import get_default_shards
 
@@ -227,7 +226,6 @@ def test_edits_within_and_between_categories_are_no_other_model(store, dimension
         run_upsert(store, f"moved-{moved_share}", "base", **flags)
 
 
-@mark_known_issue("the remaining cells are judged as a random sample of the catalog")
 def test_lost_fingerprints_do_not_make_a_changed_category_another_space(store, start_cluster):
     store.build_version("v1", CATALOG, QUERIES, **CELL_FLAGS)
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
@@ -238,12 +236,17 @@ def test_lost_fingerprints_do_not_make_a_changed_category_another_space(store, s
         ("rotated", replace(CATALOG, vectors=CATALOG.vectors @ ROTATION)),
     ]:
         store.build_version(name, replace(catalog, shard_count=30), QUERIES, **CELL_FLAGS)
-    for shard, segment in enumerate(read_manifest(store, "v1")["segments"]):
-        if np.isin(list_shard_rows(store, "v1", [shard]), CATEGORY_ROWS).mean() < 0.5:
-            (store.path / "blobs" / segment["fingerprint"]["digest"]).unlink()
+    lost_segments = [
+        segment
+        for shard, segment in enumerate(read_manifest(store, "v1")["segments"])
+        if np.isin(list_shard_rows(store, "v1", [shard]), CATEGORY_ROWS).mean() < 0.5
+    ]
+    for segment in lost_segments:
+        (store.path / "blobs" / segment["fingerprint"]["digest"]).unlink()
+    (store.path / "blobs" / lost_segments[0]["blob"]["digest"]).unlink()
     flags = ["--dry-run", "--accept-content-change"]
     result = cluster.run_command("rollout", "rotated", *flags, expected_status=1)
     assert "another space" in result.stderr
-    result = cluster.run_command("rollout", "right", *flags, expected_status=None)
-    assert result.returncode == 0 or "another space" in result.stderr
-    check_guarantee(result.returncode == 0, result.stderr)
+    result = cluster.run_command("rollout", "right", "--dry-run", expected_status=1)
+    assert "cannot be compared" in result.stderr
+    cluster.run_command("rollout", "right", *flags)

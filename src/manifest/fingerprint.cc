@@ -258,6 +258,28 @@ absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
   return fingerprint;
 }
 
+absl::StatusOr<internal::Fingerprint> ResampleShard(store::Store& store,
+                                                    const internal::Manifest& manifest,
+                                                    uint32_t shard) {
+  std::vector<uint64_t> live_ids;
+  const auto append_id = [&](uint64_t id, RowLocation) {
+    live_ids.push_back(id);
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      VisitLiveIds(store, manifest, shard, [](uint64_t) { return true; }, append_id));
+  std::vector<uint64_t> sampled_ids;
+  for (const uint32_t index : SelectSample(live_ids, kFingerprintRowCount))
+    sampled_ids.push_back(live_ids[index]);
+  StoredShard stored(store, manifest.segments(shard));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto layers, stored.FindLiveRows(std::move(sampled_ids)));
+  internal::Fingerprint fingerprint;
+  for (const StoredShard::LayerRows& layer : layers) {
+    for (const uint32_t row : layer.rows) AddRow(*layer.segment, row, fingerprint);
+  }
+  return fingerprint;
+}
+
 absl::StatusOr<ShardSample> ReadSummarizedSample(store::Store& store,
                                                  const internal::Manifest& manifest,
                                                  uint32_t shard) {

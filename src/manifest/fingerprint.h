@@ -37,6 +37,12 @@ absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
                                                       const internal::Manifest& manifest,
                                                       uint32_t shard);
 
+// Samples the live rows of `shard` from its segments, in place of a lost fingerprint. The result
+// has no hits and no summary. Fails with DATA_LOSS if a blob is missing or corrupt.
+absl::StatusOr<internal::Fingerprint> ResampleShard(store::Store& store,
+                                                    const internal::Manifest& manifest,
+                                                    uint32_t shard);
+
 struct ShardSample {
   internal::Fingerprint fingerprint;
   // `fingerprint` has every live row of the shard up to this sampling hash.

@@ -86,6 +86,49 @@ absl::StatusOr<Displacements> MeasureCatalogSpread(store::Store& store,
   return MeasureDisplacements(pairs, normalize);
 }
 
+using PairsById = absl::flat_hash_map<uint64_t, VectorPair>;
+
+void AddReferenceRows(const internal::Manifest& reference, uint32_t shard,
+                      const internal::Fingerprint& fingerprint, PairsById& rows) {
+  for (int row = 0; row < fingerprint.ids_size(); ++row) {
+    rows[fingerprint.ids(row)] = {
+        .reference = CopyVector(fingerprint, row, reference.dimension()),
+        .id = fingerprint.ids(row),
+        .weight = GetSampleWeight(reference.segments(shard), fingerprint)};
+  }
+}
+
+// Compares the fingerprints of `candidate` with `reference_rows`, which may lack shards if
+// `has_loss`.
+absl::Status CompareRows(store::Store& store, const internal::Manifest& reference,
+                         const internal::Manifest& candidate, PairsById reference_rows,
+                         bool has_loss) {
+  // The pairs of shards of cells are judged together, or by the shards that a refresh lists.
+  const bool is_hashed_refresh = candidate.refreshes_by_hash() && IsRefresh(candidate);
+  const bool is_pooled = HasCellShards(candidate) && !is_hashed_refresh;
+  std::vector<std::vector<VectorPair>> shard_pairs(candidate.segments_size());
+  bool sampled_all_rows = true;
+  for (const uint32_t shard : ListComparedShards(candidate, reference)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, candidate, shard));
+    sampled_all_rows &= GetLiveRowCount(candidate.segments(shard)) <= kFingerprintRowCount;
+    for (int row = 0; row < fingerprint.ids_size(); ++row) {
+      const uint64_t id = fingerprint.ids(row);
+      auto entry = reference_rows.extract(id);
+      if (!entry) continue;
+      const uint32_t group = is_hashed_refresh ? GetDefaultShard(id, shard_pairs.size()) : shard;
+      VectorPair& pair = shard_pairs[is_pooled ? 0 : group].emplace_back(std::move(entry.mapped()));
+      pair.candidate = CopyVector(fingerprint, row, candidate.dimension());
+      pair.weight = std::max(pair.weight, GetSampleWeight(candidate.segments(shard), fingerprint));
+    }
+  }
+  const size_t min_pooled_count = sampled_all_rows && !has_loss ? 1 : kMinPairCount;
+  return is_pooled && shard_pairs[0].size() >= min_pooled_count
+             ? CheckPooledPairs(store, reference, candidate, std::move(shard_pairs[0]),
+                                "all shards")
+             : CheckVectorPairs(store, reference, candidate, std::move(shard_pairs),
+                                min_pooled_count);
+}
+
 }  // namespace
 
 void Displacements::WidenSpread(const Displacements& catalog) {
@@ -196,42 +239,29 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
         fmt::format("its dimension is {}, not {}", candidate.dimension(), reference.dimension()));
   }
   absl::Status loss;
-  absl::flat_hash_map<uint64_t, VectorPair> reference_rows;
+  PairsById reference_rows;
+  std::vector<uint32_t> empty_shards;
   for (const uint32_t shard : ListComparedShards(reference, candidate)) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
                               ReadFingerprintOrEmpty(store, reference, shard, loss));
-    for (int row = 0; row < fingerprint.ids_size(); ++row) {
-      reference_rows[fingerprint.ids(row)] = {
-          .reference = CopyVector(fingerprint, row, reference.dimension()),
-          .id = fingerprint.ids(row),
-          .weight = GetSampleWeight(reference.segments(shard), fingerprint)};
-    }
+    if (fingerprint.ids().empty()) empty_shards.push_back(shard);
+    AddReferenceRows(reference, shard, fingerprint, reference_rows);
   }
-  // The pairs of shards of cells are judged together, or by the shards that a refresh lists.
-  const bool is_hashed_refresh = candidate.refreshes_by_hash() && IsRefresh(candidate);
-  const bool is_pooled = HasCellShards(candidate) && !is_hashed_refresh;
-  std::vector<std::vector<VectorPair>> shard_pairs(candidate.segments_size());
-  bool sampled_all_rows = true;
-  for (const uint32_t shard : ListComparedShards(candidate, reference)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint, ReadFingerprint(store, candidate, shard));
-    sampled_all_rows &= GetLiveRowCount(candidate.segments(shard)) <= kFingerprintRowCount;
-    for (int row = 0; row < fingerprint.ids_size(); ++row) {
-      const uint64_t id = fingerprint.ids(row);
-      auto entry = reference_rows.extract(id);
-      if (!entry) continue;
-      const uint32_t group = is_hashed_refresh ? GetDefaultShard(id, shard_pairs.size()) : shard;
-      VectorPair& pair = shard_pairs[is_pooled ? 0 : group].emplace_back(std::move(entry.mapped()));
-      pair.candidate = CopyVector(fingerprint, row, candidate.dimension());
-      pair.weight = std::max(pair.weight, GetSampleWeight(candidate.segments(shard), fingerprint));
+  if (loss.ok())
+    return CompareRows(store, reference, candidate, std::move(reference_rows), /*has_loss=*/false);
+  absl::Status status = CompareRows(store, reference, candidate, reference_rows, /*has_loss=*/true);
+  if (absl::IsFailedPrecondition(status)) {
+    // The remaining shards may hold only items that really changed. Segments are much larger than
+    // fingerprints, so they are read only to confirm a refusal.
+    for (const uint32_t shard : empty_shards) {
+      const auto fingerprint = ResampleShard(store, reference, shard);
+      if (absl::IsDataLoss(fingerprint.status())) continue;
+      LOCKSTEP_RETURN_IF_ERROR(fingerprint.status());
+      AddReferenceRows(reference, shard, *fingerprint, reference_rows);
     }
+    status = CompareRows(store, reference, candidate, std::move(reference_rows), /*has_loss=*/true);
   }
-  const size_t min_pooled_count = sampled_all_rows && loss.ok() ? 1 : kMinPairCount;
-  LOCKSTEP_RETURN_IF_ERROR(
-      is_pooled && shard_pairs[0].size() >= min_pooled_count
-          ? CheckPooledPairs(store, reference, candidate, std::move(shard_pairs[0]), "all shards")
-          : CheckVectorPairs(store, reference, candidate, std::move(shard_pairs),
-                             min_pooled_count));
-  return loss;
+  return status.ok() ? loss : status;
 }
 
 }  // namespace lockstep::manifest

@@ -85,7 +85,7 @@ std::vector<uint32_t> ListComparedShards(const internal::Manifest& manifest,
                                          const internal::Manifest& other);
 
 // Fails with FAILED_PRECONDITION if `candidate` has the space label of `reference` and the
-// readable fingerprints contradict it, or else with DATA_LOSS if one is missing or corrupt. Other
+// readable rows contradict it, or else with DATA_LOSS if a fingerprint is missing or corrupt. Other
 // errors are transient. Versions with other labels, or without common sampled ids, pass.
 absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,
                             const internal::Manifest& candidate);
