@@ -99,6 +99,26 @@ def test_worker_whose_part_has_only_a_similar_field_is_accepted(store):
     store.run_build("split", part, step="shards", only_shards="0", tag_field="stock_dk")
 
 
+@pytest.mark.parametrize("field", ["stok", "stock_dk"])
+def test_publish_checks_the_fields_of_workers_with_parts(store, field):
+    # Only the last shard has the field stock_dk.
+    tags = [["stock=yes", "stock_dk=1" if shard == 5 else "stock_de=1"] for shard in CATALOG.shards]
+    catalog = replace(CATALOG, tags=tags)
+    store.run_build("split", catalog, step="prepare", shards=6, total_items=ITEM_COUNT)
+
+    def build_and_publish(tag_field, expected_status):
+        for shard in range(6):
+            part = catalog.select_rows(np.flatnonzero(catalog.shards == shard))
+            store.run_build("split", part, step="shards", only_shards=shard, tag_field=tag_field)
+        arguments = ["build", "--store", store.uri, "--version=split", "--step=publish"]
+        return run_lockstep(*arguments, expected_status=expected_status).stderr
+
+    if field == "stok":
+        assert "correct it to --tag-field stock," in build_and_publish(field, 1)
+        field = "stock"
+    build_and_publish(field, 0)
+
+
 def test_empty_field_with_a_similar_name_is_accepted(store):
     catalog = replace(CATALOG, tags=[["category1=bags"]] * ITEM_COUNT)
     store.build_version("v1", catalog, tag_field="category1")

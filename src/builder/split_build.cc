@@ -400,6 +400,11 @@ absl::Status AddParts(store::Store& store, const std::string& name, bool trust_s
                     manifest::GetRowCount(manifest), plan.total_row_count));
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckUniqueIds(manifest, shard_ids));
+  const auto& tag_fields = plan.builder.samples.tag_fields();
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(CheckStoredTagFieldSpelling(store, manifest,
+                                             std::vector(tag_fields.begin(), tag_fields.end())),
+                 "repeat the steps that had the wrong flag"));
   return trust_space ? absl::OkStatus() : CheckSampleIsSubset(store, plan, inputs, shard_ids);
 }
 
@@ -515,7 +520,7 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   AddTagFields(options.version.tag_fields, plan.builder.samples);
   const std::vector fields(plan.builder.samples.tag_fields().begin(),
                            plan.builder.samples.tag_fields().end());
-  // A part of the catalog may lack the tags of a field.
+  // A part of the catalog may lack the tags of a field, so AddParts checks those.
   if (input.ids.size() >= plan.total_row_count)
     LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(input, fields));
   if (HasTagOutsideFields(input, fields)) description.add_tag_fields(std::string(kOtherTagsField));

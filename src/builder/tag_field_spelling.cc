@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <string_view>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
 #include "builder/row_metadata.h"
+#include "manifest/stored_shard.h"
 
 namespace lockstep::builder {
 namespace {
@@ -23,6 +25,11 @@ bool AreSimilarNames(std::string_view left, std::string_view right) {
          (left.size() == 2 && std::ranges::is_permutation(left, right));
 }
 
+bool IsUnusedField(std::string_view field, std::span<const std::string> tags) {
+  const auto is_of_field = [&](std::string_view tag) { return IsTagOfField(tag, field); };
+  return !HasNoPrefix(field) && std::ranges::none_of(tags, is_of_field);
+}
+
 // No tag has `field`.
 absl::Status CheckUnusedField(std::string_view field, std::string_view tag,
                               std::span<const std::string> listed_fields) {
@@ -35,19 +42,43 @@ absl::Status CheckUnusedField(std::string_view field, std::string_view tag,
                   field, tag, name));
 }
 
+absl::Status CheckTagNames(std::span<const std::string> tags, std::span<const std::string> fields,
+                           std::span<const std::string> base_fields) {
+  for (const std::string& field : fields) {
+    if (std::ranges::count(base_fields, field) > 0 || !IsUnusedField(field, tags)) continue;
+    for (const std::string& tag : tags)
+      LOCKSTEP_RETURN_IF_ERROR(CheckUnusedField(field, tag, fields));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status CheckTagFieldSpelling(const BuildInput& input, std::span<const std::string> fields,
                                    std::span<const std::string> base_fields) {
   if (!input.tags.has_value()) return absl::OkStatus();
-  for (const std::string& field : fields) {
-    if (std::ranges::count(base_fields, field) > 0) continue;
-    const auto is_of_field = [&](std::string_view tag) { return IsTagOfField(tag, field); };
-    if (HasNoPrefix(field) || std::ranges::any_of(input.tags->names, is_of_field)) continue;
-    for (const std::string& tag : input.tags->names)
-      LOCKSTEP_RETURN_IF_ERROR(CheckUnusedField(field, tag, fields));
+  return CheckTagNames(input.tags->names, fields, base_fields);
+}
+
+absl::Status CheckStoredTagFieldSpelling(store::Store& store, const internal::Manifest& manifest,
+                                         std::span<const std::string> fields) {
+  if (!manifest.has_tags()) return absl::OkStatus();
+  // One tag of each NAME.
+  std::vector<std::string> example_tags;
+  absl::flat_hash_set<std::string> names;
+  const auto is_unused = [&](std::string_view field) { return IsUnusedField(field, example_tags); };
+  for (const internal::SegmentReference& reference : manifest.segments()) {
+    if (std::ranges::none_of(fields, is_unused)) break;
+    manifest::StoredShard shard(store, reference);
+    LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, shard.LoadMetadata(0));
+    for (size_t index = 0; index < segment->GetTags().GetTagCount(); ++index) {
+      const std::string_view tag = segment->GetTags().GetName(index);
+      if (tag.find('=') != std::string_view::npos &&
+          names.emplace(tag.substr(0, tag.find('='))).second)
+        example_tags.emplace_back(tag);
+    }
   }
-  return absl::OkStatus();
+  return CheckTagNames(example_tags, fields, /*base_fields=*/{});
 }
 
 }  // namespace lockstep::builder

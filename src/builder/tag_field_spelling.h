@@ -7,6 +7,7 @@
 
 #include "builder/input/build_input.h"
 #include "common/status.h"
+#include "store/store.h"
 
 namespace lockstep::builder {
 
@@ -15,5 +16,10 @@ namespace lockstep::builder {
 // transposed byte. Not for upserts, in which the advice to list NAME would erase its tags.
 absl::Status CheckTagFieldSpelling(const BuildInput& input, std::span<const std::string> fields,
                                    std::span<const std::string> base_fields = {});
+
+// The same for the tags of the base segments of `manifest`. Reads their metadata until it has found
+// a tag of each of `fields`.
+absl::Status CheckStoredTagFieldSpelling(store::Store& store, const internal::Manifest& manifest,
+                                         std::span<const std::string> fields);
 
 }  // namespace lockstep::builder
