@@ -37,8 +37,35 @@ coordinates), 90% of its rows are farther from their nearest unchanged row than 
 nearest changed one. Without the last condition, a tester had up to 45% of right edits of a few products refused. The ALS upserts of 100
 to 800 rows are refused; that of 40 passes, as in 0.2.0. It reads nothing more. Split builds have only the first fix.
 
-**Open.** That last condition lets 600 to 1,200 rows of such a model pass if they cover at most half of the topics, as another tester
-showed. `test_some_topics_from_a_model_that_shares_only_its_topics_are_refused` is an expected failure.
+**Third fix.** That last condition let 600 to 1,200 rows of such a model pass if they covered at most half of the topics, as another
+tester showed: the rows of the other topics are displaced only by chance. The check now asks where the changed rows go. It refuses if
+90% are 1.1 times as far from their nearest unchanged row, they keep under 40% of that similarity above chance, and their cosine to
+their old vectors is below 0.3. Directions are taken from the catalog's mean, and chance is the similarity of the negated vectors.
+An upsert that meets the rule of 0.2.0 also reads the fingerprints of unchanged shards, until it has 4,096 unchanged rows.
+
+Refused by the builder, at dimensions 8 to 256, with ALS and low ranks, for 5 seeds on hashed shards and 2 on cells:
+
+| Upsert | Runs | Before | After |
+|---|---|---|---|
+| Another model, a part of every topic | 156 | 154 | 154 |
+| Another model, a part of some topics | 205 | 16 | 190 |
+| Another model, four whole topics | 49 | 1 | 0 |
+| Right: edits of products, and moves to existing topics | 456 | 2 | 13 |
+| Right: parts of topics move to new topics | 75 | 0 | 55 |
+
+In the second row, 14 of the 15 misses have a dimension or rank of 8. Ten of the 13 refused edits change some variants of products
+whose own part is 1.5 times that of their topic. In a simulation, the similarity above chance alone also refused many edits
+of products whose own part equals it.
+
+**Cost.** The last row and those edits need `--trust-space`.
+
+**Why the rest stays open.** Let an item be the centre of its topic plus noise. A second model draws the centres and the noise anew.
+So does an edit that moves groups of items to new topics, and the two files have one distribution. If the groups are parts of topics,
+the check refuses both. If they are whole, the edit is that of some products with all their variants, which is
+[ordinary](bug-upsert-of-variants-refused.md), and the check accepts both. Only the size of the groups could be a hint.
 
 **Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused`,
-`test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused` and `test_edit_of_some_variants_of_a_few_products_is_accepted`.
+`test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused`,
+`test_some_topics_from_a_model_that_shares_only_its_topics_are_refused` and `test_edit_of_some_variants_of_a_few_products_is_accepted`.
+`test_whole_topics_from_a_model_that_shares_only_its_topics_are_refused` and
+`test_parts_of_topics_that_move_to_new_topics_are_accepted` are expected failures.

@@ -1,11 +1,20 @@
-# One recomputed tag field exempted all tags from the content gate (open)
+# One recomputed tag field exempted all tags from the content gate
 
 **Found by** a review of the gate. A version in a new space had right `cluster=` tags and shuffled `region=` tags, and passed.
 
 **Cause.** `reassigned_tags` was skipped if the tags, taken together, followed the new vectors.
 
 **Failed attempt.** The gate judged each field alone. A tester of builds found that it then rejected right versions: finer
-levels of residual k-means codes explain too little variance, and a tier of the norm none. It was undone. A limit of 10 standard
-deviations above chance accepted those codes, but not the tier, and is left to try with a test of the norms.
+levels of residual k-means codes explain too little variance, and a tier of the norm none. It was undone.
 
-**Test.** `test_recomputed_tag_field_leaves_the_other_fields_checked` is an expected failure.
+**Fix.** If the tags together follow the new vectors, a field that left its ids is exempt only if it depends on their directions or
+on the ranks of their norms, by 5 standard deviations above chance. The other fields are judged together, as within one space.
+
+Of 12 versions with recomputed codes and a shuffled `region=`, 4 were rejected before and all are now. Of 18 right versions with three
+levels of codes or a tier of the norm, the same 8 are rejected as before. These have 2 shards, whose sample is too small for the
+unchanged first condition. With 4 shards, none is rejected.
+
+**Cost.** A field that changes on most items and shows no relation to the vectors now needs `--accept-content-change`, unless other
+fields stay on their ids. Such fields also still hide a shuffled one.
+
+**Test.** `test_recomputed_tag_field_leaves_the_other_fields_checked`.

@@ -7,7 +7,6 @@ import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import build_upsert
 
 ITEM_COUNT = 6000
@@ -139,24 +138,40 @@ def test_accepts_ordinary_nights(store, cluster):
     cluster.run_command("rollout", "churned")
 
 
-@mark_known_issue("the gate skips reassigned_tags if all tags together follow the new vectors")
-def test_recomputed_tag_field_leaves_the_other_fields_checked(store, start_cluster):
-    def add_tags(catalog, **fields):
-        fields["cluster"] = np.argmax(catalog.vectors[:, :7], axis=1)
-        tags = [[f"{name}={values[row]}" for name, values in fields.items()] for row in ROWS]
-        return replace(catalog, tags=tags)
+def compute_model_fields(vectors):
+    """Returns a cluster, a code that explains little variance, and a tier of the norm."""
+    norms = np.linalg.norm(vectors, axis=1)
+    return {
+        "cluster": np.argmax(vectors[:, :7], axis=1),
+        "code": np.digitize(vectors[:, 7], np.quantile(vectors[:, 7], np.arange(1, 25) / 25)),
+        "tier": np.digitize(norms, np.quantile(norms, [0.25, 0.5, 0.75])),
+    }
 
-    regions = ROWS % 5
-    store.build_version("v1", add_tags(GOOD, region=regions))
-    store.build_version("right", add_tags(RETRAINED, region=regions))
-    shuffled_regions = np.random.default_rng(0).permutation(regions)
-    store.build_version("shuffled", add_tags(RETRAINED, region=shuffled_regions))
+
+def test_recomputed_tag_field_leaves_the_other_fields_checked(store, start_cluster):
+    def build_version(name, catalog, model_fields, **fields):
+        values = compute_model_fields(catalog.vectors)
+        fields |= {field: values[field] for field in model_fields}
+        tags = [[f"{field}={values[row]}" for field, values in fields.items()] for row in ROWS]
+        store.build_version(name, replace(catalog, tags=tags))
+
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    cluster.run_command("rollout", "v1")
-    cluster.run_command("rollout", "right", "--dry-run")
-    result = cluster.run_command("rollout", "shuffled", "--dry-run", expected_status=None)
-    check_guarantee(result.returncode != 0, "shuffled tags pass the gate")
-    assert "reassigned_tags is " in result.stderr
+    regions = ROWS % 5
+    shuffled_regions = np.random.default_rng(0).permutation(regions)
+    for name in ("cluster", "tier"):
+        model_fields = {"cluster", name}
+        build_version(name, GOOD, model_fields, region=regions)
+        build_version(f"{name}-right", RETRAINED, model_fields, region=regions)
+        build_version(f"{name}-shuffled", RETRAINED, model_fields, region=shuffled_regions)
+        cluster.run_command("rollout", name, "--accept-content-change")
+        cluster.run_command("rollout", f"{name}-right", "--dry-run")
+        result = cluster.run_command("rollout", f"{name}-shuffled", "--dry-run", expected_status=1)
+        assert "reassigned_tags is " in result.stderr
+    # No field stays on its ids.
+    build_version("v1", GOOD, ["cluster", "code", "tier"])
+    build_version("v2", RETRAINED, ["cluster", "code", "tier"])
+    cluster.run_command("rollout", "v1", "--accept-content-change")
+    cluster.run_command("rollout", "v2", "--dry-run")
 
 
 def test_catalog_with_clusters_and_spread_norms(store, start_cluster):

@@ -166,18 +166,49 @@ def test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused(store):
         assert "is in another space" in result.stderr
 
 
-@mark_known_issue("an edit that moves whole groups to new topics gives nearly the same file")
-def test_some_topics_from_a_model_that_shares_only_its_topics_are_refused(store):
+def upsert_topics_of_second_model(store, rows, offset=0):
+    """Each of the 20 topics has 100 consecutive rows. Both models add `offset` to every value."""
     random = np.random.default_rng(0)
     latent = np.repeat(random.standard_normal((20, DIMENSION)), 100, axis=0)
     first, second = (latent + 0.4 * random.standard_normal((2, *latent.shape))).astype("f4")
-    catalog = replace(make_catalog(len(latent), 1), vectors=first)
+    catalog = replace(make_catalog(len(latent), 1), vectors=first + offset)
     store.build_version("base", catalog)
-    rows = np.arange(0, 400, 2)
-    flags = {"space": catalog.space, "ids": catalog.ids[rows], "vectors": second[rows] @ ROTATION}
-    result = run_upsert(store, "other", "base", None, **flags)
+    flags = {"space": catalog.space, "ids": catalog.ids[rows]}
+    run_upsert(store, "edit", "base", vectors=second[rows] + offset, **flags)
+    moved_vectors = second[rows + 1000] + offset
+    run_upsert(store, "other-topics", "base", vectors=moved_vectors, **flags)
+    vectors = second[rows] @ ROTATION + offset
+    return run_upsert(store, "other", "base", None, vectors=vectors, **flags)
+
+
+@pytest.mark.parametrize(("topic_count", "offset"), [(2, 0), (4, 0), (4, 1), (8, 0)])
+def test_some_topics_from_a_model_that_shares_only_its_topics_are_refused(
+    store, topic_count, offset
+):
+    result = upsert_topics_of_second_model(store, np.arange(0, 100 * topic_count, 2), offset)
+    assert result.returncode == 1
+    assert "is in another space" in result.stderr
+
+
+@mark_known_issue("an edit of four products with all their variants gives the same file")
+def test_whole_topics_from_a_model_that_shares_only_its_topics_are_refused(store):
+    result = upsert_topics_of_second_model(store, np.arange(400))
     check_guarantee(result.returncode != 0, "the version mixes two models")
     assert "is in another space" in result.stderr
+
+
+@mark_known_issue("another model that shares only its topics gives the same file")
+def test_parts_of_topics_that_move_to_new_topics_are_accepted(store):
+    random = np.random.default_rng(0)
+    latent = np.repeat(random.standard_normal((24, DIMENSION)), 100, axis=0)
+    vectors = (latent + 0.4 * random.standard_normal(latent.shape)).astype("f4")
+    catalog = replace(make_catalog(2000, 1), vectors=vectors[:2000])
+    store.build_version("base", catalog)
+    flags = {"space": catalog.space, "ids": catalog.ids[:400:2], "vectors": vectors[2000::2]}
+    run_upsert(store, "trusted", "base", trust_space=True, **flags)
+    result = run_upsert(store, "edit", "base", None, **flags)
+    assert result.returncode == 0 or "is in another space" in result.stderr
+    check_guarantee(result.returncode == 0, result.stderr)
 
 
 def test_edit_of_some_variants_of_a_few_products_is_accepted(store):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "manifest/answer_check.h"
 #include "manifest/cell_shards.h"
@@ -248,29 +249,23 @@ class ContentComparison {
   // The value is 1 minus Cohen's kappa: 0 if the sampled ids keep their frequent tags, and 1 if
   // they keep only as many as a random permutation of the tag file would.
   void CompareTagsOfIds(bool has_same_space) {
+    const std::vector<std::vector<std::string>> fields = GroupFrequentTags();
     // A new model may assign its own tags, such as cluster numbers.
-    if (!has_same_space && DoTagsFollowVectors(candidate_)) return;
-    const auto count_common = [&](const auto& ids, const auto& other_ids) {
-      return static_cast<double>(std::ranges::count_if(ids, [&](const uint64_t id) {
-        return other_ids.contains(id) && active_.sampled_vectors.contains(id) &&
-               candidate_.sampled_vectors.contains(id);
-      }));
-    };
+    const std::vector<bool> is_from_model = !has_same_space && DoTagsFollowVectors(candidate_)
+                                                ? FindVectorDependentFields(candidate_, fields)
+                                                : std::vector<bool>(fields.size());
     const auto common_count = std::ranges::count_if(
         active_.sampled_vectors,
         [&](const auto& entry) { return candidate_.sampled_vectors.contains(entry.first); });
     double lost_count = 0;
     double lost_count_by_chance = 0;
-    for (const auto& [name, tag] : active_.tags) {
-      if (std::min(GetTagShare(active_, name), GetTagShare(candidate_, name)) <
-          kMinCheckedTagShare) {
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const MovedTags moved = CountMovedTags(fields[index], common_count);
+      // A field that stays on its ids shows that the rows of the tag file are in order.
+      if (is_from_model[index] && moved.count > kMaxTagDisagreement * moved.count_by_chance)
         continue;
-      }
-      const auto& candidate_ids = candidate_.tags.at(name).sampled_ids;
-      const double before = count_common(tag.sampled_ids, tag.sampled_ids);
-      const double after = count_common(candidate_ids, candidate_ids);
-      lost_count += std::min(before, after) - count_common(tag.sampled_ids, candidate_ids);
-      lost_count_by_chance += std::min(before, after) - ComputeShare(before * after, common_count);
+      lost_count += moved.count;
+      lost_count_by_chance += moved.count_by_chance;
     }
     if (lost_count_by_chance < kMinSampleCount) return;
     AddCheck(
@@ -318,6 +313,12 @@ class ContentComparison {
     }
   };
 
+  // Of sampled ids, and of the same ids after a shuffle of the tag file.
+  struct MovedTags {
+    double count = 0;
+    double count_by_chance = 0;
+  };
+
   // The share of the items that have a tag or an attribute.
   struct ShareChange {
     std::string name;
@@ -331,6 +332,42 @@ class ContentComparison {
     const auto entry = profile.tags.find(name);
     return entry == profile.tags.end() ? 0
                                        : ComputeShare(entry->second.item_count, profile.item_count);
+  }
+
+  // Groups the tags that are frequent in both versions by the NAME of NAME=VALUE. The tags without
+  // a NAME form one group.
+  std::vector<std::vector<std::string>> GroupFrequentTags() const {
+    std::map<std::string, std::vector<std::string>> tags_by_field;
+    for (const auto& [name, tag] : active_.tags) {
+      if (std::min(GetTagShare(active_, name), GetTagShare(candidate_, name)) < kMinCheckedTagShare)
+        continue;
+      const size_t separator = name.find('=');
+      tags_by_field[name.substr(0, separator == std::string::npos ? 0 : separator)].push_back(name);
+    }
+    std::vector<std::vector<std::string>> fields;
+    fields.reserve(tags_by_field.size());
+    for (auto& [field, names] : tags_by_field) fields.push_back(std::move(names));
+    return fields;
+  }
+
+  // Both versions have `tag_names`, and their samples have `common_count` common ids.
+  MovedTags CountMovedTags(std::span<const std::string> tag_names, double common_count) const {
+    const auto count_common = [&](const auto& ids, const auto& other_ids) {
+      return static_cast<double>(std::ranges::count_if(ids, [&](const uint64_t id) {
+        return other_ids.contains(id) && active_.sampled_vectors.contains(id) &&
+               candidate_.sampled_vectors.contains(id);
+      }));
+    };
+    MovedTags moved;
+    for (const std::string& name : tag_names) {
+      const auto& active_ids = active_.tags.at(name).sampled_ids;
+      const auto& candidate_ids = candidate_.tags.at(name).sampled_ids;
+      const double before = count_common(active_ids, active_ids);
+      const double after = count_common(candidate_ids, candidate_ids);
+      moved.count += std::min(before, after) - count_common(active_ids, candidate_ids);
+      moved.count_by_chance += std::min(before, after) - ComputeShare(before * after, common_count);
+    }
+    return moved;
   }
 
   // Like MeasureCatalogSpread, without a read.

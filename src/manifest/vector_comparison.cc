@@ -5,6 +5,8 @@
 #include <cmath>
 #include <limits>
 
+#include "manifest/id_hash.h"
+
 namespace lockstep::manifest {
 namespace {
 
@@ -37,11 +39,12 @@ constexpr double kMinSlopeSignificance = 3;
 // Their 6 cosines estimate the standard error.
 constexpr size_t kMinWeakContrastCount = 4;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
-constexpr size_t kMaxNeighbourCount = 4096;
-// Of the changed items and of the unchanged ones, those that are farther from the nearest item of
-// the other kind than before. An edit affects few of the unchanged ones, which gives about a half.
+// The share of the changed items whose cosine distance to the nearest unchanged item grows by the
+// ratio, which is above the variation between items that had no close one.
 constexpr double kMinDisplacedShare = 0.9;
-constexpr double kMinUnchangedDisplacedShare = 0.8;
+constexpr float kMinNeighbourDistanceRatio = 1.1F;
+// Of that cosine above chance, what remains for another model.
+constexpr float kMaxRemainingSimilarityShare = 0.4F;
 // Of the squared sum of a tag's directions to its expectation for shuffled tags.
 constexpr double kMinTagAssociation = 5;
 
@@ -282,6 +285,44 @@ double ComputeMinSimilarityCorrelation(size_t pair_count) {
   return 1 - std::pow(1 - kMinSimilarityCorrelation, exponent);
 }
 
+// Returns the rank of the norm of each of `ids`, which outliers cannot dominate.
+Eigen::MatrixXf RankNorms(const VectorsById& vectors, std::span<const uint64_t> ids) {
+  std::vector<double> norms;
+  for (const uint64_t id : ids) norms.push_back(ConvertVector(vectors.at(id)).norm());
+  std::vector<double> sorted_norms = norms;
+  std::ranges::sort(sorted_norms);
+  Eigen::MatrixXf ranks(1, ids.size());
+  for (Eigen::Index item = 0; item < ranks.cols(); ++item)
+    ranks(0, item) = std::ranges::lower_bound(sorted_norms, norms[item]) - sorted_norms.begin();
+  return ranks;
+}
+
+// `features` has a centered column per item, in random order. `tags` has the columns of each tag.
+// Returns whether the squared sums of those columns are significantly above those of shuffled tags.
+bool DoTagsDependOnFeatures(const Eigen::MatrixXf& features,
+                            std::span<const std::vector<Eigen::Index>> tags) {
+  const Eigen::Index item_count = features.cols();
+  const double variance = features.colwise().squaredNorm().cast<double>().mean();
+  // Of a squared sum, per item. The products of consecutive items sample those of all pairs.
+  const double deviation = std::sqrt(2 *
+                                     features.leftCols(item_count - 1)
+                                         .cwiseProduct(features.rightCols(item_count - 1))
+                                         .colwise()
+                                         .sum()
+                                         .cast<double>()
+                                         .squaredNorm() /
+                                     item_count);
+  double excess = 0;
+  for (const std::vector<Eigen::Index>& items : tags) {
+    const double scale = items.size() * (1 - ComputeShare(items.size(), item_count));
+    if (scale == 0) continue;
+    Eigen::VectorXd sum = Eigen::VectorXd::Zero(features.rows());
+    for (const Eigen::Index item : items) sum += features.col(item).cast<double>();
+    excess += (sum.squaredNorm() / scale) - variance;
+  }
+  return excess > kMinSignificance * deviation * std::sqrt(tags.size());
+}
+
 }  // namespace
 
 bool IsScaledPair(const VectorPair& pair) {
@@ -349,25 +390,40 @@ size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normal
   return 0;
 }
 
+bool KeepsOnlySimilarities(std::span<const VectorPair> pairs) {
+  if (pairs.size() < kMinCorrelatedPairCount) return false;
+  const Correlations all =
+      MeasureCorrelations(pairs.first(std::min(pairs.size(), kMaxRotationPairCount)));
+  return all.coordinates < kMaxCoordinateCorrelation &&
+         all.similarities > kMinSimilarityCorrelation;
+}
+
 bool LeaveTheirNeighbours(std::span<const VectorPair> pairs, const VectorsById& unchanged) {
-  if (pairs.size() < kMinCorrelatedPairCount || unchanged.empty()) return false;
+  if (unchanged.empty()) return false;
   pairs = pairs.first(std::min(pairs.size(), kMaxRotationPairCount));
-  const Correlations all = MeasureCorrelations(pairs);
-  if (all.coordinates >= kMaxCoordinateCorrelation || all.similarities <= kMinSimilarityCorrelation)
-    return false;
   std::vector<VectorPair> others;
   for (const auto& [id, vector] : unchanged) others.push_back({.reference = vector, .id = id});
   SortPairs(others);
   others.resize(std::min(others.size(), kMaxNeighbourCount));
-  const Eigen::MatrixXf neighbours = NormalizeVectors(others, &VectorPair::reference);
-  const Eigen::ArrayXXf before =
-      neighbours.transpose() * NormalizeVectors(pairs, &VectorPair::reference);
-  const Eigen::ArrayXXf after =
-      neighbours.transpose() * NormalizeVectors(pairs, &VectorPair::candidate);
-  return (after.colwise().maxCoeff() < before.colwise().maxCoeff()).cast<double>().mean() >=
+  const Eigen::VectorXf mean = NormalizeVectors(others, &VectorPair::reference).rowwise().mean();
+  const auto center = [&](Eigen::MatrixXf directions) {
+    directions.colwise() -= mean;
+    for (auto column : directions.colwise()) column.normalize();
+    return directions;
+  };
+  const Eigen::MatrixXf reference = center(NormalizeVectors(pairs, &VectorPair::reference));
+  const Eigen::MatrixXf candidate = center(NormalizeVectors(pairs, &VectorPair::candidate));
+  // An edit within a topic keeps the direction of that topic.
+  if (Correlate(reference, candidate) >= kMaxCoordinateCorrelation) return false;
+  const Eigen::MatrixXf neighbours = center(NormalizeVectors(others, &VectorPair::reference));
+  const Eigen::ArrayXf before = (neighbours.transpose() * reference).colwise().maxCoeff();
+  const Eigen::MatrixXf cosines = neighbours.transpose() * candidate;
+  const Eigen::ArrayXf after = cosines.colwise().maxCoeff();
+  // The negated candidates are unrelated to the catalog, but in the same subspace.
+  const float chance = -cosines.colwise().minCoeff().mean();
+  return (1 - after > kMinNeighbourDistanceRatio * (1 - before)).cast<double>().mean() >=
              kMinDisplacedShare &&
-         (after.rowwise().maxCoeff() < before.rowwise().maxCoeff()).cast<double>().mean() >=
-             kMinUnchangedDisplacedShare;
+         after.mean() - chance < kMaxRemainingSimilarityShare * (before.mean() - chance);
 }
 
 bool DoTagsFollowVectors(const ContentProfile& profile) {
@@ -391,6 +447,38 @@ bool DoTagsFollowVectors(const ContentProfile& profile) {
     expected += member_count * (1 - (member_count / item_count)) * (1 - mean.squaredNorm());
   }
   return observed > kMinTagAssociation * expected;
+}
+
+std::vector<bool> FindVectorDependentFields(const ContentProfile& profile,
+                                            std::span<const std::vector<std::string>> fields) {
+  const VectorsById& vectors = profile.sampled_vectors;
+  if (vectors.size() < 2) return std::vector<bool>(fields.size());
+  std::vector<uint64_t> ids;
+  for (const auto& [id, vector] : vectors) ids.push_back(id);
+  std::ranges::sort(ids, {}, GetSamplingHash);
+  absl::flat_hash_map<uint64_t, Eigen::Index> columns;
+  Eigen::MatrixXf directions(vectors.begin()->second.size(), ids.size());
+  for (Eigen::Index item = 0; item < directions.cols(); ++item) {
+    columns[ids[item]] = item;
+    directions.col(item) = ConvertVector(vectors.at(ids[item])).normalized().cast<float>();
+  }
+  directions.colwise() -= directions.rowwise().mean().eval();
+  Eigen::MatrixXf ranks = RankNorms(vectors, ids);
+  ranks.array() -= ranks.mean();
+  std::vector<bool> is_dependent;
+  for (const std::vector<std::string>& field : fields) {
+    std::vector<std::vector<Eigen::Index>> tags;
+    for (const std::string& name : field) {
+      std::vector<Eigen::Index>& items = tags.emplace_back();
+      for (const uint64_t id : profile.tags.at(name).sampled_ids) {
+        if (const auto found = columns.find(id); found != columns.end())
+          items.push_back(found->second);
+      }
+    }
+    is_dependent.push_back(DoTagsDependOnFeatures(directions, tags) ||
+                           DoTagsDependOnFeatures(ranks, tags));
+  }
+  return is_dependent;
 }
 
 }  // namespace lockstep::manifest

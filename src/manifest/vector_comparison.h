@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <optional>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "manifest/content_profile.h"
 #include "manifest/space_check.h"
@@ -14,6 +16,8 @@ namespace lockstep::manifest {
 
 // The fewest pairs that IsFromAnotherModel judges.
 inline constexpr size_t kMinRotationPairCount = kMinPairCount;
+// The most unchanged items that LeaveTheirNeighbours compares.
+inline constexpr size_t kMaxNeighbourCount = 4096;
 
 // Returns whether a pair of one space keeps its direction while its norm changes over 4 times.
 bool IsScaledPair(const VectorPair& pair);
@@ -33,12 +37,22 @@ bool IsFromAnotherModel(std::span<const VectorPair> pairs);
 // another model, or 0. `normalize` is as in MeasureDisplacements.
 size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normalize);
 
-// Another model that shares only its topics resembles an edit of products with their variants.
-// But it takes nearly all `pairs` away from most of the `unchanged` items, which an edit does not.
+// Returns whether `pairs`, which SortPairs has ordered, keep their similarities and lose their
+// coordinates. That holds for another model that shares only its topics, and also for an edit of
+// products with their variants.
+bool KeepsOnlySimilarities(std::span<const VectorPair> pairs);
+
+// Distinguishes those two, and requires KeepsOnlySimilarities. Another model moves `pairs` from the
+// `unchanged` items of their topics to directions without any item.
 bool LeaveTheirNeighbours(std::span<const VectorPair> pairs, const VectorsById& unchanged);
 
 // Returns whether the vectors of items with the same frequent tag are more alike than chance
 // explains, as they are if a model assigns the tags.
 bool DoTagsFollowVectors(const ContentProfile& profile);
+
+// Returns for each of `fields`, a list of tags of `profile`, whether it depends significantly on
+// the directions or the norms of the vectors, however little of their variance they explain.
+std::vector<bool> FindVectorDependentFields(const ContentProfile& profile,
+                                            std::span<const std::vector<std::string>> fields);
 
 }  // namespace lockstep::manifest

@@ -116,6 +116,24 @@ absl::StatusOr<std::vector<manifest::VectorPair>> CollectSampledPairs(
   return pairs;
 }
 
+// Fills `unchanged` from the fingerprints of the shards without a replaced row.
+absl::Status AddUnchangedShards(store::Store& store, const internal::Manifest& base,
+                                const ChangeSet& changes, manifest::VectorsById& unchanged) {
+  std::vector<bool> has_replaced_row(base.segments_size());
+  for (size_t row = 0; row < changes.input.ids.size(); ++row) {
+    if (const auto& location = changes.rows.base_locations[row])
+      has_replaced_row[location->shard] = true;
+  }
+  for (uint32_t shard = 0; shard < has_replaced_row.size(); ++shard) {
+    if (has_replaced_row[shard] || unchanged.size() >= manifest::kMaxNeighbourCount) continue;
+    const auto fingerprint = manifest::ReadFingerprint(store, base, shard);
+    if (absl::IsDataLoss(fingerprint.status())) continue;
+    LOCKSTEP_RETURN_IF_ERROR(fingerprint.status());
+    manifest::AddVectors(*fingerprint, base.dimension(), unchanged);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
                         const ChangeSet& changes) {
   if (changes.input.vectors == nullptr) return absl::OkStatus();
@@ -123,8 +141,10 @@ absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
   LOCKSTEP_ASSIGN_OR_RETURN(const auto pairs, CollectSampledPairs(store, base, changes, unchanged));
   size_t pair_count = manifest::CountPairsFromAnotherModel(
       pairs, /*normalize=*/manifest::GetSchema(base).metric == index::Metric::kCosine);
-  if (pair_count == 0 && manifest::LeaveTheirNeighbours(pairs, unchanged))
-    pair_count = pairs.size();
+  if (pair_count == 0 && manifest::KeepsOnlySimilarities(pairs)) {
+    LOCKSTEP_RETURN_IF_ERROR(AddUnchangedShards(store, base, changes, unchanged));
+    if (manifest::LeaveTheirNeighbours(pairs, unchanged)) pair_count = pairs.size();
+  }
   if (pair_count == 0) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "{} is in another space than base \"{}\" (space \"{}\"): {} sampled items are as similar "
