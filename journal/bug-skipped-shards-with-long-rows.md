@@ -1,26 +1,34 @@
 # The router skipped shards of cells that held long rows
 
-Found by a tester of the recall. 100,000 `trained` items with heavy-tailed norms are in 48 shards of cells. Searches by ordinary ids had
-a recall of 0.83 at k=10, and 0.86 at k=100. Hashed shards had 0.99 or more.
+Found by a tester of the recall: with heavy-tailed norms in 48 shards of cells, searches by id had a recall of 0.83 at k=10. A reviewer
+of the first fix found the same with 300 long rows among 60,000 normalized ones: 0.89 at k=100. Hashed shards had 0.99 or more.
 
-**Cause.** The hits are long rows that the model underestimates. At the real k-th score it predicted about 1e-8 hits in all shards
-together, so the router's check accepted any skipped shard. Calibration skips none.
+**Cause.** The model assumes one norm per band. A prior orders rows by a priority that is bounded for any norm, so a long row can be in
+any band, and 100 of them leave the model nearly unchanged. The router predicted no hit in their shards. Calibration skips none. With
+skipping turned off, the same stored version had 1.000 in place of 0.893.
 
-**Fix.** If the model predicts less than a thousandth of the k hits, the router searches the skipped shards without a minimum score.
-It needs nothing from the build, so it serves stored versions too. The mean recall is 1.000 at k=10, 0.996 at k=100, and 0.963 at
-k=300, where the first percentile stays at 0.79.
+**Fix.** `NormLimits` defines the norms that the model describes.
 
-**Cost.** Such a query takes a second round, and needs every shard. That includes queries whose hits are all outliers, or close
-matches. A tester of the fix measured 4 times the CPU for those, and 94% of them failed beside a lost shard, against 13%. The rule
-therefore applies only to `dot` with unequal norms, where that cost is a known issue. On 40,000
-`easy` items, 17% of the vector queries take one at k=1 in place of 3%, and 7% at k=10 in place of 4%.
+- A segment's summary lists the vectors of longer rows beside its outliers, so the router skips their shard only by their exact scores.
+  A shard with too many is always searched. A query with such a hit sends no minimum score and no complete ranking, which rely on the
+  model. The manifest has no new field.
+- If the quartiles of a typical band's norms differ by over 20%, no shard is skipped. That holds for stored versions too.
+- Stored summaries list no long rows. The router searches all shards if the best score exceeds what a row within the limits can reach.
+- The first fix stays for a model with a prior: all shards are searched if it predicts less than a thousandth of the k hits.
+
+**Cost.** Catalogs with long rows search more shards, and a lost shard fails more of their queries. The capacity gate counts those
+shards. The router scores the listed rows for every query, within the limit for outliers. `build` reads each `dot` row once more.
 
 **What failed.**
 
-- Searching those shards with the k-th score as the minimum changed nothing at k up to 100: a node predicts no hit there either.
-- A limit of 2% of the hits gave a second round to 47% of the ordinary queries at k=1 on `easy` items, in place of 3%.
+- Searching the skipped shards with the k-th score as the minimum changed nothing: a node predicts no hit there either.
+- A limit of 2% of the hits in the first fix gave a second round to 47% of the ordinary queries at k=1 on `easy` items, in place of 3%.
+- The first fix also reopens every shard for k close matches, at 4 times the CPU. Without a prior it gained no recall on six catalogs,
+  so it is now off there. With a prior, turning it off lowered a stored version's recall at k=1 from 0.995 to 0.955.
 
-**Open.** The mean meets its target, but the first percentile is 0.76 at k=200, against 0.8. That case of the test is an expected failure.
+**Open.** With a prior, close matches still reopen every shard. A router cannot tell a summary without long rows from one that predates
+their listing; that takes a new manifest field.
 
-**Test.** `test_heavy_tailed_norms_are_found_in_shards_of_cells` and `test_close_matches_reopen_no_shard_of_cells` in
-tests/test_upsert_recall.py.
+**Tests.** `NormLimitsTest`, `LongRowSummaryTest`, and in tests/test_upsert_recall.py `test_few_long_rows_are_found_in_shards_of_cells`,
+`test_heavy_tailed_norms_are_found_in_shards_of_cells` and `test_close_matches_reopen_no_shard_of_cells`.
+`test_duplicates_reopen_no_shard_of_cells_with_a_prior` is an expected failure.

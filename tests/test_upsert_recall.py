@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import run_lockstep
+from harness import run_lockstep, wait_until
 from harness.catalog import Catalog
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import build_upsert, read_manifest, run_upsert
@@ -94,6 +94,15 @@ def measure_mean_recall(cluster, version, queries=(), item_ids=(), k=K):
         expected_ids = set(np.argpartition(scores, -k)[-k:].tolist())
         found_count += len(expected_ids & set(cluster.search(k=k, **arguments).ids))
     return found_count / (k * len(requests))
+
+
+def count_reopened_rounds(cluster):
+    """The router publishes counters periodically, so this waits for those of one more query."""
+    server = cluster.routers[0]
+    frame_count = server.get_metric("lockstep_router_frames_total")
+    cluster.search(item_id=1000, k=100)
+    wait_until(lambda: server.get_metric("lockstep_router_frames_total") > frame_count, "counters")
+    return server.get_metric("lockstep_router_reopened_rounds_total")
 
 
 def check_recall(cluster, version, queries):
@@ -248,43 +257,39 @@ def test_group_in_both_the_outlier_cell_and_lists_is_found(start_cluster, tmp_pa
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "gate",
-    [
-        "mean",
-        pytest.param("percentile", marks=mark_known_issue("P4: a skipped shard has long rows")),
-    ],
-)
-def test_heavy_tailed_norms_are_found_in_shards_of_cells(cluster, arrays, gate):
+def test_heavy_tailed_norms_are_found_in_shards_of_cells(cluster, arrays):
     exponents = np.random.default_rng(4).standard_t(4, (ITEM_COUNT, 1)).clip(-12, 12)
     vectors = arrays["vectors"] * np.float32(np.exp(0.2 * exponents))
     catalog = Catalog(vectors, np.arange(ITEM_COUNT, dtype=np.uint64), space="tail", shard_count=48)
     queries = arrays["calibration_queries"][:1500]
     flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
-    version = cluster.store.build_version(f"tail-{gate}", catalog, queries, **flags)
+    version = cluster.store.build_version("tail", catalog, queries, **flags)
     cluster.run_command(
         "rollout", version.name, "--force", "--discard-upserts", "--accept-content-change"
     )
-    if gate == "mean":
-        for k in [K, 100]:
-            assert measure_mean_recall(cluster, version, item_ids=range(150), k=k) >= 0.95
-    else:
-        recalls = [
-            measure_mean_recall(cluster, version, item_ids=[row], k=200) for row in range(300)
-        ]
-        percentile = np.quantile(recalls, 0.01)
-        check_guarantee(percentile >= 0.8, f"the first percentile is {percentile:.2f}")
+    for k in [K, 100]:
+        assert measure_mean_recall(cluster, version, item_ids=range(150), k=k) >= 0.95
+    recalls = [measure_mean_recall(cluster, version, item_ids=[row], k=200) for row in range(300)]
+    assert np.quantile(recalls, 0.01) >= 0.8
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("metric", "max_norm"),
-    [
-        ("cosine", 1),
-        ("dot", 1),
-        pytest.param("dot", 1.25, marks=mark_known_issue("a close match looks like a long row")),
-    ],
-)
+def test_few_long_rows_are_found_in_shards_of_cells(cluster, arrays):
+    vectors = arrays["vectors"][:60_000].astype(np.float32)
+    vectors /= np.linalg.norm(vectors, axis=1)[:, None]
+    vectors[-300:] *= np.float32(np.random.default_rng(2).uniform(1.2, 3, (300, 1)))
+    catalog = Catalog(vectors, np.arange(60_000, dtype=np.uint64), space="few", shard_count=48)
+    queries = arrays["calibration_queries"][:1000]
+    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
+    version = cluster.store.build_version("few", catalog, queries, **flags)
+    cluster.run_command("rollout", "few", "--force", "--discard-upserts", "--accept-content-change")
+    recalls = [measure_mean_recall(cluster, version, item_ids=[row], k=100) for row in range(200)]
+    assert np.mean(recalls) >= 0.95
+    assert np.quantile(recalls, 0.01) >= 0.8
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("metric", "max_norm"), [("cosine", 1), ("dot", 1), ("dot", 1.25)])
 def test_close_matches_reopen_no_shard_of_cells(cluster, metric, max_norm):
     random = np.random.default_rng(0)
     topics = random.standard_normal((100, DIMENSION))
@@ -298,12 +303,28 @@ def test_close_matches_reopen_no_shard_of_cells(cluster, metric, max_norm):
     flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
     cluster.store.build_version(name, catalog, vectors[30_000:], **flags)
     cluster.run_command("rollout", name, "--force", "--discard-upserts", "--accept-content-change")
-    server = cluster.routers[0]
-    reopened_count = server.get_metric("lockstep_router_reopened_rounds_total")
+    reopened_count = count_reopened_rounds(cluster)
     for row in range(100):
         assert cluster.search(vectors[row], 1, space=name).ids == [row]
-    reopened_count = server.get_metric("lockstep_router_reopened_rounds_total") - reopened_count
-    check_guarantee(reopened_count <= 20, f"{reopened_count} of 100 queries took a second round")
+    assert count_reopened_rounds(cluster) - reopened_count <= 20
+
+
+@pytest.mark.slow
+@mark_known_issue("with a prior, a close match looks like a long row")
+def test_duplicates_reopen_no_shard_of_cells_with_a_prior(cluster, arrays):
+    vectors = arrays["vectors"][:60_000].copy()
+    vectors[-100:] = vectors[:100]
+    catalog = Catalog(vectors, np.arange(60_000, dtype=np.uint64), space="twice", shard_count=48)
+    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
+    cluster.store.build_version("twice", catalog, arrays["calibration_queries"][:1000], **flags)
+    cluster.run_command(
+        "rollout", "twice", "--force", "--discard-upserts", "--accept-content-change"
+    )
+    reopened_count = count_reopened_rounds(cluster)
+    for row in range(100):
+        cluster.search(item_id=row, k=1)
+    reopened_count = count_reopened_rounds(cluster) - reopened_count
+    check_guarantee(reopened_count <= 50, f"{reopened_count} of 100 queries took a second round")
 
 
 @pytest.mark.slow

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "index/ivf/sharding/norm_limits.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -104,23 +106,45 @@ std::vector<uint32_t> FindNearestCells(const Quantizer& quantizer, MatrixView ve
 
 SegmentCells ListSegmentCells(const IvfModel& model, const Segment& segment,
                               size_t max_outlier_count) {
+  const NormLimits limits(model);
+  const VectorTransform transform(model.metric, model.origin, model.prior.mean_query);
+  std::vector<float> point(model.centroids.dimension);
+  const auto is_long = [&](uint32_t row) {
+    // A router searches every shard of a model with wide bands.
+    if (model.metric != Metric::kDot || limits.HasWideBands()) return false;
+    const auto vector = segment.GetVector(row);
+    return limits.IsLongRow(vector, transform.CenterRow(vector, point));
+  };
   SegmentCells result = {.shard = segment.GetShard()};
   const ListDirectory& lists = segment.GetLists();
-  result.cells = lists.ListCells();
-  for (const uint32_t cell : result.cells) {
+  // The long rows, and then the outlier cell.
+  std::vector<uint32_t> rows;
+  size_t long_row_count = 0;
+  for (const uint32_t cell : lists.ListCells()) {
     const uint32_t* const offsets = lists.FindOffsets(cell);
-    result.row_counts.push_back(offsets[lists.GetBandCount()] - offsets[0]);
+    uint32_t row_count = 0;
+    for (uint32_t row = offsets[0]; row < offsets[lists.GetBandCount()]; ++row) {
+      if (cell == model.GetOutlierCell()) {
+        rows.push_back(row);
+      } else if (is_long(row)) {
+        rows.push_back(row);
+        ++long_row_count;
+      } else {
+        ++row_count;
+      }
+    }
+    if (row_count == 0) continue;
+    result.cells.push_back(cell);
+    result.row_counts.push_back(row_count);
   }
-  if (result.cells.empty() || result.cells.back() != model.GetOutlierCell() ||
-      result.row_counts.back() > max_outlier_count) {
-    return result;
+  if (rows.size() > max_outlier_count) {
+    const size_t listed_count = std::min({long_row_count, max_outlier_count, size_t{1}});
+    result.cells.push_back(model.GetOutlierCell());
+    result.row_counts.push_back(rows.size() - listed_count);
+    rows.resize(listed_count);
   }
-  const size_t row_count = segment.GetRowCount();
-  for (size_t row = row_count - result.row_counts.back(); row < row_count; ++row) {
+  for (const uint32_t row : rows)
     std::ranges::copy(segment.GetVector(row), std::back_inserter(result.outlier_values));
-  }
-  result.cells.pop_back();
-  result.row_counts.pop_back();
   return result;
 }
 

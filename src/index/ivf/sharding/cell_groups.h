@@ -15,10 +15,11 @@ namespace lockstep::index {
 // Where the rows of one segment are.
 struct SegmentCells {
   uint32_t shard = 0;
-  // Ascending, and the rows of each. The outlier cell is among them if `outlier_values` is empty.
+  // Ascending, and the rows of each that `outlier_values` lacks.
   std::vector<uint32_t> cells;
   std::vector<uint32_t> row_counts;
-  // The vectors of the outlier cell, row-major.
+  // The vectors of the outlier cell and of the long rows (see NormLimits), row-major. If they are
+  // too many, they count as the outlier cell in `cells`, and one long row stays to show their kind.
   std::vector<float> outlier_values;
 };
 
@@ -30,7 +31,7 @@ std::vector<uint16_t> GroupCells(const IvfModel& model, uint32_t shard_count);
 std::vector<uint32_t> FindNearestCells(const Quantizer& quantizer, MatrixView vectors);
 
 // `segment` was built with the quantizer of `model`. A router never skips a segment with more than
-// `max_outlier_count` outliers.
+// `max_outlier_count` outliers and long rows.
 SegmentCells ListSegmentCells(const IvfModel& model, const Segment& segment,
                               size_t max_outlier_count);
 

@@ -43,11 +43,12 @@ absl::StatusOr<std::unique_ptr<HitPredictor>> HitPredictor::Create(
   if (quantizer == nullptr || !quantizer->HasCells()) {
     return absl::DataLossError("shards of cells need an ivf quantizer of format 2 or later");
   }
-  auto predictor = std::make_unique<HitPredictor>();
-  predictor->quantizer_ = quantizer;
+  auto predictor = std::make_unique<HitPredictor>(quantizer);
   const IvfModel& model = predictor->quantizer_->GetModel();
   predictor->cell_shards_.resize(model.GetCellCount());
-  predictor->initial_outlier_scores_.assign(shard_count, -kInfinity);
+  const bool has_wide_bands = predictor->norm_limits_.HasWideBands();
+  predictor->initial_outlier_scores_.assign(shard_count, has_wide_bands ? kInfinity : -kInfinity);
+  predictor->has_unscored_long_rows_ = has_wide_bands;
   std::vector<float> row_counts(model.GetCellCount());
   for (const SegmentCells& segment : segments) {
     if (!IsValid(segment, model, shard_count)) {
@@ -57,6 +58,7 @@ absl::StatusOr<std::unique_ptr<HitPredictor>> HitPredictor::Create(
     for (size_t i = 0; i < segment.cells.size(); ++i) {
       if (segment.cells[i] == model.GetOutlierCell()) {
         predictor->initial_outlier_scores_[segment.shard] = kInfinity;
+        if (!segment.outlier_values.empty()) predictor->has_unscored_long_rows_ = true;
       } else {
         std::vector<uint32_t>& shards = predictor->cell_shards_[segment.cells[i]];
         if (shards.empty() || shards.back() != segment.shard) shards.push_back(segment.shard);
@@ -81,6 +83,7 @@ void HitPredictor::AddOutliers(const SegmentCells& segment) {
     Outlier& outlier = outliers_.emplace_back(segment.shard);
     outlier.point.resize(model.centroids.dimension);
     outlier.terms = quantizer_->GetTransform().TransformRow(vectors.GetRow(row), outlier.point);
+    outlier.is_long = norm_limits_.IsLongRow(vectors.GetRow(row), outlier.terms);
   }
 }
 
@@ -108,14 +111,17 @@ void HitPredictor::ScoreQuery(std::span<const float> vector, std::string_view pl
   FitCells(scores);
 
   scores.outlier_scores = initial_outlier_scores_;
+  scores.long_row_score = has_unscored_long_rows_ ? kInfinity : -kInfinity;
   const Eigen::Map<const Eigen::VectorXf> query(terms.vector.data(), std::ssize(terms.vector));
   for (const Outlier& outlier : outliers_) {
     const Eigen::Map<const Eigen::VectorXf> point(outlier.point.data(), query.size());
     const float score = model.metric == Metric::kL2 ? -(query - point).squaredNorm()
                                                     : terms.alpha * outlier.terms.bias +
                                                           outlier.terms.norm * query.dot(point);
+    const float max_score = score + kOutlierScoreMargin * std::abs(score);
     float& highest = scores.outlier_scores[outlier.shard];
-    highest = std::max(highest, score + kOutlierScoreMargin * std::abs(score));
+    highest = std::max(highest, max_score);
+    if (outlier.is_long) scores.long_row_score = std::max(scores.long_row_score, max_score);
   }
 }
 
@@ -188,14 +194,20 @@ double HitPredictor::PredictThreshold(const QueryScores& scores, float hit_count
   return quantizer_->GetModel().metric == Metric::kCosine ? std::min(threshold, 1.0) : threshold;
 }
 
-bool HitPredictor::HasUnequalNorms() const {
+bool HitPredictor::HasLongHit(const QueryScores& scores, double threshold) {
+  return scores.long_row_score >= scores.terms.ScaleScore(threshold);
+}
+
+bool HitPredictor::IsUnlistedLongHit(const QueryScores& scores, double score) const {
+  // For dot, the factor is the norm of the query.
+  return score > scores.terms.factor * norm_limits_.GetMaxVectorNorm() &&
+         std::ranges::max(scores.outlier_scores) < scores.terms.ScaleScore(score);
+}
+
+bool HitPredictor::HasPriorWithUnequalNorms() const {
   constexpr float kMaxEqualNormRatio = 1.1F;
   const IvfModel& model = quantizer_->GetModel();
-  if (model.metric != Metric::kDot) return false;
-  if (model.prior.mean_query.empty()) {
-    return model.max_priority > kOutlierPriorityRatio * kMaxEqualNormRatio *
-                                    std::ranges::min(model.bands.typical_priorities);
-  }
+  if (model.metric != Metric::kDot || model.prior.mean_query.empty()) return false;
   return std::ranges::max(model.prior.high_norms) >
          kMaxEqualNormRatio * std::ranges::min(model.prior.low_norms);
 }

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/status.h"
@@ -13,6 +14,7 @@
 #include "index/ivf/planning/cell_scores.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/ivf/sharding/cell_groups.h"
+#include "index/ivf/sharding/norm_limits.h"
 
 namespace lockstep::index {
 
@@ -26,8 +28,11 @@ struct QueryScores {
   float miss_tolerance = 0;
   // The best cells.
   std::vector<CellScores> cells;
-  // By shard: the highest score of its outliers. Infinite if they are too many to score.
+  // By shard: the highest score of its outliers and long rows. Infinite if they are too many to
+  // score.
   std::vector<float> outlier_scores;
+  // The same for the long rows of all shards.
+  float long_row_score = 0;
 };
 
 // Predicts how many rows of each shard reach a score, with the model by which a node chooses its
@@ -35,6 +40,9 @@ struct QueryScores {
 // rows. Thread-safe.
 class HitPredictor {
  public:
+  explicit HitPredictor(std::shared_ptr<const Quantizer> quantizer)
+      : quantizer_(std::move(quantizer)), norm_limits_(quantizer_->GetModel()) {}
+
   // `segments` has the base segment and the deltas of every shard, in order of shard. Values that
   // do not fit the quantizer give DATA_LOSS.
   static absl::StatusOr<std::unique_ptr<HitPredictor>> Create(
@@ -58,12 +66,22 @@ class HitPredictor {
   float PredictHits(const QueryScores& scores, double threshold,
                     std::vector<float>& hit_counts) const;
 
-  // Returns whether a row can be a hit by its norm alone, and so lie in any cell.
-  bool HasUnequalNorms() const;
+  // Returns whether a long row may reach `threshold`. A node may then miss it under a minimum score
+  // or a complete ranking, which rely on the model.
+  static bool HasLongHit(const QueryScores& scores, double threshold);
+
+  // Returns whether only a long row can have `score`, and no listed one explains it. A segment that
+  // an earlier release wrote lists none.
+  bool IsUnlistedLongHit(const QueryScores& scores, double score) const;
+
+  // Returns whether a row of any norm can be in any list. Without a prior, the norm decides the
+  // band, and a row far above the first band is an outlier.
+  bool HasPriorWithUnequalNorms() const;
 
  private:
   struct Outlier {
     uint32_t shard = 0;
+    bool is_long = false;
     RowTerms terms;
     std::vector<float> point;
   };
@@ -76,12 +94,14 @@ class HitPredictor {
   void PredictCellHits(const QueryScores& scores, float threshold, std::span<float> hits) const;
 
   std::shared_ptr<const Quantizer> quantizer_;
+  NormLimits norm_limits_;
   // By cell.
   std::vector<std::vector<uint32_t>> cell_shards_;
   std::vector<BandValues> list_row_counts_;
   std::vector<Outlier> outliers_;
   // QueryScores::outlier_scores before `outliers_` are scored.
   std::vector<float> initial_outlier_scores_;
+  bool has_unscored_long_rows_ = false;
 };
 
 }  // namespace lockstep::index

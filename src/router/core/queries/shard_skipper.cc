@@ -49,8 +49,12 @@ void ShardSkipper::SkipShards(Query& query) {
             ? predictor.PredictThreshold(query.cell_scores, kMinimumScoreDepth * k)
             : query.cell_scores.complete_score);
   }
-  predictor.PredictHits(query.cell_scores, predictor.PredictThreshold(query.cell_scores, k),
-                        hit_counts_);
+  const double threshold = predictor.PredictThreshold(query.cell_scores, k);
+  if (index::HitPredictor::HasLongHit(query.cell_scores, threshold)) {
+    query.plan.first_round_bytes.clear();
+    minimum_score = kNoMinimumScore;
+  }
+  predictor.PredictHits(query.cell_scores, threshold, hit_counts_);
   PartitionShards(query.attempts.GetShards(AttemptTree::kRoot),
                   kChoiceSlack * GetMaxMissedHitCount(query));
   query.first_attempt = SplitLeaf(query, AttemptTree::kRoot);
@@ -69,9 +73,10 @@ bool ShardSkipper::ReopenShards(Query& query, std::span<const index::Hit> hits,
   // Hits that the model does not describe may be long rows, in any shard. A node needs the search
   // without a minimum score, at which it would predict no hit either.
   if (hits.size() < query.GetK() ||
+      predictor.IsUnlistedLongHit(query.cell_scores, hits.front().score) ||
       (predictor.PredictHits(query.cell_scores, hits.back().score, hit_counts_) <
            kMinPredictedHitFraction * static_cast<float>(query.GetK()) &&
-       predictor.HasUnequalNorms())) {
+       predictor.HasPriorWithUnequalNorms())) {
     query.attempts.ReopenAttempt(skipped, kNoMinimumScore);
     query.skipped_attempt.reset();
     return true;
@@ -92,7 +97,9 @@ bool ShardSkipper::ReopenShards(Query& query, std::span<const index::Hit> hits,
   const auto max_hit_count = static_cast<float>(GetMaxMissedHitCount(query) / correction);
   if (skipped_count <= max_hit_count) return false;
   PartitionShards(shards, kChoiceSlack * max_hit_count);
-  query.attempts.ReopenAttempt(skipped, threshold);
+  query.attempts.ReopenAttempt(
+      skipped,
+      index::HitPredictor::HasLongHit(query.cell_scores, threshold) ? kNoMinimumScore : threshold);
   SplitLeaf(query, skipped);
   return true;
 }
