@@ -2,10 +2,13 @@
 
 import os
 import shutil
+import signal
 import time
 
 from harness import Store, check_answer, make_catalog, make_queries, wait_until
+from harness.blocked_reads import BlockedFile
 from harness.files import get_file_sizes
+from harness.upserts import build_upsert, read_manifest
 
 
 def run_gc(cluster, *flags, store=None, expected_status=0):
@@ -94,6 +97,24 @@ def test_gc_deletes_nothing_when_it_cannot_be_sure(store, start_cluster, tmp_pat
     error = run_gc(cluster, "--controller-timeout=1s", expected_status=1).stderr
     assert "cannot ask the cluster" in error
     assert list_versions(store) == list_versions(other_store) == ["v1", "v2"]
+
+
+def test_interrupted_gc_releases_its_lock(store, start_cluster):
+    base = store.build_version("v1", make_catalog())
+    build_upsert(store, "unused", base, base.catalog.select_rows([]), [1])
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    log_digest = read_manifest(store, "unused")["upsert_history"]["sample"]["digest"]
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        with BlockedFile(store.path / "blobs" / log_digest):
+            collector = cluster.start_command("gc", f"--store={store.uri}")
+            wait_until(lambda: list(store.path.glob("locks/gc-" + "?" * 16)), "the lock")
+            assert "in use by locks/gc-" in run_gc(cluster, expected_status=75).stderr
+            collector.send_signal(signal_number)
+        collector.communicate(timeout=120)
+        assert not list(store.path.glob("locks/*"))
+    run_gc(cluster, "--min-age=0s")
+    assert list_versions(store) == ["v1"]
 
 
 def test_gc_keeps_a_version_that_was_built_again(store, start_cluster):

@@ -2,6 +2,7 @@
 
 #include "builder/garbage_collector.h"
 #include "cli/admin_runner.h"
+#include "common/process.h"
 #include "common/units.h"
 #include "store/store_lock.h"
 
@@ -14,11 +15,13 @@ struct GcFlags {
   builder::CollectionOptions options;
 };
 
+constexpr std::string_view kClusterErrorContext =
+    "cannot ask the cluster which versions are in use";
+
 absl::StatusOr<builder::ClusterReferences> GetReferences(client::AdminClient& admin,
                                                          const std::string& lock_key) {
   const absl::StatusOr<v1::ListReferencesResponse> response = admin.ListReferences(lock_key);
-  LOCKSTEP_RETURN_IF_ERROR(
-      AddContext(response.status(), "cannot ask the cluster which versions are in use"));
+  LOCKSTEP_RETURN_IF_ERROR(AddContext(response.status(), kClusterErrorContext));
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status,
                             admin.GetStatus(/*omit_replicas=*/true));
   return builder::ClusterReferences{
@@ -32,8 +35,12 @@ absl::StatusOr<builder::ClusterReferences> GetReferences(client::AdminClient& ad
 absl::Status RunGc(client::AdminClient& admin, const GcFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store,
                             store::OpenStore(flags.store_uri, flags.retry_period));
+  // Waits for a leader without the lock, while a signal still ends the process at once.
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(admin.GetStatus(/*omit_replicas=*/true).status(), kClusterErrorContext));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
-                            store::LockStore(*unlocked_store, store::LockRole::kCollector));
+                            store::LockStore(*unlocked_store, store::LockRole::kCollector,
+                                             store::kDefaultLockTimeout, GetShutdownToken()));
   LOCKSTEP_ASSIGN_OR_RETURN(
       const builder::CollectionResult result,
       builder::CollectGarbage(

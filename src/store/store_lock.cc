@@ -20,10 +20,11 @@ std::string GetRolePrefix(LockRole role) {
 
 class LockHolder final : public LockedStore {
  public:
-  LockHolder(Store& store, LockRole role, Duration timeout)
+  LockHolder(Store& store, LockRole role, Duration timeout, std::stop_token stop_token)
       : store_(store),
         role_(role),
         timeout_(timeout),
+        stop_token_(std::move(stop_token)),
         key_(fmt::format("{}{:016x}", GetRolePrefix(role),
                          absl::Uniform<uint64_t>(absl::BitGen()))) {}
 
@@ -69,6 +70,7 @@ class LockHolder final : public LockedStore {
 
   absl::Status ReadObject(const std::string& key, ByteRange range,
                           const ChunkConsumer& consumer) override {
+    LOCKSTEP_RETURN_IF_ERROR(CheckNotStopped());
     return store_.ReadObject(key, range, consumer);
   }
 
@@ -78,14 +80,17 @@ class LockHolder final : public LockedStore {
   }
 
   absl::StatusOr<ObjectInfo> GetObjectInfo(const std::string& key) override {
+    LOCKSTEP_RETURN_IF_ERROR(CheckNotStopped());
     return store_.GetObjectInfo(key);
   }
 
   absl::StatusOr<std::vector<ObjectInfo>> ListObjects(const std::string& prefix) override {
+    LOCKSTEP_RETURN_IF_ERROR(CheckNotStopped());
     return store_.ListObjects(prefix);
   }
 
   absl::Status DeleteObject(const std::string& key) override {
+    LOCKSTEP_RETURN_IF_ERROR(CheckNotStopped());
     LOCKSTEP_RETURN_IF_ERROR(CheckHeld());
     return store_.DeleteObject(key);
   }
@@ -111,6 +116,10 @@ class LockHolder final : public LockedStore {
                                           GetUri(), FormatDuration(timeout_ / 2)));
   }
 
+  absl::Status CheckNotStopped() const {
+    return stop_token_.stop_requested() ? absl::CancelledError("interrupted") : absl::OkStatus();
+  }
+
   absl::Status CheckConflicts() {
     LOCKSTEP_ASSIGN_OR_RETURN(const ObjectInfo own_lock, store_.GetObjectInfo(key_));
     lock_time_ = own_lock.modification_time;
@@ -131,6 +140,7 @@ class LockHolder final : public LockedStore {
   Store& store_;
   const LockRole role_;
   const Duration timeout_;
+  const std::stop_token stop_token_;
   const std::string key_;
   std::chrono::system_clock::time_point lock_time_;
   std::atomic<TimePoint> renewal_time_ = Clock::now();
@@ -140,8 +150,9 @@ class LockHolder final : public LockedStore {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<LockedStore>> LockStore(Store& store, LockRole role,
-                                                       Duration timeout) {
-  auto holder = std::make_unique<LockHolder>(store, role, timeout);
+                                                       Duration timeout,
+                                                       std::stop_token stop_token) {
+  auto holder = std::make_unique<LockHolder>(store, role, timeout, std::move(stop_token));
   LOCKSTEP_RETURN_IF_ERROR(holder->AcquireLock());
   return holder;
 }

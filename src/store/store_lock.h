@@ -9,6 +9,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 
 #include "common/status.h"
 #include "common/time.h"
@@ -32,7 +33,11 @@ class LockedStore : public Store {
 
 // A build waits for running collectors. A collector fails with ABORTED if any other holder runs.
 // `store` must outlive the result. All processes must use the same `timeout`.
+//
+// Once `stop_token` is stopped, reads, listings and DeleteObject fail with CANCELLED. PutObject
+// still works, so that the holder can restore what it has deleted before it releases the lock.
 absl::StatusOr<std::unique_ptr<LockedStore>> LockStore(Store& store, LockRole role,
-                                                       Duration timeout = kDefaultLockTimeout);
+                                                       Duration timeout = kDefaultLockTimeout,
+                                                       std::stop_token stop_token = {});
 
 }  // namespace lockstep::store

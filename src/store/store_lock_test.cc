@@ -33,6 +33,20 @@ TEST(StoreLockTest, CollectorExcludesAnotherCollector) {
               HasError(StatusCode::kAborted, "in use by locks/gc-"));
 }
 
+TEST(StoreLockTest, StoppedCollectorOnlyWritesAndKeepsTheLockUntilItIsDestroyed) {
+  const TestStore store;
+  std::stop_source source;
+  auto collector =
+      LockStore(*store, LockRole::kCollector, kDefaultLockTimeout, source.get_token()).value();
+  source.request_stop();
+  EXPECT_OK(collector->PutObject("versions/v1.json", "", PutMode::kReplace));
+  EXPECT_THAT(collector->DeleteObject("versions/v1.json"), HasError(StatusCode::kCancelled, ""));
+  EXPECT_THAT(collector->ListObjects("versions/"), HasError(StatusCode::kCancelled, ""));
+  EXPECT_THAT(LockStore(*store, LockRole::kCollector), HasError(StatusCode::kAborted, "in use"));
+  collector.reset();
+  EXPECT_OK(LockStore(*store, LockRole::kCollector));
+}
+
 TEST(StoreLockTest, BuildWaitsForACollector) {
   const TestStore store;
   auto collector = LockStore(*store, LockRole::kCollector).value();
