@@ -7,7 +7,7 @@
 | A stale export undid an upsert of the version that 0.2.0 replaced last | Only the active version's log was derived | A validation derives the rollback target's too |
 | The rollback of an exact catch-up of over 64 vectors was refused | Likewise | So does that comparison |
 | After a `rebuild`, an incomplete log refused no export | Only the active version's log was checked for the marker | Earlier logs are checked until a full rollout discards them |
-| `activate --discard-upserts` then left every later night refused | It compared nothing, and so recorded no incomplete log | It compares if there are earlier logs, and so reads the store. A discarding catch-up records them too |
+| `activate --discard-upserts` then left every later night refused | It compared nothing, and so recorded no incomplete log | The activation marks those that [the admission found](bug-aborted-rollout-discards-log.md), also for a catch-up |
 | `gc` deleted nothing in a full store | It could not write the derived log | It then keeps those bases, and collects the rest |
 | Right exports were refused after `gc` | Two versions with one sample shared an entry, and the last derivation replaced it | The entry has the parts of both, and lists their histories |
 | Likewise, if a validation overlapped `gc` | It replaced the complete log by its own | It reads the entry again before it writes |

@@ -12,7 +12,8 @@ refresh, so a stale export undid a change that had been repeated in either way. 
 refusal back. The attempt was undone, because a loss is worse than a refusal.
 
 **Rejected.** Dropping the log would accept a stale export after the upsert has been repeated on the target, or after a newer
-export has included it. A fix needs the values that the upsert set, which the log lacks.
+export has included it. A fix needs the values that the upsert set, which the log lacks. Ignoring the log only until the next activation
+would help no cluster with frequent upserts, and would let an item return that it deleted and that the rollback target never had.
 
 **Tests.** `test_export_is_accepted_after_a_discarding_rollback` (expected to fail),
 `test_rolled_back_upsert_is_protected_once_it_is_repeated` and `test_rolled_back_upsert_is_protected_once_an_export_has_it`

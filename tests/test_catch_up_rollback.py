@@ -1,13 +1,12 @@
 """The rollback of a catch-up needs --discard-upserts if its target lacks one of the changes."""
 
-import contextlib
-import os
 from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import make_catalog, wait_until
+from harness import make_catalog
 from harness.binary import BINARY, skip_outside_ci
+from harness.blocked_reads import BlockedFile, get_manifest_blob_path
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import apply_upsert, build_upsert
 from test_lost_upserts import (
@@ -23,7 +22,12 @@ from test_lost_upserts import (
     run_refused_command,
     start_cluster_with_an_earlier_log,
 )
-from test_upgrade import PREVIOUS_BINARY, restart_controller, use_previous_binary
+from test_upgrade import (
+    PREVIOUS_BINARY,
+    build_previous_deletions,
+    restart_controller,
+    use_previous_binary,
+)
 
 
 @pytest.fixture
@@ -286,7 +290,6 @@ def test_rolled_back_upsert_is_protected_once_an_export_has_it(store, start_clus
     run_refused_command(cluster, "rollout", "v2")
 
 
-@mark_known_issue("the log that release 0.2.0 replaced last counts as withdrawn")
 @pytest.mark.usefixtures("require_previous_binary")
 def test_exact_catch_up_of_a_previously_upserted_item_rolls_back(store, start_cluster):
     with use_previous_binary():
@@ -302,10 +305,40 @@ def test_exact_catch_up_of_a_previously_upserted_item_rolls_back(store, start_cl
     restart_controller(cluster, BINARY)
     cluster.run_command("rollout", "u2")
     activate_catch_up(cluster, "v3", "c1")
-    check_guarantee(try_command(cluster, "rollback"), "the rollback to u2 was refused")
+    cluster.run_command("rollback")
+    assert get_active_version(cluster) == "u2"
 
 
-@mark_known_issue("the last full activation by release 0.2.0 counts as discarding")
+@pytest.mark.usefixtures("require_previous_binary")
+@pytest.mark.parametrize("cause", ["discarded", "unsampled", "newer"])
+def test_value_that_a_previous_activation_undid_is_protected_in_a_catch_up(
+    store, start_cluster, cause
+):
+    def make_ranked_catalog(rank):
+        return replace(CATALOG, tags=[[f"rank={rank}"]] * ITEM_COUNT)
+
+    with use_previous_binary():
+        base = store.build_version("v1", make_ranked_catalog(1))
+        build_upsert(store, "u1", base, make_ranked_catalog(9).select_rows(np.arange(2000)))
+        # A third value of item 5 counts as newer, unless --discard-upserts activates it.
+        catalog = make_ranked_catalog(9)
+        catalog.tags[5] = ["rank=1" if cause == "unsampled" else "rank=2"]
+        base = store.build_version("v2", catalog)
+        cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout u1 --accept-content-change")
+    flags = ["--discard-upserts"] if cause == "discarded" else []
+    cluster.run_command("rollout", "v2", "--accept-content-change", *flags)
+    restart_controller(cluster, BINARY)
+    with use_previous_binary():
+        row = replace(catalog.select_rows([5]), vectors=2 * catalog.vectors[[5]])
+        build_upsert(store, "u2", base, row)
+        base = store.build_version("v3", make_ranked_catalog(3))
+        build_upsert(store, "c1", base, replace(row, tags=[["rank=9"]]))
+    cluster.run_command("rollout", "u2")
+    activate_catch_up(cluster, "v3", "c1")
+    assert try_command(cluster, "rollback") == (cause == "newer")
+
+
 @pytest.mark.usefixtures("require_previous_binary")
 def test_rollback_of_a_previous_activation_can_be_reversed(store, start_cluster):
     with use_previous_binary():
@@ -315,33 +348,53 @@ def test_rollback_of_a_previous_activation_can_be_reversed(store, start_cluster)
     run_commands(cluster, "rollout v1", "rollout u1", "rollout v2")
     restart_controller(cluster, BINARY)
     cluster.run_command("rollback")
-    check_guarantee(try_command(cluster, "rollback", "--from=u1"), "the return to v2 was refused")
+    cluster.run_command("rollback", "--from=u1")
+    assert get_active_version(cluster) == "v2"
 
 
-@mark_known_issue("a rollback repeats the comparison with its target before it is refused")
-def test_refusal_of_a_rollback_does_not_wait_for_the_store(store, start_cluster):
+@pytest.mark.usefixtures("require_previous_binary")
+def test_reversed_rollback_keeps_a_deletion_outside_the_previous_sample(store, start_cluster):
+    build_previous_deletions(store)
+    with use_previous_binary():
+        cluster = start_cluster()
+    run_commands(cluster, "rollout v1", "rollout u1", "rollout stale")
+    restart_controller(cluster, BINARY)
+    cluster.run_command("rollback")
+    run_refused_command(cluster, "rollback", "--from=u1")
+
+
+@pytest.mark.parametrize(
+    "has_withdrawal",
+    [False, pytest.param(True, marks=mark_known_issue("only the store has the compared changes"))],
+)
+def test_refusal_of_a_rollback_does_not_wait_for_the_store(store, start_cluster, has_withdrawal):
     store.build_version("v1", CATALOG)
     base = store.build_version("v2", replace(CATALOG, space="model-b"))
     build_upsert(store, "c1", base, NO_ROWS, [8])
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
-    activate_catch_up(cluster, "v2", "c1")
-    manifest = (store.path / "versions/v1.json").read_bytes()
-    [path] = [path for path in store.path.glob("blobs/*") if path.read_bytes() == manifest]
-    # A read of this blob blocks until a writer opens it.
-    path.unlink()
-    os.mkfifo(path)
-    rollback = cluster.start_command("rollback")
-    descriptors = []
-
-    def is_blocked_or_finished():
-        with contextlib.suppress(OSError):
-            descriptors.append(os.open(path, os.O_WRONLY | os.O_NONBLOCK))
-        return descriptors or rollback.poll() is not None
-
-    wait_until(is_blocked_or_finished, "a read of the manifest or the end of the rollback")
-    path.unlink()
-    for descriptor in descriptors:
-        os.close(descriptor)
+    if has_withdrawal:
+        roll_out_upsert(cluster, "u1", "v1", (NO_ROWS, [8]))
+        run_commands(cluster, "rollout v2 --hold", "rollout c1 --hold", "rollback --from=u1")
+        cluster.run_command("activate", "c1")
+    else:
+        activate_catch_up(cluster, "v2", "c1")
+    with BlockedFile(get_manifest_blob_path(store, "v1")) as manifest:
+        rollback = cluster.start_command("rollback")
+        has_waited = manifest.wait_for_reader_or_exit(rollback)
     assert "--discard-upserts" in rollback.communicate(timeout=120)[1]
-    check_guarantee(not descriptors, "the refusal waited for the store")
+    check_guarantee(not has_waited, "the refusal waited for the store")
+
+
+def test_discarding_activation_does_not_wait_for_the_store(store, start_cluster):
+    first = build_upsert(store, "u1", store.build_version("v1", CATALOG), NO_ROWS, [8])
+    build_upsert(store, "u2", store.build_version("v2", first.catalog), NO_ROWS, [9])
+    store.build_version("v3", first.catalog)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    run_commands(cluster, "rollout v1", "rollout u1", "rollout v2 --retain=0s --wait-for=complete")
+    run_commands(cluster, "rollout v3 --hold", "rollout u2")
+    with BlockedFile(get_manifest_blob_path(store, "u2")) as manifest:
+        activation = cluster.start_command("activate", "v3", "--discard-upserts")
+        assert not manifest.wait_for_reader_or_exit(activation)
+    activation.communicate()
+    assert get_active_version(cluster) == "v3"

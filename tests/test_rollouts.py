@@ -156,6 +156,8 @@ def test_failed_rollouts_in_a_row_leave_the_active_version_untouched(store, star
     get_segment_path(store, "v4", 1, "fingerprint").write_bytes(b"corrupt")
     cluster = start_cluster()
     cluster.run_command("rollout", "v1", "--wait-for=complete")
+    refusal = cluster.run_command("rollout", "v3", "--dry-run", expected_status=1).stderr
+    assert "shard 2" in refusal and "is missing" in refusal
     with BackgroundLoad(cluster, QUERIES) as load, ReplicaCountMonitor(cluster) as monitor:
         for name, shard in [("v2", 4), ("v3", 2), ("v4", 1)]:
             failure = cluster.run_command("rollout", name, "--force", expected_status=1).stderr

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, wait_until
-from harness.upserts import read_manifest, run_upsert
+from harness.upserts import build_upsert, read_manifest, run_upsert
 
 
 @pytest.mark.parametrize("keeps_first_version", [True, False])
@@ -74,6 +74,25 @@ def test_a_lost_upsert_log_is_discarded_once(store, start_cluster):
     run_upsert(store, "later", "v3", delete_ids=np.array(catalog.ids[1:2]))
     cluster.run_command("rollout", "later")
     assert "would return" in cluster.run_command("rollout", "v4", expected_status=1).stderr
+
+
+def test_aborted_rollout_does_not_discard_a_lost_earlier_log(store, start_cluster):
+    catalog = make_catalog()
+    base = store.build_version("v1", catalog)
+    upsert = build_upsert(store, "u1", base, catalog.select_rows([]), catalog.ids[:1])
+    for number in (2, 3, 4):
+        store.build_version(f"v{number}", upsert.catalog.perturb_shards([number]))
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    for name in ["v1", "u1", "v2"]:
+        cluster.run_command("rollout", name)
+    digest = read_manifest(store, "u1")["upsert_history"]["sample"]["digest"]
+    (store.path / "blobs" / digest).unlink()
+    cluster.run_command("rollout", "v3", "--hold", "--discard-upserts")
+    cluster.run_command("abort")
+    assert "cannot be compared" in cluster.run_command("rollout", "v1", expected_status=1).stderr
+    cluster.run_command("rollout", "v3", "--hold")
+    cluster.run_command("activate", "v3", "--discard-upserts")
+    cluster.run_command("rollout", "v4")
 
 
 def test_rollback_from_an_upsert_that_no_node_can_load(store, start_cluster):

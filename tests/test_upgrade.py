@@ -316,11 +316,20 @@ def test_previous_upsert_without_its_base_blocks_exports_unless_its_sample_is_co
     for name, item_id in [("next", 1001), ("last", 1002)]:
         store.build_version(name, apply_upsert(upsert.catalog, catalog.select_rows([]), [item_id]))
     cluster.run_command("rollout", "next", "--dry-run", expected_status=expected_status)
+    # Only an activation ends the protection.
+    cluster.run_command("rollout", "next", "--hold", "--discard-upserts")
+    cluster.run_command("abort")
+    cluster.run_command("rollout", "next", "--dry-run", expected_status=expected_status)
     if discarder != "rollout":
         cluster.run_command("rollout", "next", "--hold")
     if discarder == "catch-up":
         build_upsert(store, "catch-up", store.versions["next"], catalog.select_rows([]), [1002])
         cluster.run_command("rollout", "catch-up", "--hold", "--discard-upserts")
+        cluster.run_command("abort")
+        cluster.run_command("rollout", "next", "--dry-run", expected_status=expected_status)
+        cluster.run_command("rollout", "next", "--hold")
+        for _ in range(2):
+            cluster.run_command("rollout", "catch-up", "--hold", "--discard-upserts")
         cluster.run_command("activate", "catch-up")
     else:
         cluster.run_command(discarder, "next", "--discard-upserts")
@@ -577,7 +586,6 @@ def restart_controller(cluster, binary):
     controller.restart()
 
 
-@mark_known_issue("0.2.0 keeps the recorded drain of a node that it removes")
 def test_node_that_a_previous_leader_removed_joins_without_its_drain(start_cluster):
     cluster = start_cluster()
     node = cluster.nodes[2]
@@ -590,7 +598,7 @@ def test_node_that_a_previous_leader_removed_joins_without_its_drain(start_clust
     node.erase_data()
     node.restart()
     status = cluster.wait_for_status(lambda status: len(status["nodes"]) == 3)
-    check_guarantee(not status["nodes"][2]["draining"], "the new node is draining")
+    assert not status["nodes"][2]["draining"]
 
 
 def test_rollback_is_refused_after_a_previous_leader_rejected_a_version(store, start_cluster):

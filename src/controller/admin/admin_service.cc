@@ -110,11 +110,13 @@ absl::Status AdminService::PlanRollout(const rpc::BlockingCall&,
                                        const v1::StartRolloutRequest& request,
                                        v1::RolloutPlan& response) {
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
-  return leader_.InspectUpdate([&](TableUpdate& update) -> absl::Status {
+  LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(response,
                               controller::PlanRollout(update, candidate, request.options()));
     return absl::OkStatus();
-  });
+  }));
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  return CheckSegmentsExist(store_, *state->snapshot.table, candidate.version);
 }
 
 absl::Status AdminService::WaitForRollout(const rpc::BlockingCall&,
@@ -309,8 +311,13 @@ absl::Status AdminService::RunRollback(const v1::CommandHeader& header,
     needs_comparison = NeedsRollbackComparison(table) && run_compared_command(update).ok();
     return absl::OkStatus();
   }));
-  if (!needs_comparison || !IsRollbackLossless(store_, table)) return status;
-  return RunCommand(header, run_compared_command, response);
+  if (!needs_comparison) return status;
+  const absl::Status comparison = CheckRollbackIsLossless(store_, table);
+  if (comparison.ok()) return RunCommand(header, run_compared_command, response);
+  if (absl::IsFailedPrecondition(comparison)) return status;
+  return absl::FailedPreconditionError(
+      fmt::format("the two versions cannot be compared ({}), so it is assumed that {}", comparison,
+                  std::string(status.message())));
 }
 
 absl::Status AdminService::RunAbort(const v1::CommandHeader& header, const CommandFunction& command,
@@ -341,10 +348,7 @@ absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
     if (rollout.epoch() != 0 || HasEnded(rollout)) continue;
     const bool is_named = request.version().empty() || request.version() == rollout.version();
     if (is_named && (named == nullptr || named->upsert())) named = &rollout;
-    // With discard_upserts, the comparison only finds the earlier logs that are lost or incomplete.
-    const bool needs_comparison =
-        !request.discard_upserts() || !table.controller().earlier_upsert_logs().empty();
-    if (is_named && needs_comparison && !MayReplaceUpserts(table, rollout)) {
+    if (is_named && !request.discard_upserts() && !MayReplaceUpserts(table, rollout)) {
       comparison = CompareWithUpserts(store_, table, GetTargetVersion(table, rollout.upsert()));
     }
   }

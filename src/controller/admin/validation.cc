@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cluster/table.h"
 #include "common/parallel.h"
 #include "controller/core/versions.h"
 #include "controller/leader/archive.h"
@@ -97,6 +98,14 @@ absl::Status RunContentGate(store::Store& store, const internal::RoutingTable& t
   return manifest::CheckContentLimits(candidate.content_checks);
 }
 
+std::vector<internal::BlobReference> ListLayerBlobs(const internal::SegmentEntry& segment) {
+  std::vector<internal::BlobReference> blobs(segment.deltas().begin(), segment.deltas().end());
+  internal::BlobReference& base = blobs.emplace_back();
+  base.set_digest(segment.digest());
+  base.set_size_bytes(segment.size_bytes());
+  return blobs;
+}
+
 // Returns `status` unless it reports faulty content, which a retry would not change.
 absl::Status GetTransientError(const absl::Status& status) {
   if (absl::IsFailedPrecondition(status) || absl::IsDataLoss(status)) return absl::OkStatus();
@@ -144,54 +153,100 @@ absl::Status CheckUpserts(store::Store& store, const internal::RoutingTable& tab
              : completeness;
 }
 
-// Returns whether a return from `version` to `target` would undo logged changes, or the two cannot
-// be compared. `logs` are those of `target` and its predecessors.
-bool RestoresUpserts(store::Store& store, const internal::RoutingTable& table,
-                     const internal::VersionEntry& version, const internal::VersionEntry& target,
-                     std::span<const internal::UpsertLogEntry> logs) {
+// Returns the logs whose changes `target` may lack because a rollback or an activation undid them.
+absl::StatusOr<std::vector<internal::BlobReference>> ListWithdrawnLogs(
+    store::Store& store, const internal::RoutingTable& table, const internal::Manifest& version,
+    const internal::Manifest& target) {
+  std::vector<internal::BlobReference> blobs;
+  for (const auto& log : table.controller().withdrawn_upsert_logs()) blobs.push_back(log.blob());
+  for (const internal::UpsertLogEntry& log : table.controller().earlier_upsert_logs()) {
+    if (!IsSampledLog(table, log.blob())) continue;
+    // Completes the comparison of release 0.2.0.
+    absl::Status status = manifest::CheckIncludesUpserts(store, {&log, 1}, version, target);
+    if (status.ok()) status = manifest::CheckLogIsComplete(store, log.blob());
+    LOCKSTEP_RETURN_IF_ERROR(GetTransientError(status));
+    if (!status.ok()) blobs.push_back(log.blob());
+  }
+  return blobs;
+}
+
+// Fails with FAILED_PRECONDITION if a return from `version` to `target` would undo logged changes,
+// and with another code if the two cannot be compared. `logs` are those of `target` and its
+// predecessors.
+absl::Status CheckReturnKeepsUpserts(store::Store& store, const internal::RoutingTable& table,
+                                     const internal::VersionEntry& version,
+                                     const internal::VersionEntry& target,
+                                     std::span<const internal::UpsertLogEntry> logs) {
   const auto& withdrawn_logs = table.controller().withdrawn_upsert_logs();
   if (!version.has_upsert_history() || !target.has_manifest() || IsSameVersion(target, version)) {
-    return false;
+    return absl::OkStatus();
   }
-  const auto next = manifest::ReadManifestBlob(store, version.manifest());
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest next,
+                            manifest::ReadManifestBlob(store, version.manifest()));
   // As in CheckUpserts, only the manifest has the actual base.
-  if (next.ok() && next->base_manifest_digest() == target.manifest().digest()) return false;
-  const auto replaced = manifest::ReadManifestBlob(store, target.manifest());
+  if (next.base_manifest_digest() == target.manifest().digest()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest replaced,
+                            manifest::ReadManifestBlob(store, target.manifest()));
   // Only a space with a log can have had vector upserts that were discarded.
   const auto has_space = [&](const auto& log) { return log.space() == version.space(); };
   const bool has_log_in_space =
       std::ranges::any_of(logs, has_space) || std::ranges::any_of(withdrawn_logs, has_space);
-  std::vector<internal::BlobReference> withdrawn_blobs;
-  for (const internal::UpsertLogEntry& log : withdrawn_logs) withdrawn_blobs.push_back(log.blob());
-  return !next.ok() || !replaced.ok() ||
-         !manifest::CheckHasUpsertResults(store, *next, *replaced, has_log_in_space,
-                                          withdrawn_blobs)
-              .ok();
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto withdrawn_blobs,
+                            ListWithdrawnLogs(store, table, next, replaced));
+  return manifest::CheckHasUpsertResults(store, next, replaced, has_log_in_space, withdrawn_blobs);
 }
 
 }  // namespace
+
+absl::Status CheckSegmentsExist(store::Store& store, const internal::RoutingTable& table,
+                                const internal::VersionEntry& version) {
+  std::vector<const internal::VersionEntry*> known_versions = cluster::ListVersions(table);
+  known_versions.push_back(&table.controller().rollback_target().version());
+  known_versions.push_back(&table.controller().upsert_rollback_target().version());
+  std::set<std::string> known_digests;
+  for (const internal::VersionEntry* known : known_versions) {
+    for (const internal::SegmentEntry& segment : known->segments()) {
+      for (const auto& blob : ListLayerBlobs(segment)) known_digests.insert(blob.digest());
+    }
+  }
+  const auto check_shard = [&](size_t shard) -> absl::Status {
+    for (const auto& blob : ListLayerBlobs(version.segments(static_cast<int>(shard)))) {
+      if (known_digests.contains(blob.digest())) continue;
+      const auto object = store.GetObjectInfo(store::GetBlobKey(blob.digest()));
+      if (!absl::IsNotFound(object.status())) LOCKSTEP_RETURN_IF_ERROR(object.status());
+      if (object.ok() && object->size_bytes == blob.size_bytes()) continue;
+      return absl::DataLossError(fmt::format("shard {}: store {}: blob {} {}", shard,
+                                             store.GetUri(), blob.digest(),
+                                             object.ok() ? "has the wrong size" : "is missing"));
+    }
+    return absl::OkStatus();
+  };
+  return MapStoreError(
+      RunInParallel(version.segments_size(), check_shard, kMaxConcurrentReadCount));
+}
 
 UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
                                     const internal::VersionEntry& version) {
   std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(table);
   absl::Status status = CheckUpserts(store, table, version, logs);
-  std::vector<std::string> lost_log_digests;
+  std::vector<std::string> unverifiable_digests;
   if (absl::IsDataLoss(status)) {
     const auto is_discarded = [&](const internal::UpsertLogEntry& log) {
       if (!absl::IsDataLoss(manifest::ListLogBlobs(store, log.blob()).status())) return false;
-      lost_log_digests.push_back(log.blob().digest());
+      unverifiable_digests.push_back(log.blob().digest());
       return IsDiscardedLog(table, log);
     };
     if (std::erase_if(logs, is_discarded) > 0) status = CheckUpserts(store, table, version, logs);
   }
   // Discarding accepts the unknown changes of an incomplete log, but a refresh only in its shards.
-  const bool is_catch_up = version.base_manifest_digest() == table.next().manifest().digest();
+  const bool is_catch_up = version.base_manifest_digest() == table.next().manifest().digest() ||
+                           IsSameVersion(version, table.next());
   if (absl::IsFailedPrecondition(status) &&
       (is_catch_up ? table.next() : version).base_manifest_digest().empty()) {
     for (const internal::UpsertLogEntry& log : logs) {
       if (log.end_time_ms() != 0 &&
           absl::IsFailedPrecondition(manifest::CheckLogIsComplete(store, log.blob()))) {
-        lost_log_digests.push_back(log.blob().digest());
+        unverifiable_digests.push_back(log.blob().digest());
       }
     }
   }
@@ -202,15 +257,24 @@ UpsertComparison CompareWithUpserts(store::Store& store, const internal::Routing
   } else if (!absl::IsFailedPrecondition(status)) {
     status = MapStoreError(status);
   }
-  return {version.manifest().digest(), table.active().upsert_history(), std::move(status),
-          std::move(lost_log_digests),
-          RestoresUpserts(store, table, version, table.active(), logs)};
+  const absl::Status return_status =
+      CheckReturnKeepsUpserts(store, table, version, table.active(), logs);
+  return {version.manifest().digest(),
+          table.active().upsert_history(),
+          std::move(status),
+          std::move(unverifiable_digests),
+          !return_status.ok(),
+          absl::IsFailedPrecondition(return_status) ? table.active().manifest().digest() : ""};
 }
 
-bool IsRollbackLossless(store::Store& store, const internal::RoutingTable& table) {
+absl::Status CheckRollbackIsLossless(store::Store& store, const internal::RoutingTable& table) {
   const internal::ControllerState& state = table.controller();
+  const internal::VersionEntry& target = state.rollback_target().version();
+  // The reversal of a rollback repeats an activation, so it must pass the check of a rollout.
+  if (IsLastFullActivationRollback(table))
+    return CheckUpserts(store, table, target, ListUpsertLogs(table));
   const std::vector logs(state.earlier_upsert_logs().begin(), state.earlier_upsert_logs().end());
-  return !RestoresUpserts(store, table, table.active(), state.rollback_target().version(), logs);
+  return CheckReturnKeepsUpserts(store, table, table.active(), target, logs);
 }
 
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,

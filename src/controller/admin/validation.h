@@ -12,13 +12,19 @@ namespace lockstep::controller {
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
                                           const std::string& name);
 
+// Fails with DATA_LOSS if the store lacks a segment or a delta of `version`, or has it with another
+// size. Skips those of the versions of `table`, which nodes may have. Blocks. Only a dry run needs
+// this, because the nodes verify what they load.
+absl::Status CheckSegmentsExist(store::Store& store, const internal::RoutingTable& table,
+                                const internal::VersionEntry& version);
+
 // Compares `version` with the upserts of the active version of `table`. Blocks. The status is
 // ABORTED while the store is unavailable.
 UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
                                     const internal::VersionEntry& version);
 
-// Returns whether the rollback target of `table` has the results of all upserts of its active
-// version. Blocks. False if the two cannot be compared.
-bool IsRollbackLossless(store::Store& store, const internal::RoutingTable& table);
+// Fails with FAILED_PRECONDITION if the rollback target of `table` lacks results of the upserts of
+// its active version, and with another code if the two cannot be compared. Blocks.
+absl::Status CheckRollbackIsLossless(store::Store& store, const internal::RoutingTable& table);
 
 }  // namespace lockstep::controller

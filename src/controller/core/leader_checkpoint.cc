@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/lost_commands.h"
+#include "cluster/table.h"
 #include "controller/core/command_guards.h"
 #include "controller/core/rollout.h"
 #include "controller/core/versions.h"
@@ -57,6 +59,8 @@ void ClearSampledComparisons(TableUpdate& update) {
     } else {
       update.GetMutableState().clear_included_upserts();
       update.GetMutableState().set_restores_upserts(true);
+      update.GetMutableState().clear_lacking_manifest_digest();
+      update.GetMutableState().clear_unverifiable_log_digests();
     }
   }
 }
@@ -67,6 +71,16 @@ void AddLog(const internal::VersionEntry& version, int64_t end_time_ms,
   *log.mutable_blob() = version.upsert_history().sample();
   log.set_space(version.space());
   log.set_end_time_ms(end_time_ms);
+}
+
+// Returns whether the rollout of `activation` is listed, and had to pass the comparison of upserts.
+bool WasComparedWithUpserts(const internal::ControllerState& state,
+                            const v1::Activation& activation) {
+  const auto rollout = std::ranges::find(state.rollouts(), activation.epoch(), &v1::Rollout::epoch);
+  // A repeated command adds a later rollout with the same epoch.
+  return rollout != state.rollouts().end() && rollout->start_time_ms() <= activation.time_ms() &&
+         !rollout->options().discard_upserts() && !activation.rollback() &&
+         !state.has_discarded_upserts();
 }
 
 // The table names only the version that the last full activation replaced.
@@ -82,10 +96,18 @@ void ReplayFullActivation(TableUpdate& update) {
   const internal::VersionEntry& active = update.table.active();
   if (replaced.upsert_history().has_sample()) {
     AddLog(replaced, activation->time_ms(), *state.mutable_earlier_upsert_logs());
-    // That leader did not record whether the activation discarded these upserts.
+    // Even without `discard_upserts`, the activation may have undone changes outside the sample.
+    const std::string& digest = replaced.upsert_history().sample().digest();
     state.mutable_rollback_target()->mutable_included_upserts()->Clear();
-    state.add_discarded_log_digests(replaced.upsert_history().sample().digest());
-    AddLog(replaced, activation->time_ms(), *state.mutable_withdrawn_upsert_logs());
+    state.add_discarded_log_digests(digest);
+    auto& sampled_digests = *state.mutable_sampled_log_digests();
+    sampled_digests.erase(std::ranges::remove(sampled_digests, digest).begin(),
+                          sampled_digests.end());
+    if (WasComparedWithUpserts(state, *activation)) {
+      state.add_sampled_log_digests(digest);
+    } else {
+      AddLog(replaced, activation->time_ms(), *state.mutable_withdrawn_upsert_logs());
+    }
   }
   // It also counted the upserts of the activated version as part of its build, without comparing
   // them with `replaced`. Only a refresh is known to add none.
@@ -104,15 +126,35 @@ void ReplayFullActivation(TableUpdate& update) {
   if (SharesFullBuild(active, replaced)) state.mutable_version_before_build();
 }
 
+// That leader keeps the recorded drain of a node that it removes.
+void ReplayNodeRemovals(TableUpdate& update) {
+  for (const std::string& name : update.GetState().leader_checkpoint().drained_nodes()) {
+    if (cluster::FindNode(update.table, name) == nullptr)
+      cluster::CancelRecordedDrains(name, update.GetMutableState());
+  }
+}
+
+void RecordDrainedNodes(TableUpdate& update) {
+  internal::ControllerState& state = update.GetMutableState();
+  if (state.drain_commands().empty()) return;
+  internal::LeaderCheckpoint& checkpoint = *state.mutable_leader_checkpoint();
+  checkpoint.clear_drained_nodes();
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    if (cluster::HasRecordedDrain(state, node.name())) checkpoint.add_drained_nodes(node.name());
+  }
+}
+
 }  // namespace
 
 void ReplayChangesSinceCheckpoint(TableUpdate& update) {
   ReplayRollouts(update);
   ClearSampledComparisons(update);
   ReplayFullActivation(update);
+  ReplayNodeRemovals(update);
 }
 
 void WriteLeaderCheckpoint(TableUpdate& update) {
+  RecordDrainedNodes(update);
   const auto& rollouts = update.GetState().rollouts();
   if (rollouts.empty()) return;
   internal::LeaderCheckpoint& checkpoint = *update.GetMutableState().mutable_leader_checkpoint();

@@ -40,6 +40,19 @@ bool HasEarlierLog(const internal::ControllerState& state, const std::string& di
                              [&](const auto& log) { return log.blob().digest() == digest; });
 }
 
+template <typename Predicate>
+void EraseDigests(google::protobuf::RepeatedPtrField<std::string>& digests,
+                  const Predicate& is_erased) {
+  digests.erase(std::ranges::remove_if(digests, is_erased).begin(), digests.end());
+}
+
+// Returns null if the history has none.
+const v1::Activation* FindLastFullActivation(const internal::RoutingTable& table) {
+  const auto history = table.controller().history() | std::views::reverse;
+  const auto activation = std::ranges::find(history, false, &v1::Activation::upsert);
+  return activation == history.end() ? nullptr : &*activation;
+}
+
 // Returns the first of `logs` that are neither expired nor repeated. An entry without an end time
 // ends at `wall_time_ms`.
 std::vector<internal::UpsertLogEntry> TrimLogs(std::vector<internal::UpsertLogEntry> logs,
@@ -62,7 +75,11 @@ void WithdrawLogs(TableUpdate& update, size_t log_count) {
   std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(update.table);
   logs.resize(std::min(logs.size(), log_count));
   // Their retention starts at the withdrawal, and not when their version was replaced.
-  for (internal::UpsertLogEntry& log : logs) log.clear_end_time_ms();
+  for (internal::UpsertLogEntry& log : logs) {
+    log.clear_end_time_ms();
+    EraseDigests(*update.GetMutableState().mutable_sampled_log_digests(),
+                 [&](const std::string& digest) { return digest == log.blob().digest(); });
+  }
   auto& withdrawn = *update.GetMutableState().mutable_withdrawn_upsert_logs();
   logs.insert(logs.end(), withdrawn.begin(), withdrawn.end());
   logs = TrimLogs(std::move(logs), update.wall_time_ms);
@@ -83,9 +100,13 @@ std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTabl
 }
 
 bool IsDiscardedLog(const internal::RoutingTable& table, const internal::UpsertLogEntry& log) {
-  // The log of the active version has no end time; the discarding rollout may have failed.
+  // The log of the active version has no end time, and is in force again after a return.
   return log.end_time_ms() != 0 &&
          std::ranges::count(table.controller().discarded_log_digests(), log.blob().digest()) > 0;
+}
+
+bool IsSampledLog(const internal::RoutingTable& table, const internal::BlobReference& log) {
+  return std::ranges::count(table.controller().sampled_log_digests(), log.digest()) > 0;
 }
 
 void RetainUpsertLog(TableUpdate& update, const v1::Rollout& rollout,
@@ -113,14 +134,20 @@ void RetainUpsertLog(TableUpdate& update, const v1::Rollout& rollout,
   } else {
     // A rollback undoes only what followed its target. Another version may lack any logged change.
     WithdrawLogs(update, rollout.rollback() ? active_log_count : kMaxUpsertLogCount);
+    for (const std::string& digest : state.unverifiable_log_digests()) {
+      if (!rollout.rollback() && HasEarlierLog(state, digest)) AddDiscardedLog(digest, state);
+    }
   }
+  state.clear_unverifiable_log_digests();
   // A refresh and its upserts continue the log of its base, so they need no entry.
   if (is_built_on_active && version.upsert_history().has_sample()) return;
   const auto logs = TrimLogs(ListUpsertLogs(update.table), update.wall_time_ms);
   state.mutable_earlier_upsert_logs()->Assign(logs.rbegin(), logs.rend());
-  auto& digests = *state.mutable_discarded_log_digests();
   const auto is_expired = [&](const std::string& digest) { return !HasEarlierLog(state, digest); };
-  digests.erase(std::ranges::remove_if(digests, is_expired).begin(), digests.end());
+  EraseDigests(*state.mutable_discarded_log_digests(), is_expired);
+  EraseDigests(*state.mutable_sampled_log_digests(), [&](const std::string& digest) {
+    return is_expired(digest) && digest != version.upsert_history().sample().digest();
+  });
   if (state.rollback_target().has_included_upserts() && active_log_count > 0)
     AddDiscardedLog(active.upsert_history().sample().digest(), state);
 }
@@ -147,14 +174,15 @@ void RecordUpsertComparison(TableUpdate& update, v1::Rollout& rollout,
   };
   ClearUpsertComparison(update, rollout.upsert());
   if (!rollout.upsert()) {
+    internal::ControllerState& state = update.GetMutableState();
+    const bool is_compared = IsComparisonOf(comparison, update.table, rollout);
     // Without a comparison, or if upserts have been withdrawn since, the version may restore them.
-    update.GetMutableState().set_restores_upserts(
-        comparison.restores_upserts || !IsComparisonOf(comparison, update.table, rollout) ||
-        comparison.history.upsert_count() > update.table.active().upsert_history().upsert_count());
-  }
-  if (rollout.options().discard_upserts()) {
-    for (const std::string& digest : comparison.lost_log_digests)
-      AddDiscardedLog(digest, update.GetMutableState());
+    state.set_restores_upserts(comparison.restores_upserts || !is_compared ||
+                               comparison.history.upsert_count() >
+                                   update.table.active().upsert_history().upsert_count());
+    if (is_compared) state.set_lacking_manifest_digest(comparison.lacking_manifest_digest);
+    state.mutable_unverifiable_log_digests()->Assign(comparison.unverifiable_log_digests.begin(),
+                                                     comparison.unverifiable_log_digests.end());
   }
   if (rollout.options().hold() && rollout.options().discard_upserts() && !rollout.rollback()) {
     rollout.mutable_options()->set_discard_upserts(false);
@@ -171,6 +199,8 @@ void ClearUpsertComparison(TableUpdate& update, bool upsert) {
   if (upsert) return;
   state.clear_has_discarded_upserts();
   state.clear_restores_upserts();
+  state.clear_lacking_manifest_digest();
+  state.clear_unverifiable_log_digests();
 }
 
 absl::Status CheckUpsertComparison(const UpsertComparison& comparison, const std::string& version) {
@@ -195,11 +225,7 @@ absl::Status ReleaseUpsertHold(TableUpdate& update, uint64_t rollout_id,
   const auto rollout = std::ranges::find(rollouts, rollout_id, &v1::Rollout::id);
   if (rollout == rollouts.end() || rollout->epoch() != 0) return absl::OkStatus();
   rollout->clear_reason();
-  if (discards_upserts) {
-    rollout->mutable_options()->set_discard_upserts(true);
-    for (const std::string& digest : comparison.lost_log_digests)
-      AddDiscardedLog(digest, update.GetMutableState());
-  }
+  if (discards_upserts) rollout->mutable_options()->set_discard_upserts(true);
   if (MayReplaceUpserts(update.table, *rollout) ||
       !IsComparisonOf(comparison, update.table, *rollout)) {
     return absl::OkStatus();
@@ -210,11 +236,17 @@ absl::Status ReleaseUpsertHold(TableUpdate& update, uint64_t rollout_id,
 
 bool NeedsRollbackComparison(const internal::RoutingTable& table) {
   const internal::ControllerState& state = table.controller();
-  const auto history = state.history() | std::views::reverse;
-  const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
-  return last_full != history.end() && !last_full->rollback() &&
-         last_full->version() == table.active().name() && state.has_rollback_target() &&
-         state.activated_upserts().upsert_count() < table.active().upsert_history().upsert_count();
+  const v1::Activation* last_full = FindLastFullActivation(table);
+  const internal::UpsertHistory& history = table.active().upsert_history();
+  return last_full != nullptr && last_full->version() == table.active().name() &&
+         (!last_full->rollback() || IsSampledLog(table, history.sample())) &&
+         state.has_rollback_target() && !state.rollback_target().lacks_upserts() &&
+         state.activated_upserts().upsert_count() < history.upsert_count();
+}
+
+bool IsLastFullActivationRollback(const internal::RoutingTable& table) {
+  const v1::Activation* last_full = FindLastFullActivation(table);
+  return last_full != nullptr && last_full->rollback();
 }
 
 void RecordRollbackComparison(TableUpdate& update, uint64_t epoch) {

@@ -19,10 +19,12 @@ struct UpsertComparison {
   internal::UpsertHistory history;
   // FAILED_PRECONDITION if the version lacks some of their changes.
   absl::Status status;
-  // The logs that the store has lost.
-  std::vector<std::string> lost_log_digests;
+  // The logs that the store has lost, or that are incomplete.
+  std::vector<std::string> unverifiable_log_digests;
   // A return from the version to the active one would undo logged changes.
   bool restores_upserts = false;
+  // That of the active version, unless `restores_upserts` is false or only assumed.
+  std::string lacking_manifest_digest;
 };
 
 // Returns the log of the active version and those of its predecessors, newest first.
@@ -30,6 +32,9 @@ std::vector<internal::UpsertLogEntry> ListUpsertLogs(const internal::RoutingTabl
 
 // Returns whether --discard-upserts has been applied to `log`, which is from ListUpsertLogs.
 bool IsDiscardedLog(const internal::RoutingTable& table, const internal::UpsertLogEntry& log);
+
+// Returns whether release 0.2.0 replaced the version of `log` after comparing only its sample.
+bool IsSampledLog(const internal::RoutingTable& table, const internal::BlobReference& log);
 
 // Keeps the log of the active version, which `rollout` is about to replace with `version`, and
 // records the logs whose changes that may undo. A full rollout has updated the rollback target.
@@ -61,6 +66,8 @@ absl::Status ReleaseUpsertHold(TableUpdate& update, uint64_t rollout_id,
 // known to include. The table has no valid comparison of the two after a leader of the previous
 // release, or after the rollback of an upsert during the staging.
 bool NeedsRollbackComparison(const internal::RoutingTable& table);
+
+bool IsLastFullActivationRollback(const internal::RoutingTable& table);
 
 // Records that the rollback target includes the upserts of the version that was active in `epoch`.
 // Does nothing in another epoch.

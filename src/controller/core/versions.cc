@@ -93,6 +93,8 @@ void UpdateRollbackTarget(TableUpdate& update, const v1::Rollout& rollout,
   if (!rollout.rollback()) {
     if (rollout.options().discard_upserts() || state.has_discarded_upserts())
       target.mutable_included_upserts();
+    target.set_lacks_upserts(update.table.has_active() &&
+                             state.lacking_manifest_digest() == active.manifest().digest());
   } else if (state.activated_upserts().upsert_count() < active.upsert_history().upsert_count()) {
     *target.mutable_included_upserts() = state.activated_upserts();
   }
